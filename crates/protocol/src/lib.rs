@@ -11,6 +11,7 @@ mod element;
 mod head;
 mod money;
 mod refund;
+mod sector;
 mod spend;
 mod wire;
 
@@ -21,6 +22,7 @@ pub use element::{Commitment, Element, Nullifier, Root};
 pub use head::{CHECKPOINT_ROOTS, Head, HeadKey, ROOT_WINDOW, SignedHead};
 pub use money::{AmountError, Dollars, Money};
 pub use refund::{Refund, RefundTicket, SIGNATURE_BYTES};
+pub use sector::Sector;
 pub use spend::{Claim, PROOF_BYTES, Spend};
 pub use wire::DecodeError;
 
