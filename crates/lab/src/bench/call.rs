@@ -42,7 +42,8 @@ impl Call<'_> {
         let (head, reserve) = (worker.head(), self.order.reserve);
         let split = worker.wants_lane(self.wallet, self.lane.balance(), reserve);
         let (mint, terms) = (&worker.shared.mint, Terms { head, reserve, split });
-        let gateway = worker.shared.balancer.draw();
+        let sector = self.lane.nullifier().sector();
+        let gateway = worker.shared.balancer.draw(sector);
         if self.conduct == Conduct::Invalid {
             let mut spend = self.lane.clone().spend(mint, terms, CHAT, &self.order.body);
             spend.proof = mint.forger.forge_false();
@@ -101,7 +102,7 @@ impl Call<'_> {
 
         let again = match self.conduct {
             Conduct::Retry => {
-                Some(self.send(worker.shared.balancer.other_than(gateway), &spend).await?)
+                Some(self.send(worker.shared.balancer.other_than(gateway, sector), &spend).await?)
             }
             _ => twin,
         };
@@ -123,7 +124,8 @@ impl Call<'_> {
         gateway: usize,
         spend: &HeaderValue,
     ) -> Result<(Outcome, Option<Outcome>)> {
-        let second = self.worker.shared.balancer.other_than(gateway);
+        let second =
+            self.worker.shared.balancer.other_than(gateway, self.lane.nullifier().sector());
         let (one, other) = tokio::try_join!(self.send(gateway, spend), self.send(second, spend))?;
         Ok(match (&one, &other) {
             (Outcome::Served(_), _) | (_, Outcome::Refused(_) | Outcome::Lost) => {
@@ -183,7 +185,8 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
     let (deadline, mut pause) = (Instant::now() + REFUND_WITHIN, Duration::from_millis(20));
     loop {
         let outgoing = Outgoing { target: &target, paid: None, hang_up: false };
-        match exchange(worker, worker.shared.balancer.draw(), outgoing, SILENCE).await? {
+        let gateway = worker.shared.balancer.draw(lane.nullifier().sector());
+        match exchange(worker, gateway, outgoing, SILENCE).await? {
             Outcome::Served(reply) => return ticket_of(&reply).map(Some),
             Outcome::Refused(Code::NotSpent) => return Ok(None),
             _ => ensure!(Instant::now() < deadline, "a refund is stranded"),

@@ -21,8 +21,8 @@ pub struct Workload {
     pub wallets: usize,
     /// The Zipf exponent by which calls fall on wallets. 0 is even.
     pub wallet_skew: f64,
-    /// The same for gateways.
-    pub gateway_skew: f64,
+    /// The same for gateways, which then get calls at random and not by sector.
+    pub gateway_skew: Option<f64>,
     /// Wallets that use the real prover, each for a call a second.
     pub real_wallets: usize,
     pub connections: Connections,
@@ -47,7 +47,7 @@ impl Default for Workload {
             rate: None,
             wallets: 20_000,
             wallet_skew: 1.0,
-            gateway_skew: 0.0,
+            gateway_skew: None,
             real_wallets: 1,
             connections: Connections::Kept,
             tls: false,
@@ -197,7 +197,8 @@ impl Workload {
         let workload: Self = toml::from_str(text)?;
         let Self { calls, phases, bursts, shares, .. } = &workload;
         let numbers = phases.iter().map(|phase| phase.load).chain(calls.iter().map(|it| it.weight));
-        let mut numbers = numbers.chain([workload.wallet_skew, workload.gateway_skew]);
+        let skews = [workload.wallet_skew, workload.gateway_skew.unwrap_or(0.0)];
+        let mut numbers = numbers.chain(skews);
         ensure!(numbers.all(|it| it <= LARGEST), "a load, weight or skew is at most {LARGEST}");
         let times = calls.iter().flat_map(|call| [call.delay, call.pace]);
         let mut times = times.chain(phases.iter().map(|it| it.duration)).chain([workload.warm_up]);
@@ -207,10 +208,7 @@ impl Workload {
         ensure!(calls.iter().all(|call| is_positive(call.weight)), "each `weight` is above 0");
         ensure!(workload.rate.is_none_or(is_positive), "`rate` is above 0");
         ensure!(workload.wallets > 0, "`wallets` is at least 1");
-        ensure!(
-            workload.wallet_skew >= 0.0 && workload.gateway_skew >= 0.0,
-            "a skew is at least 0"
-        );
+        ensure!(skews.iter().all(|skew| *skew >= 0.0), "a skew is at least 0");
         ensure!(!workload.duration().is_zero(), "the phases last no time");
         let mut loads =
             phases.iter().map(|phase| phase.load).chain(bursts.iter().map(|it| it.load));
