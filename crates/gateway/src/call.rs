@@ -78,7 +78,7 @@ async fn clear<'a>(
         (quote, None) => return Err(Refusal::unpaid(quote)),
         (quote, Some(spend)) => {
             let (quote, claimed) = pay(gateway, spend?, quote, digest).await?;
-            gateway.stats.admitted(arrived.elapsed());
+            gateway.stats.admission.count(1, arrived.elapsed());
             (quote, Some(claimed))
         }
     };
@@ -160,7 +160,7 @@ async fn pay(
     // prices. Its owner needs the refund ticket then, and not the advice to pay again.
     let refusal = match (admitted, quote) {
         (Ok(root), Ok(quote)) if quote.price <= claim.reserve => {
-            match gateway.verifiers.verify_and_claim(spend, root, digest).await?.await {
+            match gateway.verifiers.verify_and_claim(spend, root, digest).await? {
                 Ok(ClaimOutcome::Won(claimed)) => return Ok((quote, claimed)),
                 Ok(ClaimOutcome::InProgress) => return Err(Refusal::in_progress()),
                 Ok(ClaimOutcome::Settled(refund)) => {

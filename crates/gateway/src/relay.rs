@@ -1,6 +1,7 @@
 //! Runs the backend for a cleared call, passes its reply on, and settles by the published rules.
 
 use std::io::Write;
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use quietmeter_meter::{Charge, Flow, StreamMeter};
@@ -37,6 +38,7 @@ impl Relay<'_> {
     }
 
     pub async fn run(mut self, request: Vec<u8>, memory: Share<'_>, payment: Payment<'_>) {
+        let started = Instant::now();
         let wire = match self.pool.connection(&self.gateway.backend).await {
             Ok(wire) => wire,
             Err(error) => {
@@ -54,6 +56,7 @@ impl Relay<'_> {
             Ok(answer) => answer,
             Err(stop) => return self.stopped(stop, payment).await,
         };
+        self.gateway.stats.backend.count(1, started.elapsed());
         self.gateway.backend.mask.answer(&mut answer.head.headers);
         let head = &answer.head;
         let is_short =
@@ -78,11 +81,11 @@ impl Relay<'_> {
         work: impl Future<Output = Result<T, Fault>>,
     ) -> Result<T, Stop> {
         tokio::select! {
-                    biased;
-                    // What has already arrived may hold the usage, which beats any estimate.
-        done = work => done.map_err(Stop::Backend),
-        () = self.caller.hung_up() => Err(Stop::HungUp),
-                }
+            biased;
+            // What has already arrived may hold the usage, which beats any estimate.
+            done = work => done.map_err(Stop::Backend),
+            () = self.caller.hung_up() => Err(Stop::HungUp),
+        }
     }
 
     /// Settles a call that stopped before the caller was sent anything.

@@ -14,6 +14,37 @@ use crate::quota::Rate;
 
 /// The upper bounds, in milliseconds, by which admissions are counted.
 const ADMISSION_MS: [u64; 6] = [5, 10, 25, 100, 250, 1000];
+/// The same for each stage of a call.
+const STAGE_MS: [u64; 18] = [1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 80, 96, 128, 192, 256, 1000];
+
+/// How many waits there were, and how many of them passed each bound. A `metrics` histogram would
+/// keep each call's own time until its next upkeep.
+pub struct Waits {
+    all: Counter,
+    over: Vec<(Duration, Counter)>,
+}
+
+impl Waits {
+    fn new(all: Counter, bounds_ms: &[u64], over_ms: impl Fn(String) -> Counter) -> Self {
+        let over = bounds_ms.iter().map(|&ms| (Duration::from_millis(ms), over_ms(ms.to_string())));
+        Self { all, over: over.collect() }
+    }
+
+    fn of_stage(stage: &'static str) -> Self {
+        Self::new(
+            counter!("quietmeter_gateway_stages_total", "stage" => stage),
+            &STAGE_MS,
+            |ms| counter!("quietmeter_gateway_slow_stages_total", "stage" => stage, "over_ms" => ms),
+        )
+    }
+
+    /// So many calls each waited this long.
+    pub fn count(&self, calls: usize, wait: Duration) {
+        self.all.increment(calls as u64);
+        let passed = self.over.iter().take_while(|&&(bound, _)| wait > bound);
+        passed.for_each(|(_, counter)| counter.increment(calls as u64));
+    }
+}
 
 pub struct Stats {
     pub connections: Gauge,
@@ -23,8 +54,16 @@ pub struct Stats {
     pub batches: Counter,
     /// Replies that left without their refund ticket.
     pub late_refunds: Counter,
-    admitted: Counter,
-    admitted_slowly: [Counter; ADMISSION_MS.len()],
+    /// From a request's arrival until its spend is verified and claimed.
+    pub admission: Waits,
+    /// Until a proof's batch starts.
+    pub queue: Waits,
+    /// From there until the verdicts.
+    pub verify: Waits,
+    /// From there until the call's own thread has the store's answer.
+    pub claim: Waits,
+    /// From there until the head of the backend's reply.
+    pub backend: Waits,
     calls: [Counter; Basis::ALL.len()],
     capped: Counter,
     refusals: [Counter; Code::ALL.len()],
@@ -33,7 +72,6 @@ pub struct Stats {
 
 impl Stats {
     pub fn new() -> Self {
-        let slower = |ms: u64| counter!("quietmeter_gateway_slow_admissions_total", "over_ms" => ms.to_string());
         let calls =
             |basis: Basis| counter!("quietmeter_gateway_calls_total", "basis" => basis.name());
         let refusals = |code: Code| {
@@ -48,20 +86,20 @@ impl Stats {
             proofs: counter!("quietmeter_gateway_proofs_total"),
             batches: counter!("quietmeter_gateway_batches_total"),
             late_refunds: counter!("quietmeter_gateway_late_refunds_total"),
-            admitted: counter!("quietmeter_gateway_admissions_total"),
-            admitted_slowly: ADMISSION_MS.map(slower),
+            admission: Waits::new(
+                counter!("quietmeter_gateway_admissions_total"),
+                &ADMISSION_MS,
+                |ms| counter!("quietmeter_gateway_slow_admissions_total", "over_ms" => ms),
+            ),
+            queue: Waits::of_stage("queue"),
+            verify: Waits::of_stage("verify"),
+            claim: Waits::of_stage("claim"),
+            backend: Waits::of_stage("backend"),
             calls: Basis::ALL.map(calls),
             capped: counter!("quietmeter_gateway_capped_charges_total"),
             refusals: Code::ALL.map(refusals),
             backend_warnings: Rate::per_second(1),
         }
-    }
-
-    /// A spend was verified and claimed, `wait` after its request had arrived.
-    pub fn admitted(&self, wait: Duration) {
-        self.admitted.increment(1);
-        let passed = ADMISSION_MS.iter().take_while(|&&ms| wait > Duration::from_millis(ms));
-        passed.zip(&self.admitted_slowly).for_each(|(_, counter)| counter.increment(1));
     }
 
     pub fn charged(&self, charge: Charge, reserve: Money) {
@@ -97,5 +135,23 @@ impl Stats {
                 return std::future::pending().await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+
+    #[test]
+    fn a_wait_counts_under_each_bound_that_it_passed() {
+        let counts: [Arc<AtomicU64>; 4] = Default::default();
+        let counter = |index: usize| Counter::from_arc(counts[index].clone());
+        let waits = Waits::new(counter(0), &[1, 2, 3], |ms| counter(ms.parse().unwrap()));
+        waits.count(10, Duration::from_millis(2));
+        waits.count(1, Duration::from_micros(2001));
+        assert_eq!(counts.map(|count| count.load(Relaxed)), [11, 11, 1, 0]);
     }
 }

@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use quietmeter_credit::public_inputs;
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Element, Root, Spend};
-use quietmeter_store_client::{ClaimOutcome, Pending, StoreClient};
+use quietmeter_store_client::{ClaimOutcome, Pending, StoreClient, Unavailable};
 use quietmeter_verifier::Verifier;
 use tokio::sync::oneshot;
 
@@ -21,7 +21,6 @@ use crate::stats::Stats;
 
 pub struct Verifiers {
     shared: Arc<Shared>,
-
     stats: Arc<Stats>,
 }
 
@@ -37,8 +36,14 @@ struct Job {
     root: Root,
     digest: Element,
     wants_claim: bool,
+    queued: Instant,
     /// Dropped if the proof is false.
-    verified: oneshot::Sender<Option<Pending<ClaimOutcome>>>,
+    verified: oneshot::Sender<Option<Claiming>>,
+}
+
+struct Claiming {
+    outcome: Pending<ClaimOutcome>,
+    since: Instant,
 }
 
 impl Verifiers {
@@ -57,9 +62,8 @@ impl Verifiers {
             let (store, stats) = (store.clone(), stats.clone());
             std::thread::Builder::new().name("verify".into()).spawn(move || {
                 while let Some(batch) = shared.next_batch() {
-                    stats.batches.increment(1);
                     let (proofs, started) = (batch.len(), Instant::now());
-                    check(&verifier, &store, batch);
+                    check(&verifier, &store, &stats, batch);
                     shared.queue.lock().verified(proofs, started.elapsed());
                 }
             })?;
@@ -82,8 +86,12 @@ impl Verifiers {
         spend: Box<Spend>,
         root: Root,
         digest: Element,
-    ) -> Result<Pending<ClaimOutcome>, Refusal> {
-        Ok(self.submit(spend, root, digest, true).await?.expect("the job asked for a claim"))
+    ) -> Result<Result<ClaimOutcome, Unavailable>, Refusal> {
+        let claiming = self.submit(spend, root, digest, true).await?;
+        let Claiming { outcome, since } = claiming.expect("the job asked for a claim");
+        let outcome = outcome.await;
+        self.stats.claim.count(1, since.elapsed());
+        Ok(outcome)
     }
 
     async fn submit(
@@ -92,10 +100,11 @@ impl Verifiers {
         root: Root,
         digest: Element,
         wants_claim: bool,
-    ) -> Result<Option<Pending<ClaimOutcome>>, Refusal> {
+    ) -> Result<Option<Claiming>, Refusal> {
         let (verified, verdict) = oneshot::channel();
-        let job = Job { spend, root, digest, wants_claim, verified };
-        let wakes = self.shared.queue.lock().push(job, Instant::now());
+        let queued = Instant::now();
+        let job = Job { spend, root, digest, wants_claim, queued, verified };
+        let wakes = self.shared.queue.lock().push(job, queued);
         if wakes.ok_or_else(Refusal::overloaded)? {
             self.shared.changed.notify_one();
         }
@@ -135,13 +144,18 @@ impl Shared {
     }
 }
 
-fn check(verifier: &Verifier, store: &StoreClient, mut batch: Vec<Job>) {
+fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, mut batch: Vec<Job>) {
+    let started = Instant::now();
+    stats.batches.increment(1);
+    batch.iter().for_each(|job| stats.queue.count(1, started - job.queued));
     let statement = |job: &'_ Job| public_inputs(&job.spend.claim, job.root, job.digest);
     let proofs: Vec<_> = batch.iter().map(|job| (&job.spend.proof, statement(job))).collect();
     let mut verdicts = verifier.verify_batch(&proofs).into_iter();
+    let since = Instant::now();
+    stats.verify.count(batch.len(), since - started);
     batch.retain(|_| matches!(verdicts.next(), Some(Ok(()))));
     let claims = batch.iter().filter(|job| job.wants_claim).map(|job| job.spend.claim);
-    let mut claims = store.claim_all(claims).into_iter();
+    let mut claims = store.claim_all(claims).into_iter().map(|outcome| Claiming { outcome, since });
     for job in batch {
         _ = job.verified.send(if job.wants_claim { claims.next() } else { None });
     }
