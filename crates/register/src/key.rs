@@ -3,7 +3,7 @@
 use std::fmt;
 
 use quietmeter_protocol::Nullifier;
-use quietmeter_shardmap::{ShardId, StoreKey};
+use quietmeter_shardmap::{Layout, ShardId, StoreKey};
 use serde::{Deserialize, Serialize};
 
 /// A secretly keyed hash of a nullifier, cut to 112 bits. It is uniform within a shard.
@@ -64,10 +64,9 @@ impl Locator {
         Self { shards: StoreKey::new(store_key), keys }
     }
 
-    /// `shards` is the map's shard count.
-    pub fn slot(&self, nullifier: &Nullifier, shards: u32) -> Slot {
+    pub fn slot(&self, nullifier: &Nullifier, layout: Layout) -> Slot {
         let hash = blake3::keyed_hash(&self.keys, nullifier.0.as_bytes());
         let key: [u8; Key::BYTES] = *hash.as_bytes().first_chunk().expect("a hash is longer");
-        Slot { shard: self.shards.shard_of(nullifier, shards), key: key.into() }
+        Slot { shard: self.shards.shard_of(nullifier, layout), key: key.into() }
     }
 }

@@ -9,6 +9,7 @@ use quietmeter_register::{
     Accepted, Ballot, Filed, Hold, Key, Locator, Page, PeerMessage, Pruned, Record, Reply, Request,
     Slot, Terms, Totals,
 };
+use quietmeter_shardmap::Layout;
 use quietmeter_shardmap::ShardId;
 use serde::Serialize;
 
@@ -20,9 +21,17 @@ fn size(value: &impl Serialize) -> usize {
 #[test]
 fn a_nullifiers_slot_is_frozen_and_depends_on_the_secret() {
     let nullifier = Nullifier(Element::from(1));
-    let slot = Locator::new(&[7; 32]).slot(&nullifier, 1_024);
+    let one_cell = Layout { shards: 1_024, cells: 1 };
+    let slot = Locator::new(&[7; 32]).slot(&nullifier, one_cell);
     assert_eq!((slot.shard.0, slot.key.number()), (296, 3075661581447031420546624148504917));
-    assert_ne!(Locator::new(&[8; 32]).slot(&nullifier, 1_024).key, slot.key);
+    assert_ne!(Locator::new(&[8; 32]).slot(&nullifier, one_cell).key, slot.key);
+
+    // The same draw, 296/1024 of the way through the 16 shards of its cell.
+    let slot_in_cells = Locator::new(&[7; 32]).slot(&nullifier, Layout { cells: 64, ..one_cell });
+    assert_eq!((slot_in_cells.shard.0, slot_in_cells.key), (4, slot.key));
+    let in_sector_37 = Nullifier(Element::from(37 << 10));
+    let slot = Locator::new(&[7; 32]).slot(&in_sector_37, Layout { cells: 64, ..one_cell });
+    assert_eq!(slot.shard.0 / 16, 37);
 }
 
 #[test]

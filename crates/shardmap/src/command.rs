@@ -75,9 +75,9 @@ impl ShardMap {
             Command::CaughtUp { member, shards } => self.caught_up(*member, shards, next)?,
             Command::Closed { member, shards } => self.closed(*member, shards, next)?,
             Command::AnnounceHorizon(horizon) => {
-                let before = self.announced;
-                self.announced = before.max(*horizon);
-                self.announced > before
+                let before = self.header.announced;
+                self.header.announced = before.max(*horizon);
+                self.header.announced > before
             }
             Command::Replace { shard, from, to } => self.replace(*shard, *from, *to, next)?,
             Command::Add(spec) => self.add(spec, next)?,
@@ -146,7 +146,8 @@ impl ShardMap {
         let mut changed = false;
         for &(id, view, horizon) in reports {
             let Some(shard) = self.shards.get_mut(id.0 as usize) else { continue };
-            let counts = shard.open && view == shard.view_number && horizon <= self.announced;
+            let counts =
+                shard.open && view == shard.view_number && horizon <= self.header.announced;
             let Some(seat) = shard.seat_mut(member.node) else { continue };
             if counts && horizon > seat.closed {
                 seat.closed = horizon;

@@ -16,7 +16,7 @@ mod topology;
 
 pub use attention::{Concern, Severity, concerns, is_healthy};
 pub use command::{Command, Refusal};
-pub use hash::StoreKey;
+pub use hash::{Layout, StoreKey};
 pub use liveness::Liveness;
 pub use map::{Delta, Duty, Node, NodeId, ShardMap};
 pub use plan::plan;

@@ -9,8 +9,10 @@ pub const MAX_SHARDS: u32 = 16_384;
 pub const MAX_NAME_BYTES: usize = 255;
 
 /// Seats on each node when the topology gives no shard count. A restart changes this many views and
-/// reads from twice as many peers, and one moved seat shifts this fraction of a node's load.
+/// reads from up to twice as many peers, and one moved seat shifts this fraction of a node's load.
 pub const SEATS_PER_NODE: u32 = 12;
+/// The fewest shards that a caller can aim at by choosing nullifiers, in a cluster that has as many.
+pub const SHARDS_PER_CELL: u32 = 12;
 
 /// A node that the ledger has not heard from for this long is down.
 pub const SILENCE: Duration = Duration::from_secs(4);

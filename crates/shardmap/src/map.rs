@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Epoch, Sector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, Incarnation, Member, NodeSpec, Refusal, RoundTrip, Seat, Shard, ShardId, Standing,
-    Topology, Version, placement,
+    Command, Incarnation, Layout, Member, NodeSpec, Refusal, RoundTrip, Seat, Shard, ShardId,
+    Standing, Topology, Version, placement,
 };
 
 /// A position in [`ShardMap::nodes`]. Never given to a second name.
@@ -40,10 +40,36 @@ pub struct Node {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardMap {
     pub(crate) version: Version,
-    pub(crate) announced: Epoch,
+    pub(crate) header: Header,
     pub(crate) round_trips: Vec<RoundTrip>,
     pub(crate) nodes: Vec<Node>,
     pub(crate) shards: Vec<Shard>,
+}
+
+/// Both numbers share one integer, where format 1 had the horizon alone. So a map of that format reads
+/// as one cell, and a build that knows no cells cannot read a map with several and misplace nullifiers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u64", into = "u64")]
+pub(crate) struct Header {
+    pub announced: Epoch,
+    cells: u32,
+}
+
+impl From<Header> for u64 {
+    fn from(header: Header) -> Self {
+        u64::from(header.cells.ilog2()) << Epoch::BITS | u64::from(header.announced)
+    }
+}
+
+impl TryFrom<u64> for Header {
+    type Error = &'static str;
+
+    fn try_from(packed: u64) -> Result<Self, Self::Error> {
+        let cells = 1u32.checked_shl((packed >> Epoch::BITS) as u32);
+        let cells = cells.filter(|cells| *cells as usize <= Sector::COUNT);
+        let cells = cells.ok_or("the shard map is in a newer format than this version reads")?;
+        Ok(Self { announced: packed as Epoch, cells })
+    }
 }
 
 /// The entries that changed after version `since`.
@@ -62,7 +88,7 @@ impl ShardMap {
         let shards = topology.shard_count()?;
         let mut map = Self {
             version: 1,
-            announced: 0,
+            header: Header { announced: 0, cells: Layout::of(shards).cells },
             round_trips: topology.round_trips.clone(),
             nodes: Vec::new(),
             shards: Vec::new(),
@@ -100,7 +126,11 @@ impl ShardMap {
 
     /// The horizon that members should work towards closing for (S10).
     pub fn announced_horizon(&self) -> Epoch {
-        self.announced
+        self.header.announced
+    }
+
+    pub fn layout(&self) -> Layout {
+        Layout { shards: self.shard_count(), cells: self.header.cells }
     }
 
     pub fn shard_count(&self) -> u32 {
@@ -175,7 +205,7 @@ impl ShardMap {
         Delta {
             since,
             version: self.version,
-            announced: self.announced,
+            announced: self.header.announced,
             nodes: nodes.map(|(id, node)| (id, node.clone())).collect(),
             shards: shards.map(|(id, shard)| (id, shard.clone())).collect(),
         }
@@ -186,7 +216,8 @@ impl ShardMap {
         if !(delta.since..delta.version).contains(&self.version) {
             return None;
         }
-        let mut map = Self { version: delta.version, announced: delta.announced, ..self.clone() };
+        let header = Header { announced: delta.announced, ..self.header };
+        let mut map = Self { version: delta.version, header, ..self.clone() };
         for (id, node) in delta.nodes {
             if id.0 as usize == map.nodes.len() {
                 map.nodes.push(node);

@@ -1,4 +1,5 @@
-//! Where seats go: across regions first, evenly second, and with a majority near the gateways third.
+//! Where seats go: across regions first, evenly second, with a majority near the gateways third, and
+//! with neighbouring shards on the same nodes fourth.
 
 use std::collections::BTreeSet;
 
@@ -65,10 +66,34 @@ pub(crate) fn initial(map: &ShardMap, shards: usize, replicas: usize) -> Vec<Vec
         placed.push(nodes);
     }
     shorten_waits(&regions, &mut placed);
+    (0..regions.millis.len()).for_each(|region| gather(&regions, region, &mut placed));
     placed
 }
 
-/// Breaks ties differently for each shard, so that a lost node's seats are copied from many peers.
+/// Deals a region's seats out again, so that each of its nodes has one run of neighbouring shards.
+/// Every shard keeps its regions, and every node its load.
+fn gather(regions: &Regions, region: usize, placed: &mut [Vec<NodeId>]) {
+    let mut seats = Vec::new();
+    let mut holders = Vec::new();
+    for (shard, nodes) in placed.iter().enumerate() {
+        let here = nodes.iter().enumerate().filter(|(_, node)| regions.of(**node) == region);
+        for (nth, (seat, node)) in here.enumerate() {
+            seats.push((nth, shard, seat));
+            holders.push(*node);
+        }
+    }
+    // A shard's second seat in this region comes after all the first ones, and so goes to another node.
+    seats.sort_unstable();
+    holders.sort_unstable();
+    let dealt = seats.iter().zip(holders);
+    let distinct: BTreeSet<_> = dealt.clone().map(|((_, shard, _), node)| (shard, node)).collect();
+    // That can fail only where a few nodes hold most shards each, and then there is nothing to gain.
+    if distinct.len() == seats.len() {
+        dealt.for_each(|(&(_, shard, seat), node)| placed[shard][seat] = node);
+    }
+}
+
+/// Breaks ties differently for each shard.
 pub(crate) fn scatter(shard: usize, node: NodeId) -> u64 {
     let mixed = ((shard as u64) << 32 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9)

@@ -1,11 +1,13 @@
 //! The controller's decisions: which seats to move next.
 
+use std::collections::BTreeSet;
+
 use crate::limits::{COPIES_PER_NODE, MOVES_PER_PLAN};
 use crate::placement::{Regions, scatter};
 use crate::{Command, Duty, Liveness, NodeId, Shard, ShardId, ShardMap, Standing};
 
 /// The next moves, at most one a shard: off dead and draining nodes first, then across regions, then
-/// towards even loads. Call it again as they finish. [`ShardMap::apply`] checks the fault budget
+/// towards even loads. Seats go to nodes that hold neighbouring shards where they can. Call it again as they finish. [`ShardMap::apply`] checks the fault budget
 /// again, so a plan made from a stale map is harmless.
 pub fn plan(map: &ShardMap, liveness: &Liveness) -> Vec<Command> {
     let mut planner = Planner::new(map, liveness);
@@ -26,7 +28,7 @@ pub fn plan(map: &ShardMap, liveness: &Liveness) -> Vec<Command> {
     }
     // Tidying uses up fault budget too, so it waits until nothing else is wrong or under way.
     if at_rest {
-        map.shards().for_each(|(id, shard)| planner.improve(id, shard));
+        planner.improve(map);
     }
     planner.moves
 }
@@ -37,6 +39,10 @@ struct Planner<'a> {
     /// Nodes that can take seats.
     targets: Vec<NodeId>,
     loads: Vec<usize>,
+    /// The load that every target would have, rounded down, if all were even.
+    fair_load: usize,
+    /// The middle one of each node's shards.
+    centres: Vec<Option<ShardId>>,
     copies: Vec<usize>,
     moves: Vec<Command>,
 }
@@ -47,13 +53,24 @@ impl<'a> Planner<'a> {
         for seat in map.shards.iter().flat_map(|shard| &shard.seats) {
             copies[seat.member.node.0 as usize] += usize::from(seat.standing == Standing::Copying);
         }
-        let targets = map
+        let targets: Vec<NodeId> = map
             .nodes()
             .filter(|(id, n)| n.duty == Duty::Serving && n.incarnation > 0 && liveness.is_up(*id))
             .map(|(id, _)| id)
             .collect();
         let (regions, loads) = (Regions::new(map), map.loads());
-        Self { liveness, regions, targets, loads, copies, moves: Vec::new() }
+        let fair_load = loads.iter().sum::<usize>() / targets.len().max(1);
+        let mut held = vec![Vec::new(); map.nodes.len()];
+        for (id, shard) in map.shards() {
+            shard.nodes().for_each(|node| held[node.0 as usize].push(id));
+        }
+        let centres = held.iter().map(|shards| shards.get(shards.len() / 2).copied()).collect();
+        Self { liveness, regions, targets, loads, fair_load, centres, copies, moves: Vec::new() }
+    }
+
+    /// The farther a seat is from its node's others, the more gateways must write to that node.
+    fn distance(&self, shard: ShardId, node: NodeId) -> i64 {
+        self.centres[node.0 as usize].map_or(0, |centre| centre.0.abs_diff(shard.0).into())
     }
 
     fn load(&self, node: NodeId) -> usize {
@@ -76,13 +93,15 @@ impl<'a> Planner<'a> {
         let others: Vec<NodeId> = shard.nodes().filter(|node| *node != from).collect();
         let crowd = |node: NodeId| self.regions.held(&others, self.regions.of(node));
         let free = || self.targets.iter().copied().filter(|node| shard.seat_of(*node).is_none());
-        let least = free().map(|node| (crowd(node), self.load(node))).min()?;
+        // All nodes that are short of their share count as equally light.
+        let need = |node| (crowd(node), self.fair_load.max(self.load(node) + 1));
+        let least = free().map(need).min()?;
         let rank = |node: &NodeId| {
             let wait = self.regions.wait(&[&others[..], &[*node]].concat());
-            (self.copies[node.0 as usize], wait, scatter(id.0 as usize, *node))
+            let distance = self.distance(id, *node);
+            (self.copies[node.0 as usize], wait, distance, scatter(id.0 as usize, *node))
         };
-        let to =
-            free().filter(|node| (crowd(*node), self.load(*node)) == least).min_by_key(rank)?;
+        let to = free().filter(|node| need(*node) == least).min_by_key(rank)?;
         Some((least.0, to))
     }
 
@@ -92,16 +111,27 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Each such move lowers crowding, or else the spread of loads, so they come to an end.
-    fn improve(&mut self, id: ShardId, shard: &Shard) {
-        let nodes: Vec<NodeId> = shard.nodes().collect();
-        let mut busiest_first = nodes.clone();
-        busiest_first.sort_by_key(|node| std::cmp::Reverse(self.load(*node)));
-        for from in busiest_first {
-            let Some((crowd, to)) = self.best_target(id, shard, from) else { return };
-            let before = self.regions.held(&nodes, self.regions.of(from)) - 1;
-            if (crowd, self.load(to) + 1) < (before, self.load(from)) {
-                return self.propose(id, from, to);
+    /// Each such move lowers crowding, or else the spread of loads, so they come to an end. Those that
+    /// bring a seat nearest to its neighbours go first.
+    fn improve(&mut self, map: &ShardMap) {
+        let mut candidates = Vec::new();
+        for (id, shard) in map.shards() {
+            let nodes: Vec<NodeId> = shard.nodes().collect();
+            for &from in &nodes {
+                let Some((crowd, to)) = self.best_target(id, shard, from) else { continue };
+                let before = self.regions.held(&nodes, self.regions.of(from)) - 1;
+                let is_spare = self.load(from) > self.fair_load;
+                let nearer = self.distance(id, from) - self.distance(id, to);
+                if crowd <= before {
+                    candidates.push((crowd < before, is_spare, nearer, id, from, to));
+                }
+            }
+        }
+        candidates.sort_unstable();
+        let mut moved = BTreeSet::new();
+        for (uncrowds, _, _, id, from, to) in candidates.into_iter().rev() {
+            if (uncrowds || self.load(to) + 1 < self.load(from)) && moved.insert(id) {
+                self.propose(id, from, to);
             }
         }
     }

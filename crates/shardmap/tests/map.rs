@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use proptest::prelude::*;
-use quietmeter_protocol::{Element, Nullifier};
+use quietmeter_protocol::{Element, Nullifier, Sector};
 use quietmeter_shardmap::{
-    Command, Liveness, Member, NodeId, NodeSpec, Refusal, RoundTrip, Severity, Shard, ShardId,
-    ShardMap, Standing, StoreKey, Topology, concerns, is_healthy, majority, plan,
+    Command, Layout, Liveness, Member, NodeId, NodeSpec, Refusal, RoundTrip, Severity, Shard,
+    ShardId, ShardMap, Standing, StoreKey, Topology, concerns, is_healthy, majority, plan,
 };
 
 const FIRST: ShardId = ShardId(0);
@@ -292,12 +292,76 @@ fn a_bad_topology_names_its_cause() {
 fn the_key_spreads_chosen_nullifiers_evenly() {
     let shards = |key: u8| {
         let key = StoreKey::new(&[key; 32]);
-        (0..12_000).map(move |n| key.shard_of(&Nullifier(Element::from(n << 20)), 12))
+        (0..12_000).map(move |n| key.shard_of(&Nullifier(Element::from(n << 20)), Layout::of(12)))
     };
     let mut counts = [0; 12];
     shards(1).for_each(|shard| counts[shard.0 as usize] += 1);
     assert!(spread(&counts) < 200, "{counts:?}");
     assert!(shards(1).ne(shards(2)));
+}
+
+/// The nodes that a gateway writes to, on average, when it is sent one of eight runs of sectors.
+fn nodes_per_run(map: &ShardMap) -> usize {
+    let key = StoreKey::new(&[1; 32]);
+    let mut reached = BTreeSet::new();
+    for nullifier in (0..20_000).map(|n| Nullifier(Element::from(n << 10))) {
+        let shard = map.shard(key.shard_of(&nullifier, map.layout())).unwrap();
+        reached.extend(shard.nodes().map(|node| (nullifier.sector().run_among(8), node)));
+    }
+    reached.len() / 8
+}
+
+#[test]
+fn a_run_of_sectors_stays_on_few_nodes_through_repairs_and_growth() {
+    let mut map = running(&topology(204, 6, 3));
+    let founded = nodes_per_run(&map);
+    for (number, lost) in (204..224).zip((0..).step_by(7)) {
+        settle(&mut map, &dead([lost]));
+        map.apply(&Command::Drain(NodeId(lost))).unwrap();
+        map.apply(&Command::Add(spec(number, lost as usize % 6))).unwrap();
+        start(&mut map, NodeId(number as u32));
+        settle(&mut map, &dead([]));
+    }
+    let repaired = nodes_per_run(&map);
+    for number in 224..428 {
+        map.apply(&Command::Add(spec(number, number % 6))).unwrap();
+        start(&mut map, NodeId(number as u32));
+    }
+    let moves = settle(&mut map, &dead([]));
+    let doubled = nodes_per_run(&map);
+    println!("{founded} nodes, {repaired} after repairs, {doubled} after {moves} moves to double");
+    // An eighth of the nodes would be 26, and then 51.
+    assert!(founded <= 32 && repaired <= 45 && doubled <= 90);
+}
+
+#[test]
+fn sectors_load_shards_evenly_and_one_sector_is_spread_over_a_whole_cell() {
+    let key = StoreKey::new(&[1; 32]);
+    for shards in [12, 25, 100, 816, 2_000] {
+        let mut counts = vec![0; shards as usize];
+        let mut of_sector = vec![BTreeSet::new(); Sector::COUNT];
+        for nullifier in (0..1000 * u64::from(shards)).map(|n| Nullifier(Element::from(n << 10))) {
+            let shard = key.shard_of(&nullifier, Layout::of(shards));
+            counts[shard.0 as usize] += 1;
+            of_sector[nullifier.sector().number()].insert(shard);
+        }
+        assert!(counts.iter().all(|count| (860..1140).contains(count)), "{shards} shards");
+        assert!(of_sector.iter().all(|reached| reached.len() >= 12), "{shards} shards");
+    }
+}
+
+#[test]
+fn a_build_that_knows_no_cells_reads_only_maps_with_one() {
+    // How a map began in format 1: its version, then the announced horizon.
+    type Format1 = (u64, u32);
+    let encoded = |nodes| {
+        let mut map = ShardMap::found(&topology(nodes, 3, 3)).unwrap();
+        map.apply(&Command::AnnounceHorizon(u32::MAX)).unwrap();
+        let bytes = postcard::to_stdvec(&map).unwrap();
+        assert_eq!(postcard::from_bytes::<ShardMap>(&bytes).unwrap(), map);
+        (map.layout().cells, postcard::from_bytes::<Format1>(&bytes).ok().map(|(_, next)| next))
+    };
+    assert_eq!([3, 6, 204].map(encoded), [(1, Some(u32::MAX)), (2, None), (64, None)]);
 }
 
 proptest! {

@@ -9,7 +9,7 @@ use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
 use quietmeter_register::{
     Coordinator, Effect, Job, Locator, Outcome, Permit, Reply, ShardAudit, Tick, Unavailable,
 };
-use quietmeter_shardmap::{ShardId, ShardMap};
+use quietmeter_shardmap::{Layout, ShardId, ShardMap};
 use quietmeter_transport::{Load, Rest};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
@@ -49,7 +49,7 @@ pub struct Driver {
     mesh: Mesh<Reply>,
     clock: Clock,
     locator: Locator,
-    shards: u32,
+    layout: Layout,
     last_job: Job,
     waiters: FxHashMap<Job, Waiter>,
     effects: Vec<Effect>,
@@ -75,7 +75,7 @@ impl Driver {
             mesh: Mesh::new(credentials),
             clock: Clock::start(),
             locator: Locator::new(&store_key),
-            shards: map.shard_count(),
+            layout: map.layout(),
             last_job: 0,
             waiters: FxHashMap::default(),
             effects: Vec::new(),
@@ -169,12 +169,12 @@ impl Driver {
         let job = self.last_job;
         let waiter = match command {
             Command::Claim(claim, _room, responder) => {
-                let slot = self.locator.slot(&claim.nullifier, self.shards);
+                let slot = self.locator.slot(&claim.nullifier, self.layout);
                 self.coordinator.claim(tick, job, slot, (&claim).into());
                 Waiter::Claim { claim, responder, _room }
             }
             Command::LookUp(nullifier, epochs, _room, responder) => {
-                let slot = self.locator.slot(&nullifier, self.shards);
+                let slot = self.locator.slot(&nullifier, self.layout);
                 self.coordinator.look_up(tick, job, slot, epochs);
                 Waiter::LookUp { nullifier, responder, _room }
             }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use quietmeter_register::Locator;
-use quietmeter_shardmap::{NodeSpec, Topology};
+use quietmeter_shardmap::{Layout, NodeSpec, Topology};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::traffic::{Call, Ending};
@@ -146,7 +146,7 @@ async fn measure(
         sleep(Duration::from_millis(500)).await;
         let locator = Locator::new(&STORE_KEY);
         let keys =
-            calls.iter().filter(has_won).map(|call| locator.slot(&call.claim.nullifier, 1).key);
+            calls.iter().filter(has_won).map(|call| locator.slot(&call.claim.nullifier, Layout::of(1)).key);
         raft::check_logs(options, directory, &keys.collect::<Vec<_>>())?;
     }
 

@@ -6,12 +6,13 @@ use anyhow::Result;
 use quietmeter::operator::Operator;
 use quietmeter_deploy::Bundle;
 use quietmeter_protocol::Nullifier;
-use quietmeter_shardmap::{Shard, StoreKey};
+use quietmeter_shardmap::{Layout, Shard, StoreKey};
 
 use super::balancer::Gateway;
 
 pub struct Distances {
     key: StoreKey,
+    layout: Layout,
     /// By gateway, then by shard.
     trips: Vec<Vec<Duration>>,
 }
@@ -41,11 +42,14 @@ impl Distances {
             map.shards().map(|(_, shard)| to_majority(&gateway.node.region, shard)).collect()
         };
         let key = Bundle::open(&cluster.bundle_path(&gateways[0].node.name))?.store_key()?;
-        Ok(Some(Self { key: StoreKey::new(&key), trips: gateways.iter().map(from).collect() }))
+        Ok(Some(Self {
+            key: StoreKey::new(&key),
+            layout: map.layout(),
+            trips: gateways.iter().map(from).collect(),
+        }))
     }
 
     pub fn round_trip(&self, gateway: usize, nullifier: &Nullifier) -> Duration {
-        let trips = &self.trips[gateway];
-        trips[self.key.shard_of(nullifier, trips.len() as u32).0 as usize]
+        self.trips[gateway][self.key.shard_of(nullifier, self.layout).0 as usize]
     }
 }

@@ -11,6 +11,7 @@ use quietmeter_disk::{Config, Disk};
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_protocol::{Element, Money};
 use quietmeter_register::{Key, Locator, Settlement, Storage};
+use quietmeter_shardmap::Layout;
 use quietmeter_wallet::{Request, Wallet};
 use rand::seq::SliceRandom;
 
@@ -123,14 +124,15 @@ async fn only_a_live_log_pairs_one_wallets_records() -> Result<()> {
     stop_time(&mut testbed);
     let (mut owners, bundle) = (BTreeMap::new(), testbed.operator.cluster.bundle_path("gateway-0"));
     let locator = Locator::new(&*Bundle::open(&bundle)?.store_key()?);
-    let mut note = |wallets: &[(Wallet, Recording)], alone| {
-        for (wallet, (_, sent)) in wallets.iter().enumerate() {
-            let spends = sent.take().into_iter().filter_map(|connection| connection.spend());
-            owners.extend(
-                spends.map(|it| (locator.slot(&it.claim.nullifier, 1).key, (wallet, alone))),
-            );
-        }
-    };
+    let mut note =
+        |wallets: &[(Wallet, Recording)], alone| {
+            for (wallet, (_, sent)) in wallets.iter().enumerate() {
+                let spends = sent.take().into_iter().filter_map(|connection| connection.spend());
+                owners.extend(spends.map(|it| {
+                    (locator.slot(&it.claim.nullifier, Layout::of(1)).key, (wallet, alone))
+                }));
+            }
+        };
     for (wallet, _) in &wallets {
         work(wallet).await?;
     }

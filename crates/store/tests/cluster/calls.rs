@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quietmeter_protocol::{Money, Refund};
 use quietmeter_register::{Locator, Question, Reply, Request};
-use quietmeter_shardmap::ShardId;
+use quietmeter_shardmap::{Layout, ShardId};
 use quietmeter_store_client::wire::{Frame, PROTOCOL};
 use quietmeter_store_client::{ClaimOutcome, LookUp, Unavailable};
 use quietmeter_transport::{Endpoint, Role, connect};
@@ -126,7 +126,7 @@ async fn a_flood_is_refused_as_overload_and_settling_goes_on() {
 async fn a_certificate_gives_only_its_roles_rights() {
     let cluster = Cluster::start(Plan::default()).await;
     let claim = fresh_claim(1);
-    let slot = Locator::new(&[0; 32]).slot(&claim.nullifier, 1);
+    let slot = Locator::new(&[0; 32]).slot(&claim.nullifier, Layout::of(1));
     let write = Request::Ask { tag: 1, slot, question: Question::Claim((&claim).into()) };
     let audit = Request::Audit { tag: 2, shard: ShardId(0) };
     let address = cluster.stores[0].spec.address.clone();

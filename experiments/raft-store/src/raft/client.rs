@@ -9,6 +9,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use quietmeter_protocol::Claim;
 use quietmeter_register::{Locator, Slot, Terms};
+use quietmeter_shardmap::Layout;
 use quietmeter_transport::{Backoff, Credentials, Endpoint, Load, Rest, Sender, connect};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -197,7 +198,7 @@ impl Gateway for Client {
     fn claim_all(&self, claims: &[Claim]) -> Vec<BoxFuture<'static, Outcome>> {
         let begin = |claim: &Claim| {
             let (nullifier, jobs) = (claim.nullifier, self.jobs.clone());
-            let slot = self.locator.slot(&nullifier, self.shards);
+            let slot = self.locator.slot(&nullifier, Layout::of(self.shards));
             let operation = Operation::Claim(slot.key, rand::random(), Terms::from(claim));
             let (claiming, answer) = job(slot, operation, CLAIM_WITHIN);
             let settle = move |charge| {
