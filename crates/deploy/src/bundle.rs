@@ -18,6 +18,16 @@ use crate::{CredentialFiles, Node, NodeRole, Secret, Seed, Tls, Topology, field,
 const SETTINGS: &str = "node.toml";
 const PRICES: &str = "prices.toml";
 const BACKEND_KEY: &str = "backend.key";
+const BACKEND_CA: &str = "backend.pem";
+const TLS_CHAIN: &str = "tls.pem";
+const TLS_KEY: &str = "tls.key";
+
+/// Every file that some bundle holds, but for its settings.
+fn contents() -> impl Iterator<Item = &'static str> {
+    let keys = [Secret::Refund.file(), Secret::Head.file(), BACKEND_KEY, TLS_KEY];
+    let public = [DEPLOYMENT, PROVING_KEY, PRICES, BACKEND_CA, TLS_CHAIN];
+    keys.into_iter().chain(CredentialFiles::NAMES).chain(public)
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,7 +61,12 @@ impl Bundle {
         authority: &Authority,
         node: &Node,
     ) -> Result<()> {
-        let copy = |from: &Path, name: &str| {
+        let mut written = Vec::new();
+        if node.role != NodeRole::Backend {
+            written.extend(CredentialFiles::NAMES);
+        }
+        let mut copy = |from: &Path, name: &'static str| {
+            written.push(name);
             files::write(&directory.join(name), files::read(from)?).map(|()| PathBuf::from(name))
         };
         // A store node only ever sees keyed hashes, so it gets no key that could test a nullifier.
@@ -76,7 +91,7 @@ impl Bundle {
             node.backend_url.get_or_insert_with(|| backend.url.clone());
         }
         if let Some(tls) = &mut node.tls {
-            *tls = Tls { chain: copy(&tls.chain, "tls.pem")?, key: copy(&tls.key, "tls.key")? };
+            *tls = Tls { chain: copy(&tls.chain, TLS_CHAIN)?, key: copy(&tls.key, TLS_KEY)? };
         }
         let meets_backend = matches!(node.role, NodeRole::Gateway | NodeRole::Backend);
         let key_file = backend.key_file.as_ref().filter(|_| meets_backend);
@@ -87,13 +102,28 @@ impl Bundle {
             replace_after: topology.store.replace_after,
             scrub_interval: topology.store.scrub_interval,
             backend_key_header: backend.key_header.clone().filter(|_| meets_backend),
-            backend_ca: ca_file.map(|file| copy(file, "backend.pem")).transpose()?,
+            backend_ca: ca_file.map(|file| copy(file, BACKEND_CA)).transpose()?,
             simulate: backend.simulate.clone().filter(|_| node.role == NodeRole::Backend),
             backend_key: key_file.map(|file| copy(file, BACKEND_KEY)).transpose()?,
             node,
             ledger: topology.ledger_peers(),
         };
-        files::write(&directory.join(SETTINGS), toml::to_string(&settings)?)
+        files::write(&directory.join(SETTINGS), toml::to_string(&settings)?)?;
+        // The name may have had another role before, or other settings.
+        files::remove(directory, contents().filter(|name| !written.contains(name)))
+    }
+
+    /// Deletes the bundles under `nodes` whose nodes have left the topology, secrets and all.
+    pub(crate) fn remove_retired(nodes: &Path, topology: &Topology) -> Result<()> {
+        for directory in files::subdirectories(nodes)? {
+            let Ok(bundle) = Self::open(&directory) else { continue };
+            let name = &*bundle.settings.node.name;
+            if directory.ends_with(name) && topology.node(name).is_err() {
+                // The settings go last, so that an interrupted run leaves what the next one finds.
+                files::remove(&directory, contents().chain([SETTINGS]))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn open(directory: &Path) -> Result<Self> {

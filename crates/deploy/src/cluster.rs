@@ -9,9 +9,10 @@ use quietmeter_shardmap::ShardMap;
 use quietmeter_transport::{Credentials, Role};
 
 use crate::keys::{self, DEPLOYMENT};
-use crate::{Bundle, CredentialFiles, Topology, bundle, files};
+use crate::{Bundle, CredentialFiles, Topology, bundle, files, routing};
 
 const FOUNDED: &str = "founded";
+const NODES: &str = "nodes";
 
 #[derive(Clone)]
 pub struct Cluster {
@@ -25,7 +26,8 @@ impl Cluster {
         directory.join("topology.toml")
     }
 
-    /// Makes the keys if the directory has none, and then every bundle, with fresh certificates.
+    /// Makes the keys if the directory has none, and then every bundle, with fresh certificates,
+    /// and each region's routing. It deletes what an earlier topology needed and this one does not.
     ///
     /// Whoever keeps `trapdoor` can prove anything to this deployment. Only the lab passes one.
     pub fn provision(directory: &Path, trapdoor: Option<&Trapdoor>) -> Result<Self> {
@@ -36,7 +38,7 @@ impl Cluster {
         if !directory.join(DEPLOYMENT).exists() {
             // New keys over old ones would void every deposit.
             ensure!(
-                !directory.join("nodes").exists() && !directory.join(FOUNDED).exists(),
+                !directory.join(NODES).exists() && !directory.join(FOUNDED).exists(),
                 "{} is missing, yet bundles were made here: copy it back from one of them",
                 directory.join(DEPLOYMENT).display()
             );
@@ -61,6 +63,8 @@ impl Cluster {
                 node,
             )?;
         }
+        Bundle::remove_retired(&directory.join(NODES), &topology)?;
+        routing::write(&cluster.routing_path(""), &topology)?;
         Ok(cluster)
     }
 
@@ -80,7 +84,12 @@ impl Cluster {
     }
 
     pub fn bundle_path(&self, node: &str) -> PathBuf {
-        self.directory.join("nodes").join(node)
+        self.directory.join(NODES).join(node)
+    }
+
+    /// Where the settings for a region's balancer or DNS are.
+    pub fn routing_path(&self, region: &str) -> PathBuf {
+        self.directory.join("routing").join(region)
     }
 
     /// The credentials of [`Role::Operator`] or [`Role::Billing`].

@@ -15,11 +15,11 @@ pub struct CredentialFiles {
 }
 
 impl CredentialFiles {
+    pub(crate) const NAMES: [&str; 2] = ["authority.pem", "identity.pem"];
+
     pub(crate) fn at(directory: &Path) -> Self {
-        Self {
-            authority: directory.join("authority.pem"),
-            identity: directory.join("identity.pem"),
-        }
+        let [authority, identity] = Self::NAMES.map(|name| directory.join(name));
+        Self { authority, identity }
     }
 
     pub(crate) fn issue(&self, authority: &Authority, name: &str, role: Role) -> Result<()> {

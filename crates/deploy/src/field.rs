@@ -55,6 +55,15 @@ impl Address {
         Self { host: "127.0.0.1".into(), port }
     }
 
+    pub(crate) fn host(&self) -> &str {
+        &self.host
+    }
+
+    /// `None` for a DNS name.
+    pub(crate) fn ip(&self) -> Option<IpAddr> {
+        self.host.trim_matches(['[', ']']).parse().ok()
+    }
+
     pub fn port(&self) -> u16 {
         self.port
     }
@@ -62,8 +71,7 @@ impl Address {
     /// Where a node that is reached at this address listens: on `bind` if given, on loopback if that
     /// is all that was asked for, and otherwise on every interface.
     pub fn listen(&self, bind: Option<IpAddr>) -> String {
-        let literal = self.host.trim_matches(['[', ']']).parse::<IpAddr>().ok();
-        let ip = match (bind, literal) {
+        let ip = match (bind, self.ip()) {
             (Some(ip), _) => ip,
             (None, Some(ip)) if ip.is_loopback() => ip,
             (None, Some(IpAddr::V6(_))) => [0; 16].into(),

@@ -1,9 +1,9 @@
 //! Reading and writing settings, with errors that name the file.
 
 use std::fs;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
@@ -49,4 +49,27 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
         fs::File::open(directory)?.sync_all()
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Deletes those of `names` that exist, and then the directory if that has emptied it. Whatever else
+/// an operator keeps there, such as a node's data, stays.
+pub(crate) fn remove<'a>(directory: &Path, names: impl IntoIterator<Item = &'a str>) -> Result<()> {
+    for path in names.into_iter().map(|name| directory.join(name)) {
+        if let Err(cause) = fs::remove_file(&path)
+            && cause.kind() != ErrorKind::NotFound
+        {
+            return Err(cause).with_context(|| format!("cannot delete {}", path.display()));
+        }
+    }
+    let _ = fs::remove_dir(directory);
+    Ok(())
+}
+
+/// Links are left out, since one may be another name for a directory that is in use.
+pub(crate) fn subdirectories(directory: &Path) -> Result<Vec<PathBuf>> {
+    let list = || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect();
+    let paths: std::io::Result<Vec<_>> = list();
+    let mut paths = paths.with_context(|| format!("cannot list {}", directory.display()))?;
+    paths.retain(|path| path.is_dir() && !path.is_symlink());
+    Ok(paths)
 }

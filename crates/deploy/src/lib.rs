@@ -8,6 +8,7 @@ mod credentials;
 mod field;
 pub mod files;
 mod keys;
+mod routing;
 mod topology;
 
 pub use bundle::{Bundle, NodeSettings};

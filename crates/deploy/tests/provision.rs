@@ -71,6 +71,48 @@ fn bundles_hold_only_their_roles_secrets_and_keys_are_made_once() {
 }
 
 #[test]
+fn secrets_go_when_their_node_or_its_role_does() {
+    let directory = directory(&sample());
+    let cluster = Cluster::provision(directory.path(), None).unwrap();
+    let provision = |topology: &str| {
+        fs::write(Cluster::topology_path(directory.path()), topology).unwrap();
+        Cluster::provision(directory.path(), None).unwrap();
+    };
+    let west = cluster.bundle_path("gateway-west");
+    provision(&sample().replace("west\"\nrole = \"gateway", "west\"\nrole = \"store"));
+    assert_eq!(listing(&west), "authority.pem deployment.json identity.pem node.toml");
+    assert_eq!(listing(&cluster.routing_path("")), "east");
+
+    provision(&sample());
+    let (data, alias) = (cluster.bundle_path("store-west").join("data"), cluster.bundle_path("a"));
+    quietmeter_deploy::files::write(&data, "not provision's").unwrap();
+    std::os::unix::fs::symlink("gateway-east", &alias).unwrap();
+    provision(&sample().replace("gateway-west", "gateway-w").replace("store-west", "store-w"));
+    assert!(!west.exists() && cluster.bundle_path("gateway-w").join("refund.key").exists());
+    assert_eq!(listing(&cluster.bundle_path("store-west")), "data");
+    assert!(alias.join("refund.key").exists());
+}
+
+#[test]
+fn dns_records_give_each_gateway_of_a_region_one_run_of_sectors() {
+    let gateway = |name: &str, host: &str| {
+        format!(
+            "[[nodes]]\nname = '{name}'\nrole = 'gateway'\nregion = 'east'\n\
+             address = '{host}:8080'\nadmin = '{host}:9100'\n"
+        )
+    };
+    let directory = directory(&(sample() + &gateway("b", "192.0.2.1") + &gateway("a", "[::2]")));
+    let cluster = Cluster::provision(directory.path(), None).unwrap();
+    let zone = fs::read_to_string(cluster.routing_path("east").join("sectors.zone")).unwrap();
+    let runs =
+        [(0..22, "CNAME gateway-east.internal."), (22..43, "A 192.0.2.1"), (43..64, "AAAA ::2")];
+    let expected = runs.into_iter().flat_map(|(sectors, record)| {
+        sectors.map(move |sector| format!("g{sector:02} 60 IN {record} ; port 8080"))
+    });
+    assert!(zone.lines().filter(|line| !line.starts_with(';')).eq(expected), "{zone}");
+}
+
+#[test]
 fn an_empty_key_file_is_refused() {
     let directory = directory(&sample());
     fs::write(directory.path().join("backend.key"), "\u{feff}\r\n").unwrap();

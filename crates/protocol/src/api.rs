@@ -24,6 +24,8 @@ pub const BUILT_IN_PATH: &str = "/quietmeter/v1/noop";
 
 /// The header or trailer that carries a refund ticket.
 pub const REFUND_HEADER: &str = "quietmeter-refund";
+/// With the value 1, asks a balancer for any gateway but that of the spend's sector.
+pub const DETOUR_HEADER: &str = "quietmeter-detour";
 /// How the comment line that carries a refund ticket in an event stream begins.
 pub const REFUND_COMMENT: &str = ": quietmeter-refund ";
 

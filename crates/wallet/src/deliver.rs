@@ -4,10 +4,10 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::{Response, StatusCode};
+use http::{HeaderValue, Response, StatusCode};
 use hyper::body::Incoming;
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::api::{Code, ErrorDetail};
+use quietmeter_protocol::api::{Code, DETOUR_HEADER, ErrorDetail};
 use quietmeter_protocol::{Claim, Money, RefundTicket, Spend};
 use tokio::time::sleep;
 
@@ -133,12 +133,13 @@ impl Delivery<'_> {
     async fn run(&mut self) -> Result<Outcome> {
         let (wallet, mut began) = (self.wallet, Instant::now());
         let sent = Sent { ticket: self.draft.ticket, claim: self.spend.claim };
+        let mut offered_to = Vec::new();
         loop {
             let (mut causes, mut refused, mut pause) = (Vec::new(), None, limits::LOOK_AGAIN);
-            for gateway in wallet.gateways.shuffled() {
+            for (gateway, within) in wallet.gateways.for_spend(sent.claim.nullifier) {
                 // The disk and the handshake take their time side by side.
                 let (saved, connection) =
-                    tokio::join!(self.save(), wallet.gateways.connect(gateway));
+                    tokio::join!(self.save(), wallet.gateways.connect(gateway, within));
                 if !saved? {
                     return Ok(Outcome::Overtaken);
                 }
@@ -150,7 +151,11 @@ impl Delivery<'_> {
                     }
                 };
                 self.stage = self.stage.max(Stage::Refused);
-                let ticket = match self.offer(gateway, connection).await {
+                // A balancer would otherwise send each repeat to the gateway that let it down.
+                let detour =
+                    offered_to.iter().filter(|to| **to == &gateway.address).count() % 2 == 1;
+                offered_to.push(&gateway.address);
+                let ticket = match self.offer(gateway, connection, detour).await {
                     Heard::Answer(reply) => return Ok(Outcome::Answered(reply, sent)),
                     Heard::Spent(ticket) => {
                         self.stage = Stage::InDoubt;
@@ -250,12 +255,16 @@ impl Delivery<'_> {
         note.await
     }
 
-    async fn offer(&self, gateway: &Gateway, connection: Connection) -> Heard {
+    async fn offer(&self, gateway: &Gateway, connection: Connection, detour: bool) -> Heard {
+        let mut request = self.request.to_http(Some(&self.spend));
+        if detour {
+            request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
+        }
         // While this call runs, a proof can be prepared on another lane for the next.
         self.wallet.desk.notify();
         let reply = tokio::select! {
             biased;
-            reply = connection.send(self.request.to_http(Some(&self.spend))) => reply,
+            reply = connection.send(request) => reply,
             cause = self.watch(gateway) => Err(cause.to_owned()),
         };
         match reply {

@@ -1,5 +1,6 @@
 //! The unpaid requests that a wallet makes, and the choice of gateway for every request.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
 use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail, REFUND_HEADER, REFUNDS_PATH};
-use quietmeter_protocol::{Epoch, Nullifier, RefundTicket};
+use quietmeter_protocol::{Epoch, Nullifier, RefundTicket, Sector};
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
@@ -22,7 +23,8 @@ use crate::net::{Address, Connection, Connector, describe};
 
 pub(crate) struct Gateway {
     pub address: Address,
-    failed_at: Mutex<Option<Instant>>,
+    /// Shared by all the names of one URL.
+    failed_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Gateway {
@@ -34,7 +36,8 @@ impl Gateway {
 }
 
 pub(crate) struct Gateways {
-    all: Vec<Gateway>,
+    /// For each URL its one gateway, or a gateway for each sector.
+    urls: Vec<Vec<Gateway>>,
     connector: Connector,
     hedge: Duration,
 }
@@ -78,26 +81,55 @@ impl Gateways {
         if route.gateways.is_empty() {
             return Err(Error::Input("name at least one gateway's URL".into()));
         }
-        let gateway = |url: &String| {
-            Address::parse(url).map(|address| Gateway { address, failed_at: Mutex::new(None) })
+        let names = |url: &String| {
+            let failed_at = Arc::default();
+            let gateway = |address| Gateway { address, failed_at: Arc::clone(&failed_at) };
+            Ok(Address::all_of(url)?.into_iter().map(gateway).collect())
         };
-        let all = route.gateways.iter().map(gateway).collect::<Result<_>>()?;
+        let urls = route.gateways.iter().map(names).collect::<Result<_>>()?;
         let hedge = if route.socks5.is_some() { limits::PROXIED_HEDGE } else { limits::HEDGE };
-        Ok(Self { all, connector: Connector::new(route)?, hedge })
+        Ok(Self { urls, connector: Connector::new(route)?, hedge })
     }
 
     /// In random order, since a favourite would mark this wallet's calls. Failed ones come last.
     pub fn shuffled(&self) -> Vec<&Gateway> {
-        let mut gateways: Vec<_> = self.all.iter().collect();
-        gateways.shuffle(&mut rand::rng());
-        gateways.sort_by_cached_key(|gateway| {
-            gateway.failed_at.lock().filter(|at| at.elapsed() < limits::SHUNNED)
-        });
-        gateways
+        self.in_order(None).into_iter().map(|(gateway, _)| gateway).collect()
     }
 
-    pub async fn connect(&self, to: &Gateway) -> Result<Connection, String> {
-        self.connector.connect(&to.address).await
+    /// The same for a spend, with the time that each gets to connect.
+    pub fn for_spend(&self, nullifier: Nullifier) -> Vec<(&Gateway, Duration)> {
+        self.in_order(Some(nullifier.sector()))
+    }
+
+    /// The sector picks a name within a URL, and never the URL: which sectors a gateway got would
+    /// show the length and order of this wallet's list (P2). Its own name is tried even if it has
+    /// just failed, or a provider could mark a wallet's next spends by failing one request.
+    fn in_order(&self, sector: Option<Sector>) -> Vec<(&Gateway, Duration)> {
+        let mut urls: Vec<_> = self.urls.iter().collect();
+        urls.shuffle(&mut rand::rng());
+        urls.sort_by_cached_key(|names| {
+            names[0].failed_at.lock().filter(|at| at.elapsed() < limits::SHUNNED)
+        });
+        let hurried = limits::CONNECT_TIME.min(limits::OWN_SECTOR_HEDGES * self.hedge);
+        let mut order = Vec::new();
+        for names in urls {
+            let own = sector.map(Sector::number).filter(|_| names.len() > 1);
+            let start = rand::random_range(0..names.len());
+            let spread = limits::SECTOR_OFFSETS.iter().take(names.len());
+            let others = spread.map(|by| (start + by) % names.len()).filter(|at| Some(*at) != own);
+            let tries = own.map(|at| (&names[at], hurried)).into_iter();
+            order.extend(
+                tries.chain(others.map(|at| (&names[at], limits::CONNECT_TIME))).enumerate(),
+            );
+        }
+        // Every URL's first name comes before any second one, since a whole region may be down.
+        order.sort_by_key(|(round, _)| *round);
+        order.into_iter().map(|(_, next)| next).collect()
+    }
+
+    pub async fn connect(&self, to: &Gateway, within: Duration) -> Result<Connection, String> {
+        let in_time = timeout(within, self.connector.connect(&to.address)).await;
+        in_time.unwrap_or_else(|_| Err("connecting timed out".into()))
     }
 
     pub async fn exchange(
@@ -106,7 +138,8 @@ impl Gateways {
         request: http::Request<Full<Bytes>>,
         limit: usize,
     ) -> Result<Response<Bytes>, String> {
-        let replied = timeout(limits::READ_TIME, self.connect(with).await?.send(request)).await;
+        let connection = self.connect(with, limits::CONNECT_TIME).await?;
+        let replied = timeout(limits::READ_TIME, connection.send(request)).await;
         let (head, mut body) = replied.map_err(|_| "it did not reply")??.into_parts();
         Ok(Response::from_parts(head, read_body(&mut body, limit).await?))
     }
@@ -231,6 +264,57 @@ impl Gateways {
                     );
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use quietmeter_protocol::Element;
+
+    use super::*;
+
+    fn gateways(urls: &[&str]) -> Gateways {
+        let gateways = urls.iter().map(|url| url.to_string()).collect();
+        Gateways::new(&Route { gateways, socks5: None, ca_pem: None }).unwrap()
+    }
+
+    fn tried(gateways: &Gateways, sector: u8) -> Vec<&str> {
+        let bytes = std::array::from_fn(|at| if at == 1 { sector << 2 } else { 0 });
+        let order = gateways.for_spend(Nullifier(Element::from_bytes(bytes).unwrap()));
+        order.into_iter().map(|(gateway, _)| gateway.address.url.as_str()).collect()
+    }
+
+    #[test]
+    fn a_spend_tries_its_own_sector_and_then_both_halves_whatever_has_failed() {
+        let gateways = gateways(&["http://g{sector}"]);
+        gateways.urls[0][9].failed("it is down");
+        let mut seconds = BTreeSet::new();
+        for _ in 0..5000 {
+            let order = tried(&gateways, 9);
+            assert_eq!(order[0], "http://g09");
+            assert!(!order[1..].contains(&order[0]));
+            assert!(order[1..].iter().any(|url| *url < "http://g32"));
+            assert!(order[1..].iter().any(|url| *url >= "http://g32"));
+            seconds.insert(order[1]);
+        }
+        assert_eq!(seconds.len(), 63);
+        let unpaid = (0..5000).map(|_| &gateways.shuffled()[0].address.url);
+        assert_eq!(unpaid.collect::<BTreeSet<_>>().len(), 64);
+    }
+
+    #[test]
+    fn the_sector_never_chooses_among_urls() {
+        let gateways = gateways(&["http://a", "http://b", "http://c{sector}"]);
+        for sector in 0..64 {
+            let firsts: BTreeSet<_> = (0..200).map(|_| tried(&gateways, sector)[0]).collect();
+            assert!(firsts.into_iter().eq([
+                "http://a",
+                "http://b",
+                &format!("http://c{sector:02}")
+            ]));
         }
     }
 }

@@ -59,6 +59,11 @@ pub const READ_TIME: Duration = Duration::from_secs(10);
 pub const HEDGE: Duration = Duration::from_millis(400);
 /// The same through SOCKS5, where each request may wait for a new circuit.
 pub const PROXIED_HEDGE: Duration = Duration::from_secs(4);
+/// How many such waits a connection to a sector's own name gets, since every spend tries it first.
+pub const OWN_SECTOR_HEDGES: u32 = 5;
+/// Names of one URL with `{sector}` that a request tries, in sectors after a random one. They lie
+/// far apart, so that they are different gateways.
+pub const SECTOR_OFFSETS: [usize; 4] = [0, 32, 16, 48];
 /// How long a gateway that failed is tried last.
 pub const SHUNNED: Duration = Duration::from_secs(30);
 /// The period of the head schedule, unless epochs are very short.

@@ -9,6 +9,7 @@ use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
+use quietmeter_protocol::Sector;
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -20,7 +21,8 @@ use tokio_socks::tcp::Socks5Stream;
 
 use crate::error::{Error, Result};
 use crate::identity::Route;
-use crate::limits;
+
+const SECTOR: &str = "{sector}";
 
 /// A gateway's URL, checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,24 +35,33 @@ pub(crate) struct Address {
 }
 
 impl Address {
-    pub fn parse(url: &str) -> Result<Self> {
-        let bad = |cause: &str| {
+    /// One address, or for a URL that holds `{sector}`, that of each sector in order.
+    pub fn all_of(url: &str) -> Result<Vec<Self>> {
+        let names = if url.contains(SECTOR) { Sector::COUNT } else { 1 };
+        let name = |sector| Self::parse(&url.replace(SECTOR, &format!("{sector:02}")));
+        (0..names).map(name).collect::<Result<_, _>>().map_err(|cause| {
             Error::Input(format!("`{url}` is not a gateway's URL, such as https://host: {cause}"))
-        };
-        let uri: Uri = url.trim().parse().map_err(|_| bad("it cannot be parsed"))?;
+        })
+    }
+
+    fn parse(url: &str) -> Result<Self, &'static str> {
+        if url.contains(['{', '}']) {
+            return Err("the only placeholder is {sector}");
+        }
+        let uri: Uri = url.trim().parse().map_err(|_| "it cannot be parsed")?;
         let (scheme, tls) = match uri.scheme_str() {
             Some(scheme @ ("http" | "https")) => (scheme, scheme == "https"),
-            _ => return Err(bad("it must start with https:// or http://")),
+            _ => return Err("it must start with https:// or http://"),
         };
-        let authority = uri.authority().ok_or_else(|| bad("it has no host"))?;
+        let authority = uri.authority().ok_or("it has no host")?;
         if authority.as_str().contains('@') {
-            return Err(bad("a user name would single out this wallet"));
+            return Err("a user name would single out this wallet");
         }
         if !matches!(uri.path(), "/" | "/v1" | "/v1/") || uri.query().is_some() {
-            return Err(bad("it must have no path, which could single out this wallet"));
+            return Err("it must have no path, which could single out this wallet");
         }
         if authority.port().is_none() && authority.as_str() != authority.host() {
-            return Err(bad("its port is not a number below 65536"));
+            return Err("its port is not a number below 65536");
         }
         // The gateway sees its name in TLS and in `Host`, so every way to type it must give one form.
         let (host, usual) = (authority.host().to_ascii_lowercase(), if tls { 443 } else { 80 });
@@ -61,7 +72,7 @@ impl Address {
             tls,
             host: host.trim_matches(['[', ']']).to_owned(),
             port,
-            authority: authority.parse().map_err(|_| bad("its host is malformed"))?,
+            authority: authority.parse().map_err(|_| "its host is malformed")?,
         })
     }
 }
@@ -114,17 +125,13 @@ impl Connector {
     }
 
     pub async fn connect(&self, to: &Address) -> Result<Connection, String> {
-        let connecting = async {
-            let stream = self.tcp(to).await?;
-            stream.set_nodelay(true).map_err(describe)?;
-            if !to.tls {
-                return handshake(stream, to).await;
-            }
-            let name = ServerName::try_from(to.host.clone()).map_err(describe)?;
-            handshake(self.tls().connect(name, stream).await.map_err(describe)?, to).await
-        };
-        let in_time = tokio::time::timeout(limits::CONNECT_TIME, connecting).await;
-        in_time.unwrap_or_else(|_| Err("connecting timed out".into()))
+        let stream = self.tcp(to).await?;
+        stream.set_nodelay(true).map_err(describe)?;
+        if !to.tls {
+            return handshake(stream, to).await;
+        }
+        let name = ServerName::try_from(to.host.clone()).map_err(describe)?;
+        handshake(self.tls().connect(name, stream).await.map_err(describe)?, to).await
     }
 
     async fn tcp(&self, to: &Address) -> Result<TcpStream, String> {
@@ -177,7 +184,17 @@ mod tests {
         for url in
             ["pay.example", "ftp://a", "https://me@a", "https://a/u/17", "http://a:70000", ""]
         {
-            assert!(matches!(Address::parse(url), Err(Error::Input(_))), "{url}");
+            assert!(matches!(Address::all_of(url), Err(Error::Input(_))), "{url}");
+        }
+    }
+
+    #[test]
+    fn a_sector_is_two_digits_of_the_host_or_port() {
+        let names = Address::all_of("https://G{sector}.example/").unwrap();
+        assert_eq!((names.len(), &*names[7].url), (64, "https://g07.example"));
+        assert_eq!(Address::all_of("http://a:74{sector}").unwrap()[63].port, 7463);
+        for url in ["https://a/{sector}", "https://g{Sector}.a", "http://a:655{sector}"] {
+            assert!(Address::all_of(url).unwrap_err().to_string().contains(url));
         }
     }
 }

@@ -15,6 +15,7 @@ use serde_json::json;
 
 use crate::operator::Operator;
 pub use child::{NodeProcess, Program};
+pub use ports::reserve as reserve_ports;
 pub use shape::Shape;
 
 const POLL: Duration = Duration::from_millis(50);

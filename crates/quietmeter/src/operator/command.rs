@@ -113,7 +113,11 @@ impl Command {
             Self::Provision(at) => {
                 let cluster = Cluster::provision(&at.cluster, None)?;
                 let (count, nodes) = (cluster.topology.nodes.len(), cluster.bundle_path(""));
-                note(format_args!("wrote {count} bundles under {}", nodes.display()));
+                note(format_args!(
+                    "wrote {count} bundles under {}, and each region's routing under {}",
+                    nodes.display(),
+                    cluster.routing_path("").display()
+                ));
                 print(format!("deployment {}", cluster.deployment.id()))
             }
             Self::Found(at) => print(match at.operator()?.found().await? {

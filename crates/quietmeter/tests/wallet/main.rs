@@ -11,6 +11,8 @@ mod provider;
 mod proxy;
 mod relay;
 mod roots;
+mod sectors;
+mod socks;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;

@@ -1,7 +1,6 @@
 //! What a wallet shows a provider, and what it does when a provider tries to single it out.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
 
 use quietmeter::local::Shape;
 use quietmeter_deploy::Bundle;
@@ -11,8 +10,6 @@ use quietmeter_protocol::api::{
 use quietmeter_protocol::{Deployment, Head, Root};
 use quietmeter_wallet::Error;
 use sha2::{Digest, Sha256};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 
 use super::relay::{Act, Relay, spend_in};
 use super::*;
@@ -156,36 +153,6 @@ async fn a_price_table_cannot_switch_off_the_removal_of_fields() -> Result<()> {
     Ok(())
 }
 
-/// A connection as the SOCKS5 proxy saw it.
-struct Tunnel {
-    credentials: Vec<u8>,
-    host: Vec<u8>,
-    client_hello: Vec<u8>,
-}
-
-/// Accepts any user name, and joins every connection to one `port` on loopback.
-async fn tunnel(mut client: TcpStream, port: u16, seen: Arc<Mutex<Vec<Tunnel>>>) -> Result<()> {
-    async fn field(client: &mut TcpStream, skip: usize) -> Result<Vec<u8>> {
-        client.read_exact(&mut vec![0; skip]).await?;
-        let mut bytes = vec![0; client.read_u8().await?.into()];
-        client.read_exact(&mut bytes).await?;
-        Ok(bytes)
-    }
-    field(&mut client, 1).await?;
-    client.write_all(&[5, 2]).await?;
-    let credentials = [field(&mut client, 1).await?, field(&mut client, 0).await?].concat();
-    client.write_all(&[1, 0]).await?;
-    let host = field(&mut client, 4).await?;
-    client.read_u16().await?;
-    client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await?;
-    let mut client_hello = vec![0; 4096];
-    let length = client.peek(&mut client_hello).await?;
-    client_hello.truncate(length);
-    seen.lock().unwrap().push(Tunnel { credentials, host, client_hello });
-    let mut gateway = TcpStream::connect(("127.0.0.1", port)).await?;
-    Ok(tokio::io::copy_bidirectional(&mut client, &mut gateway).await.map(drop)?)
-}
-
 #[tokio::test]
 async fn each_connection_has_its_own_circuit_and_its_own_handshake() -> Result<()> {
     let (files, name) = (tempfile::tempdir()?, "gateway.invalid");
@@ -197,14 +164,8 @@ async fn each_connection_has_its_own_circuit_and_its_own_handshake() -> Result<(
     let testbed = common::start(Shape { tls, ..Shape::default() }).await;
     let port = testbed.gateways()[0].rsplit(':').next().unwrap().parse()?;
 
-    let (listener, seen) =
-        (TcpListener::bind("127.0.0.1:0").await?, Arc::<Mutex<Vec<_>>>::default());
-    let (socks5, record) = (Some(listener.local_addr()?.to_string()), seen.clone());
-    tokio::spawn(async move {
-        while let Ok((client, _)) = listener.accept().await {
-            tokio::spawn(tunnel(client, port, record.clone()));
-        }
-    });
+    let (socks5, seen) = socks::start(move |_| port).await?;
+    let socks5 = Some(socks5);
     let setup = Setup { socks5, ..Setup::new([format!("https://{name}")]) };
     assert_fails_with(Wallet::init(&testbed.scratch("w"), setup.clone()).await, "certificate");
     let wallet =
@@ -214,7 +175,7 @@ async fn each_connection_has_its_own_circuit_and_its_own_handshake() -> Result<(
         pay(&wallet, "through the tunnel").await?;
     }
     let seen = seen.lock().unwrap();
-    assert!(seen.len() > 8 && seen.iter().all(|tunnel| tunnel.host == name.as_bytes()));
+    assert!(seen.len() > 8 && seen.iter().all(|tunnel| tunnel.host == name));
     assert_eq!(
         seen.iter().map(|tunnel| &tunnel.credentials).collect::<BTreeSet<_>>().len(),
         seen.len()
