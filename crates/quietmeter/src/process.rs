@@ -32,7 +32,7 @@ pub fn stop_signal() -> io::Result<CancellationToken> {
 }
 
 /// A broken invariant must stop the node, not one of its tasks. The release profile says so too, but
-/// a build from the packaged crates does not get the workspace's profiles.
+/// a build with any other profile must not lose it.
 pub fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
