@@ -1,21 +1,17 @@
 //! `quietmeter demo`: the whole story on a throwaway cluster, each step checked.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::NodeRole;
-use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Dollars, Money};
 use quietmeter_wallet::{Request, Setup, Wallet};
-use serde_json::{Value, json};
 
-use crate::local::{LocalCluster, Program, Shape};
+use crate::local::{CHAT, LocalCluster, Program, Shape, chat, eventually};
 use crate::output::print;
 use crate::{fetch, process};
 
-const CHAT: &str = "/v1/chat/completions";
 const DEPOSIT: &str = "$1";
-const PATIENCE: Duration = Duration::from_secs(60);
 
 struct Demo {
     cluster: LocalCluster,
@@ -87,20 +83,11 @@ impl Demo {
     async fn race(&self) -> Result<()> {
         let body = chat("[sim mark=race] Can one proof pay twice?", 100);
         let spend = self.wallet.sign(&Request::post(CHAT, body.clone())?).await?;
-        let ticket_from = async |gateway: &str| {
-            let url = format!("{gateway}{CHAT}");
-            let mut reply = None;
-            until("the call ends", async || {
-                let reply = reply.insert(fetch::pay(&url, &spend, &body).await?);
-                Ok(!fetch::refusal(reply).is_some_and(Code::retryable))
-            })
-            .await?;
-            fetch::ticket(&reply.expect("set by the first try"))
-        };
+        let ticket_from = |gateway| self.cluster.settle(gateway, &spend, &body);
         let (one, other) =
             tokio::try_join!(ticket_from(&self.gateways[0]), ticket_from(&self.gateways[1]))?;
         ensure!(one == other, "the gateways returned different refund tickets");
-        let runs = self.runs("race").await?;
+        let runs = self.cluster.runs("race").await?;
         ensure!(runs == 1, "the backend ran {runs} times");
         print(
             "race     one proof at two gateways: the backend ran once, and both gave the same ticket",
@@ -113,7 +100,7 @@ impl Demo {
         let spend = self.wallet.sign(&Request::post(CHAT, body.clone())?).await?;
         let (url, reserve) = (format!("{}{CHAT}", self.gateways[0]), spend.claim.reserve);
         let call = tokio::spawn(async move { fetch::pay(&url, &spend, &body).await });
-        until("the backend runs", async || Ok(self.runs("crash").await? == 1)).await?;
+        until("the backend runs", async || Ok(self.cluster.runs("crash").await? == 1)).await?;
         let before = self.wallet.balance().await?;
         self.cluster.process("gateway-0").kill();
         let killed = Instant::now();
@@ -142,25 +129,8 @@ impl Demo {
         ))?;
         Ok(())
     }
-
-    /// How often the backend ran the request with this mark.
-    async fn runs(&self, mark: &str) -> Result<u64> {
-        let backend = &self.cluster.urls(NodeRole::Backend)[0];
-        let reply = fetch::get(&format!("{backend}/sim/calls?mark={mark}")).await?;
-        serde_json::from_slice::<Value>(reply.body())?["calls"].as_u64().context("no count")
-    }
-}
-
-fn chat(prompt: &str, max_tokens: u32) -> String {
-    let messages = [json!({ "role": "user", "content": prompt })];
-    json!({ "model": "sim", "max_tokens": max_tokens, "messages": messages }).to_string()
 }
 
 async fn until(what: &str, mut holds: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds().await? {
-        ensure!(Instant::now() < deadline, "gave up waiting until {what}");
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-    Ok(())
+    eventually(what, async || Ok(holds().await?.then_some(()))).await
 }

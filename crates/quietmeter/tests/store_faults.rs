@@ -18,6 +18,7 @@ use quietmeter_deploy::{Credit, NodeRole, Store};
 use quietmeter_lab::{CHAT, Lane, Mint, Terms, Testbed, chat, eventually};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{RefundTicket, Spend};
+use quietmeter_testkit::copy_dir;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -133,16 +134,6 @@ async fn pay(lane: &mut Lane, mint: &Mint, heads: &Heads, url: &str) -> Result<P
     anyhow::bail!("a spend never got its ticket")
 }
 
-fn copy_dir(from: &Path, to: &Path) -> Result<()> {
-    let _ = fs::remove_dir_all(to);
-    fs::create_dir(to)?;
-    for file in fs::read_dir(from)? {
-        let file = file?;
-        fs::copy(file.path(), to.join(file.file_name()))?;
-    }
-    Ok(())
-}
-
 /// Kills the node, lets `harm` at its data, and waits for nothing but `status`.
 async fn restart(testbed: &mut Testbed, name: &str, harm: Harm<'_>) -> Result<()> {
     let process = testbed.process(name);
@@ -180,10 +171,11 @@ async fn each_replica_in_turn_comes_back_old_and_then_empty() -> Result<()> {
     let mut testbed = common::start(Shape::default()).await;
     let traffic = Traffic::start(&testbed).await?;
     let backup = |dir: &Path| dir.with_extension("backup");
-    let harms: [Harm; 3] =
-        [&|dir| copy_dir(dir, &backup(dir)), &|dir| copy_dir(&backup(dir), dir), &|dir| {
-            Ok(fs::remove_dir_all(dir)?)
-        }];
+    let harms: [Harm; 3] = [
+        &|dir| Ok(copy_dir(dir, &backup(dir))?),
+        &|dir| Ok(copy_dir(&backup(dir), dir)?),
+        &|dir| Ok(fs::remove_dir_all(dir)?),
+    ];
     for harm in harms {
         for name in ["store-0", "store-1", "store-2"] {
             restart(&mut testbed, name, harm).await?;

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::api::BUILT_IN_PATH;
 use quietmeter_protocol::{Claim, Money, Spend};
+use quietmeter_testkit::eventually;
 
 use crate::client::{CHAT, Call};
 use crate::rig::*;
@@ -151,7 +152,9 @@ async fn a_root_that_has_left_the_window_still_yields_its_refunds() {
 #[tokio::test]
 async fn an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew() {
     let mut rig = Rig::with_epoch(Duration::from_secs(1)).await;
-    rig.head = until(async || rig.ledger.head().await.ok().filter(|head| head.epoch >= 4)).await;
+    rig.head =
+        eventually("epoch 4", async || rig.ledger.head().await.ok().filter(|head| head.epoch >= 4))
+            .await;
     let gateway = rig.gateway().await;
     // With the ledger stopped, the gateway stays in its epoch and goes on serving.
     rig.ledger_node.take().unwrap().stop().await;
@@ -198,7 +201,7 @@ async fn without_the_store_nothing_is_called_unspent() {
     assert_eq!(Call::get(&look_up).to(&gateway).await.refusal(), "404 not_spent");
     let widest = Call::get(&format!("{}&from=0", look_up.replace("=1", "=4294967295")));
     assert_eq!(widest.to(&gateway).await.refusal(), "404 not_spent");
-    until(async || {
+    eventually("a refusal", async || {
         (join_all([(); 60].map(|()| widest.to(&gateway))).await)
             .into_iter()
             .find(|reply| reply.status == 429)

@@ -11,6 +11,7 @@ use quietmeter_ledger_client::{Deposit, LedgerClient, Peer};
 use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::*;
 use quietmeter_shardmap::{NodeSpec, Topology};
+use quietmeter_testkit::{PATIENCE, eventually, until};
 use quietmeter_transport::{Authority, Role};
 use sha2::{Digest, Sha256};
 use tokio::sync::watch;
@@ -23,7 +24,6 @@ pub const BACKEND_KEY: &str = "sk-backend-0123456789";
 pub const BASE_FEE: u64 = 1000;
 pub const RESERVE: u64 = 1_000_000_000;
 pub const PROVING_KEY: &[u8] = b"stands in for the proving key";
-const PATIENCE: Duration = Duration::from_secs(120);
 const SEED: [u8; 32] = [7; 32];
 
 pub struct Node {
@@ -247,7 +247,7 @@ impl Rig {
     pub async fn refund(&self, gateway: &Node, call: &Call) -> Reply {
         let Claim { nullifier, epoch, .. } = call.spend().claim;
         let ask = Call::get(&format!("{}{}?epoch={epoch}", api::REFUNDS_PATH, nullifier.0));
-        until(async || {
+        eventually("the spend is decided", async || {
             Some(ask.to(gateway).await).filter(|reply| matches!(reply.status, 200 | 404))
         })
         .await
@@ -259,7 +259,7 @@ impl Rig {
     }
 
     pub async fn until_open(&self, calls: u64) {
-        until(async || (self.backend_count("open").await == calls).then_some(())).await;
+        until("the calls are open", async || self.backend_count("open").await == calls).await;
     }
 }
 
@@ -269,16 +269,4 @@ pub fn random_element() -> Element {
 
 pub async fn soon<T>(work: impl Future<Output = T>) -> T {
     tokio::time::timeout(PATIENCE, work).await.expect("it took too long")
-}
-
-pub async fn until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    soon(async {
-        loop {
-            match attempt().await {
-                Some(result) => return result,
-                None => tokio::time::sleep(Duration::from_millis(10)).await,
-            }
-        }
-    })
-    .await
 }

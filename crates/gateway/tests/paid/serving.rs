@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use quietmeter_gateway::{Backend, PublicTls};
 use quietmeter_protocol::{Deployment, SignedHead, api};
+use quietmeter_testkit::until;
 use rustls::pki_types::PrivateKeyDer;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -236,7 +237,7 @@ async fn draining_takes_no_new_callers_and_lets_a_stream_finish() {
     });
     gateway.shutdown.cancel();
     soon(idle.read_to_end(&mut Vec::new())).await.unwrap();
-    until(async || TcpStream::connect(&gateway.address).await.err()).await;
+    until("it stops listening", async || TcpStream::connect(&gateway.address).await.is_err()).await;
 
     let events =
         "data: {\"usage\":{\"prompt_tokens\":2,\"completion_tokens\":3}}\n\ndata: [DONE]\n\n";

@@ -4,9 +4,10 @@ use std::time::{Duration, Instant};
 
 use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal, Error, Receipt};
 use quietmeter_protocol::{DeploymentId, DepositCode, Money};
+use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
 
-use crate::harness::{Cluster, DAY_MS, eventually};
+use crate::harness::{Cluster, DAY_MS};
 
 #[tokio::test]
 async fn a_code_is_funded_once() {

@@ -9,13 +9,13 @@ use quietmeter_ledger::Config;
 use quietmeter_ledger_client::{Deposit, LedgerClient, Peer, Phase};
 use quietmeter_protocol::{Commitment, Deployment, DepositCode, Element, HeadKey, Money};
 use quietmeter_shardmap::{NodeSpec, Topology};
+use quietmeter_testkit::{PATIENCE, eventually};
 use quietmeter_transport::{Authority, Role};
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-pub const DEADLINE: Duration = Duration::from_secs(120);
 pub const DAY_MS: u64 = 86_400_000;
 
 pub struct Cluster {
@@ -58,18 +58,6 @@ pub fn topology(stores: usize) -> Topology {
         shards: None,
         round_trips: vec![],
     }
-}
-
-pub async fn eventually<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T {
-    let wait = async {
-        loop {
-            if let Some(found) = look().await {
-                return found;
-            }
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-    };
-    tokio::time::timeout(DEADLINE, wait).await.unwrap_or_else(|_| panic!("never saw: {what}"))
 }
 
 impl Cluster {
@@ -167,7 +155,7 @@ impl Cluster {
 
     pub async fn ready(&mut self, node: usize) {
         let running = self.running[node].as_mut().unwrap();
-        let ready = tokio::time::timeout(DEADLINE, running.ready.wait_for(|ready| *ready)).await;
+        let ready = tokio::time::timeout(PATIENCE, running.ready.wait_for(|ready| *ready)).await;
         match ready.map(|ready| ready.is_ok()) {
             Ok(true) => {}
             Ok(false) => panic!("node {node} ended: {:?}", (&mut running.task).await),
@@ -202,7 +190,7 @@ impl Cluster {
 
     pub fn client(&self, name: &str, role: Role) -> LedgerClient {
         let credentials = self.authority.credentials(name, role).unwrap();
-        LedgerClient::new(credentials, self.peers.clone()).with_patience(DEADLINE)
+        LedgerClient::new(credentials, self.peers.clone()).with_patience(PATIENCE)
     }
 
     pub fn operator(&self) -> LedgerClient {
@@ -211,7 +199,7 @@ impl Cluster {
 
     pub fn operator_at(&self, node: usize) -> LedgerClient {
         let credentials = self.authority.credentials("operator", Role::Operator).unwrap();
-        LedgerClient::new(credentials, vec![self.peers[node].clone()]).with_patience(DEADLINE)
+        LedgerClient::new(credentials, vec![self.peers[node].clone()]).with_patience(PATIENCE)
     }
 
     pub fn code(&self, number: u64, opened: u32) -> DepositCode {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use quietmeter_ledger_client::{Error, LedgerClient};
 use quietmeter_shardmap::{Command, Member, NodeId, Standing};
+use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::harness::{Cluster, DAY_MS, eventually};
+use crate::harness::{Cluster, DAY_MS};
 
 /// Starts a new process of a store node, and returns it.
 pub async fn start_store(client: &LedgerClient, node: NodeId) -> Member {

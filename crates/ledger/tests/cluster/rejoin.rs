@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use quietmeter_ledger_client::{Error, Phase};
 use quietmeter_shardmap::NodeId;
+use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
 
-use crate::harness::{Cluster, DAY_MS, eventually, topology};
+use crate::harness::{Cluster, DAY_MS, topology};
 use crate::map::start_store;
 
 const A_WHILE: Duration = Duration::from_secs(2);

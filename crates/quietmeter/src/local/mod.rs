@@ -3,6 +3,7 @@
 mod child;
 mod ports;
 mod shape;
+mod trial;
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -17,6 +18,7 @@ use crate::operator::Operator;
 pub use child::{NodeProcess, Program};
 pub use ports::reserve as reserve_ports;
 pub use shape::Shape;
+pub use trial::{CHAT, chat, eventually};
 
 const POLL: Duration = Duration::from_millis(50);
 /// Generous, for hundreds of nodes on a small, busy machine.

@@ -7,10 +7,11 @@ use quietmeter_register::{Locator, Question, Reply, Request};
 use quietmeter_shardmap::{Layout, ShardId};
 use quietmeter_store_client::wire::{Frame, PROTOCOL};
 use quietmeter_store_client::{ClaimOutcome, LookUp, Unavailable};
+use quietmeter_testkit::until;
 use quietmeter_transport::{Endpoint, Role, connect};
 
 use crate::support::calls::{Load, fresh_claim, money, pay_many, win};
-use crate::support::{Cluster, Plan, until};
+use crate::support::{Cluster, Plan};
 
 #[tokio::test]
 async fn a_spend_runs_once_and_any_gateway_returns_its_refund() {

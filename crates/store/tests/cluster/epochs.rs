@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use quietmeter_protocol::{Claim, Epoch};
 use quietmeter_store_client::{ClaimOutcome, Unavailable};
+use quietmeter_testkit::until;
 
 use crate::support::calls::{History, pay_many};
-use crate::support::{Cluster, Plan, until};
+use crate::support::{Cluster, Plan};
 
 const EPOCH: Duration = Duration::from_millis(500);
 

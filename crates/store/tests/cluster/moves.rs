@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use quietmeter_shardmap::{Command, NodeId};
+use quietmeter_testkit::until;
 
 use crate::support::calls::{Load, pay_many};
-use crate::support::{Cluster, Plan, until};
+use crate::support::{Cluster, Plan};
 
 #[tokio::test]
 async fn every_node_is_swapped_for_a_new_one_and_audits_stay_exact() {

@@ -6,17 +6,10 @@ use std::time::Duration;
 
 use quietmeter_protocol::DeploymentId;
 use quietmeter_shardmap::{Command, Member, NodeId};
+use quietmeter_testkit::{copy_dir, until};
 
 use crate::support::calls::{History, Load, fresh_claim, pay_many};
-use crate::support::{Cluster, Plan, free_address, until};
-
-fn copy_dir(from: &Path, to: &Path) {
-    let _ = fs::remove_dir_all(to);
-    fs::create_dir(to).unwrap();
-    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), to.join(file.file_name())).unwrap();
-    }
-}
+use crate::support::{Cluster, Plan, free_address};
 
 /// Under load, stops each node in turn, lets `harm` at its directory, and starts it again.
 async fn harm_each_in_turn(cluster: &mut Cluster, harm: impl Fn(&Path)) -> History {
@@ -46,8 +39,10 @@ async fn wiping_each_replica_in_turn_forgets_nothing() {
 async fn rolling_back_each_replica_in_turn_forgets_nothing() {
     let mut cluster = Cluster::start(Plan::default()).await;
     let backup = |dir: &Path| dir.with_extension("backup");
-    let mut history = harm_each_in_turn(&mut cluster, |dir| copy_dir(dir, &backup(dir))).await;
-    history.absorb(harm_each_in_turn(&mut cluster, |dir| copy_dir(&backup(dir), dir)).await);
+    let mut history =
+        harm_each_in_turn(&mut cluster, |dir| copy_dir(dir, &backup(dir)).unwrap()).await;
+    history
+        .absorb(harm_each_in_turn(&mut cluster, |dir| copy_dir(&backup(dir), dir).unwrap()).await);
     history.check(&cluster).await;
 }
 
@@ -204,7 +199,7 @@ async fn files_set_aside_stay_while_no_repair_is_possible_and_go_after_one() {
             fs::copy(&file, mended.join(file.file_stem().unwrap())).unwrap();
         }
         flip_snapshots(&mended);
-        copy_dir(&mended, dir);
+        copy_dir(&mended, dir).unwrap();
         cluster.start_store(index);
     }
     cluster.until_caught_up().await;

@@ -4,10 +4,11 @@ use std::time::{Duration, Instant};
 
 use quietmeter_protocol::{Claim, Element, Epoch, Money, Nullifier, Refund};
 use quietmeter_store_client::{ClaimOutcome, Claimed, LookUp, StoreClient, Unavailable};
+use quietmeter_testkit::{PATIENCE, until};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use super::{Cluster, PATIENCE, until};
+use super::Cluster;
 
 pub fn money(nanos: u64) -> Money {
     Money::from_nanos(nanos).unwrap()

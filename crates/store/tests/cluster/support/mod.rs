@@ -11,13 +11,13 @@ use quietmeter_ledger_client::{LedgerClient, Peer};
 use quietmeter_protocol::{Deployment, HeadKey, Money};
 use quietmeter_shardmap::{Command, NodeId, NodeSpec, ShardMap, Topology};
 use quietmeter_store_client::{Audit, StoreClient};
+use quietmeter_testkit::{PATIENCE, until};
 use quietmeter_transport::{Authority, Credentials, Role};
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-const PATIENCE: Duration = Duration::from_secs(120);
 const HEAD_SEED: [u8; 32] = [1; 32];
 
 #[derive(Clone)]
@@ -217,15 +217,6 @@ impl Cluster {
         let operator = self.credentials("operator", Role::Operator);
         quietmeter_store_client::audit(&operator, self.maps.clone()).await.unwrap()
     }
-}
-
-pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
-    let wait = async {
-        while !holds().await {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-    };
-    tokio::time::timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("never true: {what}"));
 }
 
 /// A loopback host of its own, so that no other test takes the port while its node is stopped.
