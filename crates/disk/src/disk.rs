@@ -24,8 +24,8 @@ use crate::syncer::Syncer;
 use crate::upkeep::Upkeep;
 use crate::{Config, Fatal, OpenError, Seq, Wake};
 
-/// One node's storage. Only [`discard`](Storage::discard) waits for a sync. So does dropping it,
-/// which ends its threads.
+/// One node's storage. Only [`commit_here`](Self::commit_here) and [`discard`](Storage::discard) wait
+/// for a sync. So does dropping it, which ends its threads.
 pub struct Disk {
     journal: Journal,
     // Dropped before `aside`, whose thread it tells to stop.
@@ -88,7 +88,17 @@ impl Disk {
 
     /// Asks for a sync. All writes so far are durable once [`poll`](Self::poll) reaches the result.
     pub fn commit(&mut self) -> Seq {
-        let committed = self.journal.commit();
+        self.commit_by(Syncer::append)
+    }
+
+    /// As [`commit`](Self::commit), but if the log is free this thread syncs it, and no wake follows.
+    /// That costs less CPU, and blocks for as long as the device takes.
+    pub fn commit_here(&mut self) -> Seq {
+        self.commit_by(Syncer::append_here)
+    }
+
+    fn commit_by(&mut self, append: fn(&Syncer, &[u8], Seq)) -> Seq {
+        let committed = self.journal.commit_by(append);
         self.upkeep.rotate_if_due(&mut self.journal);
         committed
     }

@@ -48,10 +48,14 @@ impl Journal {
     }
 
     pub fn commit(&mut self) -> Seq {
+        self.commit_by(Syncer::append)
+    }
+
+    pub fn commit_by(&mut self, append: fn(&Syncer, &[u8], Seq)) -> Seq {
         if !self.uncommitted.is_empty() {
             self.committed += 1;
             self.log_bytes += self.uncommitted.len() as u64;
-            self.syncer.append(&self.uncommitted, self.committed);
+            append(&self.syncer, &self.uncommitted, self.committed);
             self.uncommitted.clear();
         }
         if !self.garbage.files.is_empty() || !self.garbage.memory.is_empty() {

@@ -74,6 +74,19 @@ impl LogWriter {
         (self.end, self.synced_size) = (end, size);
         Ok(())
     }
+
+    /// Whether an append will soon have to grow the file, which makes its sync several times longer.
+    pub fn is_running_short(&self) -> bool {
+        self.end + LOG_GROWTH_BYTES * 3 / 4 > self.synced_size
+    }
+
+    /// Does that growing now, while nobody waits.
+    pub fn grow(&mut self) -> io::Result<()> {
+        self.file.write_zeros(self.synced_size, LOG_GROWTH_BYTES)?;
+        self.file.sync()?;
+        self.synced_size += LOG_GROWTH_BYTES;
+        Ok(())
+    }
 }
 
 pub(crate) struct Frames<'a> {

@@ -1,4 +1,6 @@
 //! Group commit: a thread that writes and syncs whatever was committed since its last sync.
+//!
+//! While that thread has nothing to do, the caller may take its place and spare two wake-ups.
 
 use std::io;
 use std::sync::Arc;
@@ -35,12 +37,40 @@ impl Batch {
     fn is_empty(&self) -> bool {
         self.rotations.is_empty() && self.bytes.is_empty()
     }
+
+    /// Leaves the batch empty.
+    fn write(&mut self, directory: &dyn Directory, log: &mut LogWriter) -> io::Result<()> {
+        for file in self.files.drain(..) {
+            file.sync()?;
+            directory.sync()?;
+        }
+        for Rotation { tail, number, snapshot } in self.rotations.drain(..) {
+            log.append(&tail)?;
+            *log = LogWriter::create(directory, number, &snapshot)?;
+        }
+        log.append(&self.bytes)?;
+        self.bytes.clear();
+        Ok(())
+    }
 }
 
 struct Queue {
     batch: Batch,
+    /// Away while the thread writes, and gone for good after a failed write.
+    log: Option<LogWriter>,
+    /// Set while the last frame is one that matters.
+    vouch_at: Option<Instant>,
     durable: Result<Seq, Fatal>,
     closing: bool,
+}
+
+impl Queue {
+    fn note_synced(&mut self, through: Seq) {
+        self.vouch_at = Some(Instant::now() + QUIET);
+        if let Ok(durable) = &mut self.durable {
+            *durable = through;
+        }
+    }
 }
 
 struct Shared {
@@ -72,12 +102,18 @@ impl Syncer {
         interval: Duration,
         wake: Wake,
     ) -> io::Result<Self> {
-        let queue = Queue { batch: Batch::default(), durable: Ok(0), closing: false };
+        let queue = Queue {
+            batch: Batch::default(),
+            log: Some(log),
+            vouch_at: Some(Instant::now() + QUIET),
+            durable: Ok(0),
+            closing: false,
+        };
         let shared = Arc::new(Shared { queue: Mutex::new(queue), filled: Condvar::new(), wake });
         let worker = shared.clone();
         let thread = std::thread::Builder::new().name("disk-sync".into()).spawn(move || {
             // A sync that failed may have dropped its pages, so a later success would prove nothing.
-            if let Err(error) = run(&worker, &*directory, log, interval) {
+            if let Err(error) = run(&worker, &*directory, interval) {
                 worker.fail(Fatal::new("writing the log", error));
             }
         })?;
@@ -86,6 +122,26 @@ impl Syncer {
 
     pub fn append(&self, bytes: &[u8], through: Seq) {
         self.enqueue(through, |batch| batch.bytes.extend_from_slice(bytes));
+    }
+
+    /// Writes and syncs on the calling thread, unless that would overtake earlier work.
+    pub fn append_here(&self, bytes: &[u8], through: Seq) {
+        let mut queue = self.shared.queue.lock();
+        let is_next =
+            queue.durable.is_ok() && queue.batch.is_empty() && queue.batch.files.is_empty();
+        let Some(mut log) = queue.log.take_if(|_| is_next) else {
+            drop(queue);
+            return self.append(bytes, through);
+        };
+        if let Err(error) = log.append(bytes) {
+            drop(queue);
+            return self.fail(Fatal::new("writing the log", error));
+        }
+        if queue.vouch_at.is_none() || log.is_running_short() {
+            self.shared.filled.notify_one();
+        }
+        queue.log = Some(log);
+        queue.note_synced(through);
     }
 
     pub fn rotate(&self, number: u64, snapshot: Vec<u8>, through: Seq) {
@@ -135,49 +191,53 @@ impl Drop for Syncer {
     }
 }
 
-fn run(
-    shared: &Shared,
-    directory: &dyn Directory,
-    mut log: LogWriter,
-    interval: Duration,
-) -> io::Result<()> {
-    let mut batch = Batch::default();
-    let mut vouched = false;
-    loop {
-        let mut queue = shared.queue.lock();
-        let idle = |queue: &mut Queue| queue.batch.is_empty() && !queue.closing;
-        if vouched {
-            shared.filled.wait_while(&mut queue, idle);
-        } else {
-            shared.filled.wait_while_for(&mut queue, idle, QUIET);
-        }
-        std::mem::swap(&mut queue.batch, &mut batch);
-        drop(queue);
+/// What the thread does next with the log.
+enum Chore {
+    Write,
+    Grow,
+    Vouch,
+}
 
-        if batch.is_empty() {
-            if vouched {
-                return Ok(());
-            }
-            log.append(&[])?;
-            vouched = true;
-            continue;
+/// Waits for a chore, and takes the log and the batch. `None` once the log is closed or has failed.
+fn next_chore(shared: &Shared, batch: &mut Batch) -> Option<(Chore, LogWriter)> {
+    let mut queue = shared.queue.lock();
+    let chore = loop {
+        match queue.vouch_at {
+            _ if !queue.batch.is_empty() => break Chore::Write,
+            Some(due) if queue.closing || Instant::now() >= due => break Chore::Vouch,
+            None if queue.closing => return None,
+            _ if queue.log.as_ref()?.is_running_short() => break Chore::Grow,
+            Some(due) => _ = shared.filled.wait_until(&mut queue, due),
+            None => shared.filled.wait(&mut queue),
         }
-        let started = Instant::now();
-        for file in batch.files.drain(..) {
-            file.sync()?;
-            directory.sync()?;
-        }
-        for Rotation { tail, number, snapshot } in batch.rotations.drain(..) {
-            log.append(&tail)?;
-            log = LogWriter::create(directory, number, &snapshot)?;
-        }
-        log.append(&batch.bytes)?;
-        batch.bytes.clear();
-        vouched = false;
-        if let Ok(durable) = &mut shared.queue.lock().durable {
-            *durable = batch.through;
-        }
-        (shared.wake)();
-        std::thread::sleep(interval.saturating_sub(started.elapsed()));
+    };
+    if matches!(chore, Chore::Write) {
+        std::mem::swap(&mut queue.batch, batch);
     }
+    Some((chore, queue.log.take()?))
+}
+
+fn run(shared: &Shared, directory: &dyn Directory, interval: Duration) -> io::Result<()> {
+    let mut batch = Batch::default();
+    while let Some((chore, mut log)) = next_chore(shared, &mut batch) {
+        let started = Instant::now();
+        match chore {
+            Chore::Write => batch.write(directory, &mut log)?,
+            Chore::Grow => log.grow()?,
+            Chore::Vouch => log.append(&[])?,
+        }
+        let mut queue = shared.queue.lock();
+        queue.log = Some(log);
+        match chore {
+            Chore::Write => {
+                queue.note_synced(batch.through);
+                drop(queue);
+                (shared.wake)();
+                std::thread::sleep(interval.saturating_sub(started.elapsed()));
+            }
+            Chore::Grow => {}
+            Chore::Vouch => queue.vouch_at = None,
+        }
+    }
+    Ok(())
 }

@@ -25,6 +25,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::support::calls::{fresh_claim, money};
 use crate::support::{Cluster, Plan};
 
+/// The one that the shipped binary uses.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     #[command(flatten)]
@@ -50,6 +54,9 @@ struct Options {
     /// Claims that a gateway's verifier hands over together.
     #[arg(long, default_value_t = 16)]
     batch: usize,
+    /// The longest that a call runs, in milliseconds. The shortest is a tenth of it.
+    #[arg(long, default_value_t = 200)]
+    backend: u64,
     #[arg(long, default_value_t = 8)]
     seconds: u64,
 }
@@ -70,17 +77,20 @@ async fn call(claiming: Pending<ClaimOutcome>, begun: Instant, backend: Duration
 /// Batches arrive at random, whether or not earlier ones have been answered.
 async fn offer(gateway: StoreClient, options: Options) -> Vec<Took> {
     let mean_gap = (options.batch * options.gateways) as f64 / options.rate;
-    let (mut next, mut calls) = (Instant::now(), JoinSet::new());
+    let (mut next, mut calls, mut took) = (Instant::now(), JoinSet::new(), Vec::new());
     let end = next + Duration::from_secs(options.seconds);
     while next < end {
         sleep_until(next).await;
         let begun = Instant::now();
         for claiming in gateway.claim_all((0..options.batch).map(|_| fresh_claim(1))) {
-            calls.spawn(call(claiming, begun, Duration::from_millis(rand::random_range(20..200))));
+            let backend = rand::random_range(options.backend / 10..=options.backend);
+            calls.spawn(call(claiming, begun, Duration::from_millis(backend)));
         }
+        took.extend(std::iter::from_fn(|| calls.try_join_next()).map(Result::unwrap));
         next += Duration::from_secs_f64(-mean_gap * (1.0 - rand::random::<f64>()).ln());
     }
-    calls.join_all().await
+    took.extend(calls.join_all().await);
+    took
 }
 
 /// Each batch follows the one before at once.
@@ -105,6 +115,14 @@ fn cpu_by_thread() -> BTreeMap<String, u64> {
     }
     totals.retain(|name, _| name.starts_with("store") || name.starts_with("disk"));
     totals
+}
+
+/// TCP segments sent so far in this network namespace, bare acknowledgements included.
+fn packets() -> u64 {
+    let table = fs::read_to_string("/proc/net/snmp").unwrap();
+    let mut rows = table.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
+    let mut columns = rows.next().unwrap().zip(rows.next().unwrap());
+    columns.find(|(name, _)| *name == "OutSegs").unwrap().1.parse().unwrap()
 }
 
 /// Swaps the records under every store, keeps its standing, and times a restart of one.
@@ -147,7 +165,7 @@ async fn main() {
     // The links measure their round trips first.
     sleep(Duration::from_secs(2)).await;
 
-    let (before, begun) = (cpu_by_thread(), Instant::now());
+    let (before, packets_before, begun) = (cpu_by_thread(), packets(), Instant::now());
     let offers: JoinSet<_> = match options.flat_out {
         Some(batches) => {
             let callers = gateways.iter().flat_map(|gateway| std::iter::repeat_n(gateway, batches));
@@ -165,12 +183,10 @@ async fn main() {
         let mut times: Vec<f64> =
             served.iter().map(|took| took[step].as_secs_f64() * 1e3).collect();
         times.sort_by(f64::total_cmp);
-        print!(
-            " {name} p50 {:.1} p99 {:.1} ms;",
-            times[times.len() / 2],
-            times[times.len() * 99 / 100]
-        );
+        let [p50, p99, p999] = [500, 990, 999].map(|share| times[times.len() * share / 1000]);
+        print!(" {name} p50 {p50:.1} p99 {p99:.1} p99.9 {p999:.1} ms;");
     }
+    print!(" {:.2} packets a call;", (packets() - packets_before) as f64 / served.len() as f64);
     let mut total = 0.0;
     for (name, nanos) in after {
         let spent = nanos.saturating_sub(before.get(&name).copied().unwrap_or(0));

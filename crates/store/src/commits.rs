@@ -1,16 +1,17 @@
 //! Group commit: when to sync, and which replies each sync releases.
 //!
-//! A busy node works in cycles. It reads its sockets, begins one sync, and rests. The end of the sync
-//! wakes it to send the replies, and it rests again until the next cycle.
+//! A busy node works in cycles. It reads its sockets, syncs once, sends the replies, and rests until
+//! the next cycle. If its disk is slow or its requests are many, the disk's own thread syncs, and
+//! wakes it afterwards.
 
 use std::time::Duration;
 
-use quietmeter_disk::Seq;
+use quietmeter_disk::{Disk, Seq};
 use quietmeter_register::Barrier;
 use quietmeter_transport::Load;
 use tokio::time::Instant;
 
-use crate::limits::{BUSIEST_CYCLE, CYCLE, FULL_RATE, GROUP, SYNC_LAG};
+use crate::limits::{BUSIEST_CYCLE, CROWD, CYCLE, FULL_RATE, GROUP, QUICK_SYNC, SYNC_LAG};
 
 pub struct Commits {
     load: Load,
@@ -18,6 +19,8 @@ pub struct Commits {
     wanted: Option<Barrier>,
     running: Option<Running>,
     next_cycle: Instant,
+    last_sync: Duration,
+    open_records: usize,
 }
 
 struct Running {
@@ -28,10 +31,18 @@ struct Running {
 
 impl Commits {
     pub fn new() -> Self {
-        Self { load: Load::new(FULL_RATE), wanted: None, running: None, next_cycle: Instant::now() }
+        Self {
+            load: Load::new(FULL_RATE),
+            wanted: None,
+            running: None,
+            next_cycle: Instant::now(),
+            last_sync: Duration::ZERO,
+            open_records: 0,
+        }
     }
 
-    pub fn count_requests(&mut self, now: Instant, requests: u32) {
+    pub fn note_load(&mut self, now: Instant, requests: u32, open_records: usize) {
+        self.open_records = open_records;
         self.load.count(now.into_std(), requests);
     }
 
@@ -42,31 +53,37 @@ impl Commits {
     /// The barrier whose writes are now durable, and how long its sync took.
     pub fn take_finished(&mut self, now: Instant, durable: Seq) -> Option<(Barrier, Duration)> {
         let finished = self.running.take_if(|running| running.through <= durable)?;
-        Some((finished.barrier, now - finished.begun))
+        self.last_sync = now - finished.begun;
+        Some((finished.barrier, self.last_sync))
     }
 
-    /// `commit` asks the disk to sync every write so far.
-    pub fn begin_if_due(&mut self, now: Instant, commit: impl FnOnce() -> Seq) {
-        if self.running.is_none()
-            && let Some(barrier) = self.wanted.take_if(|_| now >= self.next_cycle)
-        {
-            self.running = Some(Running { through: commit(), barrier, begun: now });
-            self.next_cycle = now + self.cycle();
-        }
+    /// Returns whether a sync has begun. It may have finished too.
+    pub fn begin_if_due(&mut self, now: Instant, disk: &mut Disk) -> bool {
+        let is_due = self.running.is_none() && now >= self.next_cycle;
+        let Some(barrier) = self.wanted.take_if(|_| is_due) else { return false };
+        self.next_cycle = now + self.cycle();
+        let through = if self.can_wait_for_disk() { disk.commit_here() } else { disk.commit() };
+        self.running = Some(Running { through, barrier, begun: now });
+        true
+    }
+
+    /// Whether the thread would only rest during the sync.
+    fn can_wait_for_disk(&self) -> bool {
+        self.last_sync < QUICK_SYNC && self.time_to_fill() > BUSIEST_CYCLE
     }
 
     fn cycle(&self) -> Duration {
-        let to_fill = Duration::from_secs_f64(GROUP / self.load.rate().max(1.0));
-        self.load.scale(CYCLE).min(to_fill.max(BUSIEST_CYCLE))
+        let longest = if self.open_records >= CROWD { CYCLE } else { self.load.scale(CYCLE) };
+        longest.min(self.time_to_fill().max(BUSIEST_CYCLE))
+    }
+
+    fn time_to_fill(&self) -> Duration {
+        Duration::from_secs_f64(GROUP / self.load.rate().max(1.0))
     }
 
     /// When to look again, even if neither the disk nor a socket has news.
-    pub fn due(&self, durable: Seq) -> Option<Instant> {
-        match &self.running {
-            // The disk had nothing left to sync, so it will not call.
-            Some(running) => (running.through <= durable).then_some(running.begun),
-            None => self.wanted.map(|_| self.next_cycle),
-        }
+    pub fn due(&self) -> Option<Instant> {
+        (self.running.is_none() && self.wanted.is_some()).then_some(self.next_cycle)
     }
 
     /// Reading sockets any sooner would not get a vote out any sooner.

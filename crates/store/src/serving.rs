@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_disk::{Disk, Fatal, Seq};
+use quietmeter_disk::{Disk, Fatal};
 use quietmeter_register::{Node, Output, PeerMessage, Tick};
 use quietmeter_shardmap::{NodeId, ShardMap};
 use quietmeter_store_client::{Clock, Mesh, MeshEvent};
@@ -36,6 +36,8 @@ pub struct Serving {
     callers: Callers,
     warming: Warming,
     peers: Mesh<PeerMessage>,
+    /// Peers' messages that wait until this cycle's votes have left. No more than the inbox holds.
+    from_peers: Vec<(NodeId, PeerMessage)>,
     commits: Commits,
     outputs: Vec<Output>,
     metrics: Metrics,
@@ -59,6 +61,7 @@ impl Serving {
             peers: Mesh::new(credentials),
             ledger,
             warming: Warming::default(),
+            from_peers: Vec::new(),
             commits: Commits::new(),
             outputs: Vec::new(),
             metrics: Metrics::register(),
@@ -99,7 +102,7 @@ impl Serving {
             if stop_by.is_none() {
                 self.hear_callers(now);
             }
-            let next = match self.step(now) {
+            let next = match self.serve(now).await {
                 Ok(next) => next,
                 Err(end) => return end,
             };
@@ -165,17 +168,31 @@ impl Serving {
                         Admission::Refused(reply) => self.callers.reply(caller, &reply),
                     }
                 }
-                Heard::Peer(node, message) => self.hear_peer(tick, node, message),
+                Heard::Peer(node, message) => self.from_peers.push((node, message)),
                 Heard::PeerConnected(node) => self.peers.redial(node),
             }
         }
         self.metrics.requests.increment(requests.into());
-        self.commits.count_requests(now, requests);
+        self.commits.note_load(now, requests, self.node.open_records());
     }
 
     fn hear_peer(&mut self, tick: Tick, node: NodeId, message: PeerMessage) {
         self.metrics.count_copies(&message);
         self.node.on_peer(tick, node, message);
+    }
+
+    /// Votes go first, because a few pages of a peer's settlements take as long as a sync.
+    async fn serve(&mut self, now: Instant) -> Result<Instant, End> {
+        let next = self.step(now)?;
+        if self.from_peers.is_empty() {
+            return Ok(next);
+        }
+        tokio::task::yield_now().await;
+        let now = Instant::now();
+        for (node, message) in std::mem::take(&mut self.from_peers) {
+            self.hear_peer(self.clock.tick_at(now), node, message);
+        }
+        self.step(now)
     }
 
     /// Does all that is due, and says when to look again.
@@ -191,19 +208,28 @@ impl Serving {
             }
         }
         self.node.tick(tick);
-        let durable = self.sync(now).inspect_err(|_| self.metrics.disk_failures.increment(1))?;
+        let now = self.sync(now).inspect_err(|_| self.metrics.disk_failures.increment(1))?;
         self.carry_out(now)?;
         if now >= self.next_usage {
             self.next_usage = now + USAGE_INTERVAL;
             record_usage(self.node.storage().usage());
         }
         let next = self.peers.flush(now).min(self.clock.instant_of(self.node.next_tick()));
-        Ok(self.commits.due(durable).map_or(next, |due| due.min(next)))
+        Ok(self.commits.due().map_or(next, |due| due.min(next)))
     }
 
     /// Releases the replies whose writes are durable, and commits the writes that others wait for.
-    /// Returns the last durable commit.
-    fn sync(&mut self, now: Instant) -> Result<Seq, End> {
+    /// Returns the time afterwards.
+    fn sync(&mut self, mut now: Instant) -> Result<Instant, End> {
+        self.poll_disk(now)?;
+        if self.commits.begin_if_due(now, self.node.storage()) {
+            now = Instant::now();
+            self.poll_disk(now)?;
+        }
+        Ok(now)
+    }
+
+    fn poll_disk(&mut self, now: Instant) -> Result<(), End> {
         let tick = self.clock.tick_at(now);
         let durable = self.node.storage().poll().map_err(End::DiskFailed)?;
         for damaged in self.node.storage().take_damage() {
@@ -216,8 +242,7 @@ impl Serving {
         if let Some(barrier) = self.node.wants_sync() {
             self.commits.want(barrier);
         }
-        self.commits.begin_if_due(now, || self.node.storage().commit());
-        Ok(durable)
+        Ok(())
     }
 
     fn carry_out(&mut self, now: Instant) -> Result<(), End> {

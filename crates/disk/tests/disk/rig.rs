@@ -20,6 +20,7 @@ pub fn small() -> Config {
 pub struct Rig {
     pub disk: Disk,
     wakes: mpsc::Receiver<()>,
+    syncs: u32,
 }
 
 impl Rig {
@@ -27,7 +28,7 @@ impl Rig {
         let (wake, wakes) = mpsc::channel();
         let disk =
             Disk::open_in(directory, config, Arc::new(move || wake.send(()).unwrap_or_default()))?;
-        Ok(Self { disk, wakes })
+        Ok(Self { disk, wakes, syncs: 0 })
     }
 
     pub fn open(memory: &Memory, config: Config) -> Self {
@@ -45,8 +46,11 @@ impl Rig {
         }
     }
 
+    /// Mixes both ways of syncing, as a node does.
     pub fn sync(&mut self) -> Result<(), Fatal> {
-        let commit = self.disk.commit();
+        self.syncs += 1;
+        let here = !self.syncs.is_multiple_of(3);
+        let commit = if here { self.disk.commit_here() } else { self.disk.commit() };
         self.until(|_, durable| durable >= commit)
     }
 

@@ -146,11 +146,13 @@ impl<S: Storage> Node<S> {
 
     /// The node votes in all its shards, and the ledger knows.
     pub fn is_ready(&self) -> bool {
-        let id = self.io.me;
+        // Each seat in the map has a replica. Walking the map would cost more in a larger cluster.
         self.member().is_some()
-            && self.map.shards_of(id).all(|(shard, view)| {
-                self.replicas.get(&shard).is_some_and(|replica| replica.role == Role::Voting)
-                    && view.seat_of(id).is_some_and(|seat| seat.standing == Standing::CaughtUp)
+            && self.replicas.iter().all(|(&shard, replica)| {
+                let listed = self.map.shard(shard).and_then(|view| view.seat_of(self.io.me));
+                listed.is_none_or(|seat| {
+                    replica.role == Role::Voting && seat.standing == Standing::CaughtUp
+                })
             })
     }
 }
