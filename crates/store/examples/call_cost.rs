@@ -37,6 +37,9 @@ struct Arguments {
     /// They are hard-linked, so this must be on the file system of the temporary directory.
     #[arg(long, conflicts_with = "stores")]
     records: Option<PathBuf>,
+    /// Spreads the stores over regions that are this many milliseconds away, such as `0,60,80`.
+    #[arg(long, value_delimiter = ',')]
+    round_trips: Vec<u64>,
 }
 
 #[derive(Clone, Copy, clap::Args)]
@@ -151,9 +154,18 @@ async fn preload(cluster: &mut Cluster, records: &Path) {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    let Arguments { options, records } = Arguments::parse();
+    // As the shipped binary does.
+    rustix::thread::disable_transparent_huge_pages(true).unwrap();
+    let Arguments { options, records, round_trips } = Arguments::parse();
+    let round_trips = round_trips.into_iter().map(Duration::from_millis).collect();
     let scrub_interval = quietmeter_store::Config::SCRUB_INTERVAL;
-    let plan = Plan { stores: options.stores, shards: None, scrub_interval, ..Plan::default() };
+    let plan = Plan {
+        stores: options.stores,
+        shards: None,
+        scrub_interval,
+        round_trips,
+        ..Plan::default()
+    };
     let mut cluster = Cluster::start(plan).await;
     if let Some(records) = records {
         preload(&mut cluster, &records).await;

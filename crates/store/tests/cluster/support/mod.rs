@@ -1,6 +1,7 @@
 //! A ledger and store nodes in one process, on real sockets and real files.
 
 pub mod calls;
+mod distance;
 
 use std::net::TcpListener;
 use std::path::PathBuf;
@@ -29,6 +30,8 @@ pub struct Plan {
     pub lifetime: u32,
     pub replace_after: Duration,
     pub scrub_interval: Duration,
+    /// One for each region, from anywhere. With none there is a region for each replica, and no delay.
+    pub round_trips: Vec<Duration>,
 }
 
 impl Default for Plan {
@@ -42,6 +45,7 @@ impl Default for Plan {
             lifetime: 365,
             replace_after: day,
             scrub_interval: Duration::from_secs(1),
+            round_trips: Vec::new(),
         }
     }
 }
@@ -71,6 +75,18 @@ impl Running {
 pub struct Store {
     pub spec: NodeSpec,
     pub running: Option<Running>,
+    listen: String,
+}
+
+impl Store {
+    fn new(spec: NodeSpec, round_trip: Option<Duration>) -> Self {
+        let mut listen = spec.address.clone();
+        if let Some(round_trip) = round_trip.filter(|round_trip| !round_trip.is_zero()) {
+            listen = free_address();
+            distance::relay(&spec.address, listen.clone(), round_trip);
+        }
+        Self { spec, running: None, listen }
+    }
 }
 
 pub struct Cluster {
@@ -111,9 +127,12 @@ impl Cluster {
 
         let operator = authority.credentials("operator", Role::Operator).unwrap();
         let ledger = LedgerClient::new(operator, ledger_peers.clone()).with_patience(PATIENCE);
-        let nodes: Vec<NodeSpec> =
-            (0..plan.stores).map(|index| spec(index, plan.replicas)).collect();
-        let stores = nodes.iter().map(|spec| Store { spec: spec.clone(), running: None }).collect();
+        let regions = plan.round_trips.len().max(plan.replicas.into());
+        let store = |index| {
+            Store::new(spec(index, regions), plan.round_trips.get(index % regions).copied())
+        };
+        let stores: Vec<Store> = (0..plan.stores).map(store).collect();
+        let nodes = stores.iter().map(|store| store.spec.clone()).collect();
         let Plan { replicas, shards, scrub_interval, .. } = plan;
         ledger.found(Topology { nodes, replicas, shards, round_trips: Vec::new() }).await.unwrap();
         let maps = ledger.watch_map().await;
@@ -147,7 +166,7 @@ impl Cluster {
         quietmeter_store::Config {
             ledger: LedgerClient::new(credentials.clone(), self.ledger_peers.clone()),
             credentials,
-            listen: spec.address.clone(),
+            listen: self.stores[index].listen.clone(),
             deployment: deployment(&Plan::default()).id(),
             data_dir: self.data_dir(index),
             scrub_interval: self.scrub_interval,
@@ -168,8 +187,8 @@ impl Cluster {
 
     pub async fn add_store(&mut self) -> usize {
         let index = self.stores.len();
-        let spec = spec(index, self.maps.borrow().replicas() as u8);
-        self.stores.push(Store { spec: spec.clone(), running: None });
+        let spec = spec(index, self.maps.borrow().replicas());
+        self.stores.push(Store::new(spec.clone(), None));
         self.start_store(index);
         self.ledger.change_map(Command::Add(spec)).await.unwrap();
         index
@@ -226,8 +245,8 @@ pub fn free_address() -> String {
     TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
 }
 
-fn spec(index: usize, regions: u8) -> NodeSpec {
-    let region = format!("r{}", index % usize::from(regions));
+fn spec(index: usize, regions: usize) -> NodeSpec {
+    let region = format!("r{}", index % regions);
     NodeSpec { name: format!("store-{index}"), region, address: free_address() }
 }
 

@@ -1,0 +1,52 @@
+//! Puts a node far away, by holding back all that it sends to those who dial it.
+
+use std::time::Duration;
+
+use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+/// Relays from `public` to `private` for as long as the process lives. It has a thread of its own,
+/// so that the load does not add to the delay.
+pub fn relay(public: &str, private: String, round_trip: Duration) {
+    let listener = std::net::TcpListener::bind(public).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let accepting = async move {
+        let listener = TcpListener::from_std(listener).unwrap();
+        while let Ok((caller, _)) = listener.accept().await {
+            tokio::spawn(carry(caller, private.clone(), round_trip));
+        }
+    };
+    std::thread::Builder::new()
+        .name("relay".into())
+        .spawn(move || runtime.block_on(accepting))
+        .unwrap();
+}
+
+async fn carry(mut caller: TcpStream, private: String, round_trip: Duration) -> io::Result<()> {
+    let mut node = TcpStream::connect(private).await?;
+    caller.set_nodelay(true).and(node.set_nodelay(true))?;
+    let ((mut from_caller, mut to_caller), (mut from_node, mut to_node)) =
+        (caller.split(), node.split());
+    let (hold, mut held) = mpsc::unbounded_channel();
+    let reading = async {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = from_node.read(&mut buffer).await {
+            let _ = hold.send((Instant::now() + round_trip, buffer[..length].to_vec()));
+        }
+    };
+    let writing = async {
+        while let Some((due, bytes)) = held.recv().await {
+            sleep_until(due).await;
+            to_caller.write_all(&bytes).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        copied = io::copy(&mut from_caller, &mut to_node) => copied.map(drop),
+        () = reading => Ok(()),
+        written = writing => written,
+    }
+}
