@@ -14,7 +14,11 @@ pub const SETTLE_DEADLINE: Tick = 60_000;
 /// Bounds on the wait, beyond the round trip, before more than the nearest majority is asked.
 pub const MIN_HEDGE: Tick = 20;
 pub const MAX_HEDGE: Tick = 500;
-/// Nobody waits for a decided mark, so it may wait this long for company.
+/// A question to a nearer replica may wait this long for company, while its answer would still come
+/// back this much sooner than the farther one's.
+pub const MAX_HEAD_START: Tick = 40;
+pub const HEAD_START_MARGIN: Tick = 15;
+/// Nobody waits for a decided mark or a heartbeat, so they may wait this long for company.
 pub const MARK_SLACK: Tick = 200;
 /// Before a replica that has not answered is asked again.
 pub const RESEND: Tick = 500;
@@ -56,6 +60,8 @@ pub const MAX_PRUNED_EPOCHS: usize = 4_096;
 /// Between rounds with a peer while there is news, and after a long time without.
 pub const PULL_BUSY: Tick = 2_000;
 pub const PULL_IDLE: Tick = 16_000;
+/// A peer is left unread for this long after another has shown that it is reading it.
+pub const PULL_RELAYED: Tick = 6_000;
 /// After a round that failed, doubling up to `PULL_BUSY`.
 pub const PULL_RETRY: Tick = 50;
 /// Between rounds that compare the sealed epochs too.

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::limits::{FIRST_CONTACT, FULL_RATE, POLL_GAP, SETTLE_SLACK};
+use crate::limits::{CROWD, FIRST_CONTACT, FULL_RATE, POLL_GAP, SETTLE_SLACK};
 use crate::{ClaimOutcome, Claimed, Clock, Config, LookUp, Mesh, MeshEvent};
 
 pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
@@ -180,10 +180,11 @@ impl Driver {
             }
             Command::Settle(nullifier, permit, charge, haste, responder) => {
                 let slack = match haste {
-                    Haste::Now => 0,
-                    Haste::Unhurried => self.load.scale(SETTLE_SLACK).as_millis() as Tick,
+                    Haste::Now => Duration::ZERO,
+                    Haste::Unhurried if self.coordinator.running_calls() >= CROWD => SETTLE_SLACK,
+                    Haste::Unhurried => self.load.scale(SETTLE_SLACK),
                 };
-                self.coordinator.settle(tick, job, permit, charge, slack);
+                self.coordinator.settle(tick, job, permit, charge, slack.as_millis() as Tick);
                 Waiter::Settle { nullifier, responder }
             }
             Command::Audit(shard, responder) => {

@@ -18,6 +18,8 @@ pub const FULL_RATE: u32 = 1000;
 pub const POLL_GAP: Duration = Duration::from_millis(2);
 /// How long a busy client's settlement waits to leave with a claim for the same node.
 pub const SETTLE_SLACK: Duration = Duration::from_millis(25);
+/// It waits that long at any rate while this many calls are running, as with long streams.
+pub const CROWD: usize = 64;
 
 /// A start waits this long for nodes that neither answer nor refuse.
 pub const FIRST_CONTACT: Duration = Duration::from_secs(3);

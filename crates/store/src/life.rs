@@ -54,6 +54,9 @@ pub async fn live_until_shutdown(
                 "a newer process has started as {}: run only one with each certificate",
                 config.credentials.identity().name
             ),
+            End::LedgerRestored => bail!(
+                "the ledger was restored from a backup: start this node again, on its own disk"
+            ),
             End::DiskFailed(error) => tracing::error!("{error}: rejoining as if after a restart"),
         }
     }

@@ -25,7 +25,16 @@ use crate::warming::{Admission, Warming};
 pub enum End {
     Shutdown,
     Superseded,
+    LedgerRestored,
     DiskFailed(Fatal),
+}
+
+impl End {
+    /// Why `map` no longer names this process.
+    fn unseated(map: &ShardMap, id: NodeId) -> Self {
+        // A process draws its nonce at random, and a restore sets it to zero.
+        if map.started(id, 0).is_some() { Self::LedgerRestored } else { Self::Superseded }
+    }
 }
 
 pub struct Serving {
@@ -261,9 +270,30 @@ impl Serving {
                     self.metrics.damage.increment(1);
                     tracing::error!("{damaged}: copying them from the other replicas");
                 }
-                Output::Superseded => return Err(End::Superseded),
+                Output::Superseded => {
+                    return Err(End::unseated(&self.ledger.maps.borrow(), self.id));
+                }
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_shardmap::{Command, NodeSpec, Topology};
+
+    use super::*;
+
+    #[test]
+    fn a_restored_ledger_is_told_from_a_newer_process() {
+        let spec =
+            |n| NodeSpec { name: format!("s{n}"), region: format!("r{n}"), address: "-".into() };
+        let nodes = (0..3).map(spec).collect();
+        let topology = Topology { nodes, replicas: 3, shards: Some(1), round_trips: Vec::new() };
+        let (mut map, node) = (ShardMap::found(&topology).unwrap(), NodeId(0));
+        map.apply(&Command::Start { node, nonce: 7, after: 0 }).unwrap();
+        assert!(matches!(End::unseated(&map, node), End::Superseded));
+        assert!(matches!(End::unseated(&map.restored(1000), node), End::LedgerRestored));
     }
 }

@@ -2,7 +2,7 @@
 
 use quietmeter_shardmap::{NodeId, ShardId};
 
-use crate::limits::{MAX_HEDGE, MAX_REPLICAS, MIN_HEDGE};
+use crate::limits::{HEAD_START_MARGIN, MAX_HEAD_START, MAX_HEDGE, MAX_REPLICAS, MIN_HEDGE};
 use crate::{Poll, Tick};
 
 /// The average is kept in this many parts of a tick, and a new sample weighs one such part.
@@ -58,7 +58,7 @@ impl Links {
         self.service = self.service - self.service / SMOOTHING + service;
     }
 
-    /// The nearest seats, up to a majority that can be relied on, and how long they may take.
+    /// The nearest seats, up to a majority that can be relied on, and the round trip to it.
     ///
     /// A third replica's answer would arrive too late to matter, and costs a third of the store's
     /// work. It learns the settlement from its peers, in batches.
@@ -81,8 +81,18 @@ impl Links {
                 }
             }
         }
+        (chosen, farthest)
+    }
+
+    /// How long a majority at this `round_trip` may take before the others are asked.
+    pub fn patience(&self, round_trip: Tick) -> Tick {
         // The wait grows with the load, or a busy store would be sent half as much again.
         let slack = (3 * self.service / SMOOTHING).clamp(MIN_HEDGE, MAX_HEDGE);
-        (chosen, farthest + farthest / 4 + slack)
+        round_trip + round_trip / 4 + slack
+    }
+
+    /// How long a question to `node` can wait, and not delay a majority at this `round_trip`.
+    pub fn head_start(&self, node: NodeId, round_trip: Tick) -> Tick {
+        round_trip.saturating_sub(self.get(node).round_trip + HEAD_START_MARGIN).min(MAX_HEAD_START)
     }
 }

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use self::audit::Audit;
 use self::operation::{Next, Operation};
 use self::wire::Wire;
-use crate::limits::{HEARTBEAT, MAX_OPERATIONS, MAX_REPLICAS, MAX_RUNNING_PER_MESSAGE};
+use crate::limits::{HEARTBEAT, MARK_SLACK, MAX_OPERATIONS, MAX_REPLICAS, MAX_RUNNING_PER_MESSAGE};
 use crate::{Record, Reply, Request, Settlement, ShardAudit, Slot, Tag, Terms, Tick};
 
 /// The caller's name for something that it asked for. Each job gets exactly one [`Effect::Done`].
@@ -193,6 +193,10 @@ impl Coordinator {
         self.next_tick().is_none()
     }
 
+    pub fn running_calls(&self) -> usize {
+        self.running.len()
+    }
+
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
         self.wire.effects.drain(..)
     }
@@ -258,7 +262,7 @@ impl Coordinator {
         }
         for (node, slots) in by_node {
             for slots in slots.chunks(MAX_RUNNING_PER_MESSAGE) {
-                self.wire.send(node, Request::Running(slots.to_vec()), 0);
+                self.wire.send(node, Request::Running(slots.to_vec()), MARK_SLACK);
             }
         }
     }

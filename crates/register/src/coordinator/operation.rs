@@ -49,6 +49,8 @@ pub(super) struct Operation {
     asked_at: Tick,
     /// How long the first asking of this question may be held back.
     slack: Tick,
+    /// The round trip to the majority that was asked first. Its nearer members are held back longer.
+    distance: Tick,
     reach: Reach,
     poll: Poll,
     involved: [bool; MAX_REPLICAS],
@@ -68,6 +70,7 @@ impl Operation {
             question,
             asked_at: wire.now,
             slack: 0,
+            distance: 0,
             reach: Reach::Nobody,
             poll: Poll::new(wire.members(slot.shard)),
             involved: [false; _],
@@ -116,8 +119,10 @@ impl Operation {
         if self.purpose == Purpose::Sweep || self.setbacks > 0 {
             self.widen(wire);
         } else {
-            let (nearest, wait) = wire.links.nearest(self.slot.shard, &self.poll);
+            let (nearest, distance) = wire.links.nearest(self.slot.shard, &self.poll);
+            self.distance = distance;
             self.ask(wire, |seat, _| nearest[seat]);
+            let wait = wire.links.patience(distance);
             (self.reach, self.due) = (Reach::Nearest, wire.now + self.slack + wait);
         }
         self.review(wire)
@@ -144,7 +149,10 @@ impl Operation {
         };
         match vote {
             Vote::Absent => wire.links.suspect(from),
-            _ => wire.links.helped(from, (self.slack == 0).then(|| wire.now - self.asked_at)),
+            _ => {
+                let left_at_once = self.slack_for(wire, from) == 0;
+                wire.links.helped(from, left_at_once.then(|| wire.now - self.asked_at));
+            }
         }
         self.poll.set(from, vote);
         self.review(wire)
@@ -196,11 +204,15 @@ impl Operation {
                 continue;
             }
             let (tag, slot, question) = (self.tag, self.slot, self.question.clone());
-            let within = if self.reach == Reach::Nobody { self.slack } else { 0 };
+            let within = if self.reach == Reach::Nobody { self.slack_for(wire, node) } else { 0 };
             wire.send(node, Request::Ask { tag, slot, question }, within);
             self.involved[seat] = true;
             self.poll.set(node, Vote::Awaited);
         }
+    }
+
+    fn slack_for(&self, wire: &Wire, node: NodeId) -> Tick {
+        self.slack + wire.links.head_start(node, self.distance)
     }
 
     fn widen(&mut self, wire: &mut Wire) {
@@ -314,7 +326,7 @@ impl Operation {
     fn pose(&mut self, wire: &mut Wire, question: Question) {
         self.tag = wire.draw();
         self.question = question;
-        self.slack = 0;
+        (self.slack, self.distance) = (0, 0);
         self.poll = Poll::new(wire.members(self.slot.shard));
         self.reach = Reach::Nobody;
     }

@@ -3,6 +3,9 @@
 //! One mechanism serves four ends. A rejoin is a full round with enough sources (S8). So are an audit
 //! and the last look before pruning. In between, light rounds fetch the settlements that this replica
 //! was not asked about, and keep its cursors fresh, so that the next rejoin costs what was missed.
+//!
+//! While settlements flow, light rounds go only to the next seat, which passes on its own cursors into
+//! the others. When those stop advancing, the others are read directly again.
 
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, ViewNumber};
@@ -10,8 +13,10 @@ use quietmeter_shardmap::{NodeId, ViewNumber};
 use super::io::Io;
 use super::replica::{Replica, Role};
 use super::round::{Round, Step};
-use crate::limits::{PULL_BUSY, PULL_IDLE, PULL_RETRY, PULL_THOROUGH};
-use crate::{Damaged, Fetched, Key, Output, PeerMessage, Record, Storage, Tag, Tick, Trust, rules};
+use crate::limits::{PULL_BUSY, PULL_IDLE, PULL_RELAYED, PULL_RETRY, PULL_THOROUGH};
+use crate::{
+    Damaged, Fetched, Key, Output, PeerMessage, Record, Storage, Tag, Tick, Totals, Trust, rules,
+};
 
 /// What a full round found. The reader now holds every settlement that the source held after the
 /// round began.
@@ -35,6 +40,10 @@ pub(super) struct Pull {
     due: Tick,
     pause: Tick,
     thorough_due: Tick,
+    /// How many of this peer's settlements the next peer last said that it had read.
+    relayed: u64,
+    /// No light round begins before this.
+    spared_until: Tick,
 }
 
 impl Replica {
@@ -48,7 +57,7 @@ impl Replica {
         for node in peers {
             let pull = self.pulls.entry(node).or_default();
             pull.round.take_if(|round| !round.is_transferring());
-            (pull.reading, pull.pause) = (None, 0);
+            (pull.reading, pull.pause, pull.spared_until) = (None, 0, 0);
         }
         self.raise_demand(io.now);
     }
@@ -63,6 +72,23 @@ impl Replica {
     pub fn hasten(&mut self, when: Tick) {
         for pull in self.pulls.values_mut().filter(|pull| pull.round.is_none()) {
             pull.due = pull.due.min(when);
+        }
+    }
+
+    /// The seats form a ring.
+    pub fn next_peer(&self, me: NodeId) -> Option<NodeId> {
+        let nodes = self.view.seats.iter().map(|seat| seat.member.node);
+        nodes.clone().zip(nodes.cycle().skip(1)).find(|(node, _)| *node == me).map(|(_, next)| next)
+    }
+
+    /// Puts off light rounds with the peers into which the next one's `cursors` have advanced.
+    pub fn spare_relayed(&mut self, now: Tick, cursors: &[(NodeId, Epoch, Totals)]) {
+        for (node, pull) in &mut self.pulls {
+            let into_node = cursors.iter().filter(|(into, ..)| into == node);
+            let relayed = into_node.map(|(.., cursor)| cursor.count).sum();
+            if relayed > std::mem::replace(&mut pull.relayed, relayed) {
+                pull.spared_until = now + PULL_RELAYED;
+            }
         }
     }
 
@@ -109,9 +135,10 @@ impl Replica {
                 let full = self.is_behind(&pull)
                     || announced > self.horizon()
                     || io.now >= pull.thorough_due;
-                pull.round = Some(Round::new(self, io, node, full));
+                let is_needed = full || io.now >= pull.spared_until;
+                pull.round = is_needed.then(|| Round::new(self, io, node, full));
             }
-            pull.due = pull.round.as_mut().expect("it was just set").send(self, io);
+            pull.due = pull.round.as_ref().map_or(pull.spared_until, |round| round.send(self, io));
             self.pulls.insert(node, pull);
         }
         self.pulls.values().map(|pull| pull.due).min().unwrap_or(Tick::MAX)

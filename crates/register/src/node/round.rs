@@ -242,13 +242,23 @@ impl Round {
     }
 
     /// A replica that holds all that the source does also holds what the source's cursors cover.
-    /// That spares a new node from reading the same settlements from its second source.
+    /// That spares a new node from reading the same settlements from its second source, and a voter
+    /// from reading any peer but the next.
     fn inherit<S: Storage>(&self, replica: &mut Replica, io: &mut Io<S>) {
+        let is_new = self.full && replica.role == Role::Rejoining;
+        // Cursors go one way round the seats, so one that a wipe has spoilt cannot come back.
+        let relays = replica.role == Role::Voting && replica.next_peer(io.me) == Some(self.source);
         for &(peer, epoch, cursor) in &self.inheritance {
-            let wanted = self.full && replica.role == Role::Rejoining && peer != io.me;
-            if wanted && !replica.progress.cursors.contains_key(&(peer, epoch)) {
+            let wanted = match replica.progress.cursors.get(&(peer, epoch)) {
+                None => is_new || relays,
+                Some(own) => relays && cursor.count > own.count,
+            };
+            if wanted && peer != io.me {
                 replica.set_cursor(io, peer, epoch, Some(cursor));
             }
+        }
+        if relays {
+            replica.spare_relayed(io.now, &self.inheritance);
         }
     }
 }

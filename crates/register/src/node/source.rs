@@ -38,14 +38,17 @@ impl Replica {
             Fetch::Summary { thorough, pruned_below, .. } => {
                 let mut filed = io.storage.filed(self.id);
                 filed.retain(|(_, filed)| thorough || filed.all != filed.sealed);
-                let cursors =
-                    self.progress.cursors.iter().filter(|_| thorough).take(MAX_SHARED_CURSORS);
+                // A reader may inherit only cursors into epochs that it has compared.
+                let is_listed = |epoch| filed.binary_search_by_key(epoch, |(of, _)| *of).is_ok();
+                let cursors = self.progress.cursors.iter().filter(|((_, of), _)| is_listed(of));
+                let cursors = cursors.map(|(&(node, epoch), at)| (node, epoch, *at));
+                let cursors = cursors.take(MAX_SHARED_CURSORS).collect();
                 Fetched::Summary(Box::new(Summary {
                     view: self.view.clone(),
                     trust: self.trust(),
                     filed,
                     pruned: (self.pruned.below > pruned_below).then(|| self.pruned.clone()),
-                    cursors: cursors.map(|(&(node, epoch), at)| (node, epoch, *at)).collect(),
+                    cursors,
                     closable: self.closable(announced),
                     closing: self.awaits_copies(),
                 }))

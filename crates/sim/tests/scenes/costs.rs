@@ -2,9 +2,10 @@
 
 use quietmeter_protocol::Money;
 use quietmeter_register::limits::{
-    HEARTBEAT, MAX_HELD_REPLIES, PAGE_RECORDS, PULL_IDLE, SEALED_SEARCHES_PER_SECOND,
+    HEAD_START_MARGIN, HEARTBEAT, MAX_HEAD_START, MAX_HELD_REPLIES, PAGE_RECORDS, PULL_IDLE,
+    SEALED_SEARCHES_PER_SECOND,
 };
-use quietmeter_register::{Answer, Effect, Outcome, Output, Question, Request};
+use quietmeter_register::{Answer, Effect, Outcome, Output, Question, Request, Tick};
 use quietmeter_shardmap::NodeId;
 
 use crate::stage::{A, Pid, Stage, accept, charged, proof, slot, terms};
@@ -39,6 +40,82 @@ fn a_call_involves_two_replicas_and_the_third_learns_of_it_later() {
 
     stage.talk(&ALL, PULL_IDLE);
     assert_eq!(stage.holds(1, slot(0)), Some(charged(proof(A))));
+}
+
+#[test]
+fn the_nearer_replicas_question_may_wait_but_never_long_enough_to_be_the_last() {
+    let waits = |round_trips: [Tick; 3]| {
+        let mut gateway = Stage::new(3, 0).coordinator();
+        for (node, round_trip) in round_trips.into_iter().enumerate() {
+            gateway.on_link(0, NodeId(node as u32), Some(round_trip));
+        }
+        gateway.claim(0, 0, slot(0), proof(A));
+        let wait = |effect| match effect {
+            Effect::Send { to, within, .. } => (to.0, within),
+            Effect::Done { .. } => panic!("nobody has answered"),
+        };
+        let mut waits: Vec<_> = gateway.effects().map(wait).collect();
+        waits.sort_unstable();
+        waits
+    };
+    assert_eq!(waits([1, 9, 200]), [(0, 0), (1, 0)]);
+    assert_eq!(waits([10, 200, 40]), [(0, 30 - HEAD_START_MARGIN), (2, 0)]);
+    assert_eq!(waits([250, 200, 1]), [(1, 0), (2, MAX_HEAD_START)]);
+}
+
+/// For half a minute, `holders` learn ten settlements a second while `pids` talk.
+fn flow(stage: &mut Stage, holders: &[Pid], pids: &[Pid], first: u64) {
+    for number in first..first + 300 {
+        file(stage, holders, number..number + 1, 5);
+        stage.talk(pids, 100);
+    }
+}
+
+#[test]
+fn while_settlements_flow_each_replica_reads_them_once_and_a_restart_still_reads_few() {
+    for replicas in [3, 5] {
+        let (mut stage, mut pids) = (Stage::new(replicas, 0), Vec::from_iter(0..replicas.into()));
+        let (holders, readers) = (pids[..pids.len() / 2 + 1].to_vec(), pids.len());
+        flow(&mut stage, &holders, &pids, 0);
+        stage.copied = (0, 0);
+        flow(&mut stage, &holders, &pids, 300);
+        assert!(stage.copied.0 <= readers * 330, "{:?}", stage.copied);
+        assert!(pids.iter().all(|&pid| (0..540).all(|n| stage.holds(pid, slot(n)).is_some())));
+
+        stage.copied = (0, 0);
+        let last = stage.restart(pids[readers - 1]);
+        pids[readers - 1] = last;
+        stage.talk(&pids, 500);
+        assert!(stage.votes(last));
+        assert!((0..600).all(|number| stage.holds(last, slot(number)).is_some()));
+        // No pair's cursor is more than ten seconds old.
+        assert!(stage.copied.0 <= readers * (readers - 1) * 100, "{:?}", stage.copied);
+    }
+}
+
+#[test]
+fn a_replica_whose_next_peer_falls_silent_reads_the_other_again() {
+    for survivor in [0, 1] {
+        let mut stage = Stage::new(3, 0);
+        flow(&mut stage, &[0, 1], &ALL, 0);
+        flow(&mut stage, &[survivor], &[survivor, 2], 300);
+        assert!((0..550).all(|number| stage.holds(2, slot(number)).is_some()));
+    }
+}
+
+#[test]
+fn a_cursor_that_a_wipe_has_spoilt_is_not_passed_round_for_ever() {
+    for wiped in ALL {
+        let (mut stage, mut pids) = (Stage::new(3, 0), ALL);
+        flow(&mut stage, &[0, 1], &pids, 0);
+        pids[wiped] = stage.wipe(wiped);
+        stage.talk(&pids, 500);
+        flow(&mut stage, &pids[..2], &pids, 300);
+        stage.copied = (0, 0);
+        flow(&mut stage, &pids[..2], &pids, 600);
+        assert!(stage.copied.0 <= 3 * 330, "{:?}", stage.copied);
+        assert!(pids.iter().all(|&pid| (0..850).all(|n| stage.holds(pid, slot(n)).is_some())));
+    }
 }
 
 #[test]

@@ -14,6 +14,13 @@ use crate::support::calls::{Load, fresh_claim, money, pay_many, win};
 use crate::support::{Cluster, Plan};
 
 #[tokio::test]
+async fn calls_to_near_and_far_replicas_are_each_settled_once() {
+    let round_trips = [0, 70, 120].map(Duration::from_millis).to_vec();
+    let cluster = Cluster::start(Plan { round_trips, ..Plan::default() }).await;
+    pay_many(&cluster.gateway().await, 200, 1).await.check(&cluster).await;
+}
+
+#[tokio::test]
 async fn a_spend_runs_once_and_any_gateway_returns_its_refund() {
     let cluster = Cluster::start(Plan::default()).await;
     let (first, second) = (cluster.gateway().await, cluster.gateway().await);
