@@ -21,7 +21,7 @@ incarnation that it follows.
 ## Placement
 
 Twelve seats a node: a restart changes twelve views and reads from at most 24 peers, and a move shifts a twelfth of a node's load.
-That figure is reasoned, not measured.
+That figure is reasoned, not measured. Seats were first scattered, and are now [kept in runs](sectors.md).
 
 Every gateway calls every shard, so a shard cannot be near its callers. The choice is only which regions go together. Trading seats between
 shards keeps loads exactly as they are. With 300 nodes and the six regions' assumed round trips in `crates/shardmap/tests/map.rs`, the mean
