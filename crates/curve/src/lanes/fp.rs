@@ -11,13 +11,6 @@ use crate::portable;
 #[derive(Clone, Copy)]
 pub(crate) struct Fp<L>(pub(super) L);
 
-impl<L: Limbs> Fp<L> {
-    #[inline(always)]
-    fn factor(&self) -> L::Factor {
-        lanes!(self.0.factor())
-    }
-}
-
 impl<L: Limbs> Add for Fp<L> {
     type Output = Self;
     #[inline(always)]
@@ -46,7 +39,7 @@ impl<L: Limbs> Mul for Fp<L> {
     type Output = Self;
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        Self(lanes!(L::multiply(&self.factor(), &other.factor())))
+        Self(lanes!(L::multiply(&self.0, &other.0)))
     }
 }
 
@@ -87,12 +80,12 @@ impl<L: Limbs> Field for Fp<L> {
 
     #[inline(always)]
     fn square(&self) -> Self {
-        Self(lanes!(L::square(&self.factor())))
+        Self(lanes!(L::square(&self.0)))
     }
 
     #[inline(always)]
     fn sum_of_products(a: &Self, b: &Self, c: &Self, d: &Self) -> Self {
-        Self(lanes!(L::dot(&[(&a.factor(), &b.factor()), (&c.factor(), &d.factor())])))
+        Self(lanes!(L::dot(&a.0, &b.0, &c.0, &d.0)))
     }
 
     /// The lanes share one inversion in blst, which is far cheaper than raising them to `p - 2`.

@@ -45,7 +45,17 @@ impl<'a, L: Limbs> Shelf<'a, L> {
 
 impl<L: Limbs> Fp2<L> {
     #[inline(always)]
-    fn factor(&self) -> Factor2<L> {
+    pub(super) fn new(real: L, imaginary: L) -> Self {
+        Self { real: Fp(real), imaginary: Fp(imaginary) }
+    }
+
+    #[inline(always)]
+    pub(super) fn parts(&self) -> [&L; 2] {
+        [&self.real.0, &self.imaginary.0]
+    }
+
+    #[inline(always)]
+    pub(super) fn factor(&self) -> Factor2<L> {
         lanes!(L::complex_factor(&self.real.0, &self.imaginary.0))
     }
 
@@ -89,9 +99,7 @@ impl<L: Limbs> Mul for Fp2<L> {
     type Output = Self;
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        let mut product = Self::zero();
-        product.set_dot(&[(&self.factor(), &other.factor())]);
-        product
+        lanes!(L::complex_multiply(&self, &other))
     }
 }
 
@@ -133,10 +141,7 @@ impl<L: Limbs> Field for Fp2<L> {
 
     #[inline(always)]
     fn square(&self) -> Self {
-        Self {
-            real: (self.real + self.imaginary) * (self.real - self.imaginary),
-            imaginary: self.real.double() * self.imaginary,
-        }
+        lanes!(L::complex_square(self))
     }
 
     #[inline(always)]

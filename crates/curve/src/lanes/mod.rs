@@ -37,7 +37,7 @@ use blst::blst_fp;
 
 use crate::field::Mask;
 pub(crate) use avx2::Avx2;
-use fp2::Factor2;
+use fp2::{Factor2, Fp2};
 pub(crate) use ifma::Ifma;
 
 /// One integer modulo p in each lane, in Montgomery form, with signed limbs whose carries are put
@@ -65,15 +65,16 @@ pub(crate) trait Limbs: Copy + 'static {
     unsafe fn tidy(&self) -> Self;
     unsafe fn zero_lanes(&self) -> Mask;
 
-    unsafe fn factor(&self) -> Self::Factor;
     unsafe fn complex_factor(real: &Self, imaginary: &Self) -> Factor2<Self>;
 
     // These stay out of line. Inlined, they would push a pairing out of the instruction cache.
 
-    unsafe fn multiply(a: &Self::Factor, b: &Self::Factor) -> Self;
-    unsafe fn square(a: &Self::Factor) -> Self;
-    /// The sum of two products, under one reduction.
-    unsafe fn dot(pairs: &[(&Self::Factor, &Self::Factor); 2]) -> Self;
+    unsafe fn multiply(a: &Self, b: &Self) -> Self;
+    unsafe fn square(a: &Self) -> Self;
+    /// `a b + c d`, under one reduction.
+    unsafe fn dot(a: &Self, b: &Self, c: &Self, d: &Self) -> Self;
+    unsafe fn complex_multiply(left: &Fp2<Self>, right: &Fp2<Self>) -> Fp2<Self>;
+    unsafe fn complex_square(value: &Fp2<Self>) -> Fp2<Self>;
     /// A sum of products in Fp2, for three integer products each and two reductions in all. There may
     /// be three pairs, or six on IFMA.
     unsafe fn complex_dot(

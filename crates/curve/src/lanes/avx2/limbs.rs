@@ -176,6 +176,12 @@ pub(super) fn factor_sum(a: &Factor, b: &Factor) -> Factor {
     Factor(each!(i => _mm256_add_epi32(a.0[i], b.0[i])))
 }
 
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn factor_difference(a: &Factor, b: &Factor) -> Factor {
+    Factor(each!(i => _mm256_sub_epi32(a.0[i], b.0[i])))
+}
+
 /// The value of `$start` for each column `$k`, plus a row of `$b` for each limb `$i` of `$a`, from
 /// limb `$first` on.
 macro_rules! add_rows {

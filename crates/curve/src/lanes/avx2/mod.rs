@@ -8,8 +8,8 @@ use blst::{blst_fp, blst_fp12};
 use super::fp::Fp;
 use super::fp2::{Factor2, Fp2};
 use super::fp12::Fp12;
-use crate::field::{Mask, Plain, Tower, mask_of};
-use limbs::{Factor, accumulate, product, reduce};
+use crate::field::{Field, Mask, Plain, Tower, mask_of};
+use limbs::{Factor, accumulate, factor, product, reduce};
 
 const LANES: usize = 4;
 
@@ -98,35 +98,48 @@ impl super::Limbs for Avx2 {
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    unsafe fn factor(&self) -> Factor {
-        limbs::factor(&self.0)
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx2")]
     unsafe fn complex_factor(real: &Self, imaginary: &Self) -> Factor2<Self> {
-        let (real, imaginary) = (limbs::factor(&real.0), limbs::factor(&imaginary.0));
+        let (real, imaginary) = (factor(&real.0), factor(&imaginary.0));
         Factor2 { real, imaginary, sum: limbs::factor_sum(&real, &imaginary) }
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx2")]
-    unsafe fn multiply(a: &Factor, b: &Factor) -> Self {
-        Self(reduce(&product(a, b)))
+    unsafe fn multiply(a: &Self, b: &Self) -> Self {
+        Self(reduce(&product(&factor(&a.0), &factor(&b.0))))
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx2")]
-    unsafe fn square(a: &Factor) -> Self {
-        Self(reduce(&limbs::square(a)))
+    unsafe fn square(a: &Self) -> Self {
+        Self(reduce(&limbs::square(&factor(&a.0))))
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx2")]
-    unsafe fn dot([(a, b), (c, d)]: &[(&Factor, &Factor); 2]) -> Self {
-        let mut sum = product(a, b);
-        accumulate(&mut sum, c, d);
+    unsafe fn dot(a: &Self, b: &Self, c: &Self, d: &Self) -> Self {
+        let mut sum = product(&factor(&a.0), &factor(&b.0));
+        accumulate(&mut sum, &factor(&c.0), &factor(&d.0));
         Self(reduce(&sum))
+    }
+
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    unsafe fn complex_multiply(left: &Fp2<Self>, right: &Fp2<Self>) -> Fp2<Self> {
+        let mut product = Fp2::zero();
+        product.set_dot(&[(&left.factor(), &right.factor())]);
+        product
+    }
+
+    /// A sum and a difference of factors have limbs twice as large, for which one product has room.
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    unsafe fn complex_square(value: &Fp2<Self>) -> Fp2<Self> {
+        let Factor2 { real, imaginary, sum } = &value.factor();
+        Fp2::new(
+            Self(reduce(&product(sum, &limbs::factor_difference(real, imaginary)))),
+            Self(reduce(&product(&limbs::factor_sum(real, real), imaginary))),
+        )
     }
 
     #[inline(never)]
@@ -157,7 +170,6 @@ mod tests {
     use super::constants::{HALF, P};
     use super::*;
     use crate::Engine;
-    use crate::field::Field;
     use crate::lanes::fp2::Shelf;
 
     /// No value that can be loaded comes near the limit of a column, so these are made limb by limb.

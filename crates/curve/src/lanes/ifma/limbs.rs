@@ -10,6 +10,7 @@
 //! - Two factors multiply to less than `2^32 p²`, which is `p / 9` after division by `R`.
 //!   [`reduce`] adds less than `8 p`, which closes the circle.
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 
 use blst::blst_fp;
@@ -37,10 +38,28 @@ macro_rules! each {
 }
 
 /// Adds the low half of `$a * $b` to column `$at`, and the high half to the next.
+///
+/// Given intrinsics, the compiler gathers the additions to one column, which wait for one another.
 macro_rules! multiply_into {
-    ($columns:ident[$at:expr], $a:expr, $b:expr) => {
-        $columns[$at] = _mm512_madd52lo_epu64($columns[$at], $a, $b);
-        $columns[$at + 1] = _mm512_madd52hi_epu64($columns[$at + 1], $a, $b);
+    ($columns:ident[$at:expr], $a:expr, $b:expr) => {{
+        let (a, b) = ($a, $b);
+        // SAFETY: it changes only its outputs, and every function that uses it has IFMA.
+        unsafe {
+            asm!(
+                "vpmadd52luq {low}, {a}, {b}",
+                "vpmadd52huq {high}, {a}, {b}",
+                low = inout(zmm_reg) $columns[$at], high = inout(zmm_reg) $columns[$at + 1],
+                a = in(zmm_reg) a, b = in(zmm_reg) b,
+                options(nomem, nostack, preserves_flags),
+            )
+        }
+    }};
+}
+
+/// Adds `$by` times the limbs `$limb`, from column `$at` on. Neighbours share a column, so they are kept apart.
+macro_rules! add_row {
+    ($columns:ident[$at:expr], $by:expr, $i:ident => $limb:expr) => {
+        unroll!($i in [0 2 4 6 1 3 5 7] { multiply_into!($columns[$at + $i], $by, $limb); })
     };
 }
 
@@ -111,39 +130,82 @@ fn settle(a: &Limbs) -> Limbs {
     low
 }
 
+/// Makes limb `i` of a factor, once those below it are made.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn prepare(factor: &mut Limbs, i: usize, limb: __m512i) {
+    factor[i] = _mm512_add_epi64(limb, splat(OFFSET[i]));
+    if let Some(&below) = factor[..i].last() {
+        factor[i] = _mm512_add_epi64(factor[i], _mm512_srai_epi64::<BITS>(below));
+    }
+    let is_too_large = || _mm512_cmpgt_epu64_mask(factor[7], splat(2 * OFFSET[7])) != 0;
+    debug_assert!(i < 7 || !is_too_large(), "operand too large");
+}
+
 #[inline]
 #[target_feature(enable = "avx512f")]
 pub(super) fn factor(a: &Limbs) -> Factor {
-    let limbs = ripple(add(a, &constant(&OFFSET)));
-    debug_assert_eq!(
-        _mm512_cmpgt_epu64_mask(limbs[7], splat(2 * OFFSET[7])),
-        0,
-        "operand too large"
-    );
-    Factor(limbs)
+    let mut factor = *a;
+    unroll!(i in 0..8 { prepare(&mut factor, i, a[i]); });
+    Factor(factor)
 }
 
-/// The sum of the products of the pairs.
+#[inline]
+#[target_feature(enable = "avx512f")]
+pub(super) fn no_columns() -> Wide {
+    [_mm512_setzero_si512(); 16]
+}
+
+/// Adds the products of the pairs.
 #[inline]
 #[target_feature(enable = "avx512f,avx512ifma")]
-pub(super) fn products<'a>(pairs: impl IntoIterator<Item = (&'a Factor, &'a Factor)>) -> Wide {
-    let mut columns = [_mm512_setzero_si512(); 16];
+pub(super) fn plus_products<'a>(
+    mut columns: Wide,
+    pairs: impl IntoIterator<Item = (&'a Factor, &'a Factor)>,
+) -> Wide {
     for (Factor(a), Factor(b)) in pairs {
-        unroll!(j in 0..8 { unroll!(i in 0..8 { multiply_into!(columns[i + j], a[i], b[j]); }); });
+        unroll!(j in 0..8 { add_row!(columns[j], b[j], i => a[i]); });
     }
     columns
 }
 
+/// Adds the product of two operands, given limb by limb, that have no other use.
+///
+/// Each limb is multiplied as soon as it is prepared, so the carries run beside the multiplications.
 #[inline]
 #[target_feature(enable = "avx512f,avx512ifma")]
-pub(super) fn square(Factor(a): &Factor) -> Wide {
-    let mut columns = [_mm512_setzero_si512(); 16];
+pub(super) fn plus_product(
+    mut columns: Wide,
+    left: impl Fn(usize) -> __m512i,
+    right: impl Fn(usize) -> __m512i,
+) -> Wide {
+    let (mut a, mut b) = (constant(&[0; 8]), constant(&[0; 8]));
     unroll!(j in 0..8 {
-        unroll!(i in 0..8 { if i > j { multiply_into!(columns[i + j], a[i], a[j]); } });
+        prepare(&mut a, j, left(j));
+        prepare(&mut b, j, right(j));
+        unroll!(i in 0..8 { if i <= j { multiply_into!(columns[i + j], a[i], b[j]); } });
+        unroll!(i in 0..8 { if i < j { multiply_into!(columns[i + j], b[i], a[j]); } });
     });
-    columns = combine(&columns, &columns, |a, b| _mm512_add_epi64(a, b));
+    columns
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub(super) fn square(value: &Limbs) -> Wide {
+    let (mut columns, mut a) = (no_columns(), *value);
+    unroll!(j in 0..8 {
+        prepare(&mut a, j, value[j]);
+        unroll!(i in 0..8 { if i < j { multiply_into!(columns[i + j], a[i], a[j]); } });
+    });
+    columns = add_wide(&columns, &columns);
     unroll!(i in 0..8 { multiply_into!(columns[2 * i], a[i], a[i]); });
     columns
+}
+
+#[inline]
+#[target_feature(enable = "avx512f")]
+pub(super) fn add_wide(a: &Wide, b: &Wide) -> Wide {
+    combine(a, b, |a, b| _mm512_add_epi64(a, b))
 }
 
 #[inline]
@@ -166,18 +228,20 @@ fn combine(a: &Wide, b: &Wide, with: impl Fn(__m512i, __m512i) -> __m512i) -> Wi
 ///
 /// Montgomery's method clears one limb after another, each step waiting for the last. Here seven
 /// limbs are replaced at once by their worth modulo p, and only the eighth is cleared in his way.
+///
+/// The product comes as a closure so that each caller has its own copy of this, and keeps the columns
+/// in registers.
 #[inline]
 #[target_feature(enable = "avx512f,avx512ifma")]
-pub(super) fn reduce(wide: &Wide) -> Limbs {
-    let low = ripple(each!(i => wide[i]));
-    let mut columns = *wide;
-    columns[7] = low[7];
+pub(super) fn reduce(product: impl FnOnce() -> Wide) -> Limbs {
+    let mut columns = product();
     unroll!(j in 0..7 {
-        unroll!(i in 0..8 { multiply_into!(columns[7 + i], low[j], splat(FOLD[j][i])); });
+        columns[j + 1] = _mm512_add_epi64(columns[j + 1], _mm512_srai_epi64::<BITS>(columns[j]));
+        add_row!(columns[7], columns[j], i => splat(FOLD[j][i]));
     });
     let multiple =
         _mm512_madd52lo_epu64(_mm512_setzero_si512(), columns[7], splat(NEGATIVE_INVERSE));
-    unroll!(i in 0..8 { multiply_into!(columns[7 + i], multiple, splat(P[i])); });
+    add_row!(columns[7], multiple, i => splat(P[i]));
     columns[8] = _mm512_add_epi64(columns[8], _mm512_srai_epi64::<BITS>(columns[7]));
     settle(&each!(i => columns[8 + i]))
 }
@@ -188,7 +252,7 @@ pub(super) fn reduce(wide: &Wide) -> Limbs {
 fn shrink(a: &Limbs) -> Limbs {
     let mut columns = [_mm512_setzero_si512(); 9];
     let quotient = _mm512_madd52hi_epu64(columns[0], a[7], splat(RECIPROCAL));
-    unroll!(i in 0..8 { multiply_into!(columns[i], quotient, splat(P[i])); });
+    add_row!(columns[0], quotient, i => splat(P[i]));
     sub(a, &each!(i => columns[i]))
 }
 
@@ -266,7 +330,7 @@ pub(super) fn load_one(value: &blst_fp) -> Limbs {
 
 #[target_feature(enable = "avx512f,avx512ifma")]
 pub(super) fn store(a: &Limbs) -> [blst_fp; LANES] {
-    let converted = reduce(&products([(&factor(a), &Factor(constant(&TO_BLST)))]));
+    let converted = reduce(|| plus_product(no_columns(), |i| a[i], |i| splat(TO_BLST[i])));
     let rows = transpose(recut::<52, 64, 0>(&canonical(&converted)));
     let mut lanes = [blst_fp::default(); LANES];
     // SAFETY: the mask writes the six words that a `blst_fp` has, and no others.

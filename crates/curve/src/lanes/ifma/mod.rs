@@ -4,6 +4,8 @@ pub(super) mod constants;
 mod limbs;
 mod sliced;
 
+use std::arch::x86_64::{_mm512_add_epi64 as plus, _mm512_sub_epi64 as minus};
+
 use blst::{blst_fp, blst_fp12};
 
 use super::final_exp::final_exponentiation;
@@ -11,7 +13,7 @@ use super::fp::Fp;
 use super::fp2::{Factor2, Fp2};
 use super::fp12::Fp12;
 use crate::field::{Mask, Tower};
-use limbs::{Factor, products, reduce, sub_wide};
+use limbs::{Factor, add_wide, no_columns, plus_product, plus_products, reduce, sub_wide};
 
 const LANES: usize = 8;
 
@@ -99,12 +101,6 @@ impl super::Limbs for Ifma {
 
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    unsafe fn factor(&self) -> Factor {
-        limbs::factor(&self.0)
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
     unsafe fn complex_factor(real: &Self, imaginary: &Self) -> Factor2<Self> {
         let sum = limbs::factor(&limbs::add(&real.0, &imaginary.0));
         Factor2 { real: limbs::factor(&real.0), imaginary: limbs::factor(&imaginary.0), sum }
@@ -112,20 +108,43 @@ impl super::Limbs for Ifma {
 
     #[inline(never)]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    unsafe fn multiply(a: &Factor, b: &Factor) -> Self {
-        Self(reduce(&products([(a, b)])))
+    unsafe fn multiply(Self(a): &Self, Self(b): &Self) -> Self {
+        Self(reduce(|| plus_product(no_columns(), |i| a[i], |i| b[i])))
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    unsafe fn square(a: &Factor) -> Self {
-        Self(reduce(&limbs::square(a)))
+    unsafe fn square(Self(a): &Self) -> Self {
+        Self(reduce(|| limbs::square(a)))
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    unsafe fn dot(pairs: &[(&Factor, &Factor); 2]) -> Self {
-        Self(reduce(&products(*pairs)))
+    unsafe fn dot(Self(a): &Self, Self(b): &Self, Self(c): &Self, Self(d): &Self) -> Self {
+        let first = plus_product(no_columns(), |i| a[i], |i| b[i]);
+        Self(reduce(|| plus_product(first, |i| c[i], |i| d[i])))
+    }
+
+    #[inline(never)]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    unsafe fn complex_multiply(left: &Fp2<Self>, right: &Fp2<Self>) -> Fp2<Self> {
+        let ([Self(a), Self(b)], [Self(c), Self(d)]) = (left.parts(), right.parts());
+        let reals = plus_product(no_columns(), |i| a[i], |i| c[i]);
+        let imaginaries = plus_product(no_columns(), |i| b[i], |i| d[i]);
+        let both = add_wide(&reals, &imaginaries);
+        let real = reduce(|| sub_wide(&reals, &imaginaries));
+        let sums = plus_product(no_columns(), |i| plus(a[i], b[i]), |i| plus(c[i], d[i]));
+        Fp2::new(Self(real), Self(reduce(|| sub_wide(&sums, &both))))
+    }
+
+    #[inline(never)]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    unsafe fn complex_square(value: &Fp2<Self>) -> Fp2<Self> {
+        let [Self(a), Self(b)] = value.parts();
+        let real =
+            reduce(|| plus_product(no_columns(), |i| plus(a[i], b[i]), |i| minus(a[i], b[i])));
+        let imaginary = reduce(|| plus_product(no_columns(), |i| plus(a[i], a[i]), |i| b[i]));
+        Fp2::new(Self(real), Self(imaginary))
     }
 
     #[inline(never)]
@@ -136,10 +155,12 @@ impl super::Limbs for Ifma {
         pairs: &[(&Factor2<Self>, &Factor2<Self>)],
     ) {
         debug_assert!(pairs.len() <= 6);
-        let reals = products(pairs.iter().map(|(a, b)| (&a.real, &b.real)));
-        let imaginaries = products(pairs.iter().map(|(a, b)| (&a.imaginary, &b.imaginary)));
-        real.0 = reduce(&sub_wide(&reals, &imaginaries));
-        let sums = products(pairs.iter().map(|(a, b)| (&a.sum, &b.sum)));
-        imaginary.0 = reduce(&sub_wide(&sub_wide(&sums, &reals), &imaginaries));
+        let reals = plus_products(no_columns(), pairs.iter().map(|(a, b)| (&a.real, &b.real)));
+        let imaginaries =
+            plus_products(no_columns(), pairs.iter().map(|(a, b)| (&a.imaginary, &b.imaginary)));
+        let both = add_wide(&reals, &imaginaries);
+        real.0 = reduce(|| sub_wide(&reals, &imaginaries));
+        let sums = plus_products(no_columns(), pairs.iter().map(|(a, b)| (&a.sum, &b.sum)));
+        imaginary.0 = reduce(|| sub_wide(&sums, &both));
     }
 }
