@@ -167,9 +167,25 @@ impl<F: Field> Jacobian<F> {
                 let twice_yy = self.y.square().double();
                 self.z = self.y.double() * self.z;
                 let scaled_x = self.x.double() * twice_yy;
-                let twice_yyyy = twice_yy.square().double();
                 self.x = slope.square() - scaled_x.double();
-                self.y = slope * (scaled_x - self.x) - twice_yyyy;
+                self.y = F::sum_of_products(
+                    &slope,
+                    &(scaled_x - self.x),
+                    &-twice_yy.double(),
+                    &twice_yy,
+                );
+            },
+        );
+    }
+
+    /// Takes the other's point in the lanes of `mask`.
+    pub fn take_lanes(&mut self, mask: Mask, other: &Self) {
+        F::kernel(
+            #[inline(always)]
+            || {
+                self.x = F::select(mask, &other.x, &self.x);
+                self.y = F::select(mask, &other.y, &self.y);
+                self.z = F::select(mask, &other.z, &self.z);
             },
         );
     }

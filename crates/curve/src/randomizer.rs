@@ -1,14 +1,15 @@
 //! The random weight that a batch gives to each equation.
 //!
 //! `λ = -z²` is a cube root of one modulo the group order, and multiplying a point of G1 by it costs
-//! one field multiplication. A weight is written in base four, with 36 digits drawn from the twelve
-//! values `±λ^k` and `±λ^k (1 - λ)`. The first 18 count as they are and the others times `|z|`, so
-//! the doublings that the subgroup check makes anyway are all that a weight needs.
+//! one field multiplication. A weight is written in base 32, with 24 digits. A digit is 1, 2, 4 or 8
+//! times one of the twelve values `±λ^k` and `±λ^k (1 - λ)`. The first 12 digits count as they are and
+//! the others times `|z|`, so the doublings that the subgroup check makes anyway are all that a weight needs.
 //!
-//! All `12^36 > 2^129` weights differ. In the ring `Z[λ]` the twelve digits are different modulo
-//! four, so different halves are different numbers. Those are below `2^37` in size, where `|z|` is
+//! All `48^24 > 2^134` weights differ. In the ring `Z[λ]` the twelve values are different modulo four,
+//! and two divides none of them. So a half's power of two, and what is left modulo four, give its lowest
+//! digit, and different halves are different numbers. Those are below `2^59` in size, where `|z|` is
 //! above `2^63`, so a difference in one half cannot cancel one in the other. Hence two weights differ
-//! by a nonzero element of norm below `2^202`, which the 255-bit group order cannot divide.
+//! by a nonzero element of norm below `2^250`, which the 255-bit group order cannot divide.
 
 use std::sync::LazyLock;
 
@@ -18,7 +19,10 @@ use rand::{CryptoRng, RngExt};
 
 use crate::Z;
 
-pub(crate) const DIGITS_PER_HALF: usize = 18;
+pub(crate) const DIGITS_PER_HALF: usize = 12;
+pub(crate) const BITS_PER_DIGIT: usize = 5;
+/// One short of a digit's bits, so that the next digit leaves this one's value modulo four alone.
+pub(crate) const SHIFTS: usize = BITS_PER_DIGIT - 1;
 
 pub(crate) static LAMBDA: LazyLock<Scalar> = LazyLock::new(|| -Scalar::from(Z) * Scalar::from(Z));
 
@@ -26,7 +30,7 @@ pub(crate) static LAMBDA: LazyLock<Scalar> = LazyLock::new(|| -Scalar::from(Z) *
 pub(crate) struct Digit(u8);
 
 impl Digit {
-    const VALUES: u8 = 12;
+    const VALUES: u8 = 12 * SHIFTS as u8;
 
     pub fn is_negative(self) -> bool {
         self.0 & 1 == 1
@@ -39,7 +43,12 @@ impl Digit {
 
     /// The power of `λ`.
     pub fn rotation(self) -> usize {
-        usize::from(self.0 >> 2)
+        usize::from(self.0 >> 2) / SHIFTS
+    }
+
+    /// The power of two.
+    pub fn shift(self) -> usize {
+        usize::from(self.0 >> 2) % SHIFTS
     }
 
     /// The `a` and `b` of `a + b λ`, given that `λ² = -1 - λ`.
@@ -47,11 +56,12 @@ impl Digit {
         const SHORT: [[i128; 2]; 3] = [[1, 0], [0, 1], [-1, -1]];
         const LONG: [[i128; 2]; 3] = [[1, -1], [1, 2], [-2, -1]];
         let sign = if self.is_negative() { -1 } else { 1 };
-        (if self.is_long() { LONG } else { SHORT })[self.rotation()].map(|part| sign * part)
+        (if self.is_long() { LONG } else { SHORT })[self.rotation()]
+            .map(|part| (sign * part) << self.shift())
     }
 }
 
-/// Uniform over more than `2^128` nonzero scalars.
+/// Uniform over more than `2^134` nonzero scalars.
 pub struct Randomizer {
     /// Least significant first.
     pub(crate) halves: [[Digit; DIGITS_PER_HALF]; 2],
@@ -66,7 +76,9 @@ impl Randomizer {
     pub fn to_scalar(&self) -> Scalar {
         let [low, high] = self.halves.map(|digits| {
             let values = digits.iter().rev().map(|digit| digit.value());
-            values.fold([0, 0], |[a, b], digit| [4 * a + digit[0], 4 * b + digit[1]])
+            values.fold([0, 0], |[a, b], digit| {
+                [(a << BITS_PER_DIGIT) + digit[0], (b << BITS_PER_DIGIT) + digit[1]]
+            })
         });
         let [a, b] = [0, 1].map(|part| {
             let integer = low[part] + i128::from(Z) * high[part];
@@ -84,17 +96,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_digits_differ_modulo_four_and_give_128_bits() {
-        let residues: HashSet<_> =
-            (0..Digit::VALUES).map(|digit| Digit(digit).value().map(|part| part & 3)).collect();
-        assert!((residues.len() as f64).log2() * (2 * DIGITS_PER_HALF) as f64 > 128.0);
+    fn the_digits_differ_modulo_the_base_and_give_134_bits() {
+        let residue = |digit| Digit(digit).value().map(|part| part.rem_euclid(1 << BITS_PER_DIGIT));
+        let residues: HashSet<_> = (0..Digit::VALUES).map(residue).collect();
+        assert!((residues.len() as f64).log2() * (2 * DIGITS_PER_HALF) as f64 > 134.0);
         assert!(!residues.contains(&[0, 0]));
+    }
+
+    #[test]
+    fn no_two_weights_differ_by_as_much_as_the_group_order() {
+        let size = |[a, b]: [i128; 2]| ((a * a - a * b + b * b) as f64).sqrt();
+        let digit = (0..Digit::VALUES).map(|digit| size(Digit(digit).value())).fold(0.0, f64::max);
+        let half =
+            (0..DIGITS_PER_HALF).fold(0.0, |sum, _| sum * f64::from(1 << BITS_PER_DIGIT) + digit);
+        assert!(2.0 * half < Z as f64);
+        assert!((2.0 * half * (1.0 + Z as f64)).powi(2).log2() < f64::from(Scalar::CAPACITY));
     }
 
     #[test]
     fn every_place_draws_every_digit() {
         let mut seen = HashSet::new();
-        for _ in 0..1000 {
+        for _ in 0..4000 {
             let digits = Randomizer::random(&mut rand::rng()).halves.concat();
             seen.extend(digits.iter().map(|digit| digit.0).enumerate());
         }

@@ -11,9 +11,9 @@ use group::{Curve, CurveAffine};
 
 use crate::engine::dispatch;
 use crate::field::{Field, Mask, Tower, has_lane, mask_of};
-use crate::point::{Affine, Coordinates, Projective};
+use crate::point::{Affine, Coordinates, Jacobian, Projective};
 use crate::portable::Fp;
-use crate::randomizer::{DIGITS_PER_HALF, Digit, LAMBDA};
+use crate::randomizer::{BITS_PER_DIGIT, DIGITS_PER_HALF, Digit, LAMBDA, SHIFTS};
 use crate::{Engine, Randomizer, z_bit};
 
 /// `1`, `β` and `β²`: multiplying a point of G1 by `λ^k` multiplies its `x` by `β^k`.
@@ -38,8 +38,7 @@ impl Engine {
 
 fn in_g1<F: Field<Plain = blst_fp>>(points: &[G1Affine]) -> Vec<bool> {
     let check = |group: &[G1Affine]| {
-        let members =
-            members::<F>(&Affine::load(group.len(), |lane| &group[lane]), 0, |_, _, _| ());
+        let members = members::<F>(&Affine::load(group.len(), |lane| &group[lane]), |_, _, _| ());
         (0..group.len()).map(move |lane| has_lane(members, lane))
     };
     points.chunks(F::LANES).flat_map(check).collect()
@@ -53,8 +52,11 @@ fn check_and_scale<F: Field<Plain = blst_fp>>(
         .map(|group| {
             let mut sum = DigitSum::new();
             let point = Affine::load(group.len(), |lane| group[lane].0);
-            let members = members(&point, DIGITS_PER_HALF, |half, place, power| {
-                sum.add(power, group.len(), |lane| group[lane].1.halves[half][place]);
+            let members = members(&point, |half, bit, power| {
+                let (place, shift) = (bit / BITS_PER_DIGIT, bit % BITS_PER_DIGIT);
+                if place < DIGITS_PER_HALF && shift < SHIFTS {
+                    sum.offer(power, shift, group.len(), |lane| group[lane].1.halves[half][place]);
+                }
             });
             (members, sum.finish())
         })
@@ -63,27 +65,20 @@ fn check_and_scale<F: Field<Plain = blst_fp>>(
     scaled.map(|(i, point)| has_lane(masks[i / F::LANES], i % F::LANES).then_some(point)).collect()
 }
 
-/// Runs the test, and on the way shows `visit` the point `|z|^half 4^place point` for both halves and
-/// each place below `places`.
+/// Runs the test, and on the way shows `visit` the point `|z|^half 2^bit point` for both halves and 64 bits.
 fn members<F: Field<Plain = blst_fp>>(
     point: &Affine<F>,
-    places: usize,
-    mut visit: impl FnMut(usize, usize, &Projective<F>),
+    mut visit: impl FnMut(usize, usize, &Jacobian<F>),
 ) -> Mask {
     let mut multiple = point.to_projective();
     for half in 0..2 {
         let mut power = multiple.to_jacobian();
         let mut sum: Option<Projective<F>> = None;
         for bit in 0..64 {
-            let visited = bit % 2 == 0 && bit / 2 < places;
-            if visited || z_bit(bit) {
-                let term = if bit == 0 { multiple } else { power.to_projective() };
-                if visited {
-                    visit(half, bit / 2, &term);
-                }
-                if z_bit(bit) {
-                    sum = Some(sum.map_or(term, |sum| sum.add(&term)));
-                }
+            visit(half, bit, &power);
+            if z_bit(bit) {
+                let term = power.to_projective();
+                sum = Some(sum.map_or(term, |sum| sum.add(&term)));
             }
             if bit < 63 {
                 power.double();
@@ -102,13 +97,30 @@ fn members<F: Field<Plain = blst_fp>>(
 struct DigitSum<F> {
     short: Projective<F>,
     long: Projective<F>,
+    /// In each lane, the point at the shift that its next digit asks for.
+    shifted: Jacobian<F>,
     beta_powers: [F; 3],
 }
 
 impl<F: Field<Plain = blst_fp>> DigitSum<F> {
     fn new() -> Self {
         let beta_powers = BETA_POWERS.each_ref().map(F::splat);
-        Self { short: Projective::identity(), long: Projective::identity(), beta_powers }
+        let identity = Projective::identity();
+        Self { short: identity, long: identity, shifted: identity.to_jacobian(), beta_powers }
+    }
+
+    /// Takes a place's point at each shift in turn, and adds the place's term after the last.
+    fn offer(
+        &mut self,
+        point: &Jacobian<F>,
+        shift: usize,
+        lanes: usize,
+        digit: impl Fn(usize) -> Digit,
+    ) {
+        self.shifted.take_lanes(mask_of(lanes, |lane| digit(lane).shift() == shift), point);
+        if shift == SHIFTS - 1 {
+            self.add(&self.shifted.to_projective(), lanes, digit);
+        }
     }
 
     fn add(&mut self, point: &Projective<F>, lanes: usize, digit: impl Fn(usize) -> Digit) {
