@@ -28,6 +28,7 @@ impl Tag {
     }
 }
 
+#[inline(always)]
 fn two<T: Linear>(sbox: &mut impl Sbox<T>, tag: Tag, first: T, second: T) -> T {
     let [_, hash, _] = WIDTH_3.permute(sbox, [tag.word(), first, second]);
     hash
@@ -39,10 +40,12 @@ fn four<T: Linear>(sbox: &mut impl Sbox<T>, tag: T, [a, b, c, d]: [T; 4]) -> T {
     hash
 }
 
+#[inline(always)]
 pub fn nullifier<T: Linear>(sbox: &mut impl Sbox<T>, secret: T, ticket: T) -> T {
     two(sbox, Tag::Nullifier, secret, ticket)
 }
 
+#[inline(always)]
 pub fn pad<T: Linear>(sbox: &mut impl Sbox<T>, secret: T, ticket: T, salt: T) -> T {
     two(sbox, Tag::Pad, secret, pack([ticket, salt], [TicketId::BITS, Salt::BITS]))
 }
