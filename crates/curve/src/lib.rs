@@ -27,7 +27,7 @@ mod table;
 pub use engine::Engine;
 pub use miller::{FixedPair, Prepared};
 pub use msm::FixedBases;
-pub use pairing::{Gt, MillerValue};
+pub use pairing::{Gt, MillerValue, WORTH_A_ROW};
 pub use point::Base;
 pub use randomizer::Randomizer;
 pub use table::Table;

@@ -17,7 +17,7 @@ use crate::{Engine, FixedPair};
 const MAX_FIXED: usize = 3;
 
 /// Fewer products than this are finished sooner one after another, each spread over the lanes.
-const WORTH_A_ROW: usize = 3;
+pub const WORTH_A_ROW: usize = 3;
 
 /// A product of pairings before its final exponentiation.
 #[derive(Clone, Copy)]
@@ -38,6 +38,14 @@ impl Mul for MillerValue {
 impl Gt {
     pub fn is_one(&self) -> bool {
         self.0 == blst_fp12::one()
+    }
+}
+
+impl Mul for Gt {
+    type Output = Self;
+
+    fn mul(self, other: Self) -> Self {
+        Self(self.0 * other.0)
     }
 }
 

@@ -2,7 +2,9 @@
 //!
 //! `X` is the key's rows combined by the public inputs.
 
-use blstrs::{G1Affine, G2Affine, Scalar};
+use std::ops::AddAssign;
+
+use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 use ff::Field;
 use quietmeter_curve::{Engine, FixedPair, Gt, Prepared, Table};
 
@@ -22,10 +24,19 @@ pub(crate) struct Candidate<'a> {
 
 /// The parts of several equations that add up, each equation times its weight. The inputs are summed
 /// as scalars, so the key's rows are multiplied once for them all.
+#[derive(Clone)]
 pub(crate) struct WeightedSum {
     pub weight: Scalar,
     pub inputs: Vec<Scalar>,
-    pub c: G1Affine,
+    pub c: G1Projective,
+}
+
+impl AddAssign<&Self> for WeightedSum {
+    fn add_assign(&mut self, other: &Self) {
+        self.weight += other.weight;
+        self.inputs.iter_mut().zip(&other.inputs).for_each(|(sum, input)| *sum += input);
+        self.c += other.c;
+    }
 }
 
 pub(crate) struct Equation {
@@ -69,14 +80,14 @@ impl Equation {
     }
 
     /// For each sum, its pairs other than `(A, B)`, all moved to the left-hand side.
-    pub fn shared_pairs(&self, sums: &[WeightedSum]) -> Vec<[FixedPair<'_>; 3]> {
+    pub fn shared_pairs(&self, sums: &[&WeightedSum]) -> Vec<[FixedPair<'_>; 3]> {
         let lists = sums.iter().flat_map(|sum| {
             let mut only_alpha = vec![Scalar::ZERO; self.inputs + 2];
             only_alpha[0] = sum.weight;
             [only_alpha, row_scalars(sum.weight, &sum.inputs)]
         });
-        let pairs = |(&[alpha, x], sum): (&[G1Affine; 2], &WeightedSum)| {
-            [(alpha, &self.minus_beta), (x, &self.minus_gamma), (sum.c, &self.minus_delta)]
+        let pairs = |(&[alpha, x], sum): (&[G1Affine; 2], &&WeightedSum)| {
+            [(alpha, &self.minus_beta), (x, &self.minus_gamma), (sum.c.into(), &self.minus_delta)]
         };
         self.table.vartime_sums(lists).as_chunks().0.iter().zip(sums).map(pairs).collect()
     }

@@ -11,6 +11,9 @@ const MEMORY: f32 = 256.0;
 /// wastes more than it saves.
 const HOPELESS: f32 = 0.6;
 
+/// From this share on, so many sets have to be taken apart that it is cheaper to start with single proofs.
+const SWAMPED: f32 = 0.35;
+
 /// The bits of an `f32`. Threads may overwrite one another's updates, which loses only a sample.
 #[derive(Default)]
 pub(crate) struct Suspicion(AtomicU32);
@@ -18,6 +21,10 @@ pub(crate) struct Suspicion(AtomicU32);
 impl Suspicion {
     pub fn expects_failure(&self, batch_size: usize) -> bool {
         self.share() * batch_size as f32 > HOPELESS
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.share() > SWAMPED
     }
 
     pub fn record(&self, verdicts: &[Verdict]) {
@@ -47,9 +54,12 @@ mod tests {
         let mut tenth_false = [Ok(()); 10];
         tenth_false[0] = Err(Rejection::False);
         suspicion.record(&tenth_false.repeat(10));
-        assert!(suspicion.expects_failure(32));
+        assert!(suspicion.expects_failure(32) && !suspicion.is_swamped());
 
-        suspicion.record(&[Ok(()); 500]);
+        suspicion.record(&[Err(Rejection::False); 128]);
+        assert!(suspicion.is_swamped());
+
+        suspicion.record(&[Ok(()); 1200]);
         assert!(!suspicion.expects_failure(64));
     }
 }

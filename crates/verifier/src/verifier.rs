@@ -4,6 +4,7 @@ use blstrs::Scalar;
 use quietmeter_curve::Engine;
 
 use crate::equation::{Candidate, Equation};
+use crate::search::SET_SIZE;
 use crate::suspicion::Suspicion;
 use crate::weighted::Weighted;
 use crate::{PointError, Proof, ProofBytes, VerifyingKey};
@@ -48,8 +49,8 @@ impl Verifier {
         self.verify_batch(&[(proof, inputs)])[0]
     }
 
-    /// Runs on the calling thread. A valid proof is always accepted, whatever is beside it. An invalid
-    /// one passes each of the few tests that it takes part in with a chance below `2^-128`.
+    /// Runs on the calling thread. Whatever the batch holds, a verdict is wrong only if an invalid proof
+    /// passes one of the at most 31 tests that it is in. The chance of that is below `2^-129` in all.
     pub fn verify_batch<I: AsRef<[Scalar]>>(&self, batch: &[(&ProofBytes, I)]) -> Vec<Verdict> {
         let decoded: Vec<_> =
             batch.iter().map(|(proof, inputs)| self.decode(proof, inputs.as_ref())).collect();
@@ -81,6 +82,7 @@ impl Verifier {
         }
         let weighted = Weighted::new(&self.equation, candidates);
         let hopeful = !self.suspicion.expects_failure(candidates.len());
-        hopeful.then(|| weighted.accept_together()).flatten().unwrap_or_else(|| weighted.sift())
+        let sift = || weighted.sift(if self.suspicion.is_swamped() { 1 } else { SET_SIZE });
+        hopeful.then(|| weighted.accept_together()).flatten().unwrap_or_else(sift)
     }
 }
