@@ -42,10 +42,15 @@ pub fn abort_on_panic() {
 }
 
 /// Shells start programs with room for 1,024 sockets, and a gateway needs two for each stream.
+/// Call it before any thread is started.
 pub fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // Where the system declines, the lower limit still works for a small load.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    // Once a process has threads, Linux stalls all that open a socket for tens of milliseconds each
+    // time that it doubles their table. So the table is grown now.
+    let highest = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16) - 1;
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32);
 }
 
 /// A node's memory holds keys and requests, which a crash must not write to disk (P1).
