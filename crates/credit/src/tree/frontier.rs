@@ -48,7 +48,7 @@ impl Frontier {
         leaf: &Leaf,
         mut write: impl FnMut(usize, &[u8]),
     ) -> Result<u64, TreeError> {
-        self.push(leaf, |node| match node.height {
+        self.push(leaf, &[], |node| match node.height {
             0 => write(0, &leaf.to_bytes()),
             height if height.is_multiple_of(TILE_HEIGHT) => {
                 write(height / TILE_HEIGHT, &node.hash.to_bytes_le());
@@ -57,17 +57,24 @@ impl Frontier {
         })
     }
 
-    /// Adds a leaf, and reports each node that this finishes.
+    /// Adds a leaf, and reports each node that this finishes. Those among `hashed`, which is in
+    /// order of height and position, are not hashed again.
     pub(super) fn push(
         &mut self,
         leaf: &Leaf,
+        hashed: &[Node],
         mut finished: impl FnMut(&Node),
     ) -> Result<u64, TreeError> {
         let index = self.size();
         if index >= CAPACITY {
             return Err(TreeError::Full);
         }
-        let mut hash = leaf.hash();
+        let known = |height| {
+            let place = (height, ancestor(index, height));
+            let at = hashed.binary_search_by_key(&place, |node| (node.height, node.position));
+            at.ok().map(|at| hashed[at].hash)
+        };
+        let mut hash = known(0).unwrap_or_else(|| leaf.hash());
         for height in 0..DEPTH {
             let position = ancestor(index, height);
             finished(&Node { height, position, hash });
@@ -75,7 +82,7 @@ impl Frontier {
                 self.0.finished[height].push(to_element(hash));
                 break;
             }
-            hash = parent(self.0.family(height, index, hash));
+            hash = known(height + 1).unwrap_or_else(|| parent(self.0.family(height, index, hash)));
             self.0.finished[height].clear();
         }
         self.0.index += 1;

@@ -93,7 +93,7 @@ impl TileId {
         self.decode(tiles, Leaf::from_bytes)
     }
 
-    /// Every finished node that the tile spans, from left to right at each height.
+    /// Every finished node that the tile spans, in order of height and then of position.
     pub(super) fn nodes(self, tiles: &Tiles) -> Result<Vec<Node>, TreeError> {
         let mut row = match self.level {
             0 => self.leaves(tiles)?.iter().map(Leaf::hash).collect(),

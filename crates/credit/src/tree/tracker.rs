@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use quietmeter_protocol::{Commitment, Root};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::branch::Branch;
@@ -154,14 +155,22 @@ impl Update {
 
     /// Hashes every leaf, or a damaged tile could hide a deposit from its owner for good.
     fn scan(&mut self, tiles: &Tiles) -> Result<(), TreeError> {
-        for tile in self.tiles() {
+        let (ids, start) = (self.tiles(), self.position());
+        // The nodes of a tile that was seen in part must come from the frontier. Taken from the tile,
+        // they would let it rewrite the leaves seen before.
+        let hash = |tile: &TileId| match tile.entries().start < start {
+            true => Ok(Vec::new()),
+            false => tile.nodes(tiles),
+        };
+        let hashed: Vec<_> = ids.par_iter().map(hash).collect::<Result<_, _>>()?;
+        for (tile, hashed) in ids.into_iter().zip(hashed) {
             let seen = (self.position() - tile.entries().start) as usize;
             let Tracker { frontier, deposits } = &mut self.unchecked;
             for leaf in &tile.leaves(tiles)?[seen..] {
                 if self.awaited.remove(&leaf.commitment) {
                     deposits.push(Tracked { leaf: *leaf, branch: frontier.0.clone() });
                 }
-                frontier.push(leaf, |node| {
+                frontier.push(leaf, &hashed, |node| {
                     deposits.iter_mut().for_each(|tracked| tracked.branch.learn(node));
                 })?;
             }
