@@ -3,18 +3,17 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
 use quietmeter::operator::Operator;
-use quietmeter_credit::{State, TicketId, WalletSecret};
+use quietmeter_credit::{State, TicketId, WalletSecret, to_element};
 use quietmeter_ledger_client::Deposit;
-use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_protocol::{
-    Claim, DepositCode, Element, Epoch, Head, Money, Nullifier, RefundTicket, Salt, Spend,
+    Claim, DeploymentId, DepositCode, Element, Epoch, Head, Money, Nullifier, RefundTicket, Salt,
+    Spend,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::Mint;
-
-const DEPOSITORS: usize = 3;
+use crate::mint::Signed;
 
 #[derive(Clone)]
 pub struct Lane {
@@ -43,6 +42,17 @@ pub struct Terms {
     pub split: bool,
 }
 
+/// A lane as it is kept between runs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeptLane(Element, TicketId, Nullifier, Money);
+
+impl From<KeptLane> for Lane {
+    fn from(KeptLane(secret, ticket, nullifier, balance): KeptLane) -> Self {
+        let secret = WalletSecret::from_bytes(secret.as_bytes()).expect("an element is in range");
+        Self { secret: Arc::new(secret), ticket, nullifier, balance, offers: Vec::new() }
+    }
+}
+
 pub struct Redeemed {
     pub charge: Money,
     /// The lane that a split opened.
@@ -53,20 +63,31 @@ impl Lane {
     /// Makes `wallets` wallets, each with one lane that a real deposit has funded.
     pub async fn funded(operator: &Operator, wallets: usize, amount: Money) -> Result<Vec<Self>> {
         let (epoch, id) = (operator.ledger.head().await?.epoch, operator.cluster.deployment.id());
-        let open = |_| {
-            let secret = WalletSecret::random();
-            let ticket = secret.deposit_ticket(epoch, 0);
-            let code = DepositCode::new(&id, secret.commitment(ticket), epoch);
-            (Self::new(Arc::new(secret), ticket, amount), Deposit { code, amount })
-        };
-        let (lanes, deposits): (Vec<_>, Vec<_>) = (0..wallets).map(open).unzip();
-        // Side by side, since each batch takes a few round trips to a ledger that may be far away.
-        let parts = deposits.chunks(wallets.div_ceil(DEPOSITORS).max(BATCH));
-        let outcomes = try_join_all(parts.map(|part| operator.ledger.deposit_all(part))).await?;
-        for outcome in outcomes.into_iter().flatten() {
+        let (lanes, deposits): (Vec<_>, Vec<_>) =
+            (0..wallets).map(|_| Self::unfunded(&id, epoch, amount)).unzip();
+        for outcome in operator.ledger.deposit_all(&deposits).await? {
             outcome?;
         }
         Ok(lanes)
+    }
+
+    /// A new wallet's lane, and the deposit that must be made before it is spent.
+    pub(crate) fn unfunded(id: &DeploymentId, epoch: Epoch, amount: Money) -> (Self, Deposit) {
+        let secret = WalletSecret::random();
+        let ticket = secret.deposit_ticket(epoch, 0);
+        let code = DepositCode::new(id, secret.commitment(ticket), epoch);
+        (Self::new(Arc::new(secret), ticket, amount), Deposit { code, amount })
+    }
+
+    /// `None` if its ticket has been offered, and so may yet turn out to be spent.
+    pub(crate) fn keep(&self) -> Option<KeptLane> {
+        let secret = to_element(self.secret.expose_scalar());
+        self.offers.is_empty().then_some(KeptLane(
+            secret,
+            self.ticket,
+            self.nullifier,
+            self.balance,
+        ))
     }
 
     fn new(secret: Arc<WalletSecret>, ticket: TicketId, balance: Money) -> Self {
@@ -93,6 +114,11 @@ impl Lane {
     /// # Panics
     /// If the balance does not cover the reserve, which no real proof could show.
     pub fn spend(&mut self, mint: &Mint, terms: Terms, target: &str, body: &[u8]) -> Spend {
+        mint.spend(self.offer(terms), &terms.head, target, body)
+    }
+
+    /// The claim of such a spend.
+    pub(crate) fn offer(&mut self, terms: Terms) -> Claim {
         let Terms { head, reserve, split } = terms;
         let rest = self.balance.checked_sub(reserve).expect("the lane covers the reserve");
         let sent =
@@ -103,14 +129,16 @@ impl Lane {
         let sealed = self.secret.seal(self.ticket, salt, &state);
         self.offers.push(Offer { salt, sealed, state, reserve, epoch });
         let (nullifier, floor) = (self.nullifier, epoch.saturating_sub(1));
-        let claim = Claim { nullifier, salt, state: sealed, reserve, epoch, floor };
-        mint.spend(claim, &head, target, body)
+        Claim { nullifier, salt, state: sealed, reserve, epoch, floor }
     }
 
     /// Checks a refund ticket as a wallet does (C11), and moves on to the next ticket.
     pub fn redeem(&mut self, mint: &Mint, ticket: &RefundTicket) -> Result<Redeemed> {
-        mint.check(ticket)?;
-        let refund = ticket.refund;
+        self.redeem_signed(mint.check_all(&[*ticket]).remove(0)?)
+    }
+
+    pub(crate) fn redeem_signed(&mut self, ticket: Signed) -> Result<Redeemed> {
+        let refund = ticket.refund();
         ensure!(refund.nullifier == self.nullifier, "the ticket is for another nullifier");
         let signed = (refund.salt, refund.state, refund.epoch);
         let offer =

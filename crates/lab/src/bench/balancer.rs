@@ -11,7 +11,7 @@ use quietmeter_protocol::Sector;
 use rand::seq::IteratorRandom;
 use rand_distr::{Distribution, Zipf};
 
-use super::client::Route;
+use super::route::Route;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 const CHECK_WITHIN: Duration = Duration::from_millis(1500);

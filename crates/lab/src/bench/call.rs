@@ -1,13 +1,14 @@
 //! One arrival, from its spend to its checked ticket. An error here is a wrong answer.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use http::HeaderValue;
+use http::{HeaderValue, Uri};
 use quietmeter_protocol::api::{Code, ErrorBody, REFUNDS_PATH};
 use quietmeter_protocol::{Money, RefundTicket};
 
-use super::client::{Outgoing, Reply};
+use super::client::{Failure, Outgoing, Reply};
 use super::order::Order;
 use super::worker::Worker;
 use super::workload::Conduct;
@@ -26,14 +27,18 @@ pub struct Call<'a> {
     pub conduct: Conduct,
     pub due: Instant,
     pub second: Option<usize>,
+    /// Whether any request of this call has been sent, so that its lag is counted once.
+    pub has_left: Cell<bool>,
 }
 
 enum Outcome {
     Served(Reply),
     Spent(RefundTicket),
-    Refused(Code),
+    /// With the time of its first byte.
+    Refused(Code, Instant),
     /// No reply, so the spend may or may not have been accepted.
     Lost,
+    NoSocket,
 }
 
 impl Call<'_> {
@@ -45,10 +50,11 @@ impl Call<'_> {
         let sector = self.lane.nullifier().sector();
         let gateway = worker.shared.balancer.draw(sector);
         if self.conduct == Conduct::Invalid {
-            let mut spend = self.lane.clone().spend(mint, terms, CHAT, &self.order.body);
-            spend.proof = mint.forger.forge_false();
+            // The proof is for another request, so it fails nothing but the pairing.
+            let claim = self.lane.clone().offer(terms);
+            let spend = worker.proofs.run(mint.bind(claim, &head, CHAT, b"")).await;
             worker.note(match self.send(gateway, &spend.to_authorization().try_into()?).await? {
-                Outcome::Refused(Code::InvalidSpend) => "false proof refused",
+                Outcome::Refused(Code::InvalidSpend, _) => "false proof refused",
                 Outcome::Served(_) => bail!("a false proof ran the backend"),
                 _ => "false proof turned away unread",
             });
@@ -56,8 +62,8 @@ impl Call<'_> {
         }
 
         let was_offered = self.lane.offered().is_some();
-        let spend = self.lane.spend(mint, terms, CHAT, &self.order.body);
-        let spend: HeaderValue = spend.to_authorization().try_into()?;
+        let unproved = mint.bind(self.lane.offer(terms), &head, CHAT, &self.order.body);
+        let spend: HeaderValue = worker.proofs.run(unproved).await.to_authorization().try_into()?;
         let (outcome, twin) = match self.conduct {
             Conduct::Duplicate => self.race(gateway, &spend).await?,
             _ => (self.send(gateway, &spend).await?, None),
@@ -67,7 +73,7 @@ impl Call<'_> {
             // An earlier arrival's offer was accepted after all, so this one pays with the next ticket.
             Outcome::Spent(ticket) if was_offered => {
                 worker.note("already spent by an earlier try");
-                worker.redeem(self.wallet, self.lane, &ticket)?;
+                worker.redeem(self.wallet, self.lane, &ticket).await?;
                 if self.lane.balance() < reserve {
                     self.fail("lane too low");
                     return Ok(());
@@ -76,16 +82,20 @@ impl Call<'_> {
             }
             Outcome::Spent(ticket) if twin.is_some() => {
                 self.fail("race ended in a full refund");
-                worker.redeem(self.wallet, self.lane, &ticket)?;
+                worker.redeem(self.wallet, self.lane, &ticket).await?;
                 ticket
             }
             Outcome::Spent(_) => bail!("a fresh ticket was called spent"),
-            Outcome::Refused(code) if code.retryable() || code == Code::StaleRoot => {
+            Outcome::Refused(code, told) if code.retryable() || code == Code::StaleRoot => {
                 self.fail(&format!("refused: {code:?}"));
-                worker.count(self.second, |slice| slice.refusal.record(self.due.elapsed()));
+                worker.count(self.second, |slice| slice.refusal.record(told - self.due));
                 return Ok(());
             }
-            Outcome::Refused(code) => bail!("an honest call was refused: {code:?}"),
+            Outcome::Refused(code, _) => bail!("an honest call was refused: {code:?}"),
+            Outcome::NoSocket => {
+                self.fail("not sent: every socket had a call waiting");
+                return Ok(());
+            }
             Outcome::Lost => {
                 self.fail("connection lost");
                 let lost = Instant::now();
@@ -94,7 +104,7 @@ impl Call<'_> {
                 {
                     worker.note("orphan got its ticket");
                     worker.count(self.second, |slice| slice.orphan.record(lost.elapsed()));
-                    worker.redeem(self.wallet, self.lane, &ticket)?;
+                    worker.redeem(self.wallet, self.lane, &ticket).await?;
                 }
                 return Ok(());
             }
@@ -128,9 +138,8 @@ impl Call<'_> {
             self.worker.shared.balancer.other_than(gateway, self.lane.nullifier().sector());
         let (one, other) = tokio::try_join!(self.send(gateway, spend), self.send(second, spend))?;
         Ok(match (&one, &other) {
-            (Outcome::Served(_), _) | (_, Outcome::Refused(_) | Outcome::Lost) => {
-                (one, Some(other))
-            }
+            (Outcome::Served(_), _)
+            | (_, Outcome::Refused(..) | Outcome::Lost | Outcome::NoSocket) => (one, Some(other)),
             _ => (other, Some(one)),
         })
     }
@@ -144,6 +153,7 @@ impl Call<'_> {
         });
         worker.count(self.second, |slice| {
             slice.paid += 1;
+            slice.connected += u64::from(reply.connected);
             // A race may be won in a far region, or wait for the loser's claim to be released.
             if self.conduct != Conduct::Duplicate {
                 slice.overhead.record(overhead);
@@ -157,7 +167,7 @@ impl Call<'_> {
                 collect(worker, self.lane).await?.context("a served spend is called unspent")?
             }
         };
-        match worker.redeem(self.wallet, self.lane, &ticket)? {
+        match worker.redeem(self.wallet, self.lane, &ticket).await? {
             charge if charge == self.order.charge => {}
             // A recovery overtook the gateway (S4). That is the provider's loss, and no wrong ticket.
             Money::ZERO => worker.note("served but refunded in full"),
@@ -167,9 +177,19 @@ impl Call<'_> {
     }
 
     async fn send(&self, gateway: usize, spend: &HeaderValue) -> Result<Outcome> {
-        let (paid, hang_up) = (Some((spend, &self.order.body)), self.conduct == Conduct::HangUp);
-        let outgoing = Outgoing { target: CHAT, paid, hang_up };
-        exchange(self.worker, gateway, outgoing, self.order.length + SILENCE).await
+        let outgoing = Outgoing {
+            gateway,
+            due: self.due,
+            limit: self.order.length + SILENCE,
+            target: Uri::from_static(CHAT),
+            paid: Some((spend.clone(), self.order.body.clone())),
+            hang_up: self.conduct == Conduct::HangUp,
+        };
+        let sent = self.worker.wire.send(outgoing).await;
+        if !self.has_left.replace(true) {
+            self.worker.count(self.second, |slice| slice.lag.record(sent.at - self.due));
+        }
+        outcome(sent.reply)
     }
 
     fn fail(&self, event: &str) {
@@ -184,11 +204,13 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
     let target = format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", lane.nullifier().0);
     let (deadline, mut pause) = (Instant::now() + REFUND_WITHIN, Duration::from_millis(20));
     loop {
-        let outgoing = Outgoing { target: &target, paid: None, hang_up: false };
         let gateway = worker.shared.balancer.draw(lane.nullifier().sector());
-        match exchange(worker, gateway, outgoing, SILENCE).await? {
+        let (due, target) = (Instant::now(), target.parse()?);
+        let outgoing =
+            Outgoing { gateway, due, limit: SILENCE, target, paid: None, hang_up: false };
+        match outcome(worker.wire.send(outgoing).await.reply)? {
             Outcome::Served(reply) => return ticket_of(&reply).map(Some),
-            Outcome::Refused(Code::NotSpent) => return Ok(None),
+            Outcome::Refused(Code::NotSpent, _) => return Ok(None),
             _ => ensure!(Instant::now() < deadline, "a refund is stranded"),
         }
         tokio::time::sleep(pause).await;
@@ -196,14 +218,12 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
     }
 }
 
-async fn exchange(
-    worker: &Worker,
-    gateway: usize,
-    outgoing: Outgoing<'_>,
-    limit: Duration,
-) -> Result<Outcome> {
-    let sending = tokio::time::timeout(limit, worker.client(gateway).send(outgoing));
-    let Ok(Ok(reply)) = sending.await else { return Ok(Outcome::Lost) };
+fn outcome(reply: Result<Reply, Failure>) -> Result<Outcome> {
+    let reply = match reply {
+        Ok(reply) => reply,
+        Err(Failure::Lost) => return Ok(Outcome::Lost),
+        Err(Failure::NoSocket) => return Ok(Outcome::NoSocket),
+    };
     if reply.status.is_success() {
         return Ok(Outcome::Served(reply));
     }
@@ -212,7 +232,7 @@ async fn exchange(
         match refusal.with_context(|| format!("a {} that is no refusal", reply.status))?.error.code
         {
             Code::AlreadySpent => Outcome::Spent(ticket_of(&reply)?),
-            code => Outcome::Refused(code),
+            code => Outcome::Refused(code, reply.first_byte),
         },
     )
 }

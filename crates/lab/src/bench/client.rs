@@ -1,79 +1,31 @@
-//! The load's HTTP client: kept or new connections, plain or TLS.
+//! The load's HTTP client: one thread's connections, kept or new.
 
 use std::cell::RefCell;
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
-use http::{HeaderValue, Method, Request, StatusCode, header};
+use http::{HeaderValue, Method, Request, StatusCode, Uri, header};
 use http_body_util::{BodyExt, Full};
-use hyper::client::conn::http1::{self, SendRequest};
-use hyper_util::rt::TokioIo;
 use quietmeter_backend::TIMING_HEADER;
-use quietmeter_deploy::{Node, files};
 use quietmeter_protocol::api::REFUND_HEADER;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
 
+use super::route::{ClosesFirst, Connection, Route};
 use super::workload::Connections;
 
-/// A gateway may close an idle connection just as a request goes out, so older ones are not reused.
-const LONGEST_IDLE: Duration = Duration::from_secs(5);
+/// A gateway closes a connection that has been idle for 75 s, perhaps just as a request goes out.
+const LONGEST_IDLE: Duration = Duration::from_secs(60);
 
-type Connection = SendRequest<Full<Bytes>>;
-
-/// How to reach one gateway.
-#[derive(Clone)]
-pub struct Route {
-    address: String,
-    tls: Option<(TlsConnector, ServerName<'static>)>,
-}
-
-impl Route {
-    /// Trusts the very certificates that the topology gives the gateway.
-    pub fn to(gateway: &Node) -> Result<Self> {
-        let address = gateway.address.to_string();
-        let Some(tls) = &gateway.tls else { return Ok(Self { address, tls: None }) };
-        let mut roots = rustls::RootCertStore::empty();
-        for certificate in CertificateDer::pem_slice_iter(&files::read(&tls.chain)?) {
-            roots.add(certificate?)?;
-        }
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let builder = rustls::ClientConfig::builder_with_provider(provider);
-        let builder = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots);
-        let mut config = builder.with_no_client_auth();
-        config.resumption = rustls::client::Resumption::disabled();
-        let host = address.rsplit_once(':').expect("an address has a port").0;
-        let name = host.trim_matches(['[', ']']).to_owned().try_into()?;
-        Ok(Self { address, tls: Some((Arc::new(config).into(), name)) })
-    }
-
-    pub async fn connect(&self) -> Result<Connection> {
-        let socket = TcpStream::connect(&self.address).await?;
-        socket.set_nodelay(true)?;
-        match &self.tls {
-            Some((connector, name)) => {
-                speak_http(connector.connect(name.clone(), socket).await?).await
-            }
-            None => speak_http(socket).await,
-        }
-    }
-}
-
-async fn speak_http(stream: impl AsyncRead + AsyncWrite + Unpin + 'static) -> Result<Connection> {
-    let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
-    tokio::task::spawn_local(driver);
-    Ok(connection)
-}
-
-pub struct Outgoing<'a> {
-    pub target: &'a str,
+pub struct Outgoing {
+    pub gateway: usize,
+    pub due: Instant,
+    /// A silent gateway is given up after this.
+    pub limit: Duration,
+    pub target: Uri,
     /// The `Authorization` value and the body. Without them it is a `GET`.
-    pub paid: Option<(&'a HeaderValue, &'a Bytes)>,
+    pub paid: Option<(HeaderValue, Bytes)>,
     /// Leave after the first piece of the body.
     pub hang_up: bool,
 }
@@ -86,43 +38,72 @@ pub struct Reply {
     pub first_byte: Instant,
     /// What the backend says that it took before its own first byte.
     pub backend_time: Duration,
+    /// The call had to open its connection, and waited for that too.
+    pub connected: bool,
 }
 
-/// One thread's connections to one gateway.
+pub enum Failure {
+    /// Every socket that this thread may open has a call on it, so nothing was sent.
+    NoSocket,
+    Lost,
+}
+
 pub struct Client {
-    route: Route,
+    routes: Vec<Route>,
     connections: Connections,
-    idle: RefCell<Vec<(Connection, Instant)>>,
+    /// For each gateway, the longest idle first.
+    idle: RefCell<Vec<VecDeque<(Connection, Instant)>>>,
+    /// Each open socket holds a clone.
+    open: Rc<()>,
+    sockets: usize,
 }
 
 impl Client {
-    pub fn new(route: Route, connections: Connections) -> Self {
-        Self { route, connections, idle: RefCell::default() }
+    pub fn new(routes: Vec<Route>, connections: Connections, sockets: usize) -> Self {
+        let idle = RefCell::new(routes.iter().map(|_| VecDeque::new()).collect());
+        Self { routes, connections, idle, open: Rc::default(), sockets }
     }
 
-    pub async fn send(&self, outgoing: Outgoing<'_>) -> Result<Reply> {
-        let mut connection = self.connection().await?;
+    pub async fn send(&self, outgoing: Outgoing) -> Result<Reply, Failure> {
+        let kept = self.take_idle(outgoing.gateway).await;
+        if kept.is_none() && Rc::strong_count(&self.open) > self.sockets && !self.close_idle() {
+            return Err(Failure::NoSocket);
+        }
+        let reply = tokio::time::timeout(outgoing.limit, self.exchange(kept, outgoing)).await;
+        reply.ok().and_then(Result::ok).ok_or(Failure::Lost)
+    }
+
+    async fn exchange(&self, kept: Option<Connection>, outgoing: Outgoing) -> Result<Reply> {
+        let Outgoing { gateway, hang_up, .. } = outgoing;
+        let (connected, mut is_reusable) = (kept.is_none(), self.connections == Connections::Kept);
+        let first = if is_reusable || hang_up { ClosesFirst::Caller } else { ClosesFirst::Gateway };
+        let mut connection = match kept {
+            Some(connection) => connection,
+            // Boxed, or every call would carry room for a TLS handshake.
+            None => Box::pin(self.routes[gateway].open(first, self.open.clone())).await?,
+        };
         let (head, mut incoming) =
-            connection.send_request(self.request(&outgoing)?).await?.into_parts();
+            connection.send_request(self.request(outgoing)?).await?.into_parts();
         let timing = head
             .headers
             .get(TIMING_HEADER)
             .and_then(|value| value.to_str().ok()?.rsplit_once("dur=")?.1.parse::<f64>().ok());
-        let mut ticket = head.headers.get(REFUND_HEADER).cloned();
+        // Copied, since a share of the connection's buffer would make it take a new one.
+        let copy = |value: &HeaderValue| HeaderValue::from_bytes(value.as_bytes()).ok();
+        let mut ticket = head.headers.get(REFUND_HEADER).and_then(copy);
         let (mut body, mut first_byte) = (Vec::new(), None);
-        let mut is_reusable = self.connections == Connections::Kept;
         while let Some(frame) = incoming.frame().await {
-            let frame = frame.context("the reply was cut short")?;
+            let frame = frame?;
             first_byte.get_or_insert_with(Instant::now);
             body.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
-            ticket = ticket.or_else(|| frame.trailers_ref()?.get(REFUND_HEADER).cloned());
-            if outgoing.hang_up && head.status.is_success() {
+            ticket = ticket.or_else(|| frame.trailers_ref()?.get(REFUND_HEADER).and_then(copy));
+            if hang_up && head.status.is_success() {
                 is_reusable = false;
                 break;
             }
         }
         if is_reusable {
-            self.idle.borrow_mut().push((connection, Instant::now()));
+            self.idle.borrow_mut()[gateway].push_back((connection, Instant::now()));
         }
         Ok(Reply {
             status: head.status,
@@ -130,32 +111,43 @@ impl Client {
             ticket,
             first_byte: first_byte.unwrap_or_else(Instant::now),
             backend_time: Duration::from_secs_f64(timing.unwrap_or(0.0) / 1000.0),
+            connected,
         })
     }
 
-    async fn connection(&self) -> Result<Connection> {
+    /// Also closes one that is too old, so that those of a burst are not all closed at once.
+    async fn take_idle(&self, gateway: usize) -> Option<Connection> {
+        let is_old = |since: Instant| since.elapsed() >= LONGEST_IDLE;
+        self.idle.borrow_mut()[gateway].pop_front_if(|(_, since)| is_old(*since));
         loop {
-            let Some((mut connection, since)) = self.idle.borrow_mut().pop() else { break };
-            if since.elapsed() < LONGEST_IDLE && connection.ready().await.is_ok() {
-                return Ok(connection);
+            let (mut connection, since) = self.idle.borrow_mut()[gateway].pop_back()?;
+            if !is_old(since) && connection.ready().await.is_ok() {
+                return Some(connection);
             }
         }
-        self.route.connect().await
     }
 
-    fn request(&self, outgoing: &Outgoing<'_>) -> Result<Request<Full<Bytes>>> {
-        let mut request = Request::get(outgoing.target).header(header::HOST, &self.route.address);
+    /// Makes room, so that a burst at one gateway does not leave the others without sockets.
+    fn close_idle(&self) -> bool {
+        let mut idle = self.idle.borrow_mut();
+        let pools = idle.iter_mut().filter(|pool| !pool.is_empty());
+        pools.max_by_key(|pool| pool.len()).and_then(VecDeque::pop_front).is_some()
+    }
+
+    fn request(&self, outgoing: Outgoing) -> Result<Request<Full<Bytes>>> {
+        let host = &self.routes[outgoing.gateway].address;
+        let mut request = Request::get(outgoing.target).header(header::HOST, host);
         if self.connections == Connections::New {
-            request = request.header(header::CONNECTION, "close");
+            request = request.header(header::CONNECTION, HeaderValue::from_static("close"));
         }
         let Some((authorization, body)) = outgoing.paid else {
             return Ok(request.body(Full::default())?);
         };
         let request = request
             .method(Method::POST)
-            .header(header::CONTENT_TYPE, "application/json")
-            .header(header::TE, "trailers")
+            .header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))
+            .header(header::TE, HeaderValue::from_static("trailers"))
             .header(header::AUTHORIZATION, authorization);
-        Ok(request.body(Full::new(body.clone()))?)
+        Ok(request.body(Full::new(body))?)
     }
 }

@@ -4,36 +4,58 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
-use futures_util::future::{join_all, try_join_all};
-use quietmeter::fetch;
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
 use quietmeter::operator::Operator;
-use quietmeter_deploy::{Node, NodeRole, files};
+use quietmeter::process;
+use quietmeter_deploy::files;
 use quietmeter_meter::PriceTable;
+use rustix::process::{Resource, getrlimit};
 use tempfile::TempDir;
-use tokio::sync::oneshot;
 
 use super::balancer::Balancer;
+use super::cpu::Cpu;
 use super::distance::Distances;
 use super::honest::HonestWallet;
-use super::report::{Cpu, Measurement, Report};
+use super::measurement::Measurement;
+use super::report::Report;
 use super::tally::Tally;
-use super::worker::{self, Orders, Plan, Shared};
+use super::wallets::{Funding, Origins};
+use super::wire::Wire;
+use super::worker::{self, Handle, Plan, Shared};
 use super::workload::Workload;
-use crate::{Lane, Mint};
+use crate::Mint;
 
-const DEPOSIT: &str = "100000";
-const SCRAPE_WITHIN: Duration = Duration::from_secs(8);
+/// Many machines may be funding at once, and one that gives up spoils the run for all.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Load {
     operator: Operator,
     shared: Arc<Shared>,
-    workers: Vec<Orders>,
+    options: Options,
+    workers: Vec<Handle>,
+    wallets: Origins,
     honest: Vec<HonestWallet>,
     _wallet_files: TempDir,
     /// What all runs so far were charged, in nano-dollars, and what they found wrong.
     charged: u128,
     wrong: BTreeMap<String, u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Options {
+    pub threads: usize,
+    /// If given, only its gateways are called.
+    pub region: Option<String>,
+    pub funding: Funding,
+    /// Others may be loading the cluster too.
+    pub is_shared: bool,
+}
+
+/// What the limit on open files leaves for calls, once health checks and metrics have theirs.
+pub(super) fn sockets() -> usize {
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+    files - (files / 4).min(1000)
 }
 
 impl Load {
@@ -45,35 +67,53 @@ impl Load {
         threads: usize,
         region: Option<&str>,
     ) -> Result<Self> {
-        let topology = &operator.cluster.topology;
-        let balancer = Balancer::start(topology, region, workload.gateway_skew)?;
+        let options = Options { threads, region: region.map(Into::into), ..Options::default() };
+        Self::with_options(operator, mint, workload, options).await
+    }
+
+    pub(super) async fn with_options(
+        operator: &Operator,
+        mint: Arc<Mint>,
+        workload: Workload,
+        options: Options,
+    ) -> Result<Self> {
+        let ledger = operator.ledger.clone().with_patience(LEDGER_PATIENCE);
+        let operator = Operator { ledger, ..operator.clone() };
+        let (topology, threads) = (&operator.cluster.topology, options.threads);
+        let balancer = Balancer::start(topology, options.region.as_deref(), workload.gateway_skew)?;
         let gateways: Vec<_> = balancer.near().iter().map(|near| near.node.clone()).collect();
 
         let wallet_files = tempfile::tempdir()?;
         let honest = try_join_all((0..workload.real_wallets).map(async |index| {
-            HonestWallet::fund(operator, &gateways, &wallet_files.path().join(index.to_string()))
-                .await
+            let directory = wallet_files.path().join(index.to_string());
+            HonestWallet::fund(&operator, &gateways, &directory).await
         }));
-        let lanes = Lane::funded(operator, workload.wallets.max(threads), DEPOSIT.parse()?);
-        let (honest, mut lanes) = tokio::try_join!(honest, lanes)?;
+        let forged = options.funding.wallets(&operator, workload.wallets.max(threads));
+        let distances = Distances::find(&operator, &balancer.gateways);
+        let (honest, (mut forged, wallets), distances) =
+            tokio::try_join!(honest, forged, distances)?;
 
         let deployment = operator.cluster.deployment.clone();
         let shared = Arc::new(Shared {
             head: worker::follow_heads(operator.ledger.watch_heads(&deployment).await),
             prices: PriceTable::from_toml(&files::read_text(&topology.prices)?)?,
-            distances: Distances::find(operator, &balancer.gateways).await?,
+            distances,
             balancer,
             workload,
             mint,
             deployment,
         });
         let workers = (1..=threads).rev().map(|left| {
-            worker::spawn(shared.clone(), lanes.split_off(lanes.len() - lanes.len() / left))
+            let routes = shared.balancer.gateways.iter().map(|it| it.route.clone()).collect();
+            let wire = Wire::spawn(routes, shared.workload.connections, sockets() / threads)?;
+            Handle::spawn(shared.clone(), wire, forged.drain(..forged.len() / left).collect())
         });
         Ok(Self {
             workers: workers.collect::<Result<_>>()?,
-            operator: operator.clone(),
+            operator,
             shared,
+            options,
+            wallets,
             honest,
             _wallet_files: wallet_files,
             charged: 0,
@@ -83,7 +123,7 @@ impl Load {
 
     /// Offers `rate` calls a second for `length`, after a warm-up, and waits for every ticket.
     pub async fn run(&mut self, rate: f64, length: Duration) -> Result<Report> {
-        Ok(Report::new(&self.measure(rate, length).await?))
+        Ok(Report::new(&self.measure(rate, length, Duration::ZERO).await?))
     }
 
     /// Streams must have reached their steady number before CPU time is set against calls.
@@ -93,63 +133,54 @@ impl Load {
         workload.warm_up + longest.min(length)
     }
 
-    pub(super) async fn measure(&mut self, rate: f64, length: Duration) -> Result<Measurement> {
-        let workload = &self.shared.workload;
-        let warm_up = Instant::now();
-        let start = warm_up + self.lead_in(length);
+    /// A run that is `late` joins the one that began that long ago, and ends with it.
+    pub(super) async fn measure(
+        &mut self,
+        rate: f64,
+        length: Duration,
+        late: Duration,
+    ) -> Result<Measurement> {
+        let (warm_up, lead_in) = (Instant::now(), self.lead_in(length));
+        ensure!(late < lead_in + length, "by --start-at, this run is already over");
+        let start = warm_up + lead_in - late;
         let plan = Plan { rate: rate / self.workers.len() as f64, warm_up, start, length };
-        let forged = try_join_all(self.workers.iter().map(async |worker| {
-            let (done, tally) = oneshot::channel();
-            worker.send((plan, done)).await.map_err(|_| anyhow!("a load thread has died"))?;
-            tally.await.context("a load thread has died")?
-        }));
-        let end = (start + length).into();
+        let forged = try_join_all(self.workers.iter().map(|worker| worker.run(plan)));
+        let (start, end) = (start.into(), (start + length).into());
         let honest = try_join_all(self.honest.iter_mut().map(|wallet| wallet.run(end)));
-        let cpu = async { Ok(cpu_between(&self.operator, start.into(), end).await) };
-        let (forged, honest, cpu) = tokio::try_join!(forged, honest, cpu)?;
+        let cpu = async { Ok(Cpu::between(&self.operator.cluster.topology, start, end).await) };
+        let own_cpu = async {
+            tokio::time::sleep_until(start).await;
+            let before = process::cpu_time();
+            tokio::time::sleep_until(end).await;
+            Ok(process::cpu_time() - before)
+        };
+        let (forged, honest, cpu, load_cpu) = tokio::try_join!(forged, honest, cpu, own_cpu)?;
 
         let mut tally = Tally { wrong: std::mem::take(&mut self.wrong), ..Tally::default() };
         forged.into_iter().chain(honest).for_each(|part| tally += part);
         self.charged += tally.charged;
         self.wrong.clone_from(&tally.wrong);
-        Ok(Measurement { tally, length, cpu, latency_limit: workload.latency_limit })
+        Ok(Measurement {
+            regions: self.options.region.iter().map(|it| (it.clone(), tally.measured())).collect(),
+            tally,
+            length,
+            cpu,
+            latency_limit: self.shared.workload.latency_limit,
+            is_shared: self.options.is_shared,
+            load_cpu,
+            wallets: self.wallets,
+            missed: late.saturating_sub(lead_in),
+        })
     }
 
     /// What every ticket so far has charged, in nano-dollars.
     pub fn charged(&self) -> u128 {
         self.charged
     }
-}
 
-async fn cpu_between(
-    operator: &Operator,
-    start: tokio::time::Instant,
-    end: tokio::time::Instant,
-) -> Cpu {
-    let servers =
-        operator.cluster.topology.nodes.iter().filter(|node| node.role != NodeRole::Backend);
-    let used = join_all(servers.map(async |node| {
-        tokio::time::sleep_until(start).await;
-        let (before, first_read) = (cpu_seconds(node).await?, Instant::now());
-        tokio::time::sleep_until(end).await;
-        let used = cpu_seconds(node).await? - before;
-        // Far nodes answer late, and not equally late both times.
-        (used >= 0.0)
-            .then(|| (node.role, used * (end - start).div_duration_f64(first_read.elapsed())))
-    }));
-    let mut cpu = Cpu::default();
-    for node in used.await {
-        match node {
-            Some((role, seconds)) => *cpu.seconds.entry(role).or_default() += seconds,
-            None => cpu.unread_nodes += 1,
-        }
+    /// Ends the threads, and keeps their wallets if there is a file for them.
+    pub(super) async fn finish(self) -> Result<()> {
+        let wallets = try_join_all(self.workers.into_iter().map(Handle::finish)).await?;
+        self.options.funding.keep(&self.operator, wallets.into_iter().flatten().collect()).await
     }
-    cpu
-}
-
-async fn cpu_seconds(node: &Node) -> Option<f64> {
-    let url = format!("http://{}/metrics", node.admin);
-    let reply = tokio::time::timeout(SCRAPE_WITHIN, fetch::get(&url)).await.ok()?.ok()?;
-    let mut lines = std::str::from_utf8(reply.body()).ok()?.lines();
-    lines.find_map(|line| line.strip_prefix("process_cpu_seconds_total ")?.parse().ok())
 }

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use quietmeter_deploy::files;
 
-use super::report::{Measurement, Report};
+use super::measurement::Measurement;
+use super::report::Report;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,15 +18,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut whole: Measurement = files::read_json(&args.files[0])?;
-    for file in &args.files[1..] {
-        let part: Measurement = files::read_json(file)?;
-        ensure!(part.length == whole.length, "{} is from a run of another length", file.display());
-        whole.tally += part.tally;
-        // Each run has read every server, so the readings are alternatives and not parts.
-        if part.cpu.unread_nodes < whole.cpu.unread_nodes {
-            whole.cpu = part.cpu;
+    let mut parts = Vec::<Measurement>::new();
+    for file in &args.files {
+        let (part, name): (Measurement, _) = (files::read_json(file)?, file.display());
+        let is_alike = parts.iter().all(|other| other.length == part.length);
+        ensure!(is_alike, "{name} is from a run of another length");
+        if Report::new(&part).void {
+            eprintln!("{name} is void by itself");
         }
+        parts.push(part);
     }
+    // The fullest reading of the servers stands for all.
+    parts.sort_by_key(|part| (part.missed, part.cpu.unread_nodes));
+    let mut whole = parts.remove(0);
+    parts.into_iter().for_each(|part| whole += part);
     Report::new(&whole).conclude(args.json)
 }

@@ -1,16 +1,24 @@
 //! `quietmeter-lab bench`: open-loop load, with every answer and ticket checked.
 
+mod alarm;
 mod balancer;
+mod batch;
 mod call;
 mod client;
+mod cpu;
 mod distance;
 mod fault;
 pub(crate) mod honest;
 mod load;
+mod measurement;
 pub mod merge;
 mod order;
 mod report;
+mod route;
 mod tally;
+mod text;
+mod wallets;
+mod wire;
 mod worker;
 mod workload;
 
@@ -19,17 +27,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use quietmeter::local::{LocalCluster, Program, Shape};
 use quietmeter::operator::Operator;
 use quietmeter::process;
 use quietmeter_deploy::{Tls, files};
 
 use crate::{Mint, Testbed, eventually};
-pub(crate) use client::Route;
 use fault::{Effect, Fault};
 pub use load::Load;
+use load::Options;
 pub use report::Report;
+pub(crate) use route::Route;
+use wallets::Funding;
 pub use workload::Workload;
 
 const TRIAL: Duration = Duration::from_secs(2);
@@ -41,6 +51,11 @@ const CLOSE_ENOUGH: f64 = 1.12;
 const RETREATS: usize = 3;
 /// Real proofs are made on this many threads, so that they do not crowd out the servers.
 const PROVER_THREADS: usize = 2;
+/// A run has a lane for each call that arrives in this time, or more than it has sockets.
+const LANES_COVER: Duration = Duration::from_secs(3);
+const MOST_EXTRA_WALLETS: usize = 50_000;
+/// Funding stops this long before `--start-at`, to let the last deposits reach a root.
+const FUNDED_BEFORE: Duration = Duration::from_secs(8);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -72,7 +87,10 @@ pub struct Args {
     /// Keep the raw counts, for `merge`
     #[arg(long, value_name = "FILE", requires = "rate")]
     save: Option<PathBuf>,
-    /// Threads that make load [default: half of the cores]
+    /// Take funded wallets from this file if it exists, and leave them in it for the next run
+    #[arg(long, value_name = "FILE", requires = "cluster")]
+    keep_wallets: Option<PathBuf>,
+    /// Threads that make load, each with another that sends it [default: half of the cores]
     #[arg(long, value_name = "N")]
     load_threads: Option<NonZeroUsize>,
     /// [default: 1, or 2 if calls are repeated or a node is lost]
@@ -162,37 +180,68 @@ impl Args {
         if let Some(cluster) = &own {
             self.fault.check(cluster, length)?;
         }
-        eprintln!("funding {} wallets", workload.wallets + workload.real_wallets);
-        let mut load =
-            Load::prepare(operator, mint, workload, threads, self.region.as_deref()).await?;
-        if let Some(start) = self.start_at {
-            let wait = start.duration_since(SystemTime::now());
-            let wait = wait.context("--start-at passed before the wallets were funded")?;
-            eprintln!("starting in {} s", wait.as_secs());
-            tokio::time::sleep(wait).await;
-        }
+        let lanes = rate.map_or(0, |rate| (rate * LANES_COVER.as_secs_f64()) as usize);
+        let funding = Funding {
+            least: lanes
+                .min(load::sockets().saturating_add(lanes / 10))
+                .clamp(threads, MOST_EXTRA_WALLETS.max(threads)),
+            until: self.start_at.map(|start| start - FUNDED_BEFORE),
+            file: self.keep_wallets.clone(),
+        };
+        eprintln!("funding wallets");
+        let options =
+            Options { threads, region: self.region.clone(), funding, is_shared: own.is_none() };
+        let mut load = Load::with_options(operator, mint, workload, options).await?;
+        let report = self.offer(&mut load, rate, length, own).await?;
+        let charged = load.charged();
+        load.finish().await?;
+        Ok((report, charged))
+    }
+
+    async fn offer(
+        &self,
+        load: &mut Load,
+        rate: Option<f64>,
+        length: Duration,
+        own: Option<&mut LocalCluster>,
+    ) -> Result<Report> {
+        let late = match self.start_at {
+            Some(start) => wait_until(start).await,
+            None => Duration::ZERO,
+        };
         let (rate, peak_per_s) = match rate.filter(|_| self.of_peak.is_none()) {
             Some(rate) => (rate, None),
             None => {
-                let peak = search(&mut load, length).await?;
+                let peak = search(load, length).await?;
                 if self.of_peak.is_none() && !self.fault.is_planned() {
-                    return Ok((peak, load.charged()));
+                    return Ok(peak);
                 }
                 ensure!(peak.held, "no rate kept the latency limit, so there is no peak");
                 (self.of_peak.unwrap_or(1.0) * peak.paid_per_s, Some(peak.paid_per_s))
             }
         };
-        let lead_in = load.lead_in(length);
+        let lead_in = load.lead_in(length).saturating_sub(late);
         let strike = async { self.fault.strike(own?, lead_in, length).await };
-        let (measurement, struck) = tokio::join!(load.measure(rate, length), strike);
+        let (measurement, struck) = tokio::join!(load.measure(rate, length, late), strike);
         let measurement = measurement?;
         if let Some(file) = &self.save {
             files::write(&std::path::absolute(file)?, serde_json::to_vec(&measurement)?)?;
         }
         let fault = struck.and_then(|second| Effect::new(&measurement.tally, second));
-        let report = Report { peak_per_s, fault, ..Report::new(&measurement) };
-        Ok((report, load.charged()))
+        Ok(Report { peak_per_s, fault, ..Report::new(&measurement) })
     }
+}
+
+/// Returns how long ago `start` was.
+async fn wait_until(start: SystemTime) -> Duration {
+    match start.duration_since(SystemTime::now()) {
+        Ok(wait) => {
+            eprintln!("starting in {} s", wait.as_secs());
+            tokio::time::sleep(wait).await;
+        }
+        Err(late) => eprintln!("joining {:.1} s late", late.duration().as_secs_f64()),
+    }
+    start.elapsed().unwrap_or_default()
 }
 
 /// Finds the highest rate that holds by short trials, and reports a full run at that rate.

@@ -1,56 +1,53 @@
 //! The figures of one run.
 
 use std::collections::BTreeMap;
-use std::fmt;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use quietmeter_deploy::NodeRole;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::fault::Effect;
 use super::honest;
-use super::tally::Tally;
+use super::measurement::Measurement;
+use super::tally::Slice;
+use super::wallets::Origins;
 
 /// A run is void if more than one arrival in a hundred was started later than this.
 /// Smaller lags count against the servers, since waits are measured from when a call was due.
 const MOST_LAG_MS: f64 = 25.0;
 /// A rate holds only if at most this share of its honest calls fail.
 const MOST_FAILED: f64 = 0.001;
-
-/// All that a run recorded, in a form that adds up over several machines.
-#[derive(Serialize, Deserialize)]
-pub struct Measurement {
-    pub tally: Tally,
-    pub length: Duration,
-    pub cpu: Cpu,
-    pub latency_limit: Duration,
-}
-
-/// The servers' CPU time during a run.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Cpu {
-    pub seconds: BTreeMap<NodeRole, f64>,
-    /// Nodes that were down or restarted.
-    pub unread_nodes: usize,
-}
+/// The gateways' count of calls may be above a run's by this share, and by [`STRAY_CALLS`], since
+/// they count a call when it ends. Any more were sent by somebody else.
+const STRAY_SHARE: f64 = 0.02;
+const STRAY_CALLS: f64 = 100.0;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     pub offered_per_s: f64,
     /// Only calls that ran the backend.
     pub paid_per_s: f64,
-    /// Gateways, store nodes and ledger nodes, as the operating system counts it.
-    pub server_cpu_us_per_call: f64,
-    pub cpu_us_per_call_by_role: BTreeMap<NodeRole, f64>,
-    pub paid_per_core_s: f64,
+    /// `None` if the servers' time also went into calls that this report does not count.
+    #[serde(flatten)]
+    pub cost: Option<Cost>,
+    /// The mean number of cores in use.
+    pub server_cores_by_role: BTreeMap<NodeRole, f64>,
     /// Nodes whose CPU time could not be read, and is missing from the figures above.
     pub unread_nodes: usize,
     pub first_byte_overhead_p50_ms: f64,
     pub first_byte_overhead_p99_ms: f64,
     /// The same, less each call's own round trip to its nearest majority. The limit is on this.
     pub beyond_round_trip_p99_ms: f64,
+    pub beyond_round_trip_p50_ms: f64,
+    pub beyond_round_trip_p999_ms: f64,
+    pub regions: BTreeMap<String, Region>,
     pub schedule_lag_p99_ms: f64,
+    pub load_cpu_us_per_call: f64,
+    /// Paid calls whose wait includes opening their connection.
+    pub connected: u64,
+    pub wallets: Origins,
+    /// How much of the measured time had passed when the last machine joined.
+    pub missed_s: f64,
     /// How long a refused honest call waited to be told so.
     pub refusal_p99_ms: f64,
     /// The longest wait for the ticket of a call that lost its connection.
@@ -79,6 +76,25 @@ pub struct Report {
 }
 
 #[derive(Clone, Debug, Serialize)]
+pub struct Cost {
+    /// Gateways, store nodes and ledger nodes, as the operating system counts it.
+    pub server_cpu_us_per_call: f64,
+    pub cpu_us_per_call_by_role: BTreeMap<NodeRole, f64>,
+    pub paid_per_core_s: f64,
+}
+
+/// The calls sent to one region. Waits are beyond the round trip.
+#[derive(Clone, Debug, Serialize)]
+pub struct Region {
+    pub paid_per_s: f64,
+    pub failed: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub schedule_lag_p99_ms: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
 pub struct Second {
     pub offered: u64,
     pub paid: u64,
@@ -90,7 +106,7 @@ pub struct Second {
 pub struct Trial {
     pub offered_per_s: f64,
     pub paid_per_s: f64,
-    pub server_cpu_us_per_call: f64,
+    pub server_cpu_us_per_call: Option<f64>,
     pub p99_ms: f64,
     pub void: bool,
     pub held: bool,
@@ -98,10 +114,16 @@ pub struct Trial {
 
 impl Report {
     pub fn new(measurement: &Measurement) -> Self {
-        let Measurement { tally, length, cpu, latency_limit } = measurement;
+        let Measurement { tally, length, cpu, latency_limit, .. } = measurement;
         let (total, duration_s) = (tally.measured(), length.as_secs_f64());
-        let per_call = |seconds: f64| round(seconds * 1e6 / total.paid.max(1) as f64);
-        let server_cpu: f64 = cpu.seconds.values().sum();
+        let real_proofs = tally.events.get(honest::PAID).copied().unwrap_or(0);
+        let own_calls = (total.paid + real_proofs) as f64 * (1.0 + STRAY_SHARE) + STRAY_CALLS;
+        let is_whole = !measurement.is_shared || cpu.calls <= own_calls;
+        let cores = cpu
+            .seconds
+            .iter()
+            .map(|(role, time)| (*role, (100.0 * time / duration_s).round() / 100.0));
+        let regions = measurement.regions.iter();
         let (p99, lag) = (total.beyond_trip.millis_at(0.99), total.lag.millis_at(0.99));
         let void = lag > MOST_LAG_MS || tally.skipped > 0;
         let seconds = tally.seconds.iter().map(|slice| Second {
@@ -113,18 +135,22 @@ impl Report {
         Self {
             offered_per_s: round(total.offered as f64 / duration_s),
             paid_per_s: round(total.paid as f64 / duration_s),
-            server_cpu_us_per_call: per_call(server_cpu),
-            cpu_us_per_call_by_role: cpu
-                .seconds
-                .iter()
-                .map(|(role, time)| (*role, per_call(*time)))
-                .collect(),
-            paid_per_core_s: round(total.paid as f64 / server_cpu),
+            cost: is_whole.then(|| Cost::new(&cpu.seconds, total.paid)),
+            server_cores_by_role: cores.collect(),
             unread_nodes: cpu.unread_nodes,
             first_byte_overhead_p50_ms: total.overhead.millis_at(0.5),
             first_byte_overhead_p99_ms: total.overhead.millis_at(0.99),
             beyond_round_trip_p99_ms: p99,
+            beyond_round_trip_p50_ms: total.beyond_trip.millis_at(0.5),
+            beyond_round_trip_p999_ms: total.beyond_trip.millis_at(0.999),
+            regions: regions
+                .map(|(name, it)| (name.clone(), Region::new(it, duration_s)))
+                .collect(),
             schedule_lag_p99_ms: lag,
+            load_cpu_us_per_call: per_call(measurement.load_cpu.as_secs_f64(), total.offered),
+            connected: total.connected,
+            wallets: measurement.wallets,
+            missed_s: measurement.missed.as_secs_f64(),
             refusal_p99_ms: total.refusal.millis_at(0.99),
             slowest_orphan_ms: total.orphan.millis_at(1.0),
             peak_per_s: None,
@@ -139,7 +165,7 @@ impl Report {
             paid: total.paid,
             failed: total.failed,
             charged: tally.charged,
-            real_proofs: tally.events.get(honest::PAID).copied().unwrap_or(0),
+            real_proofs,
             events: tally.events.clone(),
             seconds: seconds.collect(),
             trials: Vec::new(),
@@ -155,81 +181,77 @@ impl Report {
     }
 
     pub fn as_trial(&self) -> Trial {
-        let Self { offered_per_s, paid_per_s, server_cpu_us_per_call, void, held, .. } = *self;
+        let Self { offered_per_s, paid_per_s, void, held, .. } = *self;
+        let server_cpu_us_per_call = self.cost.as_ref().map(|cost| cost.server_cpu_us_per_call);
         let p99_ms = self.beyond_round_trip_p99_ms;
         Trial { offered_per_s, paid_per_s, server_cpu_us_per_call, p99_ms, void, held }
     }
+}
+
+impl Cost {
+    fn new(seconds: &BTreeMap<NodeRole, f64>, paid: u64) -> Self {
+        let (all, by_role) = (seconds.values().sum(), seconds.iter());
+        Self {
+            server_cpu_us_per_call: per_call(all, paid),
+            cpu_us_per_call_by_role: by_role
+                .map(|(role, it)| (*role, per_call(*it, paid)))
+                .collect(),
+            paid_per_core_s: round(paid as f64 / all),
+        }
+    }
+}
+
+impl Region {
+    fn new(calls: &Slice, duration_s: f64) -> Self {
+        Self {
+            paid_per_s: round(calls.paid as f64 / duration_s),
+            failed: calls.failed,
+            p50_ms: calls.beyond_trip.millis_at(0.5),
+            p99_ms: calls.beyond_trip.millis_at(0.99),
+            p999_ms: calls.beyond_trip.millis_at(0.999),
+            schedule_lag_p99_ms: calls.lag.millis_at(0.99),
+        }
+    }
+}
+
+fn per_call(seconds: f64, calls: u64) -> f64 {
+    round(seconds * 1e6 / calls.max(1) as f64)
 }
 
 fn round(number: f64) -> f64 {
     (number * 10.0).round() / 10.0
 }
 
-fn verdict(void: bool, held: bool) -> &'static str {
-    match (void, held) {
-        (true, _) => "VOID: the load could not keep its schedule",
-        (_, true) => "held",
-        (_, false) => "over the limit",
-    }
-}
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
 
-impl fmt::Display for Trial {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { offered_per_s, paid_per_s, server_cpu_us_per_call: cpu, p99_ms, .. } = self;
-        write!(f, "offered {offered_per_s:.0}/s, paid {paid_per_s:.0}/s, {cpu:.0} µs a call, ")?;
-        write!(f, "p99 {p99_ms:.1} ms: {}", verdict(self.void, self.held))
-    }
-}
+    use super::*;
+    use crate::bench::cpu::Cpu;
 
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let roles = self.cpu_us_per_call_by_role.iter().map(|(role, cpu)| format!("{role} {cpu}"));
-        let roles = roles.collect::<Vec<_>>().join(", ");
-        let (p50, p99) = (self.first_byte_overhead_p50_ms, self.first_byte_overhead_p99_ms);
-        writeln!(
-            f,
-            "paid calls   {}/s of {}/s offered, {} failed",
-            self.paid_per_s, self.offered_per_s, self.failed
-        )?;
-        writeln!(f, "server CPU   {} µs a call ({roles})", self.server_cpu_us_per_call)?;
-        if self.unread_nodes > 0 {
-            writeln!(f, "             without {} nodes that could not be read", self.unread_nodes)?;
-        }
-        writeln!(f, "per core     {} paid calls a second", self.paid_per_core_s)?;
-        writeln!(
-            f,
-            "added wait   p50 {p50} ms, p99 {p99} ms (the load's own lag: p99 {} ms)",
-            self.schedule_lag_p99_ms
-        )?;
-        if self.beyond_round_trip_p99_ms != p99 {
-            let beyond = self.beyond_round_trip_p99_ms;
-            writeln!(f, "             p99 {beyond} ms beyond the round trip to a majority")?;
-        }
-        if let Some(peak) = self.peak_per_s {
-            let share = 100.0 * self.paid_per_s / peak;
-            writeln!(f, "peak         {peak}/s, of which this run served {share:.0}%")?;
-        }
-        if let Some(effect) = &self.fault {
-            writeln!(f, "node lost    {effect}")?;
-        }
-        if self.refusal_p99_ms > 0.0 {
-            writeln!(f, "refusals     p99 {} ms", self.refusal_p99_ms)?;
-        }
-        if self.slowest_orphan_ms > 0.0 {
-            writeln!(f, "orphans      the last ticket came after {} ms", self.slowest_orphan_ms)?;
-        }
-        writeln!(
-            f,
-            "proofs       {} real, the rest forged with a throwaway setup's trapdoor",
-            self.real_proofs
-        )?;
-        for (event, count) in self.events.iter().filter(|(event, _)| *event != honest::PAID) {
-            writeln!(f, "             {event}: {count}")?;
-        }
-        writeln!(f, "wrong        {}", self.wrong)?;
-        for (cause, count) in &self.wrong_causes {
-            writeln!(f, "             {cause}: {count}")?;
-        }
-        write!(f, "verdict      {}", verdict(self.void, self.held))
+    /// One of two machines, each with 10,000 calls, on gateways that used 2 s of CPU time.
+    fn half(region: &str, wait_ms: u64) -> Measurement {
+        let cpu =
+            Cpu { seconds: [(NodeRole::Gateway, 2.0)].into(), unread_nodes: 0, calls: 20_000.0 };
+        let length = Duration::from_secs(1);
+        let mut half = Measurement { cpu, length, is_shared: true, ..Measurement::default() };
+        let calls = half.tally.slice(Some(0));
+        calls.paid = 10_000;
+        calls.beyond_trip.record(Duration::from_millis(wait_ms));
+        half.regions.insert(region.into(), half.tally.measured());
+        half
+    }
+
+    #[test]
+    fn a_call_has_a_cost_only_once_all_machines_are_counted() {
+        let mut measurement = half("east", 10);
+        let part = Report::new(&measurement);
+        assert!(part.cost.is_none() && !part.to_string().contains("µs a call ("), "{part}");
+        assert_eq!(part.server_cores_by_role[&NodeRole::Gateway], 2.0);
+
+        measurement += half("west", 40);
+        let whole = Report::new(&measurement);
+        assert_eq!(whole.cost.unwrap().server_cpu_us_per_call, 100.0);
+        assert_eq!(["east", "west"].map(|name| whole.regions[name].p99_ms.round()), [10.0, 40.0]);
     }
 }

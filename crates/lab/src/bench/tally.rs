@@ -52,11 +52,14 @@ pub struct Slice {
     pub paid: u64,
     /// Honest calls that were refused or lost their connection.
     pub failed: u64,
+    /// Paid calls that had to open their connection.
+    #[serde(default)]
+    pub connected: u64,
     /// From when a call was due to its first byte, less the backend's own time.
     pub overhead: Waits,
     /// The same, less one round trip to the nearest majority of the call's shard.
     pub beyond_trip: Waits,
-    /// From when a call was due until the load got to it.
+    /// From when a call was due until it began to leave.
     pub lag: Waits,
     /// From when an honest call was due to its refusal.
     pub refusal: Waits,
@@ -77,6 +80,7 @@ impl AddAssign<&Slice> for Slice {
         self.offered += other.offered;
         self.paid += other.paid;
         self.failed += other.failed;
+        self.connected += other.connected;
         self.overhead.0 += &other.overhead.0;
         self.beyond_trip.0 += &other.beyond_trip.0;
         self.lag.0 += &other.lag.0;

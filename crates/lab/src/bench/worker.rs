@@ -1,33 +1,44 @@
 //! One thread of load: its share of the wallets, and arrivals that never wait for replies.
+//!
+//! It works ahead of the schedule and in batches, and leaves the keeping of time to its [`Wire`].
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::StreamExt;
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, Head, Money, RefundTicket};
+use quietmeter_protocol::{Deployment, Head, Money, RefundTicket, Spend};
 use rand_distr::{Distribution, Exp1, Zipf};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::TaskTracker;
 
-use super::balancer::{Balancer, Gateway};
+use super::balancer::Balancer;
+use super::batch::Batch;
 use super::call::{self, Call};
-use super::client::Client;
 use super::distance::Distances;
 use super::order::Order;
 use super::tally::{Slice, Tally};
+use super::wallets::Wallet;
+use super::wire::Wire;
 use super::workload::Workload;
+use crate::mint::{Signed, Unproved};
 use crate::{Lane, Mint};
 
 /// A lane splits only while each half could still pay for this many such calls.
 const CALLS_PER_HALF: u64 = 64;
 /// How many wallets an arrival tries before it is skipped.
 const MOST_DRAWS: usize = 256;
-const LOOK_UPS_AT_ONCE: usize = 16;
+const LOOK_UPS_AT_ONCE: usize = 64;
+/// How long before it is due a call is made ready. A worker may stall for most of this unnoticed.
+const AHEAD: Duration = Duration::from_millis(100);
+/// A worker with nothing to do sleeps for this long, and is not woken for each reply.
+const NAP: Duration = Duration::from_millis(4);
+/// How old a head is when the first call that names it is sent.
+const HEAD_AGE: Duration = Duration::from_millis(400);
 
 pub struct Shared {
     pub workload: Workload,
@@ -49,39 +60,60 @@ pub struct Plan {
     pub length: Duration,
 }
 
-pub type Orders = mpsc::Sender<(Plan, oneshot::Sender<Result<Tally>>)>;
-
 pub struct Worker {
     pub shared: Arc<Shared>,
-    clients: Vec<Client>,
-    /// Each wallet's idle lanes.
-    wallets: RefCell<Vec<Vec<Lane>>>,
+    pub wire: Wire,
+    pub proofs: Batch<Unproved, Spend>,
+    signatures: Batch<RefundTicket, Result<Signed>>,
+    wallets: RefCell<Vec<Wallet>>,
     wallet_choice: Zipf<f64>,
     tally: RefCell<Tally>,
 }
 
-/// Starts a thread that runs each plan sent to it. Its lanes and connections last between them.
-pub fn spawn(shared: Arc<Shared>, lanes: Vec<Lane>) -> Result<Orders> {
-    let (orders, mut inbox): (Orders, _) = mpsc::channel(1);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let workload = &shared.workload;
-    let wallet_choice = Zipf::new(lanes.len() as f64, workload.wallet_skew)?;
-    std::thread::Builder::new().name("load".into()).spawn(move || {
-        let client = |to: &Gateway| Client::new(to.route.clone(), shared.workload.connections);
-        let worker = Rc::new(Worker {
-            clients: shared.balancer.gateways.iter().map(client).collect(),
-            wallets: RefCell::new(lanes.into_iter().map(|lane| vec![lane]).collect()),
-            wallet_choice,
-            tally: RefCell::default(),
-            shared,
-        });
-        tokio::task::LocalSet::new().block_on(&runtime, async {
+/// A worker's thread. Its lanes and connections last from one run to the next.
+pub struct Handle {
+    plans: mpsc::Sender<(Plan, oneshot::Sender<Result<Tally>>)>,
+    wallets: oneshot::Receiver<Vec<Wallet>>,
+}
+
+impl Handle {
+    pub fn spawn(shared: Arc<Shared>, wire: Wire, wallets: Vec<Wallet>) -> Result<Self> {
+        let ((plans, mut inbox), (hand_back, handed_back)) = (mpsc::channel(1), oneshot::channel());
+        let handle = Self { plans, wallets: handed_back };
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().on_thread_park(|| std::thread::sleep(NAP)).build()?;
+        let wallet_choice = Zipf::new(wallets.len() as f64, shared.workload.wallet_skew)?;
+        let work = async move || {
+            let (forger, checker) = (shared.mint.clone(), shared.mint.clone());
+            let worker = Rc::new(Worker {
+                proofs: Batch::spawn_local(move |spends| forger.prove_all(spends)),
+                signatures: Batch::spawn_local(move |tickets| checker.check_all(tickets)),
+                wallets: RefCell::new(wallets),
+                tally: RefCell::default(),
+                wallet_choice,
+                wire,
+                shared,
+            });
             while let Some((plan, done)) = inbox.recv().await {
                 let _ = done.send(worker.clone().run(plan).await);
             }
-        });
-    })?;
-    Ok(orders)
+            let _ = hand_back.send(worker.wallets.take());
+        };
+        let thread = std::thread::Builder::new().name("load".into());
+        thread.spawn(move || tokio::task::LocalSet::new().block_on(&runtime, work()))?;
+        Ok(handle)
+    }
+
+    pub async fn run(&self, plan: Plan) -> Result<Tally> {
+        let (done, tally) = oneshot::channel();
+        let _ = self.plans.send((plan, done)).await;
+        tally.await.context("a load thread has died")?
+    }
+
+    pub async fn finish(self) -> Result<Vec<Wallet>> {
+        drop(self.plans);
+        self.wallets.await.context("a load thread has died")
+    }
 }
 
 /// Follows the ledger as a wallet would, which learns of a head from a gateway and so never first.
@@ -90,7 +122,7 @@ pub fn follow_heads(mut window: watch::Receiver<Arc<Window>>) -> watch::Receiver
     tokio::spawn(async move {
         while window.changed().await.is_ok() {
             let newest = *window.borrow_and_update().newest();
-            tokio::time::sleep(Duration::from_millis(400)).await;
+            tokio::time::sleep(HEAD_AGE - AHEAD).await;
             publish.send_replace(newest);
         }
     });
@@ -110,15 +142,21 @@ impl Worker {
             if due >= plan.start + plan.length || due.elapsed() > Duration::from_secs(2) {
                 break;
             }
-            if due > Instant::now() {
-                tokio::time::sleep_until(due.into()).await;
+            if due > Instant::now() + AHEAD {
+                tokio::time::sleep_until((due - AHEAD).into()).await;
             } else {
                 tokio::task::consume_budget().await;
             }
             let second = due.checked_duration_since(plan.start).map(|into| into.as_secs() as usize);
             let shape = workload.draw_call();
             let order = Order::draw(shape, &self.shared.prices, &self.shared.deployment)?;
-            calls.spawn_local(self.clone().arrive(order, due, second));
+            self.count(second, |slice| slice.offered += 1);
+            match self.take_lane(order.reserve) {
+                Some(lane) => {
+                    drop(calls.spawn_local(self.clone().arrive(lane, order, due, second)))
+                }
+                None => self.tally.borrow_mut().skipped += 1,
+            }
         }
         self.tally.borrow_mut().skipped += u64::from(due < plan.start + plan.length);
         calls.close();
@@ -127,16 +165,16 @@ impl Worker {
         Ok(self.tally.take())
     }
 
-    async fn arrive(self: Rc<Self>, order: Order, due: Instant, second: Option<usize>) {
-        self.count(second, |slice| {
-            slice.offered += 1;
-            slice.lag.record(due.elapsed());
-        });
-        let Some((wallet, mut lane)) = self.take_lane(order.reserve) else {
-            return self.tally.borrow_mut().skipped += 1;
-        };
-        let conduct = self.shared.workload.shares.draw();
-        let call = Call { worker: &self, wallet, lane: &mut lane, order, conduct, due, second };
+    async fn arrive(
+        self: Rc<Self>,
+        (wallet, mut lane): (usize, Lane),
+        order: Order,
+        due: Instant,
+        second: Option<usize>,
+    ) {
+        let (conduct, has_left) = (self.shared.workload.shares.draw(), Cell::new(false));
+        let call =
+            Call { worker: &self, wallet, lane: &mut lane, order, conduct, due, second, has_left };
         match call.run().await {
             Ok(()) => self.wallets.borrow_mut()[wallet].push(lane),
             Err(cause) => self.tally.borrow_mut().note_wrong(&cause),
@@ -151,13 +189,15 @@ impl Worker {
             doubtful.extend(offered.map(|lane| (wallet, lane)));
         }
         let resolve = async |(wallet, mut lane): (usize, Lane)| {
-            let redeem = |ticket, lane: &mut Lane| {
-                self.note("ticket found after the run");
-                self.redeem(wallet, lane, &ticket)
+            let resolved = async {
+                if let Some(ticket) = call::collect(self, &lane).await? {
+                    self.note("ticket found after the run");
+                    self.redeem(wallet, &mut lane, &ticket).await?;
+                }
+                anyhow::Ok(())
             };
-            let found = call::collect(self, &lane).await;
-            match found.and_then(|ticket| ticket.map(|it| redeem(it, &mut lane)).transpose()) {
-                Ok(_) => self.wallets.borrow_mut()[wallet].push(lane),
+            match resolved.await {
+                Ok(()) => self.wallets.borrow_mut()[wallet].push(lane),
                 Err(cause) => self.tally.borrow_mut().note_wrong(&cause),
             }
         };
@@ -182,8 +222,13 @@ impl Worker {
     }
 
     /// Returns the charge.
-    pub fn redeem(&self, wallet: usize, lane: &mut Lane, ticket: &RefundTicket) -> Result<Money> {
-        let redeemed = lane.redeem(&self.shared.mint, ticket)?;
+    pub async fn redeem(
+        &self,
+        wallet: usize,
+        lane: &mut Lane,
+        ticket: &RefundTicket,
+    ) -> Result<Money> {
+        let redeemed = lane.redeem_signed(self.signatures.run(*ticket).await?)?;
         self.wallets.borrow_mut()[wallet].extend(redeemed.opened);
         let mut tally = self.tally.borrow_mut();
         tally.tickets += 1;
@@ -193,10 +238,6 @@ impl Worker {
 
     pub fn head(&self) -> Head {
         *self.shared.head.borrow()
-    }
-
-    pub fn client(&self, gateway: usize) -> &Client {
-        &self.clients[gateway]
     }
 
     pub fn note(&self, event: &str) {

@@ -1,0 +1,86 @@
+//! The thread that keeps time. It sends requests when they are due and stamps their first bytes.
+//!
+//! Whatever else it did would delay both and count as the servers' wait, so proofs and checks are
+//! its worker's.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tokio::sync::{mpsc, oneshot};
+
+use super::alarm::Alarm;
+use super::client::{Client, Failure, Outgoing, Reply};
+use super::route::Route;
+use super::workload::Connections;
+
+/// Requests that are due within this of the last wake-up share the next one.
+const LEAST_PAUSE: Duration = Duration::from_micros(200);
+
+struct Errand {
+    outgoing: Outgoing,
+    done: oneshot::Sender<Sent>,
+}
+
+pub struct Sent {
+    /// When the request began to leave.
+    pub at: Instant,
+    pub reply: Result<Reply, Failure>,
+}
+
+/// Its queue is bounded by the lanes, each of which has two requests in it at most.
+pub struct Wire(mpsc::UnboundedSender<Errand>);
+
+impl Wire {
+    /// The thread opens at most `sockets`, and ends when this is dropped.
+    pub fn spawn(routes: Vec<Route>, connections: Connections, sockets: usize) -> Result<Self> {
+        let (wire, inbox) = mpsc::unbounded_channel();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let alarm = {
+            let _inside = runtime.enter();
+            Alarm::new()?
+        };
+        std::thread::Builder::new().name("wire".into()).spawn(move || {
+            let client = Rc::new(Client::new(routes, connections, sockets));
+            tokio::task::LocalSet::new().block_on(&runtime, keep_time(inbox, alarm, client));
+        })?;
+        Ok(Self(wire))
+    }
+
+    pub async fn send(&self, outgoing: Outgoing) -> Sent {
+        let (done, sent) = oneshot::channel();
+        let _ = self.0.send(Errand { outgoing, done });
+        sent.await.expect("the wire's thread outlives its worker")
+    }
+}
+
+async fn keep_time(
+    mut inbox: mpsc::UnboundedReceiver<Errand>,
+    mut alarm: Alarm,
+    client: Rc<Client>,
+) {
+    let (mut waiting, mut taken) = (BTreeMap::<(Instant, u64), Errand>::new(), 0);
+    let mut woken = Instant::now();
+    loop {
+        let next = waiting.first_key_value().map(|((due, _), _)| *due.max(&(woken + LEAST_PAUSE)));
+        tokio::select! {
+            biased;
+            () = alarm.until(next.unwrap_or(woken)), if next.is_some() => woken = Instant::now(),
+            errand = inbox.recv() => {
+                let Some(first) = errand else { return };
+                for errand in [first].into_iter().chain(std::iter::from_fn(|| inbox.try_recv().ok())) {
+                    taken += 1;
+                    waiting.insert((errand.outgoing.due, taken), errand);
+                }
+            }
+        }
+        while let Some(entry) = waiting.first_entry().filter(|entry| entry.key().0 <= woken) {
+            let (Errand { outgoing, done }, client) = (entry.remove(), client.clone());
+            tokio::task::spawn_local(async move {
+                let at = Instant::now();
+                let _ = done.send(Sent { at, reply: client.send(outgoing).await });
+            });
+        }
+    }
+}
