@@ -17,4 +17,5 @@ mod testbed;
 pub use billing::Billing;
 pub use lane::{Lane, Redeemed, Terms};
 pub use mint::Mint;
-pub use testbed::{CHAT, Testbed, chat, eventually};
+pub use quietmeter::local::{CHAT, eventually};
+pub use testbed::{Testbed, chat};

@@ -3,21 +3,16 @@
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use quietmeter::fetch;
-use quietmeter::local::{LocalCluster, Program, Shape};
+use quietmeter::local::{self, CHAT, LocalCluster, Program, Shape, eventually};
 use quietmeter_deploy::NodeRole;
-use quietmeter_protocol::{Head, Money, RefundTicket, Spend};
+use quietmeter_protocol::{Head, Money, Spend};
 use quietmeter_wallet::{Setup, Wallet};
-use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{Lane, Mint, Terms};
-
-pub const CHAT: &str = "/v1/chat/completions";
-const PATIENCE: Duration = Duration::from_secs(120);
 
 /// It derefs to its [`LocalCluster`]. Dropping it kills the nodes and deletes their files, unless
 /// `QUIETMETER_KEEP` is set.
@@ -85,28 +80,6 @@ impl Testbed {
         Ok(lane.spend(&self.mint, terms, CHAT, body.as_bytes()))
     }
 
-    /// Sends a chat spend to a gateway until it is past every retryable refusal, and returns the
-    /// ticket that it is given, whether the call ran now or before.
-    pub async fn settle(&self, gateway: &str, spend: &Spend, body: &str) -> Result<RefundTicket> {
-        let url = format!("{gateway}{CHAT}");
-        let reply = eventually("the spend is settled", async || {
-            let reply = fetch::pay(&url, spend, body).await?;
-            Ok((!fetch::refusal(&reply).is_some_and(|code| code.retryable())).then_some(reply))
-        })
-        .await?;
-        fetch::ticket(&reply).with_context(|| String::from_utf8_lossy(reply.body()).into_owned())
-    }
-
-    /// How often the simulated backend has run requests whose prompt has `[sim mark=MARK]`.
-    pub async fn runs(&self, mark: &str) -> Result<u64> {
-        self.count(&format!("?mark={mark}")).await
-    }
-
-    /// How many requests the simulated backend has run in all.
-    pub async fn all_runs(&self) -> Result<u64> {
-        self.count("").await
-    }
-
     /// One figure from a node's `/metrics`. `name` includes any labels.
     pub async fn metric(&self, node: &str, name: &str) -> Result<f64> {
         let mut nodes = self.operator.cluster.topology.nodes.iter();
@@ -115,12 +88,6 @@ impl Testbed {
         let mut lines = std::str::from_utf8(reply.body())?.lines();
         let figure = lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
         Ok(figure.with_context(|| format!("{node} shows no {name}"))?.parse()?)
-    }
-
-    async fn count(&self, query: &str) -> Result<u64> {
-        let backend = &self.urls(NodeRole::Backend)[0];
-        let reply = fetch::get(&format!("{backend}/sim/calls{query}")).await?;
-        serde_json::from_slice::<Value>(reply.body())?["calls"].as_u64().context("no count")
     }
 }
 
@@ -138,23 +105,7 @@ impl DerefMut for Testbed {
     }
 }
 
-/// The body of a chat request to the simulated model.
+/// The body of a chat request with room for any usual answer.
 pub fn chat(prompt: &str) -> String {
-    let messages = [json!({ "role": "user", "content": prompt })];
-    json!({ "model": "sim", "max_tokens": 1000, "messages": messages }).to_string()
-}
-
-/// Asks until `probe` has a value. It gives up at an error, or after two minutes.
-pub async fn eventually<T>(
-    what: &str,
-    mut probe: impl AsyncFnMut() -> Result<Option<T>>,
-) -> Result<T> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        if let Some(value) = probe().await? {
-            return Ok(value);
-        }
-        ensure!(Instant::now() < deadline, "gave up waiting until {what}");
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
+    local::chat(prompt, 1000)
 }

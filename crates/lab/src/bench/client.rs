@@ -11,12 +11,36 @@ use http::{HeaderValue, Method, Request, StatusCode, Uri, header};
 use http_body_util::{BodyExt, Full};
 use quietmeter_backend::TIMING_HEADER;
 use quietmeter_protocol::api::REFUND_HEADER;
+use rustix::process::{Resource, getrlimit};
 
 use super::route::{ClosesFirst, Connection, Route};
 use super::workload::Connections;
 
 /// A gateway closes a connection that has been idle for 75 s, perhaps just as a request goes out.
 const LONGEST_IDLE: Duration = Duration::from_secs(60);
+
+/// Files that are left for health checks, metrics and real wallets.
+const SPARE_FILES: usize = 1200;
+/// Past half of the usual range of ports, Linux searches all of it at each `connect` to one address.
+const QUICK_PORTS: usize = 13_000;
+
+/// How many connections may be open at once.
+#[derive(Clone, Copy)]
+pub struct Sockets {
+    pub in_all: usize,
+    per_gateway: usize,
+}
+
+impl Sockets {
+    /// One thread's part of what this process may open.
+    pub fn share(threads: usize) -> Self {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let in_all = files - SPARE_FILES.min(files / 4);
+        // A gateway under the same limit has two files open for each call, and drops any more.
+        let per_gateway = QUICK_PORTS.min(in_all / 2);
+        Self { in_all: in_all / threads, per_gateway: per_gateway / threads }
+    }
+}
 
 pub struct Outgoing {
     pub gateway: usize,
@@ -53,20 +77,21 @@ pub struct Client {
     connections: Connections,
     /// For each gateway, the longest idle first.
     idle: RefCell<Vec<VecDeque<(Connection, Instant)>>>,
-    /// Each open socket holds a clone.
-    open: Rc<()>,
-    sockets: usize,
+    /// For each gateway. Each open socket holds a clone.
+    open: Vec<Rc<()>>,
+    sockets: Sockets,
 }
 
 impl Client {
-    pub fn new(routes: Vec<Route>, connections: Connections, sockets: usize) -> Self {
+    pub fn new(routes: Vec<Route>, connections: Connections, sockets: Sockets) -> Self {
         let idle = RefCell::new(routes.iter().map(|_| VecDeque::new()).collect());
-        Self { routes, connections, idle, open: Rc::default(), sockets }
+        let open = routes.iter().map(|_| Rc::default()).collect();
+        Self { routes, connections, idle, open, sockets }
     }
 
     pub async fn send(&self, outgoing: Outgoing) -> Result<Reply, Failure> {
         let kept = self.take_idle(outgoing.gateway).await;
-        if kept.is_none() && Rc::strong_count(&self.open) > self.sockets && !self.close_idle() {
+        if kept.is_none() && !self.make_room(outgoing.gateway) {
             return Err(Failure::NoSocket);
         }
         let reply = tokio::time::timeout(outgoing.limit, self.exchange(kept, outgoing)).await;
@@ -80,7 +105,7 @@ impl Client {
         let mut connection = match kept {
             Some(connection) => connection,
             // Boxed, or every call would carry room for a TLS handshake.
-            None => Box::pin(self.routes[gateway].open(first, self.open.clone())).await?,
+            None => Box::pin(self.routes[gateway].open(first, self.open[gateway].clone())).await?,
         };
         let (head, mut incoming) =
             connection.send_request(self.request(outgoing)?).await?.into_parts();
@@ -127,7 +152,15 @@ impl Client {
         }
     }
 
-    /// Makes room, so that a burst at one gateway does not leave the others without sockets.
+    /// Whether another connection to this gateway may be opened.
+    fn make_room(&self, gateway: usize) -> bool {
+        let count = |open: &Rc<()>| Rc::strong_count(open) - 1;
+        count(&self.open[gateway]) < self.sockets.per_gateway
+            && (self.open.iter().map(count).sum::<usize>() < self.sockets.in_all
+                || self.close_idle())
+    }
+
+    /// A burst at one gateway must not leave the others without sockets.
     fn close_idle(&self) -> bool {
         let mut idle = self.idle.borrow_mut();
         let pools = idle.iter_mut().filter(|pool| !pool.is_empty());

@@ -10,10 +10,10 @@ use quietmeter::operator::Operator;
 use quietmeter::process;
 use quietmeter_deploy::files;
 use quietmeter_meter::PriceTable;
-use rustix::process::{Resource, getrlimit};
 use tempfile::TempDir;
 
 use super::balancer::Balancer;
+use super::client::Sockets;
 use super::cpu::Cpu;
 use super::distance::Distances;
 use super::honest::HonestWallet;
@@ -50,12 +50,6 @@ pub(super) struct Options {
     pub funding: Funding,
     /// Others may be loading the cluster too.
     pub is_shared: bool,
-}
-
-/// What the limit on open files leaves for calls, once health checks and metrics have theirs.
-pub(super) fn sockets() -> usize {
-    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-    files - (files / 4).min(1000)
 }
 
 impl Load {
@@ -105,7 +99,7 @@ impl Load {
         });
         let workers = (1..=threads).rev().map(|left| {
             let routes = shared.balancer.gateways.iter().map(|it| it.route.clone()).collect();
-            let wire = Wire::spawn(routes, shared.workload.connections, sockets() / threads)?;
+            let wire = Wire::spawn(routes, shared.workload.connections, Sockets::share(threads))?;
             Handle::spawn(shared.clone(), wire, forged.drain(..forged.len() / left).collect())
         });
         Ok(Self {

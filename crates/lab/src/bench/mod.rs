@@ -34,12 +34,14 @@ use quietmeter::process;
 use quietmeter_deploy::{Tls, files};
 
 use crate::{Mint, Testbed, eventually};
+use client::Sockets;
 use fault::{Effect, Fault};
 pub use load::Load;
 use load::Options;
 pub use report::Report;
 pub(crate) use route::Route;
 use wallets::Funding;
+use workload::Connections;
 pub use workload::Workload;
 
 const TRIAL: Duration = Duration::from_secs(2);
@@ -90,7 +92,8 @@ pub struct Args {
     /// Take funded wallets from this file if it exists, and leave them in it for the next run
     #[arg(long, value_name = "FILE", requires = "cluster")]
     keep_wallets: Option<PathBuf>,
-    /// Threads that make load, each with another that sends it [default: half of the cores]
+    /// Threads that make load, each with another that sends it [default: half of the cores, or
+    /// all for new TLS connections to a --cluster]
     #[arg(long, value_name = "N")]
     load_threads: Option<NonZeroUsize>,
     /// [default: 1, or 2 if calls are repeated or a node is lost]
@@ -174,7 +177,10 @@ impl Args {
         workload: Workload,
         own: Option<&mut LocalCluster>,
     ) -> Result<(Report, u128)> {
-        let threads = self.load_threads.map_or(process::cores().div_ceil(2), usize::from);
+        // Handshakes fall on the threads that keep time, so they get any cores that servers do not need.
+        let is_wide = own.is_none() && workload.tls && workload.connections == Connections::New;
+        let threads = process::cores().div_ceil(if is_wide { 1 } else { 2 });
+        let threads = self.load_threads.map_or(threads, usize::from);
         let rate = self.rate.map(|rate| rate.get().into()).or(workload.rate);
         let length = self.duration.unwrap_or(workload.duration());
         if let Some(cluster) = &own {
@@ -183,7 +189,7 @@ impl Args {
         let lanes = rate.map_or(0, |rate| (rate * LANES_COVER.as_secs_f64()) as usize);
         let funding = Funding {
             least: lanes
-                .min(load::sockets().saturating_add(lanes / 10))
+                .min(Sockets::share(1).in_all.saturating_add(lanes / 10))
                 .clamp(threads, MOST_EXTRA_WALLETS.max(threads)),
             until: self.start_at.map(|start| start - FUNDED_BEFORE),
             file: self.keep_wallets.clone(),

@@ -9,6 +9,8 @@ use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use quietmeter_deploy::{Node, files};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
@@ -44,7 +46,9 @@ impl Route {
         for certificate in CertificateDer::pem_slice_iter(&files::read(&tls.chain)?) {
             roots.add(certificate?)?;
         }
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        // The group that a wallet ends up with. The default list also makes a P-384 key, never used.
+        let kx_groups = vec![kx_group::X25519MLKEM768, kx_group::X25519];
+        let provider = Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() });
         let builder = rustls::ClientConfig::builder_with_provider(provider);
         let builder = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots);
         let mut config = builder.with_no_client_auth();

@@ -4,6 +4,7 @@
 //! its worker's.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::OccupiedEntry;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -11,12 +12,16 @@ use anyhow::Result;
 use tokio::sync::{mpsc, oneshot};
 
 use super::alarm::Alarm;
-use super::client::{Client, Failure, Outgoing, Reply};
+use super::client::{Client, Failure, Outgoing, Reply, Sockets};
 use super::route::Route;
 use super::workload::Connections;
 
 /// Requests that are due within this of the last wake-up share the next one.
 const LEAST_PAUSE: Duration = Duration::from_micros(200);
+
+/// A thread that is behind reads its replies after this many requests. Otherwise each would open a
+/// connection while others that are free wait unread, and it would fall further behind.
+const SENT_IN_A_ROW: usize = 16;
 
 struct Errand {
     outgoing: Outgoing,
@@ -33,8 +38,8 @@ pub struct Sent {
 pub struct Wire(mpsc::UnboundedSender<Errand>);
 
 impl Wire {
-    /// The thread opens at most `sockets`, and ends when this is dropped.
-    pub fn spawn(routes: Vec<Route>, connections: Connections, sockets: usize) -> Result<Self> {
+    /// The thread ends when this is dropped.
+    pub fn spawn(routes: Vec<Route>, connections: Connections, sockets: Sockets) -> Result<Self> {
         let (wire, inbox) = mpsc::unbounded_channel();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let alarm = {
@@ -75,12 +80,17 @@ async fn keep_time(
                 }
             }
         }
-        while let Some(entry) = waiting.first_entry().filter(|entry| entry.key().0 <= woken) {
+        let is_due = |entry: &OccupiedEntry<(Instant, u64), Errand>| entry.key().0 <= woken;
+        for count in 1.. {
+            let Some(entry) = waiting.first_entry().filter(is_due) else { break };
             let (Errand { outgoing, done }, client) = (entry.remove(), client.clone());
             tokio::task::spawn_local(async move {
                 let at = Instant::now();
                 let _ = done.send(Sent { at, reply: client.send(outgoing).await });
             });
+            if count % SENT_IN_A_ROW == 0 {
+                tokio::task::yield_now().await;
+            }
         }
     }
 }
