@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
 /// How long the first item of a batch waits for others. No measured wait includes this.
-const GATHER: Duration = Duration::from_millis(15);
+const GATHER: Duration = Duration::from_millis(10);
 const LARGEST: usize = 128;
 
 /// Its queue is bounded by the lanes, each of which has one item in it at most.

@@ -47,11 +47,12 @@ impl Call<'_> {
         let (head, reserve) = (worker.head(), self.order.reserve);
         let split = worker.wants_lane(self.wallet, self.lane.balance(), reserve);
         let (mint, terms) = (&worker.shared.mint, Terms { head, reserve, split });
+        let hashes = worker.hashes.run(self.lane.unhashed()).await;
         let sector = self.lane.nullifier().sector();
         let gateway = worker.shared.balancer.draw(sector);
         if self.conduct == Conduct::Invalid {
             // The proof is for another request, so it fails nothing but the pairing.
-            let claim = self.lane.clone().offer(terms);
+            let claim = self.lane.clone().offer(terms, hashes);
             let spend = worker.proofs.run(mint.bind(claim, &head, CHAT, b"")).await;
             worker.note(match self.send(gateway, &spend.to_authorization().try_into()?).await? {
                 Outcome::Refused(Code::InvalidSpend, _) => "false proof refused",
@@ -62,7 +63,7 @@ impl Call<'_> {
         }
 
         let was_offered = self.lane.offered().is_some();
-        let unproved = mint.bind(self.lane.offer(terms), &head, CHAT, &self.order.body);
+        let unproved = mint.bind(self.lane.offer(terms, hashes), &head, CHAT, &self.order.body);
         let spend: HeaderValue = worker.proofs.run(unproved).await.to_authorization().try_into()?;
         let (outcome, twin) = match self.conduct {
             Conduct::Duplicate => self.race(gateway, &spend).await?,

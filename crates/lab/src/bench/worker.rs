@@ -25,6 +25,7 @@ use super::tally::{Slice, Tally};
 use super::wallets::Wallet;
 use super::wire::Wire;
 use super::workload::Workload;
+use crate::lane::{Hashes, Unhashed};
 use crate::mint::{Signed, Unproved};
 use crate::{Lane, Mint};
 
@@ -63,6 +64,7 @@ pub struct Plan {
 pub struct Worker {
     pub shared: Arc<Shared>,
     pub wire: Wire,
+    pub hashes: Batch<Unhashed, Hashes>,
     pub proofs: Batch<Unproved, Spend>,
     signatures: Batch<RefundTicket, Result<Signed>>,
     wallets: RefCell<Vec<Wallet>>,
@@ -86,6 +88,7 @@ impl Handle {
         let work = async move || {
             let (forger, checker) = (shared.mint.clone(), shared.mint.clone());
             let worker = Rc::new(Worker {
+                hashes: Batch::spawn_local(Hashes::of_all),
                 proofs: Batch::spawn_local(move |spends| forger.prove_all(spends)),
                 signatures: Batch::spawn_local(move |tickets| checker.check_all(tickets)),
                 wallets: RefCell::new(wallets),

@@ -1,5 +1,7 @@
 //! A lane with real nullifiers, states and balances. Only its proofs are forged.
 
+mod hashes;
+
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Mint;
 use crate::mint::Signed;
+pub(crate) use hashes::{Hashes, Unhashed};
 
 #[derive(Clone)]
 pub struct Lane {
@@ -32,6 +35,7 @@ struct Offer {
     state: State,
     reserve: Money,
     epoch: Epoch,
+    next: Nullifier,
 }
 
 #[derive(Clone, Copy)]
@@ -114,20 +118,25 @@ impl Lane {
     /// # Panics
     /// If the balance does not cover the reserve, which no real proof could show.
     pub fn spend(&mut self, mint: &Mint, terms: Terms, target: &str, body: &[u8]) -> Spend {
-        mint.spend(self.offer(terms), &terms.head, target, body)
+        let hashes = Hashes::of_all(&[self.unhashed()]).remove(0);
+        mint.spend(self.offer(terms, hashes), &terms.head, target, body)
     }
 
-    /// The claim of such a spend.
-    pub(crate) fn offer(&mut self, terms: Terms) -> Claim {
+    pub(crate) fn unhashed(&self) -> Unhashed {
+        Unhashed::new(&self.secret, self.ticket)
+    }
+
+    /// The claim of such a spend, from the hashes of [`Self::unhashed`].
+    pub(crate) fn offer(&mut self, terms: Terms, hashes: Hashes) -> Claim {
         let Terms { head, reserve, split } = terms;
         let rest = self.balance.checked_sub(reserve).expect("the lane covers the reserve");
         let sent =
             Money::from_nanos(if split { rest.nanos() / 2 } else { 0 }).expect("at most half");
         let to = split.then(|| TicketId::random_lane(head.epoch));
         let state = State { left: rest.saturating_sub(sent), sent, to };
-        let (salt, epoch) = (rand::random(), head.epoch);
-        let sealed = self.secret.seal(self.ticket, salt, &state);
-        self.offers.push(Offer { salt, sealed, state, reserve, epoch });
+        let (salt, epoch) = (hashes.salt, head.epoch);
+        let sealed = hashes.seal(&state);
+        self.offers.push(Offer { salt, sealed, state, reserve, epoch, next: hashes.next });
         let (nullifier, floor) = (self.nullifier, epoch.saturating_sub(1));
         Claim { nullifier, salt, state: sealed, reserve, epoch, floor }
     }
@@ -143,14 +152,14 @@ impl Lane {
         let signed = (refund.salt, refund.state, refund.epoch);
         let offer =
             self.offers.iter().find(|offer| (offer.salt, offer.sealed, offer.epoch) == signed);
-        let Offer { state, reserve, .. } =
+        let &Offer { state, reserve, next, .. } =
             offer.context("the ticket matches no spend that was sent")?;
         let charge =
             reserve.checked_sub(refund.amount).context("the refund is above the reserve")?;
         let opened = state.to.map(|to| Self::new(self.secret.clone(), to, state.sent));
         let balance = state.left.checked_add(refund.amount).expect("within the earlier balance");
-        let next = self.ticket.next().context("the lane has used every ticket")?;
-        *self = Self::new(self.secret.clone(), next, balance);
+        self.ticket = self.ticket.next().context("the lane has used every ticket")?;
+        (self.nullifier, self.balance, self.offers) = (next, balance, Vec::new());
         Ok(Redeemed { charge, opened })
     }
 }
