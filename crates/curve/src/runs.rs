@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use group::{Curve, Group};
 
 use crate::field::{Field, Mask, Tower, has_lane, invert_all, mask_of};
-use crate::point::{Affine, Base};
+use crate::point::{Affine, Base, Projective};
 use crate::portable::prefetch;
 
 /// Enough pieces to make a round's inversion cheap, and few enough to stay in the second-level cache.
@@ -16,6 +16,13 @@ pub(crate) const PIECES: usize = 1024;
 
 /// Up to this many additions, a round's inversion costs more than it saves.
 const FEW_ADDITIONS: usize = 32;
+
+/// Up to this many, lanes do better with one long piece each and no inversions. Their additions are
+/// cheap beside the inversions, and beside the loading and storing that short pieces need.
+const FEW_IN_LANES: usize = 3000;
+
+/// A round of one row is over sooner than a point comes from memory.
+const ROUNDS_AHEAD: usize = 2;
 
 /// A point's index and a sign.
 #[derive(Clone, Copy, Default)]
@@ -69,9 +76,14 @@ pub(crate) fn sum_runs<G: Base, T: Tower>(points: &[G], runs: &[&[Term]]) -> Vec
     if additions <= FEW_ADDITIONS {
         return runs.iter().map(|run| sum_one(points, run)).collect();
     }
-    let longest = (additions / PIECES).max(1) + 1;
+    let is_projective = T::LANES > 1 && additions <= FEW_IN_LANES;
+    let longest = match is_projective {
+        true => additions / (T::LANES - 1) + 1,
+        false => (additions / PIECES).max(1) + 1,
+    };
     let pieces: Vec<_> = runs.iter().flat_map(|run| run.chunks(longest)).collect();
-    let sums = sum_pieces::<G, G::In<T>>(points, &pieces);
+    let sum = if is_projective { sum_projective::<G, G::In<T>> } else { sum_pieces::<G, G::In<T>> };
+    let sums = sum(points, &pieces);
 
     let (mut next, mut start) = (Runs::default(), 0);
     for run in runs {
@@ -93,12 +105,44 @@ fn sum_one<G: Base>(points: &[G], run: &[Term]) -> G {
     }
 }
 
+/// The pieces of at least `shortest` terms, longest first, so that those still growing fill whole rows of lanes.
+fn by_length<'a>(pieces: &[&'a [Term]], shortest: usize) -> (Vec<usize>, Vec<&'a [Term]>) {
+    let mut order: Vec<usize> =
+        (0..pieces.len()).filter(|&i| pieces[i].len() >= shortest).collect();
+    order.sort_unstable_by_key(|&i| Reverse(pieces[i].len()));
+    order.into_iter().map(|i| (i, pieces[i])).unzip()
+}
+
+/// No piece may be empty.
+fn sum_projective<G: Base, F: Field<Plain = G::Plain>>(points: &[G], pieces: &[&[Term]]) -> Vec<G> {
+    let (order, sorted) = by_length(pieces, 1);
+    let sum_row = |row: &[&[Term]]| {
+        let (mut sum, mut addend) = (Projective::identity(), Affine { x: F::zero(), y: F::zero() });
+        (0..ROUNDS_AHEAD).for_each(|round| look_ahead(points, row.iter(), round));
+        for round in 0..row[0].len() {
+            let growing = &row[..row.partition_point(|piece| piece.len() > round)];
+            look_ahead(points, growing.iter(), round + ROUNDS_AHEAD);
+            F::kernel(
+                #[inline(always)]
+                || {
+                    let identities = gather(points, growing, round, &mut addend);
+                    let adding = mask_of(growing.len(), |lane| !has_lane(identities, lane));
+                    let added = sum.add(&Projective { x: addend.x, y: addend.y, z: F::one() });
+                    sum = Projective::select(adding, &added, &sum);
+                },
+            );
+        }
+        sum
+    };
+    let rows: Vec<_> = sorted.chunks(F::LANES).map(sum_row).collect();
+    let mut sums = vec![G::identity(); pieces.len()];
+    order.into_iter().zip(Projective::normalize(&rows)).for_each(|(piece, sum)| sums[piece] = sum);
+    sums
+}
+
 /// No piece may be empty.
 fn sum_pieces<G: Base, F: Field<Plain = G::Plain>>(points: &[G], pieces: &[&[Term]]) -> Vec<G> {
-    // Longest first, so that the pieces still growing fill whole rows of lanes.
-    let mut order: Vec<usize> = (0..pieces.len()).filter(|&i| pieces[i].len() > 1).collect();
-    order.sort_unstable_by_key(|&i| Reverse(pieces[i].len()));
-    let sorted: Vec<_> = order.iter().map(|&i| pieces[i]).collect();
+    let (order, sorted) = by_length(pieces, 2);
 
     let mut rows = Vec::with_capacity(sorted.len().div_ceil(F::LANES));
     for (i, pieces) in sorted.chunks(F::LANES).enumerate() {
