@@ -26,24 +26,11 @@ fn convolve<L: Limbs, const N: usize, const M: usize>(
     by: &[Fp2<L>; M],
 ) {
     Shelf::with(|mut shelf| {
-        let factors: [_; N] = from_fn(|i| {
-            shelf.factor(
-                #[inline(always)]
-                || value[i],
-            )
-        });
-        let plain: [_; M] = from_fn(|j| {
-            shelf.factor(
-                #[inline(always)]
-                || by[j],
-            )
-        });
+        let factors: [_; N] = from_fn(|i| shelve!(shelf, value[i]));
+        let plain: [_; M] = from_fn(|j| shelve!(shelf, by[j]));
         let wrapped: [_; M] = from_fn(|j| match powers[j] {
             0 => plain[j],
-            _ => shelf.factor(
-                #[inline(always)]
-                || by[j].times_xi(),
-            ),
+            _ => shelve!(shelf, by[j].times_xi()),
         });
         for (power, result) in value.iter_mut().enumerate() {
             result.set_dot(&from_fn::<_, M, _>(|j| match power.checked_sub(powers[j]) {
@@ -138,8 +125,35 @@ impl<L: Limbs> Dodecic<Fp2<L>> for Fp12<L> {
         Self(from_fn(|power| if power % 2 == 0 { self.0[power] } else { -self.0[power] }))
     }
 
-    fn mul_by_line(&mut self, line: &[Fp2<L>; 3]) {
-        convolve(&mut self.0, [0, 2, 3], line);
+    /// Coefficients three places apart meet `line[0]` and `line[2]` crosswise, so they can share a product.
+    fn mul_by_line(&mut self, [constant, second, third]: &[Fp2<L>; 3]) {
+        Shelf::with(|mut shelf| {
+            let f = &mut self.0;
+            let factors: [_; 6] = from_fn(|i| shelve!(shelf, f[i]));
+            let common = shelve!(shelf, *constant);
+            let to_low = shelve!(shelf, third.times_xi() - *constant);
+            let to_high = shelve!(shelf, *third - *constant);
+            let (plain, wrapped) = (shelve!(shelf, *second), shelve!(shelf, second.times_xi()));
+            for low in 0..3 {
+                let high = low + 3;
+                let shared = Fp2::<L>::kernel(
+                    #[inline(always)]
+                    || lanes!(L::complex_product(&(f[low] + f[high]).factor(), common)),
+                );
+                let below = if low < 2 { (factors[low + 4], wrapped) } else { (factors[0], plain) };
+                lanes!(L::complex_dot(
+                    &mut f[low],
+                    Some(&shared),
+                    &[(factors[high], to_low), below]
+                ));
+                let below = (factors[low + 1], plain);
+                lanes!(L::complex_dot(
+                    &mut f[high],
+                    Some(&shared),
+                    &[(factors[low], to_high), below]
+                ));
+            }
+        });
     }
 
     /// The term in `w³` at most doubles the value, and a Miller loop squares it every few lines.

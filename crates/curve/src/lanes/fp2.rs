@@ -62,7 +62,7 @@ impl<L: Limbs> Fp2<L> {
     /// Becomes the sum of the pairs' products.
     #[inline(always)]
     pub(super) fn set_dot(&mut self, pairs: &[(&Factor2<L>, &Factor2<L>)]) {
-        lanes!(L::complex_dot(&mut self.real.0, &mut self.imaginary.0, pairs));
+        lanes!(L::complex_dot(self, None, pairs));
     }
 
     #[inline(always)]

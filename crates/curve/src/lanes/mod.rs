@@ -24,6 +24,16 @@ macro_rules! unroll {
     ($i:ident in [$($value:literal)*] $body:block) => { $({ let $i: usize = $value; $body })* };
 }
 
+/// Works `$value` out and puts its factor on the shelf, all in the engine's instruction set.
+macro_rules! shelve {
+    ($shelf:ident, $value:expr) => {
+        $shelf.factor(
+            #[inline(always)]
+            || $value,
+        )
+    };
+}
+
 mod avx2;
 mod final_exp;
 mod fp;
@@ -49,6 +59,8 @@ pub(crate) use ifma::Ifma;
 pub(crate) trait Limbs: Copy + 'static {
     /// An operand made ready to multiply.
     type Factor: Copy;
+    /// A product before reduction.
+    type Wide;
     const LANES: usize;
 
     unsafe fn kernel<R>(formula: impl FnOnce() -> R) -> R;
@@ -75,11 +87,13 @@ pub(crate) trait Limbs: Copy + 'static {
     unsafe fn dot(a: &Self, b: &Self, c: &Self, d: &Self) -> Self;
     unsafe fn complex_multiply(left: &Fp2<Self>, right: &Fp2<Self>) -> Fp2<Self>;
     unsafe fn complex_square(value: &Fp2<Self>) -> Fp2<Self>;
-    /// A sum of products in Fp2, for three integer products each and two reductions in all. There may
-    /// be three pairs, or six on IFMA.
+    /// The real and imaginary parts of a product that several sums have in common.
+    unsafe fn complex_product(a: &Factor2<Self>, b: &Factor2<Self>) -> [Self::Wide; 2];
+    /// A sum of products in Fp2, for three integer products each and two reductions in all. With
+    /// `start` there may be three, or six on IFMA.
     unsafe fn complex_dot(
-        real: &mut Self,
-        imaginary: &mut Self,
+        sum: &mut Fp2<Self>,
+        start: Option<&[Self::Wide; 2]>,
         pairs: &[(&Factor2<Self>, &Factor2<Self>)],
     );
 }

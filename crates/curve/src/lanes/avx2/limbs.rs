@@ -219,6 +219,14 @@ pub(super) fn square(a: &Factor) -> Wide {
     add_rows!(k => diagonal(k), a.0, &twice.0, i => i + 1)
 }
 
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn add_wide(columns: &mut Wide, more: &Wide) {
+    for (half, more) in columns.iter_mut().zip(more) {
+        *half = add(half, more);
+    }
+}
+
 /// Turns the three products into the real part, in `reals`, and the imaginary part, in `sums`.
 #[inline]
 #[target_feature(enable = "avx2")]

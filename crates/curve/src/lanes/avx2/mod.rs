@@ -9,7 +9,7 @@ use super::fp::Fp;
 use super::fp2::{Factor2, Fp2};
 use super::fp12::Fp12;
 use crate::field::{Field, Mask, Plain, Tower, mask_of};
-use limbs::{Factor, accumulate, factor, product, reduce};
+use limbs::{Factor, Wide, accumulate, factor, product, reduce};
 
 const LANES: usize = 4;
 
@@ -28,6 +28,7 @@ impl Tower for Avx2 {
 
 impl super::Limbs for Avx2 {
     type Factor = Factor;
+    type Wide = Wide;
     const LANES: usize = LANES;
 
     #[target_feature(enable = "avx2")]
@@ -144,12 +145,20 @@ impl super::Limbs for Avx2 {
 
     #[inline(never)]
     #[target_feature(enable = "avx2")]
+    unsafe fn complex_product(a: &Factor2<Self>, b: &Factor2<Self>) -> [Wide; 2] {
+        let (mut reals, mut sums) = (product(&a.real, &b.real), product(&a.sum, &b.sum));
+        limbs::karatsuba(&mut reals, &product(&a.imaginary, &b.imaginary), &mut sums);
+        [reals, sums]
+    }
+
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
     unsafe fn complex_dot(
-        real: &mut Self,
-        imaginary: &mut Self,
+        sum: &mut Fp2<Self>,
+        start: Option<&[Wide; 2]>,
         pairs: &[(&Factor2<Self>, &Factor2<Self>)],
     ) {
-        debug_assert!(pairs.len() <= 3);
+        debug_assert!(pairs.len() + usize::from(start.is_some()) <= 3);
         let (a, b) = pairs[0];
         let mut reals = product(&a.real, &b.real);
         let mut imaginaries = product(&a.imaginary, &b.imaginary);
@@ -160,8 +169,12 @@ impl super::Limbs for Avx2 {
             accumulate(&mut sums, &a.sum, &b.sum);
         }
         limbs::karatsuba(&mut reals, &imaginaries, &mut sums);
-        real.0 = reduce(&reals);
-        imaginary.0 = reduce(&sums);
+        if let Some([real, imaginary]) = start {
+            limbs::add_wide(&mut reals, real);
+            limbs::add_wide(&mut sums, imaginary);
+        }
+        sum.real.0.0 = reduce(&reals);
+        sum.imaginary.0.0 = reduce(&sums);
     }
 }
 

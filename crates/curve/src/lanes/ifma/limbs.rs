@@ -156,14 +156,13 @@ pub(super) fn no_columns() -> Wide {
     [_mm512_setzero_si512(); 16]
 }
 
-/// Adds the products of the pairs.
+/// The sum of the pairs' products, taking one `part` of each operand.
 #[inline]
 #[target_feature(enable = "avx512f,avx512ifma")]
-pub(super) fn plus_products<'a>(
-    mut columns: Wide,
-    pairs: impl IntoIterator<Item = (&'a Factor, &'a Factor)>,
-) -> Wide {
-    for (Factor(a), Factor(b)) in pairs {
+pub(super) fn products<T>(pairs: &[(&T, &T)], part: impl Fn(&T) -> &Factor) -> Wide {
+    let mut columns = no_columns();
+    for (a, b) in pairs {
+        let (Factor(a), Factor(b)) = (part(a), part(b));
         unroll!(j in 0..8 { add_row!(columns[j], b[j], i => a[i]); });
     }
     columns

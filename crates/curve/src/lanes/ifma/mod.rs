@@ -13,7 +13,7 @@ use super::fp::Fp;
 use super::fp2::{Factor2, Fp2};
 use super::fp12::Fp12;
 use crate::field::{Mask, Tower};
-use limbs::{Factor, add_wide, no_columns, plus_product, plus_products, reduce, sub_wide};
+use limbs::{Factor, Wide, add_wide, no_columns, plus_product, products, reduce, sub_wide};
 
 const LANES: usize = 8;
 
@@ -32,6 +32,7 @@ impl Tower for Ifma {
 
 impl super::Limbs for Ifma {
     type Factor = Factor;
+    type Wide = Wide;
     const LANES: usize = LANES;
 
     #[target_feature(enable = "avx512f,avx512ifma")]
@@ -149,18 +150,28 @@ impl super::Limbs for Ifma {
 
     #[inline(never)]
     #[target_feature(enable = "avx512f,avx512ifma")]
+    unsafe fn complex_product(a: &Factor2<Self>, b: &Factor2<Self>) -> [Wide; 2] {
+        let pair = &[(a, b)];
+        let (reals, imaginaries) = (products(pair, |f| &f.real), products(pair, |f| &f.imaginary));
+        let (real, both) = (sub_wide(&reals, &imaginaries), add_wide(&reals, &imaginaries));
+        [real, sub_wide(&products(pair, |f| &f.sum), &both)]
+    }
+
+    #[inline(never)]
+    #[target_feature(enable = "avx512f,avx512ifma")]
     unsafe fn complex_dot(
-        real: &mut Self,
-        imaginary: &mut Self,
+        sum: &mut Fp2<Self>,
+        start: Option<&[Wide; 2]>,
         pairs: &[(&Factor2<Self>, &Factor2<Self>)],
     ) {
-        debug_assert!(pairs.len() <= 6);
-        let reals = plus_products(no_columns(), pairs.iter().map(|(a, b)| (&a.real, &b.real)));
-        let imaginaries =
-            plus_products(no_columns(), pairs.iter().map(|(a, b)| (&a.imaginary, &b.imaginary)));
-        let both = add_wide(&reals, &imaginaries);
-        real.0 = reduce(|| sub_wide(&reals, &imaginaries));
-        let sums = plus_products(no_columns(), pairs.iter().map(|(a, b)| (&a.sum, &b.sum)));
-        imaginary.0 = reduce(|| sub_wide(&sums, &both));
+        debug_assert!(pairs.len() + usize::from(start.is_some()) <= 6);
+        let (reals, imaginaries) =
+            (products(pairs, |f| &f.real), products(pairs, |f| &f.imaginary));
+        let (mut real, mut both) = (sub_wide(&reals, &imaginaries), add_wide(&reals, &imaginaries));
+        if let Some(start) = start {
+            (real, both) = (add_wide(&real, &start[0]), sub_wide(&both, &start[1]));
+        }
+        sum.real.0.0 = reduce(|| real);
+        sum.imaginary.0.0 = reduce(|| sub_wide(&products(pairs, |f| &f.sum), &both));
     }
 }

@@ -59,17 +59,8 @@ impl Exponentiable for Sliced {
         let mut product = *self;
         Shelf::with(|mut shelf| {
             product.0.set_dot(&from_fn::<_, 6, _>(|power| {
-                let coefficient = shelf.factor(
-                    #[inline(always)]
-                    || self.0.permute([power as i64; LANES]),
-                );
-                (
-                    coefficient,
-                    shelf.factor(
-                        #[inline(always)]
-                        || other.rotate(power),
-                    ),
-                )
+                let coefficient = shelve!(shelf, self.0.permute([power as i64; LANES]));
+                (coefficient, shelve!(shelf, other.rotate(power)))
             }));
         });
         product
