@@ -93,7 +93,7 @@ fn upstream(name: &str, first: &[&Node], back_ups: &[&Node]) -> String {
         nodes.iter().map(|node| format!("    server {}{flags};\n", node.address)).collect()
     };
     format!(
-        "\nupstream {name} {{\n{}{}    keepalive 1024;\n    keepalive_requests 1000000;\n    \
+        "\nupstream {name} {{\n{}{}    keepalive 128;\n    keepalive_requests 1000000;\n    \
          keepalive_timeout 60s;\n}}\n",
         servers(first, ""),
         servers(back_ups, " backup max_fails=0")

@@ -165,6 +165,49 @@ fn one_look_up_tells_a_wallet_whether_it_is_an_old_copy() {
     assert_eq!(missed, 0, "of {bursts}");
 }
 
+/// The manual's limit: one look-up can miss a snapshot from the middle of a burst. The wallet must
+/// then know that it has not asked about every lane, and catching up must be exact.
+#[test]
+fn a_snapshot_from_mid_burst_is_never_wrong_and_sure_of_it() {
+    for later_calls in [0, 1, 10, 100] {
+        let mut missed = 0;
+        for seed in 0..300 {
+            let mut world = World::new(seed, 365);
+            world.deposit(20 * DOLLAR);
+            (0..9).for_each(|_| world.call(CENT, CENT, true, Purpose::Call));
+            world.finish();
+            let mut snapshots = Vec::new();
+            for _ in 0..world.rng.random_range(2..10) {
+                world.call(CENT, CENT, true, Purpose::Call);
+                world.round(false);
+                snapshots.push(world.backup());
+            }
+            world.finish();
+            for _ in 0..later_calls {
+                world.call(CENT, CENT, true, Purpose::Call);
+                world.finish();
+            }
+            let (truth, snapshot) = (world.totals(), snapshots.choose(&mut world.rng).unwrap());
+            world.restore(snapshot);
+            let since = world.now + 1;
+            let check = |world: &mut World| {
+                world.now += 1;
+                world.start(Goal::Check(world.now));
+                world.finish();
+            };
+            check(&mut world);
+            if world.totals() != truth {
+                missed += 1;
+                assert_ne!(world.lanes.unconfirmed(since), 0, "seed {seed}");
+                world.lanes.fall_behind();
+                check(&mut world);
+            }
+            assert_eq!(world.totals(), truth, "seed {seed}");
+        }
+        println!("{missed} of 300 missed, with {later_calls} calls after the burst");
+    }
+}
+
 #[test]
 fn calls_one_at_a_time_pay_no_fee() {
     let mut world = funded(DOLLAR);
