@@ -1,11 +1,15 @@
 //! OpenAI's chat completions, completions and embeddings.
 
+use std::fmt::{self, Display, Write};
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 
 use crate::script::{CREATED, Dialect, Part, Script};
 
 const DIMENSIONS: u64 = 8;
+/// Room for the event of one token, so that writing it never grows a string.
+const EVENT_BYTES: usize = 256;
 
 pub(crate) fn whole(script: &Script) -> String {
     let choice = |index| {
@@ -15,18 +19,19 @@ pub(crate) fn whole(script: &Script) -> String {
             None => format!(r#""message":{{"role":"assistant","content":"{text}"}}"#),
             Some(tool) => format!(r#""message":{}"#, tool_message(script, tool, "", &text)),
         };
-        choice(index, &answer, finish_reason(script))
+        choice(index, answer, finish_reason(script)).to_string()
     };
     let choices: Vec<_> = (0..script.choices).map(choice).collect();
-    envelope(script, &choices.join(","), &script.usage_member(usage(script)))
+    envelope(script, choices.join(","), &script.usage_member(usage(script))).to_string()
 }
 
 pub(crate) fn events(script: &Script, part: Part) -> String {
     let is_chat = script.dialect == Dialect::Chat;
     let counts = script.include_usage && script.behaviour.reports_usage;
-    let chunk =
-        |choices: &str, usage: &str| format!("data: {}\n\n", envelope(script, choices, usage));
-    let mut events = String::new();
+    let mut events = String::with_capacity(EVENT_BYTES);
+    let mut chunk = |choices: &dyn Display, usage: &str| {
+        _ = write!(events, "data: {}\n\n", envelope(script, choices, usage));
+    };
     for index in 0..script.choices {
         let (answer, finish) = match (part, &script.tool) {
             (Part::Opening, _) if !is_chat => break,
@@ -45,19 +50,18 @@ pub(crate) fn events(script: &Script, part: Part) -> String {
                         r#""}}]}"#,
                     ),
                 };
-                let mut answer = String::from(before);
+                let mut answer = String::with_capacity(EVENT_BYTES) + before;
                 script.token(index, position, &mut answer);
                 (answer + after, "null")
             }
             (Part::Closing, _) if is_chat => (r#""delta":{}"#.into(), finish_reason(script)),
             (Part::Closing, _) => (r#""text":"""#.into(), finish_reason(script)),
         };
-        events +=
-            &chunk(&choice(index, &answer, finish), if counts { r#","usage":null"# } else { "" });
+        chunk(&choice(index, answer, finish), if counts { r#","usage":null"# } else { "" });
     }
     if matches!(part, Part::Closing) {
         if counts {
-            events += &chunk("", &script.usage_member(usage(script)));
+            chunk(&"", &script.usage_member(usage(script)));
         }
         events += "data: [DONE]\n\n";
     }
@@ -82,20 +86,25 @@ pub(crate) fn embeddings(script: &Script) -> String {
     format!(r#"{{"object":"list","data":[{data}],"model":{model}{usage}}}"#)
 }
 
-fn envelope(script: &Script, choices: &str, usage: &str) -> String {
+fn envelope(script: &Script, choices: impl Display, usage: &str) -> impl Display {
     let (prefix, object) = match (script.dialect, script.streams) {
         (Dialect::Chat, false) => ("chatcmpl", "chat.completion"),
         (Dialect::Chat, true) => ("chatcmpl", "chat.completion.chunk"),
         _ => ("cmpl", "text_completion"),
     };
     let Script { seed, model, .. } = script;
-    format!(
-        r#"{{"id":"{prefix}-{seed:016x}","object":"{object}","created":{CREATED},"model":{model},"choices":[{choices}]{usage}}}"#
-    )
+    fmt::from_fn(move |out| {
+        write!(
+            out,
+            r#"{{"id":"{prefix}-{seed:016x}","object":"{object}","created":{CREATED},"model":{model},"choices":[{choices}]{usage}}}"#
+        )
+    })
 }
 
-fn choice(index: u64, answer: &str, finish: &str) -> String {
-    format!(r#"{{"index":{index},{answer},"logprobs":null,"finish_reason":{finish}}}"#)
+fn choice(index: u64, answer: String, finish: &str) -> impl Display {
+    fmt::from_fn(move |out| {
+        write!(out, r#"{{"index":{index},{answer},"logprobs":null,"finish_reason":{finish}}}"#)
+    })
 }
 
 fn tool_message(script: &Script, tool: &str, position: &str, arguments: &str) -> String {
