@@ -39,8 +39,9 @@ Two things did not work.
 
 - The `responses.stream()` helper of the OpenAI SDK raised a `TypeError`. This llama.cpp leaves `output_index` out of its events, as
   `curl` straight at it shows. The call was settled, for 77,000.
-- Anthropic's `count_tokens` has no route in the default table, and is refused with 404. A free route would hand the provider
-  the prompt just before the paid call that carries it.
+- Anthropic's `count_tokens` had no route in the default table, and was refused with 404. We feared handing the provider the
+  prompt just before the paid call that carries it. Later we listed it at the base fee: a client that counts has chosen to send
+  the prompt twice, as each turn of a conversation does, and the count is paid for as anonymously as any call.
 
 ## Large requests and many lanes
 

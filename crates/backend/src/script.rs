@@ -53,7 +53,7 @@ pub(crate) struct Script {
     /// The name, as JSON, of the tool that the answer calls.
     pub tool: Option<String>,
     pub wants_base64: bool,
-    input_tokens: u64,
+    pub input_tokens: u64,
 }
 
 impl Script {

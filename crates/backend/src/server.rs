@@ -71,7 +71,9 @@ impl Server {
     async fn converse(self: Arc<Self>, socket: TcpStream, shutdown: CancellationToken) {
         _ = socket.set_nodelay(true);
         let service = service_fn(|request| self.answer(request));
-        let connection = http1::Builder::new().serve_connection(TokioIo::new(socket), service);
+        // Copying an event behind its chunk header is cheaper than a vectored write.
+        let connection =
+            http1::Builder::new().writev(false).serve_connection(TokioIo::new(socket), service);
         let mut connection = std::pin::pin!(connection);
         if shutdown.run_until_cancelled(&mut connection).await.is_none() {
             connection.as_mut().graceful_shutdown();
@@ -83,7 +85,7 @@ impl Server {
     async fn answer(&self, request: Request<Incoming>) -> io::Result<Reply> {
         let (head, body) = request.into_parts();
         let body = Limited::new(body, BODY_BYTES).collect().await.map_err(io::Error::other)?;
-        let arrived = Instant::now();
+        let (body, arrived) = (body.to_bytes(), Instant::now());
         let mut reply = match (&head.method, head.uri.path()) {
             (&Method::GET, "/sim/calls") => {
                 json(200, self.calls.summary(head.uri.query()).to_string())
@@ -92,10 +94,12 @@ impl Server {
             _ if !self.has_key(&head) => json(401, plain::error("the API key is missing or wrong")),
             (&Method::GET, "/v1/models") => json(200, plain::models().to_string()),
             (&Method::GET, "/v1/models/sim") => json(200, plain::model().to_string()),
+            (&Method::POST, "/v1/messages/count_tokens") => count(Dialect::Anthropic, &body),
+            (&Method::POST, "/v1/responses/input_tokens") => count(Dialect::Responses, &body),
             (&Method::POST, path)
                 if matches!(path, "/rpc" | "/echo") || Dialect::of(path).is_some() =>
             {
-                match self.start(path, body.to_bytes()) {
+                match self.start(path, body) {
                     Ok((work, behaviour, running)) => perform(work, behaviour, running).await?,
                     Err(problem) => json(400, plain::error(&problem)),
                 }
@@ -127,6 +131,16 @@ impl Server {
         };
         let running = self.calls.start(behaviour.mark.as_deref())?;
         Ok((work, behaviour, running))
+    }
+}
+
+/// The input tokens that a call with this body would be billed for.
+fn count(dialect: Dialect, body: &[u8]) -> Reply {
+    let kind =
+        if dialect == Dialect::Responses { r#""object":"response.input_tokens","# } else { "" };
+    match Script::read(dialect, body, &Behaviour::default()) {
+        Ok(script) => json(200, format!(r#"{{{kind}"input_tokens":{}}}"#, script.input_tokens)),
+        Err(problem) => json(400, plain::error(&problem)),
     }
 }
 

@@ -53,7 +53,7 @@ fn a_wrong_setting_is_named() {
     let route = |lines: &str| format!("{SAMPLE_PRICES}\n[[routes]]\n{lines}");
     for (text, cause) in [
         (SAMPLE_PRICES.replace("\"$4\"", "\"-4\""), "cannot be negative"),
-        (SAMPLE_PRICES.replace("\"$4\"", "\"4,50\""), "line 47"),
+        (SAMPLE_PRICES.replace("\"$4\"", "\"4,50\""), "line 58"),
         (SAMPLE_PRICES.replace("max_choices", "max_choice"), "unknown field `max_choice`"),
         (SAMPLE_PRICES.replace("200_000", "0"), "model sim"),
         (route("path = '/v1/*'\napi = 'per-call'\nprice = 1"), "overlaps"),
