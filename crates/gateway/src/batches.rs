@@ -9,11 +9,14 @@ use std::time::{Duration, Instant};
 
 use crate::limits::{BATCH, QUEUE_TIME, VERIFIED_WITHIN};
 
-/// Waiting has to promise this many arrivals. One caller alone, calling back to back, never does.
+/// Unless the gateway is busy, waiting has to promise this many arrivals. One caller alone, calling
+/// back to back, never does.
 /// The cost is left out: it is highest for lone proofs, and would keep them alone.
 const WORTH_WAITING_FOR: usize = 6;
 /// Without this, a machine that is short of time would pick smaller batches and fall further behind.
 const LEAST_FROM_A_BACKLOG: usize = 32;
+/// The verifier works on so many proofs side by side, or on twice as many, and pays for empty lanes.
+const LANES: usize = 4;
 /// How many proofs the moving averages span.
 const SPAN: u32 = 2 * BATCH as u32;
 
@@ -27,18 +30,28 @@ pub struct Batches<T> {
     arrivals: u32,
     /// The mean time to verify one proof.
     cost: Duration,
+    /// A gateway can be busy with streams while few proofs arrive, and then even two are worth a wait.
+    is_busy: bool,
 }
 
 impl<T> Batches<T> {
     pub fn new(capacity: usize, now: Instant) -> Self {
         let (gap, cost) = (VERIFIED_WITHIN, Duration::from_micros(300));
-        Self { jobs: VecDeque::new(), capacity, last_arrival: now, gap, arrivals: 1, cost }
+        Self {
+            jobs: VecDeque::new(),
+            capacity,
+            last_arrival: now,
+            gap,
+            arrivals: 1,
+            cost,
+            is_busy: false,
+        }
     }
 
     /// Whether a sleeping verifier should look again, or `None` if there is no room.
-    pub fn push(&mut self, job: T, now: Instant) -> Option<bool> {
+    pub fn push(&mut self, job: T, now: Instant, is_busy: bool) -> Option<bool> {
         let gap = now.saturating_duration_since(self.last_arrival);
-        self.last_arrival = now;
+        (self.last_arrival, self.is_busy) = (now, is_busy);
         // One long pause is enough to count as quiet again.
         self.arrivals = if gap < VERIFIED_WITHIN { SPAN.min(self.arrivals + 1) } else { 1 };
         self.gap = (self.gap * (self.arrivals - 1) + gap.min(VERIFIED_WITHIN)) / self.arrivals;
@@ -54,24 +67,35 @@ impl<T> Batches<T> {
     /// When the next batch should start.
     pub fn due(&self) -> Option<Instant> {
         let &(_, oldest) = self.jobs.front()?;
-        Some(if self.is_full() { oldest } else { oldest + self.gap * self.wanted() as u32 })
+        let verifying = self.cost * self.expected().max(self.jobs.len()) as u32;
+        Some(if self.is_full() {
+            oldest
+        } else {
+            oldest + VERIFIED_WITHIN.saturating_sub(verifying)
+        })
     }
 
     pub fn take(&mut self) -> Vec<T> {
         let most = fitting(self.cost).max(LEAST_FROM_A_BACKLOG);
-        self.jobs.drain(..self.jobs.len().min(most)).map(|(job, _)| job).collect()
+        let ready = self.jobs.len().min(most);
+        let proofs = if ready < 2 * LANES { ready } else { ready - ready % LANES };
+        self.jobs.drain(..proofs).map(|(job, _)| job).collect()
     }
 
     pub fn verified(&mut self, proofs: usize, time: Duration) {
         self.cost = (self.cost * (SPAN - proofs as u32) + time) / SPAN;
     }
 
-    fn wanted(&self) -> usize {
+    /// How many proofs can be expected to arrive and be verified in time.
+    fn expected(&self) -> usize {
         fitting(self.gap + self.cost)
     }
 
     fn is_full(&self) -> bool {
-        fitting(self.gap) < WORTH_WAITING_FOR || self.jobs.len() >= self.wanted()
+        let is_worth_waiting =
+            fitting(self.gap) >= WORTH_WAITING_FOR || (self.is_busy && self.arrivals > 1);
+        !is_worth_waiting
+            || self.jobs.len() >= self.expected().max(2 * LANES).next_multiple_of(LANES)
     }
 }
 
@@ -94,7 +118,7 @@ mod tests {
             queue.take();
             queue.verified(1, cost);
             now += gap;
-            queue.push((), now);
+            queue.push((), now, false);
         }
         (queue, now)
     }
@@ -115,10 +139,11 @@ mod tests {
             let mut now = first;
             while queue.due() > Some(now) {
                 now += gap;
-                queue.push((), now);
+                queue.push((), now, false);
             }
-            let verified = now + cost * queue.take().len() as u32;
-            assert!((VERIFIED_WITHIN * 9 / 10..=VERIFIED_WITHIN).contains(&(verified - first)));
+            let proofs = queue.take().len();
+            let off = VERIFIED_WITHIN.abs_diff(now - first + cost * proofs as u32);
+            assert!(proofs.is_multiple_of(LANES) && off < (gap + cost) * (LANES as u32 - 1));
         }
     }
 
@@ -129,25 +154,36 @@ mod tests {
     }
 
     #[test]
+    fn a_gateway_that_is_busy_with_streams_waits_for_a_few_proofs_unless_they_are_rare() {
+        for (gap, waits) in [(Duration::from_millis(3), true), (Duration::from_millis(30), false)] {
+            let (mut queue, mut now) = steady(gap, MICROSECOND * 600);
+            queue.take();
+            now += gap;
+            queue.push((), now, true);
+            assert_eq!(queue.due() > Some(now + VERIFIED_WITHIN / 2), waits);
+        }
+    }
+
+    #[test]
     fn the_first_proof_after_a_busy_spell_goes_at_once() {
         let (mut queue, now) = steady(MICROSECOND * 10, MICROSECOND * 65);
         assert!(queue.due() > Some(now));
         queue.take();
         let later = now + VERIFIED_WITHIN;
-        assert_eq!((queue.push((), later), queue.due()), (Some(true), Some(later)));
+        assert_eq!((queue.push((), later, false), queue.due()), (Some(true), Some(later)));
     }
 
     #[test]
     fn a_long_queue_that_has_fallen_behind_refuses_before_it_is_full() {
         let (mut queue, now) = steady(Duration::ZERO, MICROSECOND);
         let late = now + QUEUE_TIME * 2;
-        assert_eq!((0..2000).filter_map(|_| queue.push((), late)).count(), 249);
+        assert_eq!((0..2000).filter_map(|_| queue.push((), late, false)).count(), 249);
     }
 
     #[test]
     fn a_backlog_is_bounded_and_leaves_in_large_batches() {
         let (mut queue, now) = steady(Duration::ZERO, Duration::from_millis(5));
-        assert_eq!((0..2000).filter_map(|_| queue.push((), now)).count(), 999);
+        assert_eq!((0..2000).filter_map(|_| queue.push((), now, false)).count(), 999);
         assert_eq!(queue.take().len(), LEAST_FROM_A_BACKLOG);
     }
 }

@@ -7,6 +7,7 @@ mod admit;
 mod backend;
 mod batches;
 mod call;
+mod gather;
 mod http;
 mod limits;
 mod listen;

@@ -49,8 +49,16 @@ pub const POOLED_CONNECTIONS: usize = 1024;
 pub const NEWS_TIME: Duration = Duration::from_millis(500);
 /// Reads a second from which an I/O thread counts as busy.
 pub const BUSY_READS: u32 = 4000;
-/// How long a busy I/O thread pauses before it polls its sockets again.
+/// How often a busy I/O thread polls its sockets, if it has run out of work.
 pub const POLL_GAP: Duration = Duration::from_millis(1);
+/// How long a busy I/O thread lets a stream's events gather. Text still moves 20 times a second.
+pub const GATHER_TIME: Duration = Duration::from_millis(50);
+/// So much of a stream is worth a write of its own.
+pub const GATHERED_BYTES: usize = 16 << 10;
+/// TLS handshakes that an I/O thread begins before it turns to its running calls again.
+pub const HANDSHAKES_IN_A_ROW: usize = 16;
+/// A connection whose handshake has not begun by then is better off at another gateway.
+pub const HANDSHAKE_QUEUE_TIME: Duration = Duration::from_millis(250);
 /// New spends are refused while an I/O thread has this much work waiting.
 pub const BACKLOG: Duration = Duration::from_millis(25);
 /// That is looked for only after this many reads without a pause.

@@ -1,7 +1,6 @@
 //! Accepts connections and deals them out to I/O threads, each with a runtime of its own.
 
 use std::io;
-
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,9 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::Context;
 use quietmeter_transport::Backoff;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
@@ -22,8 +21,11 @@ use crate::refusal::Refusal;
 use crate::signer::Signer;
 use crate::{Gateway, PublicTls, call, limits, pace};
 
-/// A gateway spends about a third of its time outside verification and the store client.
-const CORES_PER_IO_THREAD: usize = 2;
+/// A gateway spends about a third of its time outside verification and the store client, or two thirds
+/// with a handshake for each call. More threads than it needs only sleep and wake more often.
+fn io_threads(cores: usize, has_tls: bool) -> usize {
+    if has_tls { (2 * cores).div_ceil(3) } else { cores.div_ceil(2) }
+}
 
 /// Takes the address early, so that a clash shows at once. Callers are refused until it listens.
 pub async fn bind(address: &str) -> anyhow::Result<TcpSocket> {
@@ -50,6 +52,8 @@ pub struct Listener {
 struct Worker {
     context: call::Context,
     tls: Option<PublicTls>,
+    /// Turns to begin a handshake.
+    handshakes: Semaphore,
     runtime: Handle,
     draining: CancellationToken,
     /// Of all threads.
@@ -71,6 +75,7 @@ impl Listener {
             let worker = Worker {
                 context: call::Context { gateway: gateway.clone(), pool: Pool::default(), signer },
                 tls: tls.clone(),
+                handshakes: Semaphore::new(limits::HANDSHAKES_IN_A_ROW),
                 runtime: runtime.handle().clone(),
                 draining: draining.child_token(),
                 connections: connections.clone(),
@@ -81,13 +86,16 @@ impl Listener {
                 .spawn(move || runtime.block_on(stopped))?;
             Ok(Arc::new(worker))
         };
-        let workers: io::Result<Vec<_>> =
-            (0..cores.div_ceil(CORES_PER_IO_THREAD)).map(start_worker).collect();
+        let threads = io_threads(cores, tls.is_some());
+        let workers: io::Result<Vec<_>> = (0..threads).map(start_worker).collect();
         let (workers, stop_threads) = (workers?, stop.drop_guard());
 
         let first = workers[0].runtime.clone();
         let _on_first_thread = first.enter();
         let listener = socket.listen(i32::MAX as u32).context("cannot listen")?;
+        // The answer to a caller's hello also acknowledges it, which saves a packet.
+        #[cfg(target_os = "linux")]
+        rustix::net::sockopt::set_tcp_quickack(&listener, tls.is_none())?;
         let accepting = accept(listener, workers, tasks.clone());
         tasks.spawn(draining.clone().run_until_cancelled_owned(accepting));
         Ok(Self { draining, tasks, _stop_threads: stop_threads })
@@ -112,7 +120,7 @@ fn connection_limit() -> usize {
 async fn accept(listener: TcpListener, workers: Vec<Arc<Worker>>, tasks: TaskTracker) {
     let (limit, mut backoff) = (connection_limit(), Backoff::default());
     workers[0].context.gateway.stats.connection_limit.set(limit as f64);
-    for (index, worker) in workers.iter().enumerate().cycle() {
+    for worker in workers.iter().cycle() {
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
@@ -129,10 +137,7 @@ async fn accept(listener: TcpListener, workers: Vec<Arc<Worker>>, tasks: TaskTra
             continue;
         }
         // A socket is polled by the runtime that registered it, which so far is the first thread's.
-        let _on_its_thread = worker.runtime.enter();
-        let moved =
-            if index == 0 { Ok(socket) } else { socket.into_std().and_then(TcpStream::from_std) };
-        if let Ok(socket) = moved {
+        if let Ok(socket) = socket.into_std() {
             worker.connections.fetch_add(1, Relaxed);
             tasks.spawn_on(worker.clone().serve(socket, open >= limit), &worker.runtime);
         }
@@ -140,17 +145,10 @@ async fn accept(listener: TcpListener, workers: Vec<Arc<Worker>>, tasks: TaskTra
 }
 
 impl Worker {
-    async fn serve(self: Arc<Self>, socket: TcpStream, is_excess: bool) {
+    async fn serve(self: Arc<Self>, socket: std::net::TcpStream, is_excess: bool) {
         self.context.gateway.stats.connections.increment(1);
-        let socket = match &self.tls {
-            None => Some(Socket::Left(socket)),
-            // Boxed, or a handshake's state would count in the size of every connection's task.
-            Some(tls) => Box::pin(timeout(limits::HEAD_TIME, tls.accept(socket)))
-                .await
-                .ok()
-                .and_then(Result::ok),
-        };
-        if let Some(socket) = socket {
+        // Boxed, or a handshake's state would count in the size of every connection's task.
+        if let Some(socket) = Box::pin(self.open(socket)).await {
             let mut caller = Caller::new(Wire::new(socket));
             if is_excess {
                 caller.turn_away();
@@ -163,6 +161,25 @@ impl Worker {
         }
         self.context.gateway.stats.connections.decrement(1);
         self.connections.fetch_sub(1, Relaxed);
+    }
+
+    /// A handshake costs more than the rest of a call's I/O. If every caller got one, an overloaded
+    /// thread would do nothing else, and refuse each call that followed.
+    async fn open(&self, socket: std::net::TcpStream) -> Option<Socket> {
+        let Some(tls) = &self.tls else {
+            return TcpStream::from_std(socket).ok().map(Socket::Left);
+        };
+        let Ok(turn) = timeout(limits::HANDSHAKE_QUEUE_TIME, self.handshakes.acquire()).await
+        else {
+            self.context.gateway.stats.dropped_connections.increment(1);
+            return None;
+        };
+        let socket = TcpStream::from_std(socket).ok()?;
+        // Running calls go first. The poll in between also finds this caller's first bytes, which
+        // would otherwise wait out the thread's next pause.
+        tokio::task::yield_now().await;
+        drop(turn);
+        timeout(limits::HEAD_TIME, tls.accept(socket)).await.ok()?.ok()
     }
 
     /// Waits for the first byte of another request.

@@ -12,15 +12,29 @@ use quietmeter_transport::Load;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::limits::{BACKLOG, BUSY_READS, POLL_GAP, READS_IN_A_ROW};
+use crate::limits::{BACKLOG, BUSY_READS, GATHER_TIME, POLL_GAP, READS_IN_A_ROW};
 
 thread_local! {
     /// Since the thread last ran out of work.
     static READS: Cell<u32> = const { Cell::new(0) };
+    /// The part of [`GATHER_TIME`] that the thread's load called for at that moment.
+    static GATHER: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// When the thread last stopped waiting for its sockets.
+    static POLLED: Cell<Instant> = Cell::new(Instant::now());
 }
 
 pub fn count_read() {
     READS.set(READS.get().saturating_add(1));
+}
+
+/// The longest that a stream's events may gather on this thread. It is next to nothing on a quiet one.
+pub fn gather_time() -> Duration {
+    if READS.get() < READS_IN_A_ROW { GATHER.get() } else { GATHER_TIME }
+}
+
+/// Whether the thread has more traffic than a few callers could cause.
+pub fn is_busy() -> bool {
+    gather_time() == GATHER_TIME
 }
 
 /// Whether more than [`BACKLOG`] of work is ahead of a new call. The queue of proofs cannot tell: if
@@ -42,9 +56,10 @@ fn time_worked() -> Duration {
 pub fn runtime() -> io::Result<Runtime> {
     let load = Mutex::new(Load::new(BUSY_READS));
     let before_waiting = move || {
-        let mut load = load.lock();
-        load.count(Instant::now(), READS.take());
-        let pause = load.scale(POLL_GAP);
+        let (mut load, now) = (load.lock(), Instant::now());
+        load.count(now, READS.take());
+        GATHER.set(load.scale(GATHER_TIME));
+        let pause = (POLLED.get() + load.scale(POLL_GAP)).saturating_duration_since(now);
         // A shorter pause gathers nothing, and is itself a wake-up.
         if pause > POLL_GAP / 4 {
             std::thread::sleep(pause);
@@ -53,7 +68,8 @@ pub fn runtime() -> io::Result<Runtime> {
     let mut builder = Builder::new_current_thread();
     // Verdicts, claims and settlements come from other threads. By default they would get one turn in
     // 31, and new requests would starve the calls that have been paid for.
-    builder.global_queue_interval(2).enable_all().on_thread_park(before_waiting).build()
+    builder.global_queue_interval(2).enable_all();
+    builder.on_thread_park(before_waiting).on_thread_unpark(|| POLLED.set(Instant::now())).build()
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Runs the backend for a cleared call, passes its reply on, and settles by the published rules.
 
 use std::io::Write;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use quietmeter_meter::{Charge, Flow, StreamMeter};
@@ -9,11 +9,12 @@ use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{Code, REFUND_COMMENT};
 
 use crate::backend::{Answer, Pool};
+use crate::gather::Gather;
 use crate::http::{Body, Caller, Fault, Length, ReplyHead};
 use crate::quota::Share;
 use crate::refunds::Payment;
 use crate::refusal::{JSON, Refusal};
-use crate::{Gateway, limits};
+use crate::{Gateway, limits, pace};
 
 /// Keeps a proxy in front of the gateway from delivering a stream in one lump.
 const UNBUFFERED: &[u8] = b"cache-control: no-cache\r\nx-accel-buffering: no\r\n";
@@ -207,13 +208,16 @@ impl Relay<'_> {
         meter: &mut StreamMeter,
     ) -> Option<Vec<u8>> {
         let mut next = answer.arrived().map_err(Stop::Backend);
+        let mut gather = None;
         let problem = loop {
-            let mut events = Vec::new();
-            let flow = match next {
-                Ok(data) => meter.feed(&data, &mut events),
+            let data = match next {
+                Ok(data) => data,
                 Err(Stop::HungUp) => return None,
                 Err(Stop::Backend(fault)) => break format!("the backend's stream failed: {fault}"),
             };
+            let (bytes, mut events) = (data.len(), Vec::with_capacity(data.len()));
+            let flow = meter.feed(&data, &mut events);
+            drop(data);
             self.gateway.backend.mask.answer(&mut events);
             self.caller.send(&events).await.ok()?;
             drop(events);
@@ -222,12 +226,26 @@ impl Relay<'_> {
                 Flow::Overrun => break "the backend went past the output cap".into(),
                 Flow::Oversized => break "an event from the backend is too long".into(),
                 Flow::More if answer.is_done() => return Some(meter.finish()),
-                Flow::More => next = self.unless_hung_up(answer.next()).await,
+                Flow::More => {}
             }
+            if meter.is_past_first_token() {
+                let now = Instant::now();
+                let gather = gather.get_or_insert(Gather::new(now));
+                self.pause(gather.pause(bytes, now, pace::gather_time())).await;
+            }
+            next = self.unless_hung_up(answer.next()).await;
         };
         meter.broken();
         self.gateway.stats.refused(Code::BackendFailed);
         Some(Refusal::new(Code::BackendFailed, problem).as_event())
+    }
+
+    /// Ends early if the caller leaves. What the backend has sent by then is still read and metered.
+    async fn pause(&mut self, time: Duration) {
+        // Timers count whole milliseconds, so a shorter pause would be stretched.
+        if time >= Duration::from_millis(1) {
+            _ = tokio::time::timeout(time, self.caller.hung_up()).await;
+        }
     }
 
     fn queue_open_head(&mut self, answer: &mut Answer, ticket: Option<RefundTicket>) {

@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 
 use crate::batches::Batches;
 use crate::limits::QUEUED_PROOFS;
+use crate::pace;
 use crate::refusal::Refusal;
 use crate::stats::Stats;
 
@@ -104,7 +105,7 @@ impl Verifiers {
         let (verified, verdict) = oneshot::channel();
         let queued = Instant::now();
         let job = Job { spend, root, digest, wants_claim, queued, verified };
-        let wakes = self.shared.queue.lock().push(job, queued);
+        let wakes = self.shared.queue.lock().push(job, queued, pace::is_busy());
         if wakes.ok_or_else(Refusal::overloaded)? {
             self.shared.changed.notify_one();
         }

@@ -103,6 +103,11 @@ impl StreamMeter {
         }
     }
 
+    /// Whether the first token has passed. OpenAI's first chunk only names the role.
+    pub fn is_past_first_token(&self) -> bool {
+        self.tally.events >= 2
+    }
+
     /// Whether the backend has sent its whole answer.
     pub fn has_ended(&self) -> bool {
         self.tally.ending == Some(Ending::Complete)

@@ -58,6 +58,33 @@ async fn every_api_gives_the_backends_own_bytes_at_the_reported_price() {
     }
 }
 
+/// So much traffic makes the gateway gather events.
+#[tokio::test]
+async fn many_quick_streams_at_once_are_whole_and_billed_as_reported() {
+    let (rig, gateway) = Rig::start().await;
+    let call = |index: usize| {
+        let input = format!("{index} [sim tokens=600 pace=2ms]");
+        let path = [CHAT, "/v1/responses", "/v1/messages"][index % 3];
+        Call::post(path, json!({"model": "sim", "input": input, "max_tokens": 600, "stream": true}))
+    };
+    let check = async |call: Call| {
+        let paid = rig.pay(call.clone());
+        let (unpaid, reply) = tokio::join!(direct(&rig, &call), paid.to(&gateway));
+        assert!(reply.body_without_ticket() == unpaid.body);
+        assert_eq!(rig.charge(&reply), reported(&call));
+    };
+    futures_util::future::join_all((0..100).map(call).map(check)).await;
+}
+
+#[tokio::test]
+async fn counting_a_prompts_tokens_costs_the_base_fee() {
+    let (rig, gateway) = Rig::start().await;
+    for target in ["/v1/messages/count_tokens?beta=true", "/v1/responses/input_tokens"] {
+        let reply = rig.pay(Call::model(target, "twelve bytes", false)).to(&gateway).await;
+        assert_eq!((&reply.json()["input_tokens"], rig.charge(&reply)), (&json!(3), BASE_FEE));
+    }
+}
+
 #[tokio::test]
 async fn routes_without_tokens_have_their_listed_prices() {
     let (rig, gateway) = Rig::start().await;
