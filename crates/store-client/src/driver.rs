@@ -108,10 +108,15 @@ impl Driver {
             if ready_by.take_if(|by| now >= *by || driver.mesh.has_tried_all()).is_some() {
                 ready.send_replace(true);
             }
-            rest.until((now + driver.load.scale(POLL_GAP)).into_std());
+            rest.until((now + driver.if_busy(POLL_GAP)).into_std());
             alarm.as_mut().reset(ready_by.map_or(next, |by| next.min(by)));
         }
         driver.say_last_words().await;
+    }
+
+    /// As much of `wait` as the load makes worth while.
+    fn if_busy(&self, wait: Duration) -> Duration {
+        if self.coordinator.running_calls() >= CROWD { wait } else { self.load.scale(wait) }
     }
 
     fn on_map(&mut self, map: Arc<ShardMap>) {
@@ -181,8 +186,7 @@ impl Driver {
             Command::Settle(nullifier, permit, charge, haste, responder) => {
                 let slack = match haste {
                     Haste::Now => Duration::ZERO,
-                    Haste::Unhurried if self.coordinator.running_calls() >= CROWD => SETTLE_SLACK,
-                    Haste::Unhurried => self.load.scale(SETTLE_SLACK),
+                    Haste::Unhurried => self.if_busy(SETTLE_SLACK),
                 };
                 self.coordinator.settle(tick, job, permit, charge, slack.as_millis() as Tick);
                 Waiter::Settle { nullifier, responder }

@@ -14,12 +14,12 @@ pub const AUDIT_TRIES: usize = 4;
 
 /// Claims a second at which the two waits below reach their full length.
 pub const FULL_RATE: u32 = 1000;
+/// They also have it at any rate while this many calls are running, as with long streams.
+pub const CROWD: usize = 64;
 /// How long a busy client leaves answers unread, to take them in together.
-pub const POLL_GAP: Duration = Duration::from_millis(2);
+pub const POLL_GAP: Duration = Duration::from_millis(1);
 /// How long a busy client's settlement waits to leave with a claim for the same node.
 pub const SETTLE_SLACK: Duration = Duration::from_millis(25);
-/// It waits that long at any rate while this many calls are running, as with long streams.
-pub const CROWD: usize = 64;
 
 /// A start waits this long for nodes that neither answer nor refuse.
 pub const FIRST_CONTACT: Duration = Duration::from_secs(3);
