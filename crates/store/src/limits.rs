@@ -16,6 +16,10 @@ pub const BUSIEST_CYCLE: Duration = Duration::from_millis(3);
 /// After a sync that took longer, the serving thread leaves the next one to the disk's own thread.
 pub const QUICK_SYNC: Duration = Duration::from_millis(4);
 
+/// Peers' messages get at least this long in each cycle, and longer while more than so many wait.
+pub const PEER_TURN: Duration = Duration::from_millis(1);
+pub const WAITING_PEER_MESSAGES: usize = 64;
+
 /// Reports that wait for the ledger. More are dropped, and the node makes them again.
 pub const REPORTS: usize = 4;
 

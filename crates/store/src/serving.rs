@@ -1,5 +1,6 @@
 //! The loop that feeds a node and carries out what it decides.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::callers::{Callers, Heard};
 use crate::commits::Commits;
 use crate::ledger::Ledger;
-use crate::limits::{DRAIN, STABLE, USAGE_INTERVAL};
+use crate::limits::{DRAIN, PEER_TURN, STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES};
 use crate::metrics::{Metrics, record_usage};
 use crate::restarts::Restarts;
 use crate::warming::{Admission, Warming};
@@ -45,8 +46,8 @@ pub struct Serving {
     callers: Callers,
     warming: Warming,
     peers: Mesh<PeerMessage>,
-    /// Peers' messages that wait until this cycle's votes have left. No more than the inbox holds.
-    from_peers: Vec<(NodeId, PeerMessage)>,
+    /// Peers' messages that wait until this cycle's votes have left.
+    from_peers: VecDeque<(NodeId, PeerMessage)>,
     commits: Commits,
     outputs: Vec<Output>,
     metrics: Metrics,
@@ -70,7 +71,7 @@ impl Serving {
             peers: Mesh::new(credentials),
             ledger,
             warming: Warming::default(),
-            from_peers: Vec::new(),
+            from_peers: VecDeque::new(),
             commits: Commits::new(),
             outputs: Vec::new(),
             metrics: Metrics::register(),
@@ -106,6 +107,7 @@ impl Serving {
                 () = self.callers.wait(), if stop_by.is_none() => {}
                 () = self.peers.wait() => {}
                 () = &mut alarm => {}
+                () = tokio::task::yield_now(), if !self.from_peers.is_empty() => {}
             }
             let now = Instant::now();
             if stop_by.is_none() {
@@ -177,7 +179,7 @@ impl Serving {
                         Admission::Refused(reply) => self.callers.reply(caller, &reply),
                     }
                 }
-                Heard::Peer(node, message) => self.from_peers.push((node, message)),
+                Heard::Peer(node, message) => self.from_peers.push_back((node, message)),
                 Heard::PeerConnected(node) => self.peers.redial(node),
             }
         }
@@ -190,16 +192,21 @@ impl Serving {
         self.node.on_peer(tick, node, message);
     }
 
-    /// Votes go first, because a few pages of a peer's settlements take as long as a sync.
+    /// Votes go first, and peers get the rest of the cycle. Their pages come for all shards at once,
+    /// and each can take milliseconds.
     async fn serve(&mut self, now: Instant) -> Result<Instant, End> {
         let next = self.step(now)?;
         if self.from_peers.is_empty() {
             return Ok(next);
         }
         tokio::task::yield_now().await;
-        let now = Instant::now();
-        for (node, message) in std::mem::take(&mut self.from_peers) {
+        let mut now = Instant::now();
+        let turn_ends = self.commits.next_cycle().max(now + PEER_TURN);
+        while (now < turn_ends || self.from_peers.len() > WAITING_PEER_MESSAGES)
+            && let Some((node, message)) = self.from_peers.pop_front()
+        {
             self.hear_peer(self.clock.tick_at(now), node, message);
+            now = Instant::now();
         }
         self.step(now)
     }
