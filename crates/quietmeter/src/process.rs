@@ -59,10 +59,10 @@ pub fn forbid_core_files() -> io::Result<()> {
 }
 
 /// With huge pages the allocator's free memory creeps to about twice what a store node holds.
-pub fn use_small_pages() -> io::Result<()> {
+pub fn use_small_pages() {
+    // An emulator or a sandbox may not know the request, and the node is right without it.
     #[cfg(target_os = "linux")]
-    rustix::thread::disable_transparent_huge_pages(true)?;
-    Ok(())
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 /// User and system time of all this process's threads.

@@ -79,7 +79,7 @@ fn public_tls(bundle: &Bundle, tls: &Tls) -> Result<PublicTls> {
 }
 
 fn store(bundle: &Bundle, data_dir: PathBuf) -> Result<quietmeter_store::Config> {
-    process::use_small_pages()?;
+    process::use_small_pages();
     let credentials = credentials(bundle)?;
     let ledger = LedgerClient::new(credentials.clone(), bundle.settings.ledger.clone());
     let (listen, scrub_interval) = (listen(bundle), bundle.settings.scrub_interval);
