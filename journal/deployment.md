@@ -32,3 +32,30 @@ address. A port from the ephemeral range can meanwhile be taken by any outgoing 
 still clash with a stopped cluster's, by our estimate in about 2% of resumes when ten other clusters start in the gap,
 which a test suite would hit weekly. So blocks of ports are reserved by links in a temporary directory, and a link dies with
 its cluster's directory.
+
+## The release profile in packaged crates
+
+Cargo leaves the workspace's profiles out of a package, so an install from a registry had no overflow checks. Money is checked
+arithmetic and a hook aborts on panic in any profile, but we could not show the same of every counter and offset.
+
+| Option | Why not |
+|---|---|
+| The profile in the binary's own manifest | Cargo then warns at every command that it is ignored |
+| The binary as the workspace's root package | `cargo install --path crates/quietmeter` would stop working |
+| `ops/package` adds the profile in a clone | Chosen. `tests/install` checks that the compiler got the flag. A bare `cargo package` still loses it |
+
+## Running the packaging
+
+- The systemd unit worked unchanged, under Debian 12 in qemu (`tests/systemd`): nine nodes, port 80 without root, a restart after
+  SIGKILL, and a stop that let a running call finish.
+- `tests/install` had last passed before store nodes turned off huge pages. qemu-user does not know that request, and every store node
+  exited with "Invalid argument". It is only advice now.
+- The container file is still unbuilt. There was no Docker engine, and buildah's runtime declined to start a container on that machine
+  ("cgroups in hybrid mode not supported"). From reading alone, it now names its registry and a numeric user, and `.dockerignore` keeps
+  `target/` and any cluster's keys out of the context.
+
+## Deleting bundles
+
+`provision` left the keys of a node that had gone from the topology, and the refund key of a gateway that had become a store node. It now
+deletes the files that it could have written, by name. Deleting whole directories would have been shorter, and would have taken the data
+of an operator who keeps `--data` inside a bundle.

@@ -40,3 +40,21 @@ A burst of 64 from one deposit still costs 64 base fees, and calls made one at a
 - The look-up shows when the owner of one later spend ran `balance`. Just after a deposit, that is a timing hint from the
   deposit to the first spend, which waiting before the first call used to hide. Skipping the look-up for a new deposit would
   make `balance` wrong for the simplest old wallet of all, one with a single lane, so it is made and the manual says so.
+
+## Why no default can be always right
+
+We came back to this to make `balance` right by default, and found that P2 rules it out. Take a snapshot with two idle lanes, A and B,
+and a wallet that asks about A alone. In one history nothing happened after the snapshot. In another, A's shard was down, and a call was
+paid from B. The disk and the answer about A are the same in both, and the balances differ. The same goes for B, so a sure answer needs both
+look-ups, which is what P2 forbids.
+
+| Way out | Why not |
+|---|---|
+| Never spend B until A's spend is accepted | Every call then waits for the one before to be accepted, and one shard that is down stops the wallet |
+| End each burst with a built-in call on one fixed lane | A fee and a public mark at the end of each burst. It still misses a copy that was killed first, or whose shard was down |
+| Keep the last spend outside the disk too, in `/run` | It sees a rollback only until the next boot, and a restored snapshot nearly always boots |
+| Blind the look-up | The store would still see the record's key now and at the spend. Hiding it takes private retrieval over every record |
+
+So the default stays private, and says when it is not sure. `a_snapshot_from_mid_burst_is_never_wrong_and_sure_of_it` sizes what is left,
+with snapshots from the middle of bursts of 2 to 9 equal calls. One look-up missed 7 of 300 when the wallet did nothing after the burst, and
+none once it had made 1, 10 or 100 more calls. Every miss was reported as not exhaustive, and catching up was exact.

@@ -63,3 +63,24 @@ half of them streaming. The proxy and a one-shot `call` on the same directory we
 A first call, with 3,000 deposits before its code and 10,000 after, fetched 415 kB of tiles. Searching every leaf for a
 backup's later deposits all the time would mean downloading the whole tree. So a wallet does that while it is cheap (1,024
 leaves), and otherwise only when it has a reason to think that another copy exists.
+
+## Each command, small and large
+
+Release builds of a51965f on four shared Zen 5 cores, with the cluster on the same four. The ranges are of six runs, in milliseconds. The
+small cluster is `dev`'s default. The large one has 6 gateways, 48 store nodes, 100,000 deposits and 42,000 spends.
+
+| Command | Small | Large |
+|---|---|---|
+| First start of `dev` | 1,060 to 1,592 | 2,729 to 4,196 |
+| `init` | 474 to 740 | 397 to 601 |
+| `call`, 1 KB | 106 to 303 | 138 to 262 |
+| `call`, 10 MB | 221 to 560 | 243 to 614 |
+| `balance`, 1 or 64 lanes | 22 to 55 | 27 to 44 |
+| `balance --catch-up`, 64 lanes | 557 to 1,241 | 572 to 740 |
+| `audit` | 53 to 114 | 119 to 199 |
+| `balance` that finds a deposit, 100,000 after its code | | 2,179 to 2,888 |
+
+The last row was not on our list, and is the only one that grows with the provider's success. It was one thread hashing leaves. Tiles are
+now hashed side by side: 791 to 944 ms in three runs. The tile that the wallet has seen in part is still hashed onto its own frontier, or the
+tile could rewrite the leaves seen before, and a test fails without that. Over a real network, fetching those 391 tiles eight at a time will cost more
+than the hashing. That was not measured.
