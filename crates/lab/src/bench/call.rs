@@ -155,6 +155,9 @@ impl Call<'_> {
         worker.count(self.second, |slice| {
             slice.paid += 1;
             slice.connected += u64::from(reply.connected);
+            if !self.order.stream && !hung_up {
+                slice.ticket.record(reply.last_byte - reply.first_byte);
+            }
             // A race may be won in a far region, or wait for the loser's claim to be released.
             if self.conduct != Conduct::Duplicate {
                 slice.overhead.record(overhead);

@@ -60,6 +60,7 @@ pub struct Reply {
     /// From the header or the trailer.
     pub ticket: Option<HeaderValue>,
     pub first_byte: Instant,
+    pub last_byte: Instant,
     /// What the backend says that it took before its own first byte.
     pub backend_time: Duration,
     /// The call had to open its connection, and waited for that too.
@@ -127,14 +128,16 @@ impl Client {
                 break;
             }
         }
+        let last_byte = Instant::now();
         if is_reusable {
-            self.idle.borrow_mut()[gateway].push_back((connection, Instant::now()));
+            self.idle.borrow_mut()[gateway].push_back((connection, last_byte));
         }
         Ok(Reply {
             status: head.status,
             body,
             ticket,
-            first_byte: first_byte.unwrap_or_else(Instant::now),
+            first_byte: first_byte.unwrap_or(last_byte),
+            last_byte,
             backend_time: Duration::from_secs_f64(timing.unwrap_or(0.0) / 1000.0),
             connected,
         })

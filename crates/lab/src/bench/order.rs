@@ -21,7 +21,7 @@ pub struct Order {
     pub charge: Money,
     /// How long the backend will take.
     pub length: std::time::Duration,
-    stream: bool,
+    pub stream: bool,
     answer: String,
 }
 

@@ -41,6 +41,8 @@ pub struct Report {
     pub beyond_round_trip_p50_ms: f64,
     pub beyond_round_trip_p999_ms: f64,
     pub regions: BTreeMap<String, Region>,
+    /// From a whole reply's first byte to its ticket.
+    pub ticket_p99_ms: f64,
     pub schedule_lag_p99_ms: f64,
     pub load_cpu_us_per_call: f64,
     /// Paid calls whose wait includes opening their connection.
@@ -146,6 +148,7 @@ impl Report {
             regions: regions
                 .map(|(name, it)| (name.clone(), Region::new(it, duration_s)))
                 .collect(),
+            ticket_p99_ms: total.ticket.millis_at(0.99),
             schedule_lag_p99_ms: lag,
             load_cpu_us_per_call: per_call(measurement.load_cpu.as_secs_f64(), total.offered),
             connected: total.connected,

@@ -59,6 +59,9 @@ pub struct Slice {
     pub overhead: Waits,
     /// The same, less one round trip to the nearest majority of the call's shard.
     pub beyond_trip: Waits,
+    /// From a whole reply's first byte to its ticket. The call keeps its connection until then.
+    #[serde(default)]
+    pub ticket: Waits,
     /// From when a call was due until it began to leave.
     pub lag: Waits,
     /// From when an honest call was due to its refusal.
@@ -83,6 +86,7 @@ impl AddAssign<&Slice> for Slice {
         self.connected += other.connected;
         self.overhead.0 += &other.overhead.0;
         self.beyond_trip.0 += &other.beyond_trip.0;
+        self.ticket.0 += &other.ticket.0;
         self.lag.0 += &other.lag.0;
         self.refusal.0 += &other.refusal.0;
         self.orphan.0 += &other.orphan.0;

@@ -78,6 +78,9 @@ impl fmt::Display for Report {
         for (name, region) in &self.regions {
             writeln!(f, "             {name}: {region}")?;
         }
+        if self.ticket_p99_ms > 0.0 {
+            writeln!(f, "tickets      p99 {:.1} ms after the reply", self.ticket_p99_ms)?;
+        }
         if let Some(peak) = self.peak_per_s {
             let share = 100.0 * self.paid_per_s / peak;
             writeln!(f, "peak         {peak}/s, of which this run served {share:.0}%")?;
