@@ -66,7 +66,6 @@ pub(crate) struct Projective<F> {
 }
 
 /// The point `(x / z², y / z³)`, the cheapest form to double.
-#[derive(Clone, Copy)]
 pub(crate) struct Jacobian<F> {
     x: F,
     y: F,
@@ -163,17 +162,15 @@ impl<F: Field> Jacobian<F> {
         F::kernel(
             #[inline(always)]
             || {
+                // In this order no product waits for the one just before it.
                 let slope = self.x.square().triple();
                 let twice_yy = self.y.square().double();
-                self.z = self.y.double() * self.z;
+                let slope_squared = slope.square();
                 let scaled_x = self.x.double() * twice_yy;
-                self.x = slope.square() - scaled_x.double();
-                self.y = F::sum_of_products(
-                    &slope,
-                    &(scaled_x - self.x),
-                    &-twice_yy.double(),
-                    &twice_yy,
-                );
+                self.z = self.y.double() * self.z;
+                self.x = slope_squared - scaled_x.double();
+                let (run, minus_four_yy) = (scaled_x - self.x, -twice_yy.double());
+                self.y = F::sum_of_products(&slope, &run, &minus_four_yy, &twice_yy);
             },
         );
     }
@@ -190,7 +187,7 @@ impl<F: Field> Jacobian<F> {
         );
     }
 
-    pub fn to_projective(self) -> Projective<F> {
+    pub fn to_projective(&self) -> Projective<F> {
         F::kernel(
             #[inline(always)]
             || Projective { x: self.x * self.z, y: self.y, z: self.z.square() * self.z },

@@ -14,7 +14,6 @@
 use std::sync::LazyLock;
 
 use blstrs::Scalar;
-use ff::PrimeField;
 use rand::{CryptoRng, RngExt};
 
 use crate::Z;
@@ -52,12 +51,11 @@ impl Digit {
     }
 
     /// The `a` and `b` of `a + b λ`, given that `λ² = -1 - λ`.
-    fn value(self) -> [i128; 2] {
-        const SHORT: [[i128; 2]; 3] = [[1, 0], [0, 1], [-1, -1]];
-        const LONG: [[i128; 2]; 3] = [[1, -1], [1, 2], [-2, -1]];
-        let sign = if self.is_negative() { -1 } else { 1 };
-        (if self.is_long() { LONG } else { SHORT })[self.rotation()]
-            .map(|part| (sign * part) << self.shift())
+    fn value(self) -> [i64; 2] {
+        const SHORT: [[i64; 2]; 3] = [[1, 0], [0, 1], [-1, -1]];
+        const LONG: [[i64; 2]; 3] = [[1, -1], [1, 2], [-2, -1]];
+        let scale = (1 - 2 * i64::from(self.is_negative())) << self.shift();
+        [SHORT, LONG][usize::from(self.is_long())][self.rotation()].map(|part| scale * part)
     }
 }
 
@@ -81,8 +79,12 @@ impl Randomizer {
             })
         });
         let [a, b] = [0, 1].map(|part| {
-            let integer = low[part] + i128::from(Z) * high[part];
-            let size = Scalar::from_u128(integer.unsigned_abs());
+            let integer = i128::from(low[part]) + i128::from(Z) * i128::from(high[part]);
+            // `from_u128` would double 64 times.
+            let (low, high) =
+                (integer.unsigned_abs() as u64, (integer.unsigned_abs() >> 64) as u64);
+            let size =
+                Scalar::from_u64s_le(&[low, high, 0, 0]).expect("128 bits are below the order");
             if integer < 0 { -size } else { size }
         });
         a + b * *LAMBDA
@@ -92,6 +94,8 @@ impl Randomizer {
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
+
+    use ff::PrimeField;
 
     use super::*;
 
@@ -105,7 +109,7 @@ mod tests {
 
     #[test]
     fn no_two_weights_differ_by_as_much_as_the_group_order() {
-        let size = |[a, b]: [i128; 2]| ((a * a - a * b + b * b) as f64).sqrt();
+        let size = |[a, b]: [i64; 2]| ((a * a - a * b + b * b) as f64).sqrt();
         let digit = (0..Digit::VALUES).map(|digit| size(Digit(digit).value())).fold(0.0, f64::max);
         let half =
             (0..DIGITS_PER_HALF).fold(0.0, |sum, _| sum * f64::from(1 << BITS_PER_DIGIT) + digit);
