@@ -23,7 +23,9 @@ pub struct Signer(mpsc::UnboundedSender<Order>);
 impl Signer {
     pub fn start(gateway: Arc<Gateway>, runtime: &Handle) -> Self {
         let (sender, orders) = mpsc::unbounded_channel();
-        runtime.spawn(sign_orders(gateway, orders));
+        // With Tokio's usual budget it would sign some 40 tickets in each turn of the thread's tasks. A
+        // full thread admits more calls than that, and their connections would pile up.
+        runtime.spawn(tokio::task::unconstrained(sign_orders(gateway, orders)));
         Self(sender)
     }
 
