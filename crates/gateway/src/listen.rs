@@ -1,9 +1,9 @@
 //! Accepts connections and deals them out to I/O threads, each with a runtime of its own.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::{io, iter};
 
 use anyhow::Context;
 use quietmeter_transport::Backoff;
@@ -120,7 +120,9 @@ fn connection_limit() -> usize {
 async fn accept(listener: TcpListener, workers: Vec<Arc<Worker>>, tasks: TaskTracker) {
     let (limit, mut backoff) = (connection_limit(), Backoff::default());
     workers[0].context.gateway.stats.connection_limit.set(limit as f64);
-    for worker in workers.iter().cycle() {
+    // Handshakes in a row on one thread find their tables in its cache, and wake no other thread.
+    let in_a_row = if workers[0].tls.is_some() { limits::HANDSHAKES_IN_A_ROW } else { 1 };
+    for worker in workers.iter().flat_map(|worker| iter::repeat_n(worker, in_a_row)).cycle() {
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
