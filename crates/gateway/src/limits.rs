@@ -65,6 +65,8 @@ pub const BACKLOG: Duration = Duration::from_millis(25);
 pub const READS_IN_A_ROW: u32 = 256;
 /// Refund tickets in one batch of signatures.
 pub const SIGNED_TOGETHER: usize = 64;
+/// How long a ticket that follows its reply may wait for others to share a batch.
+pub const SIGNED_WITHIN: Duration = Duration::from_millis(4);
 
 /// Proofs in one batch.
 pub const BATCH: usize = 128;

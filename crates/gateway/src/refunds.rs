@@ -7,13 +7,13 @@ use std::time::Instant;
 use quietmeter_credit::RefundKey;
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Claim, DeploymentId, Epoch, Money, Nullifier, Refund, RefundTicket};
-use quietmeter_store_client::{Claimed, LookUp, Pending, StoreClient};
+use quietmeter_protocol::{Claim, DeploymentId, Epoch, Nullifier, Refund, RefundTicket};
+use quietmeter_store_client::{Claimed, LookUp, StoreClient};
 
 use crate::limits;
 use crate::quota::{Quota, Rate};
 use crate::refusal::Refusal;
-use crate::signer::Signer;
+use crate::signer::{Haste, Signer};
 use crate::stats::Stats;
 
 pub struct Refunds {
@@ -101,27 +101,31 @@ impl<'a> Payment<'a> {
     /// Settling starts at once and goes on even if the result is dropped. Without a ticket the
     /// caller still gets its answer, and fetches the ticket later from any gateway.
     pub fn settle(self, charge: Charge) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
-        self.settle_by(Claimed::settle, charge)
+        self.settle_by(Haste::Unhurried, charge)
     }
 
     /// For a reply whose first byte waits for the ticket. It costs the store more.
     pub async fn settle_now(self, charge: Charge) -> Option<RefundTicket> {
-        self.settle_by(Claimed::settle_now, charge).await
+        self.settle_by(Haste::Now, charge).await
     }
 
     fn settle_by(
         self,
-        settle: fn(Claimed, Money) -> Pending<Refund>,
+        haste: Haste,
         charge: Charge,
     ) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
         let (signer, stats) = (self.signer, self.stats);
         let settling = self.claimed.map(|claimed| {
             let reserve = claimed.claim().reserve;
             stats.charged(charge, reserve);
-            settle(claimed, charge.amount.min(reserve))
+            let amount = charge.amount.min(reserve);
+            match haste {
+                Haste::Now => claimed.settle_now(amount),
+                Haste::Unhurried => claimed.settle(amount),
+            }
         });
         async move {
-            let ticket = signer.ticket(settling?).await;
+            let ticket = signer.ticket(settling?, haste).await;
             if ticket.is_none() {
                 stats.late_refunds.increment(1);
             }

@@ -1,9 +1,10 @@
 //! Waits for one I/O thread's settlements, and signs together those that are decided together.
 //!
-//! The store answers in bursts, and a batch of signatures costs little more than one. Nothing is
-//! ever held back to fill a batch.
+//! The store answers in bursts, and eight signatures cost as much as one. So a busy thread holds the
+//! odd ones back for the next burst, unless a reply's first byte waits for one of them.
 
 use std::iter;
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::stream::FuturesUnordered;
@@ -12,13 +13,29 @@ use quietmeter_protocol::{Refund, RefundTicket};
 use quietmeter_store_client::Pending;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
 
-use crate::{Gateway, limits};
+use crate::{Gateway, limits, pace};
 
-type Order = (Pending<Refund>, oneshot::Sender<RefundTicket>);
+/// Tickets that are signed side by side.
+const LANES: usize = 8;
+
+type Settling = Pending<Refund>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Haste {
+    Now,
+    Unhurried,
+}
+
+struct Order<R> {
+    refund: R,
+    haste: Haste,
+    caller: oneshot::Sender<RefundTicket>,
+}
 
 /// The queue is bounded by the thread's connections, each of which settles one call at a time.
-pub struct Signer(mpsc::UnboundedSender<Order>);
+pub struct Signer(mpsc::UnboundedSender<Order<Settling>>);
 
 impl Signer {
     pub fn start(gateway: Arc<Gateway>, runtime: &Handle) -> Self {
@@ -30,30 +47,40 @@ impl Signer {
     }
 
     /// `None` if the store could not decide the settlement in time.
-    pub async fn ticket(&self, settling: Pending<Refund>) -> Option<RefundTicket> {
-        let (sender, ticket) = oneshot::channel();
-        self.0.send((settling, sender)).ok()?;
+    pub async fn ticket(&self, refund: Settling, haste: Haste) -> Option<RefundTicket> {
+        let (caller, ticket) = oneshot::channel();
+        self.0.send(Order { refund, haste, caller }).ok()?;
         ticket.await.ok()
     }
 }
 
-async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<Order>) {
-    let mut waiting = FuturesUnordered::new();
+async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<Order<Settling>>) {
+    let (mut waiting, mut decided) = (FuturesUnordered::new(), Vec::<Order<Refund>>::new());
+    let mut alarm = pin!(sleep(limits::SIGNED_WITHIN));
     loop {
-        tokio::select! {
+        let held = decided.len();
+        let may_hold = tokio::select! {
             Some(first) = waiting.next() => {
                 let others = iter::from_fn(|| waiting.next().now_or_never().flatten());
-                let settled = iter::once(first).chain(others).take(limits::SIGNED_TOGETHER);
-                let (refunds, callers): (Vec<_>, Vec<oneshot::Sender<_>>) =
-                    settled.flatten().unzip();
-                for (ticket, caller) in gateway.refunds.sign_all(&refunds).into_iter().zip(callers) {
-                    _ = caller.send(ticket);
-                }
+                decided.extend(iter::once(first).chain(others).flatten());
+                pace::is_busy() && decided.iter().all(|order| order.haste == Haste::Unhurried)
             }
+            () = &mut alarm, if held > 0 => false,
             order = orders.recv() => {
-                let Some((settling, caller)) = order else { return };
-                waiting.push(settling.map(|decided| Some((decided.ok()?, caller))));
+                let Some(Order { refund, haste, caller }) = order else { return };
+                waiting.push(refund.map(move |refund| Some(Order { refund: refund.ok()?, haste, caller })));
+                continue;
             }
+        };
+        let ready = decided.len() - if may_hold { decided.len() % LANES } else { 0 };
+        if may_hold && (held == 0 || ready > 0) {
+            alarm.as_mut().reset(Instant::now() + limits::SIGNED_WITHIN);
+        }
+        let refunds: Vec<_> = decided[..ready].iter().map(|order| order.refund).collect();
+        let batches = refunds.chunks(limits::SIGNED_TOGETHER);
+        let tickets = batches.flat_map(|batch| gateway.refunds.sign_all(batch));
+        for (ticket, order) in tickets.zip(decided.drain(..ready)) {
+            _ = order.caller.send(ticket);
         }
     }
 }
