@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::http::Socket;
+use crate::pace;
 
 /// Clones share one certificate, so [`PublicTls::renew`] reaches a running gateway.
 #[derive(Clone)]
@@ -52,6 +53,7 @@ impl PublicTls {
 
     pub(crate) async fn accept(&self, socket: TcpStream) -> std::io::Result<Socket> {
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        pace::count_read();
         let config = self.0.load().for_groups(hello.client_hello().named_groups().unwrap_or(&[]));
         let stream = hello.into_stream(config).await?;
         Ok(Socket::Right(Box::new(stream.into())))
