@@ -15,7 +15,10 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::limits::{CROWD, FIRST_CONTACT, FULL_RATE, POLL_GAP, SETTLE_SLACK};
+use crate::limits::{
+    CALLS_PER_POLL, CROWD, FIRST_CONTACT, FULL_RATE, LONGEST_POLL_GAP, SETTLE_SLACK,
+    SHORTEST_POLL_GAP,
+};
 use crate::{ClaimOutcome, Claimed, Clock, Config, LookUp, Mesh, MeshEvent};
 
 pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
@@ -108,7 +111,7 @@ impl Driver {
             if ready_by.take_if(|by| now >= *by || driver.mesh.has_tried_all()).is_some() {
                 ready.send_replace(true);
             }
-            rest.until((now + driver.if_busy(POLL_GAP)).into_std());
+            rest.until((now + driver.poll_gap()).into_std());
             alarm.as_mut().reset(ready_by.map_or(next, |by| next.min(by)));
         }
         driver.say_last_words().await;
@@ -117,6 +120,11 @@ impl Driver {
     /// As much of `wait` as the load makes worth while.
     fn if_busy(&self, wait: Duration) -> Duration {
         if self.coordinator.running_calls() >= CROWD { wait } else { self.load.scale(wait) }
+    }
+
+    fn poll_gap(&self) -> Duration {
+        let to_gather = Duration::from_secs_f64(CALLS_PER_POLL / self.load.rate().max(1.0));
+        self.if_busy(to_gather.clamp(SHORTEST_POLL_GAP, LONGEST_POLL_GAP))
     }
 
     fn on_map(&mut self, map: Arc<ShardMap>) {
