@@ -104,6 +104,20 @@ fn a_replica_whose_next_peer_falls_silent_reads_the_other_again() {
 }
 
 #[test]
+fn a_round_that_breaks_off_passes_on_no_cursor() {
+    for (first, second) in [(0, 1), (1, 0)] {
+        let mut stage = Stage::new(3, 0);
+        flow(&mut stage, &[0, 1], &[0, 1], 0);
+        stage.loses_pages = true;
+        stage.talk(&[first, 2], PULL_IDLE);
+        stage.loses_pages = false;
+        assert_eq!(stage.holds(2, slot(0)), None);
+        stage.talk(&[second, 2], 2 * PULL_IDLE);
+        assert!((0..300).all(|number| stage.holds(2, slot(number)).is_some()));
+    }
+}
+
+#[test]
 fn a_cursor_that_a_wipe_has_spoilt_is_not_passed_round_for_ever() {
     for wiped in ALL {
         let (mut stage, mut pids) = (Stage::new(3, 0), ALL);

@@ -25,6 +25,8 @@ pub struct Stage {
     pub copied: (usize, usize),
     /// A process that answers its peers, but never hears their answers.
     pub deaf: Option<Pid>,
+    /// While set, no page of settlements arrives.
+    pub loses_pages: bool,
     dice: Dice,
 }
 
@@ -74,6 +76,7 @@ impl Stage {
             processes: Vec::new(),
             copied: (0, 0),
             deaf: None,
+            loses_pages: false,
             dice: Dice::new(0),
         };
         let all: Vec<Pid> =
@@ -170,6 +173,7 @@ impl Stage {
         let Some(&pid) = among.iter().find(|pid| self.processes[**pid].0 == to) else { return };
         match &message {
             PeerMessage::Fetched { .. } if self.deaf == Some(pid) => return,
+            PeerMessage::Fetched { fetched: Fetched::Settled(_), .. } if self.loses_pages => return,
             PeerMessage::Fetched { fetched: Fetched::Settled(page), .. } => {
                 self.copied.0 += page.settlements.len()
             }
