@@ -8,12 +8,12 @@ use quietmeter_credit::RefundKey;
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Claim, DeploymentId, Epoch, Nullifier, Refund, RefundTicket};
-use quietmeter_store_client::{Claimed, LookUp, StoreClient};
+use quietmeter_store_client::{Claimed, Haste, LookUp, StoreClient};
 
 use crate::limits;
 use crate::quota::{Quota, Rate};
 use crate::refusal::Refusal;
-use crate::signer::{Haste, Signer};
+use crate::signer::Signer;
 use crate::stats::Stats;
 
 pub struct Refunds {
@@ -119,10 +119,7 @@ impl<'a> Payment<'a> {
             let reserve = claimed.claim().reserve;
             stats.charged(charge, reserve);
             let amount = charge.amount.min(reserve);
-            match haste {
-                Haste::Now => claimed.settle_now(amount),
-                Haste::Unhurried => claimed.settle(amount),
-            }
+            claimed.settle_with(amount, haste)
         });
         async move {
             let ticket = signer.ticket(settling?, haste).await;

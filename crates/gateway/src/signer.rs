@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quietmeter_protocol::{Refund, RefundTicket};
-use quietmeter_store_client::Pending;
+use quietmeter_store_client::{Haste, Pending};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
@@ -21,12 +21,6 @@ use crate::{Gateway, limits, pace};
 const LANES: usize = 8;
 
 type Settling = Pending<Refund>;
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Haste {
-    Now,
-    Unhurried,
-}
 
 struct Order<R> {
     refund: R,

@@ -12,7 +12,7 @@ use quietmeter_shardmap::{ShardId, ShardMap};
 use quietmeter_transport::{Credentials, Rest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use crate::driver::{Command, Driver, Haste, Responder};
+use crate::driver::{Command, Driver, Responder};
 use crate::limits::NEW_JOBS;
 
 pub struct Config {
@@ -34,6 +34,13 @@ pub enum LookUp {
     NotFound,
     InProgress,
     Settled(Refund),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Haste {
+    /// A reply's first byte waits for the refund.
+    Now,
+    Unhurried,
 }
 
 /// Make one for each process and clone it: the fewer links, the more messages share a write.
@@ -176,12 +183,8 @@ impl Claimed {
         self.settle_with(charge, Haste::Unhurried)
     }
 
-    /// As [`settle`](Self::settle), for a reply whose first byte waits for the refund.
-    pub fn settle_now(self, charge: Money) -> Pending<Refund> {
-        self.settle_with(charge, Haste::Now)
-    }
-
-    fn settle_with(mut self, charge: Money, haste: Haste) -> Pending<Refund> {
+    /// As [`settle`](Self::settle), but with [`Haste::Now`] it does not wait.
+    pub fn settle_with(mut self, charge: Money, haste: Haste) -> Pending<Refund> {
         assert!(charge <= self.claim.reserve, "the meter caps the charge at the reserve");
         let permit = self.permit.take().expect("only settling and dropping take the permit");
         let (responder, result) = oneshot::channel();

@@ -19,7 +19,7 @@ use crate::limits::{
     CALLS_PER_POLL, CROWD, FIRST_CONTACT, FULL_RATE, LONGEST_POLL_GAP, SETTLE_SLACK,
     SHORTEST_POLL_GAP,
 };
-use crate::{ClaimOutcome, Claimed, Clock, Config, LookUp, Mesh, MeshEvent};
+use crate::{ClaimOutcome, Claimed, Clock, Config, Haste, LookUp, Mesh, MeshEvent};
 
 pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
 
@@ -31,12 +31,6 @@ pub enum Command {
     Abandon(Permit),
     Audit(ShardId, Responder<ShardAudit>),
     Drain(oneshot::Sender<()>),
-}
-
-#[derive(Debug)]
-pub enum Haste {
-    Now,
-    Unhurried,
 }
 
 /// Who waits for a job. A job keeps its share of the client's room until it ends.

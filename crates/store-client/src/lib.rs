@@ -15,7 +15,7 @@ mod mesh;
 pub mod wire;
 
 pub use audit::{Audit, AuditError, Totals, audit};
-pub use client::{ClaimOutcome, Claimed, Config, LookUp, Pending, StoreClient};
+pub use client::{ClaimOutcome, Claimed, Config, Haste, LookUp, Pending, StoreClient};
 pub use clock::Clock;
 pub use inbox::{Inbox, Post};
 pub use mesh::{Mesh, MeshEvent};
