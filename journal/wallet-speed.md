@@ -66,17 +66,17 @@ leaves), and otherwise only when it has a reason to think that another copy exis
 
 ## Each command, small and large
 
-Release builds of a51965f on four shared Zen 5 cores, with the cluster on the same four. The ranges are of six runs, in milliseconds. The
+Release builds of a51965f on four shared Zen 5 cores, with the cluster on the same four. The ranges are of nine and six runs, in milliseconds. The
 small cluster is `dev`'s default. The large one has 6 gateways, 48 store nodes, 100,000 deposits and 42,000 spends.
 
 | Command | Small | Large |
 |---|---|---|
-| First start of `dev` | 1,060 to 1,592 | 2,729 to 4,196 |
-| `init` | 474 to 740 | 397 to 601 |
-| `call`, 1 KB | 106 to 303 | 138 to 262 |
-| `call`, 10 MB | 221 to 560 | 243 to 614 |
-| `balance`, 1 or 64 lanes | 22 to 55 | 27 to 44 |
-| `balance --catch-up`, 64 lanes | 557 to 1,241 | 572 to 740 |
+| First start of `dev` | 1,060 to 1,739 | 2,729 to 4,196 |
+| `init` | 416 to 740 | 397 to 601 |
+| `call`, 1 KB | 106 to 408 | 138 to 262 |
+| `call`, 10 MB | 221 to 646 | 243 to 614 |
+| `balance`, 1 or 64 lanes | 22 to 63 | 27 to 44 |
+| `balance --catch-up`, 64 lanes | 557 to 1,279 | 572 to 740 |
 | `audit` | 53 to 114 | 119 to 199 |
 | `balance` that finds a deposit, 100,000 after its code | | 2,179 to 2,888 |
 
@@ -84,3 +84,7 @@ The last row was not on our list, and is the only one that grows with the provid
 now hashed side by side: 791 to 944 ms in three runs. The tile that the wallet has seen in part is still hashed onto its own frontier, or the
 tile could rewrite the leaves seen before, and a test fails without that. Over a real network, fetching those 391 tiles eight at a time will cost more
 than the hashing. That was not measured.
+
+Loopback also hid a wait at the end of `call`. After any answer that took over a second it fetched heads again, only to find no chore to
+do. That showed when a gateway was stopped in mid-call, and the command complained after a good answer. It now looks for chores under the
+heads that it has, which saves a new connection's round trips, and two connections that marked the end of the call.

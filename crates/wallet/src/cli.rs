@@ -253,7 +253,9 @@ async fn call(wallet: &Wallet, request: &Request) -> anyhow::Result<()> {
 
 /// It follows the command's own work, which has succeeded whatever happens here.
 async fn upkeep(wallet: &Wallet) {
-    if let Err(cause) = wallet.upkeep().await {
+    if wallet.needs_upkeep().await.unwrap_or(true)
+        && let Err(cause) = wallet.upkeep().await
+    {
         say(&format!("other lanes were not tended: {cause}"));
     }
 }

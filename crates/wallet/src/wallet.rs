@@ -20,7 +20,7 @@ use crate::follow::Freshness;
 use crate::gateways::Gateways;
 use crate::history::Entry;
 use crate::identity::Identity;
-use crate::lanes::Purpose;
+use crate::lanes::{Plan, Purpose};
 use crate::limits;
 use crate::proofs::Proofs;
 use crate::state::{State, StateFile, now};
@@ -238,6 +238,12 @@ impl Wallet {
     /// then, or have [`Self::keep_warm`] do so. Returns the number of base fees paid.
     pub async fn upkeep(&self) -> Result<usize> {
         Ok(self.work_through(|lanes, scene| lanes.upkeep(false, scene)).await?.len())
+    }
+
+    /// Whether [`Self::upkeep`] had work at the last heads. Once prices are known it asks no gateway.
+    pub(crate) async fn needs_upkeep(&self) -> Result<bool> {
+        let (fee, state) = (self.prices(Duration::MAX).await?.base_fee(), self.snapshot().await?);
+        Ok(state.lanes.upkeep(false, &self.scene(&state, fee)) != Plan::Nothing)
     }
 
     /// Every deposit, charge and fee, oldest first.

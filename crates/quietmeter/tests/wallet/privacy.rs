@@ -184,3 +184,13 @@ async fn each_connection_has_its_own_circuit_and_its_own_handshake() -> Result<(
     assert!(seen.iter().all(|tunnel| tunnel.client_hello.len() == seen[0].client_hello.len()));
     Ok(())
 }
+
+#[tokio::test]
+async fn no_request_marks_the_end_of_a_slow_call() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let relay = Relay::to(&testbed.gateways()[0]).await?;
+    wallet_via(&testbed, "w", &[&relay.url]).await?;
+    Cli(testbed.scratch("w")).call("[sim delay=1500ms]").await?;
+    assert_eq!(relay.take().last().unwrap().request.uri(), CHAT);
+    Ok(())
+}
