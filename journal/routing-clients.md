@@ -34,6 +34,13 @@ request would mark them. The own name is therefore always first, with 2 s to con
 Four independent random names would all be dead one time in 16 when one of two gateways is. So they lie a quarter of the sectors apart,
 from a random start. That also makes the two fetches of heads go to two gateways.
 
+## One URL, several gateways
+
+The test with nginx failed once in 54 runs, within its first five seconds, and its message was not kept. Reading for a cause found one
+that fits. Behind a balancer the heads come from one gateway and their tiles from the next, which may not have that root yet. A wallet with
+one URL had no other to turn to, and failed the call. A test that refuses one tile reproduced that. The wallet now waits out `root_unknown`
+for the 3 s that promise 3 allows. We cannot be sure that this was the failure seen.
+
 ## Under faults
 
 Sixteen callers through one `wallet serve`, nginx 1.22 and four gateways, on loopback, half of the calls streamed. One run.

@@ -156,11 +156,21 @@ impl Gateways {
 
     /// The body of a public document.
     pub async fn fetch(&self, from: &Gateway, target: &str, limit: usize) -> Result<Bytes, String> {
-        let reply = self.get(from, target, limit).await?;
-        match (reply.status(), refusal_in(reply.body())) {
-            (StatusCode::OK, _) => Ok(reply.into_body()),
-            (_, Some(refusal)) => Err(refusal.message),
-            (status, None) => Err(format!("it answered {status}, as no Quietmeter gateway would")),
+        // Behind one URL, the heads and their tiles come from different gateways, and one may lag.
+        let lag = if self.urls.len() == 1 { limits::DEPOSIT_DELAY } else { limits::DEPOSIT_MOMENT };
+        let deadline = Instant::now() + lag;
+        loop {
+            let (asked, reply) = (Instant::now(), self.get(from, target, limit).await?);
+            match (reply.status(), refusal_in(reply.body())) {
+                (StatusCode::OK, _) => return Ok(reply.into_body()),
+                (_, Some(refusal)) if refusal.code == Code::RootUnknown && asked < deadline => {
+                    sleep(limits::DEPOSIT_MOMENT).await
+                }
+                (_, Some(refusal)) => return Err(refusal.message),
+                (status, None) => {
+                    return Err(format!("it answered {status}, as no Quietmeter gateway would"));
+                }
+            }
         }
     }
 
