@@ -51,8 +51,8 @@ const LEAST_RATE: f64 = 20.0;
 const CLOSE_ENOUGH: f64 = 1.12;
 /// How often a full run is tried again at a lower rate, when a short trial promised too much.
 const RETREATS: usize = 3;
-/// Real proofs are made on this many threads, so that they do not crowd out the servers.
-const PROVER_THREADS: usize = 2;
+/// A thread that keeps time waits milliseconds for its turn if it wakes and finds no core free.
+const PROVER_THREADS: usize = 1;
 /// A run has a lane for each call that arrives in this time, or more than it has sockets.
 const LANES_COVER: Duration = Duration::from_secs(3);
 const MOST_EXTRA_WALLETS: usize = 50_000;
