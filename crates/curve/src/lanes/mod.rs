@@ -59,8 +59,8 @@ pub(crate) use ifma::Ifma;
 pub(crate) trait Limbs: Copy + 'static {
     /// An operand made ready to multiply.
     type Factor: Copy;
-    /// A product before reduction.
-    type Wide;
+    /// A product in Fp2, before its reductions.
+    type Unreduced;
     const LANES: usize;
 
     unsafe fn kernel<R>(formula: impl FnOnce() -> R) -> R;
@@ -87,13 +87,13 @@ pub(crate) trait Limbs: Copy + 'static {
     unsafe fn dot(a: &Self, b: &Self, c: &Self, d: &Self) -> Self;
     unsafe fn complex_multiply(left: &Fp2<Self>, right: &Fp2<Self>) -> Fp2<Self>;
     unsafe fn complex_square(value: &Fp2<Self>) -> Fp2<Self>;
-    /// The real and imaginary parts of a product that several sums have in common.
-    unsafe fn complex_product(a: &Factor2<Self>, b: &Factor2<Self>) -> [Self::Wide; 2];
+    /// For several sums to start from.
+    unsafe fn complex_product(a: &Factor2<Self>, b: &Factor2<Self>) -> Self::Unreduced;
     /// A sum of products in Fp2, for three integer products each and two reductions in all. With
     /// `start` there may be three, or six on IFMA.
     unsafe fn complex_dot(
         sum: &mut Fp2<Self>,
-        start: Option<&[Self::Wide; 2]>,
+        start: Option<&Self::Unreduced>,
         pairs: &[(&Factor2<Self>, &Factor2<Self>)],
     );
 }

@@ -93,6 +93,17 @@ fn add_row(columns: &mut Limbs, by: __m256i, row: &Limbs, first: usize) {
     limbs!(0 1 2 3 4 5 6 7 8 9 10 11 12 13);
 }
 
+/// Keeps the compiler from regrouping the sum that made `value` with the next, and lengthening a chain.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn opaque(mut value: __m256i) -> __m256i {
+    // SAFETY: there is no instruction.
+    unsafe {
+        asm!("/* {} */", inout(ymm_reg) value, options(pure, nomem, nostack, preserves_flags))
+    }
+    value
+}
+
 /// Moves a window of columns up by one, and returns the column that leaves it.
 #[inline]
 #[target_feature(enable = "avx2")]
@@ -198,8 +209,8 @@ macro_rules! add_rows {
 
 #[inline(never)]
 #[target_feature(enable = "avx2")]
-pub(super) fn accumulate(columns: &mut Wide, a: &Factor, b: &Factor) {
-    *columns = add_rows!(k => columns[k / 14][k % 14], a.0, &b.0, i => 0);
+pub(super) fn plus_product(columns: &Wide, a: &Factor, b: &Factor) -> Wide {
+    add_rows!(k => columns[k / 14][k % 14], a.0, &b.0, i => 0)
 }
 
 #[inline(never)]
@@ -219,22 +230,19 @@ pub(super) fn square(a: &Factor) -> Wide {
     add_rows!(k => diagonal(k), a.0, &twice.0, i => i + 1)
 }
 
-#[inline]
+/// The real and imaginary parts, from Karatsuba's three products.
+#[inline(never)]
 #[target_feature(enable = "avx2")]
-pub(super) fn add_wide(columns: &mut Wide, more: &Wide) {
-    for (half, more) in columns.iter_mut().zip(more) {
-        *half = add(half, more);
-    }
-}
-
-/// Turns the three products into the real part, in `reals`, and the imaginary part, in `sums`.
-#[inline]
-#[target_feature(enable = "avx2")]
-pub(super) fn karatsuba(reals: &mut Wide, imaginaries: &Wide, sums: &mut Wide) {
-    for ((real, imaginary), sum) in reals.iter_mut().zip(imaginaries).zip(sums) {
-        *sum = sub(sum, &add(real, imaginary));
-        *real = sub(real, imaginary);
-    }
+pub(super) fn karatsuba(reals: &Wide, imaginaries: &Wide, sums: &Wide) -> [Wide; 2] {
+    let mut parts = [[constant(&[0; 14]); 2]; 2];
+    unroll!(half in [0 1] {
+        unroll!(i in 0..14 {
+            let (real, imaginary) = (reals[half][i], imaginaries[half][i]);
+            parts[0][half][i] = _mm256_sub_epi64(real, imaginary);
+            parts[1][half][i] = _mm256_sub_epi64(sums[half][i], plus(real, imaginary));
+        });
+    });
+    parts
 }
 
 /// Divides by `R`: twelve limbs are replaced at once by their worth modulo p, and two are cleared by
@@ -248,7 +256,7 @@ pub(super) fn reduce(wide: &Wide) -> Limbs {
     const EXCESS: i64 = 1 << (63 - BITS);
     let (mut digits, mut carry) = ([splat(0); FOLD.len()], splat(EXCESS));
     for (digit, &column) in digits.iter_mut().zip(wide) {
-        let raised = plus(plus(column, splat(i64::MAX - EXCESS + 1 + HALF)), carry);
+        let raised = plus(opaque(plus(column, splat(i64::MAX - EXCESS + 1 + HALF))), carry);
         *digit = plus(_mm256_and_si256(raised, splat(MASK)), splat(-HALF));
         carry = _mm256_srli_epi64::<BITS>(raised);
     }

@@ -8,8 +8,8 @@ use blst::{blst_fp, blst_fp12};
 use super::fp::Fp;
 use super::fp2::{Factor2, Fp2};
 use super::fp12::Fp12;
-use crate::field::{Field, Mask, Plain, Tower, mask_of};
-use limbs::{Factor, Wide, accumulate, factor, product, reduce};
+use crate::field::{Mask, Plain, Tower, mask_of};
+use limbs::{Factor, Wide, factor, karatsuba, plus_product, product, reduce};
 
 const LANES: usize = 4;
 
@@ -28,7 +28,8 @@ impl Tower for Avx2 {
 
 impl super::Limbs for Avx2 {
     type Factor = Factor;
-    type Wide = Wide;
+    /// Karatsuba's three products.
+    type Unreduced = [Wide; 3];
     const LANES: usize = LANES;
 
     #[target_feature(enable = "avx2")]
@@ -119,17 +120,17 @@ impl super::Limbs for Avx2 {
     #[inline(never)]
     #[target_feature(enable = "avx2")]
     unsafe fn dot(a: &Self, b: &Self, c: &Self, d: &Self) -> Self {
-        let mut sum = product(&factor(&a.0), &factor(&b.0));
-        accumulate(&mut sum, &factor(&c.0), &factor(&d.0));
-        Self(reduce(&sum))
+        let first = product(&factor(&a.0), &factor(&b.0));
+        Self(reduce(&plus_product(&first, &factor(&c.0), &factor(&d.0))))
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx2")]
     unsafe fn complex_multiply(left: &Fp2<Self>, right: &Fp2<Self>) -> Fp2<Self> {
-        let mut product = Fp2::zero();
-        product.set_dot(&[(&left.factor(), &right.factor())]);
-        product
+        let [reals, imaginaries, sums] =
+            &lanes!(Self::complex_product(&left.factor(), &right.factor()));
+        let [real, imaginary] = &karatsuba(reals, imaginaries, sums);
+        Fp2 { real: Fp(Self(reduce(real))), imaginary: Fp(Self(reduce(imaginary))) }
     }
 
     /// A sum and a difference of factors have limbs twice as large, for which one product has room.
@@ -137,44 +138,41 @@ impl super::Limbs for Avx2 {
     #[target_feature(enable = "avx2")]
     unsafe fn complex_square(value: &Fp2<Self>) -> Fp2<Self> {
         let Factor2 { real, imaginary, sum } = &value.factor();
-        Fp2::new(
-            Self(reduce(&product(sum, &limbs::factor_difference(real, imaginary)))),
-            Self(reduce(&product(&limbs::factor_sum(real, real), imaginary))),
-        )
+        Fp2 {
+            real: Fp(Self(reduce(&product(sum, &limbs::factor_difference(real, imaginary))))),
+            imaginary: Fp(Self(reduce(&product(&limbs::factor_sum(real, real), imaginary)))),
+        }
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx2")]
-    unsafe fn complex_product(a: &Factor2<Self>, b: &Factor2<Self>) -> [Wide; 2] {
-        let (mut reals, mut sums) = (product(&a.real, &b.real), product(&a.sum, &b.sum));
-        limbs::karatsuba(&mut reals, &product(&a.imaginary, &b.imaginary), &mut sums);
-        [reals, sums]
+    unsafe fn complex_product(a: &Factor2<Self>, b: &Factor2<Self>) -> [Wide; 3] {
+        [product(&a.real, &b.real), product(&a.imaginary, &b.imaginary), product(&a.sum, &b.sum)]
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx2")]
     unsafe fn complex_dot(
         sum: &mut Fp2<Self>,
-        start: Option<&[Wide; 2]>,
+        start: Option<&[Wide; 3]>,
         pairs: &[(&Factor2<Self>, &Factor2<Self>)],
     ) {
         debug_assert!(pairs.len() + usize::from(start.is_some()) <= 3);
-        let (a, b) = pairs[0];
-        let mut reals = product(&a.real, &b.real);
-        let mut imaginaries = product(&a.imaginary, &b.imaginary);
-        let mut sums = product(&a.sum, &b.sum);
-        for (a, b) in &pairs[1..] {
-            accumulate(&mut reals, &a.real, &b.real);
-            accumulate(&mut imaginaries, &a.imaginary, &b.imaginary);
-            accumulate(&mut sums, &a.sum, &b.sum);
+        let ((a, b), rest) = pairs.split_first().expect("there is a pair");
+        let so_far = &match start {
+            None => lanes!(Self::complex_product(a, b)),
+            Some([reals, imaginaries, sums]) => [
+                plus_product(reals, &a.real, &b.real),
+                plus_product(imaginaries, &a.imaginary, &b.imaginary),
+                plus_product(sums, &a.sum, &b.sum),
+            ],
+        };
+        if !rest.is_empty() {
+            return lanes!(Self::complex_dot(sum, Some(so_far), rest));
         }
-        limbs::karatsuba(&mut reals, &imaginaries, &mut sums);
-        if let Some([real, imaginary]) = start {
-            limbs::add_wide(&mut reals, real);
-            limbs::add_wide(&mut sums, imaginary);
-        }
-        sum.real.0.0 = reduce(&reals);
-        sum.imaginary.0.0 = reduce(&sums);
+        let [real, imaginary] = &karatsuba(&so_far[0], &so_far[1], &so_far[2]);
+        sum.real.0.0 = reduce(real);
+        sum.imaginary.0.0 = reduce(imaginary);
     }
 }
 
@@ -183,6 +181,7 @@ mod tests {
     use super::constants::{HALF, P};
     use super::*;
     use crate::Engine;
+    use crate::field::Field;
     use crate::lanes::fp2::Shelf;
 
     /// No value that can be loaded comes near the limit of a column, so these are made limb by limb.

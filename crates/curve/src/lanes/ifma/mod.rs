@@ -32,7 +32,8 @@ impl Tower for Ifma {
 
 impl super::Limbs for Ifma {
     type Factor = Factor;
-    type Wide = Wide;
+    /// The real and imaginary parts.
+    type Unreduced = [Wide; 2];
     const LANES: usize = LANES;
 
     #[target_feature(enable = "avx512f,avx512ifma")]
