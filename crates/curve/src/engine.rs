@@ -49,8 +49,7 @@ impl Engine {
         *CHOICE
     }
 
-    /// For work on which AVX2 does not beat blst: too little to fill its lanes, or too much moving of
-    /// points into them for the multiplications saved.
+    /// For too little work to fill the lanes, where AVX2 does not beat blst.
     pub fn unless_avx2(self) -> Self {
         if Some(self) == Self::avx2() { Self::PORTABLE } else { self }
     }

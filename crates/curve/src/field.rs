@@ -62,8 +62,8 @@ pub(crate) trait Field:
     fn square(&self) -> Self;
     /// `a b + c d`.
     fn sum_of_products(a: &Self, b: &Self, c: &Self, d: &Self) -> Self;
-    /// `None` if any lane is zero.
-    fn invert(&self) -> Option<Self>;
+    /// Inverts every lane of every value. Changes nothing, and returns false, if any lane is zero.
+    fn invert_nonzero(values: &mut [Self]) -> bool;
     /// The same value, as small as a fresh product.
     fn tidy(self) -> Self;
 
@@ -125,6 +125,8 @@ pub(crate) trait Field:
 pub(crate) trait Quadratic<Fp>: Field<Plain = blst_fp2> {
     fn scale(&self, by: &Fp) -> Self;
     fn conjugate(self) -> Self;
+    /// The value times its conjugate.
+    fn norm(&self) -> Fp;
 }
 
 pub(crate) trait Dodecic<Fp2>: Copy {
@@ -157,7 +159,7 @@ pub(crate) trait Tower {
 /// A zero lane stays zero and is reported, in one mask for each value. Left in the running product,
 /// it would wipe out the inverses of all its neighbours.
 pub(crate) fn invert_all<F: Field>(values: &mut [F]) -> Vec<Mask> {
-    if invert_nonzero(values) {
+    if F::invert_nonzero(values) {
         return vec![0; values.len()];
     }
     let zeros: Vec<Mask> = values.iter().map(F::zero_lanes).collect();
@@ -167,13 +169,36 @@ pub(crate) fn invert_all<F: Field>(values: &mut [F]) -> Vec<Mask> {
         }
     };
     fill(values, F::one());
-    assert!(invert_nonzero(values), "every zero was replaced");
+    assert!(F::invert_nonzero(values), "every zero was replaced");
     fill(values, F::zero());
     zeros
 }
 
-/// Changes nothing, and returns false, if any lane is zero.
-fn invert_nonzero<F: Field>(values: &mut [F]) -> bool {
+/// [`Field::invert_nonzero`] in Fp2. Inverting the norms in Fp takes fewer products than working in Fp2.
+pub(crate) fn invert_by_norms<Fp: Field, F: Quadratic<Fp>>(values: &mut [F]) -> bool {
+    F::kernel(
+        #[inline(always)]
+        || {
+            let mut norms = Vec::with_capacity(values.len());
+            for value in &*values {
+                norms.push(value.norm());
+            }
+            if !Fp::invert_nonzero(&mut norms) {
+                return false;
+            }
+            for (value, inverse) in values.iter_mut().zip(&norms) {
+                *value = value.scale(inverse).conjugate();
+            }
+            true
+        },
+    )
+}
+
+/// [`Field::invert_nonzero`] by one inversion of the values' product.
+pub(crate) fn invert_by_product<F: Field>(
+    values: &mut [F],
+    invert: impl Fn(&F) -> Option<F>,
+) -> bool {
     F::kernel(
         #[inline(always)]
         || {
@@ -184,7 +209,7 @@ fn invert_nonzero<F: Field>(values: &mut [F]) -> bool {
                 before.push(product);
                 product.multiply_by(value);
             }
-            let Some(mut inverse) = product.invert() else { return false };
+            let Some(mut inverse) = invert(&product) else { return false };
             for (value, before) in rest.iter_mut().zip(&mut before).rev() {
                 before.multiply_by(&inverse);
                 inverse.multiply_by(value);

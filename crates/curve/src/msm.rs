@@ -22,7 +22,6 @@ pub struct FixedBases<G> {
 
 impl<G: Base> FixedBases<G> {
     pub fn new(engine: Engine, bases: &[G]) -> Self {
-        let engine = engine.unless_avx2();
         let positions: Vec<_> =
             (0..bases.len()).filter(|&i| !bases[i].vartime_is_identity()).collect();
         let points = positions.iter().map(|&i| bases[i]).collect();

@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 
 use blst::*;
 
-use crate::field::{Dodecic, Field, Mask, Plain, Quadratic, Tower, has_lane};
+use crate::field::{
+    Dodecic, Field, Mask, Plain, Quadratic, Tower, has_lane, invert_by_norms, invert_by_product,
+};
 
 /// Calls a blst function whose first parameter is its result.
 macro_rules! call {
@@ -55,8 +57,8 @@ const ONE: blst_fp = blst_fp {
 };
 
 macro_rules! wrap {
-    ($name:ident($plain:ty), one: $one:expr, times_quarter_b: $quarter_b:expr,
-     $add:ident, $sub:ident, $cneg:ident, $mul:ident, $sqr:ident, $inverse:ident,
+    ($name:ident($plain:ty), one: $one:expr, times_quarter_b: $quarter_b:expr, invert_nonzero: $invert:expr,
+     $add:ident, $sub:ident, $cneg:ident, $mul:ident, $sqr:ident,
      $triple:ident, $shift:ident) => {
         #[derive(Clone, Copy)]
         pub(crate) struct $name(pub $plain);
@@ -109,8 +111,8 @@ macro_rules! wrap {
             fn sum_of_products(a: &Self, b: &Self, c: &Self, d: &Self) -> Self {
                 *a * *b + *c * *d
             }
-            fn invert(&self) -> Option<Self> {
-                (self.zero_lanes() == 0).then(|| Self(call!($inverse(&self.0))))
+            fn invert_nonzero(values: &mut [Self]) -> bool {
+                $invert(values)
             }
             #[inline(always)]
             fn tidy(self) -> Self {
@@ -172,11 +174,19 @@ macro_rules! wrap {
 }
 
 wrap!(Fp(blst_fp), one: ONE, times_quarter_b: std::convert::identity,
-    blst_fp_add, blst_fp_sub, blst_fp_cneg, blst_fp_mul, blst_fp_sqr, blst_fp_eucl_inverse,
+    invert_nonzero: |values| invert_by_product(values, Fp::invert),
+    blst_fp_add, blst_fp_sub, blst_fp_cneg, blst_fp_mul, blst_fp_sqr,
     blst_fp_mul_by_3, blst_fp_lshift);
 wrap!(Fp2(blst_fp2), one: blst_fp2 { fp: [ONE, Fp::zero().0] }, times_quarter_b: Fp2::times_xi,
-    blst_fp2_add, blst_fp2_sub, blst_fp2_cneg, blst_fp2_mul, blst_fp2_sqr, blst_fp2_eucl_inverse,
+    invert_nonzero: invert_by_norms,
+    blst_fp2_add, blst_fp2_sub, blst_fp2_cneg, blst_fp2_mul, blst_fp2_sqr,
     blst_fp2_mul_by_3, blst_fp2_lshift);
+
+impl Fp {
+    pub fn invert(&self) -> Option<Self> {
+        (!self.0.is_zero()).then(|| Self(call!(blst_fp_eucl_inverse(&self.0))))
+    }
+}
 
 impl Fp2 {
     #[inline(always)]
@@ -199,6 +209,11 @@ impl Quadratic<Fp> for Fp2 {
 
     fn conjugate(self) -> Self {
         self.with_parts(|real, imaginary| [real, -imaginary])
+    }
+
+    #[inline(always)]
+    fn norm(&self) -> Fp {
+        Fp(self.0.fp[0]).square() + Fp(self.0.fp[1]).square()
     }
 }
 

@@ -17,9 +17,12 @@ pub(crate) const PIECES: usize = 1024;
 /// Up to this many additions, a round's inversion costs more than it saves.
 const FEW_ADDITIONS: usize = 32;
 
-/// Up to this many, lanes do better with one long piece each and no inversions. Their additions are
-/// cheap beside the inversions, and beside the loading and storing that short pieces need.
+/// Up to this many additions in a few runs, lanes do better with one long piece each and no inversions.
+/// Affine additions would need many short pieces, each loaded and stored, and an inversion for each halving.
 const FEW_IN_LANES: usize = 3000;
+
+/// An addition makes a coordinate larger by two products at most, and operands have a limit.
+const ROUNDS_BETWEEN_TIDYING: usize = 64;
 
 /// A round of one row is over sooner than a point comes from memory.
 const ROUNDS_AHEAD: usize = 2;
@@ -76,10 +79,11 @@ pub(crate) fn sum_runs<G: Base, T: Tower>(points: &[G], runs: &[&[Term]]) -> Vec
     if additions <= FEW_ADDITIONS {
         return runs.iter().map(|run| sum_one(points, run)).collect();
     }
-    let is_projective = T::LANES > 1 && additions <= FEW_IN_LANES;
+    let is_projective = T::LANES > 1 && runs.len() <= 2 * T::LANES && additions <= FEW_IN_LANES;
     let longest = match is_projective {
         true => additions / (T::LANES - 1) + 1,
-        false => (additions / PIECES).max(1) + 1,
+        // A piece costs about one more addition, to store and load, and a round's inversion about 25.
+        false => (additions / PIECES).max((additions / 25).isqrt()) + 1,
     };
     let pieces: Vec<_> = runs.iter().flat_map(|run| run.chunks(longest)).collect();
     let sum = if is_projective { sum_projective::<G, G::In<T>> } else { sum_pieces::<G, G::In<T>> };
@@ -162,6 +166,9 @@ fn sum_pieces<G: Base, F: Field<Plain = G::Plain>>(points: &[G], pieces: &[&[Ter
             look_ahead(points, pieces.iter(), round + 1);
             rows[i].spoiled |= zeros[i];
             rows[i].add(&differences[i], pieces.len());
+            if round % ROUNDS_BETWEEN_TIDYING == 0 {
+                rows[i].sum = Affine { x: rows[i].sum.x.tidy(), y: rows[i].sum.y.tidy() };
+            }
         }
     }
 
@@ -239,11 +246,9 @@ impl<F: Field> Row<F> {
                 x.set_to_square(slope);
                 x.subtract(&sum.x);
                 x.subtract(added_x);
-                x = x.tidy();
                 y.subtract(&x);
                 y.multiply_by(slope);
                 y.subtract(&sum.y);
-                y = y.tidy();
                 if lanes == F::LANES {
                     *sum = Affine { x, y };
                 } else {

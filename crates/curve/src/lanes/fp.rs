@@ -5,7 +5,7 @@ use std::ops::{Add, Mul, Neg, Sub};
 use blst::blst_fp;
 
 use super::Limbs;
-use crate::field::{Field, Mask, invert_all};
+use crate::field::{Field, Mask, invert_by_product};
 use crate::portable;
 
 #[derive(Clone, Copy)]
@@ -89,11 +89,12 @@ impl<L: Limbs> Field for Fp<L> {
     }
 
     /// The lanes share one inversion in blst, which is far cheaper than raising them to `p - 2`.
-    fn invert(&self) -> Option<Self> {
-        let mut lanes = Vec::with_capacity(L::LANES);
-        self.store(|_, value| lanes.push(portable::Fp(value)));
-        let any_zero = invert_all(&mut lanes).iter().any(|&zero| zero != 0);
-        (!any_zero).then(|| Self::load(|lane| &lanes[lane].0))
+    fn invert_nonzero(values: &mut [Self]) -> bool {
+        invert_by_product(values, |product| {
+            let mut lanes = Vec::with_capacity(L::LANES);
+            product.store(|_, value| lanes.push(portable::Fp(value)));
+            Field::invert_nonzero(&mut lanes).then(|| Self::load(|lane| &lanes[lane].0))
+        })
     }
 
     #[inline(always)]

@@ -8,7 +8,7 @@ use blst::blst_fp2;
 
 use super::Limbs;
 use super::fp::Fp;
-use crate::field::{Field, Mask, Quadratic};
+use crate::field::{Field, Mask, Quadratic, invert_by_norms};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Fp2<L> {
@@ -151,9 +151,8 @@ impl<L: Limbs> Field for Fp2<L> {
         sum
     }
 
-    fn invert(&self) -> Option<Self> {
-        let norm = self.real.square() + self.imaginary.square();
-        Some(self.conjugate().scale(&norm.invert()?))
+    fn invert_nonzero(values: &mut [Self]) -> bool {
+        invert_by_norms(values)
     }
 
     #[inline(always)]
@@ -188,5 +187,10 @@ impl<L: Limbs> Quadratic<Fp<L>> for Fp2<L> {
     #[inline(always)]
     fn conjugate(self) -> Self {
         Self { real: self.real, imaginary: -self.imaginary }
+    }
+
+    #[inline(always)]
+    fn norm(&self) -> Fp<L> {
+        Fp::sum_of_products(&self.real, &self.real, &self.imaginary, &self.imaginary)
     }
 }
