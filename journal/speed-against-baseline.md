@@ -57,7 +57,7 @@ On Zen 5 at 8,000 calls a second, where the code as it stands cost 310 to 345 µ
 With new TLS connections the I/O threads take two thirds of a gateway's time, so we tried twice as many. It cost 685 µs
 against 634, in one run each. The first run at a lower priority looked like a clear gain, and three more showed that it was noise.
 
-**Splitting the prover's scalars** by the endomorphism is in [experiments/](../experiments/split-scalars). Medians of three runs in turn, in ms:
+**Splitting the prover's scalars** by the endomorphism ([taken in later](prover.md)). Medians of three runs in turn, in ms:
 
 | | Before | Split |
 |---|---|---|

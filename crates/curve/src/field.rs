@@ -39,10 +39,10 @@ impl Plain for blst_fp2 {
     }
 }
 
-/// Sums may be left unreduced. An operand must not be a sum of more than 1,024 products, so a value
+/// Sums may be left unreduced. An operand must not be a sum of more than 1,000 products, so a value
 /// that goes round a loop through additions alone has to pass through [`Field::tidy`].
 pub(crate) trait Field:
-    Copy + Add<Output = Self> + Sub<Output = Self> + Neg<Output = Self> + Mul<Output = Self>
+    Copy + Sync + Add<Output = Self> + Sub<Output = Self> + Neg<Output = Self> + Mul<Output = Self>
 {
     /// One lane.
     type Plain: Plain;

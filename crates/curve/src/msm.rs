@@ -1,46 +1,58 @@
 //! One combination of very many points, by Pippenger's buckets.
+//!
+//! Multiplying a point of the subgroup by `z²` costs one field multiplication. So each term is two of
+//! half the length, and there are half as many buckets to add up.
 
 use blstrs::Scalar;
-use ff::Field;
-use group::Group;
+use group::{Curve, Group};
 use rayon::prelude::*;
 
 use crate::Engine;
-use crate::digits::{Digits, Radix};
+use crate::digits::{Digits, HALF_BITS, Radix, Signed};
 use crate::engine::dispatch;
+use crate::field::{Field, invert_all};
 use crate::point::Base;
+use crate::portable::Portable;
+use crate::randomizer::LAMBDA;
 use crate::runs::{PIECES, Runs, Term, sum_runs};
 
 /// Points that are multiplied by new scalars again and again, such as those of a proving key.
 pub struct FixedBases<G> {
     engine: Engine,
     count: usize,
-    /// Where each of `points` stood among the bases. Identities are left out.
+    /// Where each pair of `points` stood among the bases. Identities are left out.
     positions: Vec<usize>,
+    /// Each base, and then `z²` times it.
     points: Vec<G>,
 }
 
 impl<G: Base> FixedBases<G> {
+    /// A base outside the subgroup makes sums that are wrong by a point outside it.
     pub fn new(engine: Engine, bases: &[G]) -> Self {
         let positions: Vec<_> =
             (0..bases.len()).filter(|&i| !bases[i].vartime_is_identity()).collect();
-        let points = positions.iter().map(|&i| bases[i]).collect();
-        Self { engine, count: bases.len(), positions, points }
+        let times_z_squared = times_z_squared();
+        let pairs: Vec<_> =
+            positions.par_iter().map(|&i| [bases[i], times_z_squared(bases[i])]).collect();
+        Self { engine, count: bases.len(), positions, points: pairs.into_flattened() }
     }
 
     /// The sum of each base times its scalar, on the current rayon pool. Zeros cost next to nothing,
     /// and small scalars little.
     pub fn vartime_sum(&self, scalars: &[Scalar]) -> G::Curve {
         assert_eq!(scalars.len(), self.count, "one scalar for each base");
-        let scalar = |point: usize| &scalars[self.positions[point]];
-        let used: Vec<_> = (0..self.points.len()).filter(|&i| *scalar(i) != Scalar::ZERO).collect();
+        let halves = self.positions.par_iter().enumerate().flat_map_iter(|(pair, &position)| {
+            (2 * pair..).zip(Signed::new(&scalars[position]).halves())
+        });
+        let used: Vec<_> = halves.filter(|(_, half)| !half.is_zero()).collect();
         let additions = |radix: &Radix| radix.places() * (used.len() + 3 * radix.slots());
-        let radix =
-            Radix::BITS.map(|bits| Radix { bits }).min_by_key(additions).expect("not empty");
+        let radices = Radix::BITS.map(|bits| Radix { bits, span: HALF_BITS });
+        let radix = radices.min_by_key(additions).expect("not empty");
 
         let recode = radix.recoder();
-        let terms: Vec<_> = used.par_iter().map(|&point| (point, recode(scalar(point)))).collect();
-        // A place is a task from start to end, so nothing is sorted on one thread for all to wait on.
+        let terms: Vec<_> =
+            used.into_par_iter().map(|(point, half)| (point, recode(half))).collect();
+        // Each place is sorted in its own task, so nothing is sorted on one thread for all to wait on.
         let places: Vec<_> = (0..radix.places())
             .into_par_iter()
             .with_max_len(1)
@@ -67,7 +79,21 @@ impl<G: Base> FixedBases<G> {
 
     fn sum(&self, points: &[G], runs: &Runs) -> Vec<G> {
         let sum = |runs| dispatch!(self.engine, T => sum_runs::<G, T>(points, runs));
-        runs.slices().chunks(PIECES).flat_map(sum).collect()
+        runs.slices().par_chunks(PIECES).flat_map_iter(sum).collect()
+    }
+}
+
+/// `z²` is a sixth root of one, so it negates `y` and multiplies `x` by a constant.
+fn times_z_squared<G: Base>() -> impl Fn(G) -> G + Sync {
+    let x = |point: &G| G::In::<Portable>::splat(point.xy()[0]);
+    let image = (G::generator() * -*LAMBDA).to_affine();
+    let mut inverse = [x(&G::generator())];
+    invert_all(&mut inverse);
+    let factor = x(&image) * inverse[0];
+    move |point| {
+        let mut image = -point;
+        (x(&point) * factor).store(|_, x| *image.xy_mut()[0] = x);
+        image
     }
 }
 

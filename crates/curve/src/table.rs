@@ -3,7 +3,7 @@
 use blstrs::Scalar;
 
 use crate::Engine;
-use crate::digits::Radix;
+use crate::digits::{Radix, Signed, WHOLE_BITS};
 use crate::engine::dispatch;
 use crate::point::{Base, multiples, shifted};
 use crate::runs::{PIECES, Runs, Term, sum_runs};
@@ -20,7 +20,7 @@ impl<G: Base> Table<G> {
     /// Stores `2^(bits - 1) ⌈255 / bits⌉` points for each base. `bits` is from 2 to 16.
     pub fn new(engine: Engine, bases: &[G], bits: usize) -> Self {
         assert!(Radix::BITS.contains(&bits));
-        let radix = Radix { bits };
+        let radix = Radix { bits, span: WHOLE_BITS };
         let multiples = dispatch!(engine, T => {
             multiples::<G, T>(&shifted::<G, T>(bases, bits, radix.places()), radix.slots())
         });
@@ -35,7 +35,7 @@ impl<G: Base> Table<G> {
         for list in lists {
             assert_eq!(list.as_ref().len(), self.bases, "one scalar for each base");
             runs.push(list.as_ref().iter().enumerate().flat_map(|(base, scalar)| {
-                let digits = recode(scalar);
+                let digits = recode(Signed::new(scalar));
                 (0..radix.places()).filter_map(move |place| {
                     let (row, digit) = (base * radix.places() + place, digits.at(place)?);
                     Some(Term::new(row * radix.slots() + digit.slot, digit.negative))

@@ -56,7 +56,7 @@ pub(crate) use ifma::Ifma;
 /// # Safety
 ///
 /// Every function needs the engine's instruction set.
-pub(crate) trait Limbs: Copy + 'static {
+pub(crate) trait Limbs: Copy + Sync + 'static {
     /// An operand made ready to multiply.
     type Factor: Copy;
     /// A product in Fp2, before its reductions.
