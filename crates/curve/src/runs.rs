@@ -282,3 +282,30 @@ fn gather<G: Base, F: Field<Plain = G::Plain>>(
     target.y.negate_lanes(negative);
     identities
 }
+
+#[cfg(test)]
+mod tests {
+    use blstrs::{G1Affine, G1Projective};
+    use group::CurveAffine;
+
+    use super::*;
+    use crate::Engine;
+    use crate::engine::dispatch;
+
+    /// No sum in the other tests is large enough to be cut into pieces this long.
+    #[test]
+    fn a_piece_comes_through_its_tidying_unchanged() {
+        let doublings =
+            std::iter::successors(Some(G1Projective::generator()), |p| Some(p.double()));
+        let points: Vec<G1Affine> = doublings.step_by(40).take(3).map(Into::into).collect();
+        let piece: Vec<_> =
+            (0..3 * ROUNDS_BETWEEN_TIDYING).map(|i| Term::new(i % 3, false)).collect();
+        let expected = sum_one(&points, &piece);
+        assert_ne!(expected, G1Affine::identity());
+        for engine in Engine::available() {
+            let found =
+                dispatch!(engine, T => sum_pieces::<_, <T as Tower>::Fp>(&points, &[&piece]));
+            assert_eq!(found, [expected], "{engine:?}");
+        }
+    }
+}

@@ -5,7 +5,7 @@
 //!
 //! - A product, or a sum of up to six under one reduction, is below p in size. Its limbs are below
 //!   `2^35`.
-//! - So a sum of 1,024 such values is below `2^10 p`, and [`factor`] leaves limbs below `2^28 + 2^17`.
+//! - So a sum of 1,000 such values is below `2^10 p`, and [`factor`] leaves limbs below `2^28 + 2^17`.
 //! - A column of six products has at most 84 terms, and [`reduce`] adds 14. Each is about `2^56` at
 //!   most, so the column fits 63 bits.
 //! - Six products are below `6 · 2^20 p²`, which is `p / 6` after division by `R`. [`reduce`] adds
@@ -172,10 +172,8 @@ pub(super) fn factor(a: &Limbs) -> Factor {
         let carry = |below| _mm256_srli_epi64::<BITS>(plus(below, splat(HALF)));
         a[..i].last().map_or(low, |&below| _mm256_add_epi32(low, carry(below)))
     });
-    debug_assert!(
-        _mm256_extract_epi32::<0>(limbs[13]).abs() as i64 <= P[13] << 10,
-        "operand too large"
-    );
+    let too_large = || _mm256_cmpgt_epi32(_mm256_abs_epi32(limbs[13]), splat(P[13] << 10));
+    debug_assert_eq!(_mm256_movemask_epi8(too_large()) & 0x0f0f_0f0f, 0, "operand too large");
     Factor(limbs)
 }
 

@@ -207,6 +207,7 @@ mod tests {
             let mut sum = Fp2::zero();
             Shelf::with(|mut shelf| sum.set_dot(&[(shelf.factor(|| a), shelf.factor(|| b)); 3]));
             assert_eq!((sum - (a.tidy() * b.tidy()).triple()).zero_lanes(), 0b1111);
+            assert_eq!((a.square() - a.tidy() * a.tidy()).zero_lanes(), 0b1111);
         }
     }
 }

@@ -5,7 +5,8 @@
 //!
 //! - A product, or a sum of up to 18 of them under one reduction, is below `10 p` in size, and its
 //!   limbs are below `2^52 + 2^11`.
-//! - So a sum of 1,024 such values is below `2^15 p` in size, and its limbs still fit 63 bits.
+//! - So a sum of 2,000 such values, as when Karatsuba's method adds two operands, is below `2^15 p` in
+//!   size, and its limbs still fit 63 bits.
 //! - [`factor`] adds `2^15 p` to that, which gives a positive number below `2^16 p`.
 //! - Two factors multiply to less than `2^32 p²`, which is `p / 9` after division by `R`.
 //!   [`reduce`] adds less than `8 p`, which closes the circle.

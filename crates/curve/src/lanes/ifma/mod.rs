@@ -176,3 +176,38 @@ impl super::Limbs for Ifma {
         sum.imaginary.0.0 = reduce(|| sub_wide(&products(pairs, |f| &f.sum), &both));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::constants::P;
+    use super::*;
+    use crate::Engine;
+    use crate::field::Field;
+    use crate::lanes::fp2::Shelf;
+
+    /// A thousand products, each with every limb at its bound. No value that can be loaded comes near.
+    #[test]
+    fn the_largest_operands_do_not_overflow() {
+        if Engine::ifma().is_none() {
+            return eprintln!("skipped: this processor lacks the instructions");
+        }
+        let extreme = |negative: bool| {
+            let mut limbs = [(1 << 52) + (1 << 11); 8];
+            limbs[7] = 10 * P[7];
+            let value = Fp(Ifma(lanes!(limbs::constant(&limbs.map(|limb| 1000 * limb)))));
+            if negative { -value } else { value }
+        };
+        for signs in 0..16 {
+            let [a, b] = [signs, signs >> 2].map(|signs| Fp2 {
+                real: extreme(signs & 1 == 1),
+                imaginary: extreme(signs & 2 == 2),
+            });
+            let (product, mut sum) = (a.tidy() * b.tidy(), Fp2::zero());
+            Shelf::with(|mut shelf| sum.set_dot(&[(shelf.factor(|| a), shelf.factor(|| b)); 6]));
+            let square = a.tidy() * a.tidy();
+            for error in [sum - product.triple().double(), a * b - product, a.square() - square] {
+                assert_eq!(error.zero_lanes(), Mask::MAX);
+            }
+        }
+    }
+}
