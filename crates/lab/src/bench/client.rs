@@ -187,3 +187,38 @@ impl Client {
         Ok(request.body(Full::new(body))?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_deploy::{Node, NodeRole};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_past_the_last_socket_is_not_sent_and_a_later_one_reuses_it() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = format!("localhost:{}", listener.local_addr().unwrap().port());
+        let name = || "a".to_owned().try_into().unwrap();
+        let address = || address.clone().try_into().unwrap();
+        let node = Node::new(name(), NodeRole::Gateway, name(), address(), address());
+        let sockets = Sockets { in_all: 9, per_gateway: 1 };
+        let client = Client::new(vec![Route::to(&node).unwrap()], Connections::Kept, sockets);
+        let get = || {
+            let (due, limit, target) = (Instant::now(), Duration::from_secs(120), Uri::default());
+            client.send(Outgoing { gateway: 0, due, limit, target, paid: None, hang_up: false })
+        };
+        let calls = async { [get().await, get().await].map(|it| it.ok().unwrap().connected) };
+        let gateway = async {
+            let mut socket = listener.accept().await.unwrap().0;
+            for _ in 0..2 {
+                assert!(socket.read(&mut [0; 999]).await.unwrap() > 0);
+                assert!(matches!(get().await, Err(Failure::NoSocket)));
+                socket.write_all(b"HTTP/1.1 204 \r\n\r\n").await.unwrap();
+            }
+        };
+        let both = async { tokio::join!(calls, gateway).0 };
+        assert_eq!(tokio::task::LocalSet::new().run_until(both).await, [true, false]);
+    }
+}

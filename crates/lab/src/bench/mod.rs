@@ -17,6 +17,7 @@ mod report;
 mod route;
 mod tally;
 mod text;
+mod tls;
 mod wallets;
 mod wire;
 mod worker;

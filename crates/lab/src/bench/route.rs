@@ -1,5 +1,6 @@
 //! Opening and closing a connection to a gateway, plain or TLS.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,11 +9,9 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
-use quietmeter_deploy::{Node, files};
-use rustls::crypto::CryptoProvider;
-use rustls::crypto::aws_lc_rs::{self, kx_group};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
+use parking_lot::Mutex;
+use quietmeter_deploy::Node;
+use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -34,28 +33,20 @@ pub enum ClosesFirst {
 #[derive(Clone)]
 pub struct Route {
     pub(super) address: String,
+    /// Where the last connection went. Looking a name up would cost each call a hop to another thread.
+    resolved: Arc<Mutex<Option<SocketAddr>>>,
     tls: Option<(TlsConnector, ServerName<'static>)>,
 }
 
 impl Route {
-    /// Trusts the very certificates that the topology gives the gateway.
     pub fn to(gateway: &Node) -> Result<Self> {
         let address = gateway.address.to_string();
-        let Some(tls) = &gateway.tls else { return Ok(Self { address, tls: None }) };
-        let mut roots = rustls::RootCertStore::empty();
-        for certificate in CertificateDer::pem_slice_iter(&files::read(&tls.chain)?) {
-            roots.add(certificate?)?;
-        }
-        // The group that a wallet ends up with. The default list also makes a P-384 key, never used.
-        let kx_groups = vec![kx_group::X25519MLKEM768, kx_group::X25519];
-        let provider = Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() });
-        let builder = rustls::ClientConfig::builder_with_provider(provider);
-        let builder = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots);
-        let mut config = builder.with_no_client_auth();
-        config.resumption = rustls::client::Resumption::disabled();
         let host = address.rsplit_once(':').expect("an address has a port").0;
-        let name = host.trim_matches(['[', ']']).to_owned().try_into()?;
-        Ok(Self { address, tls: Some((Arc::new(config).into(), name)) })
+        let tls = gateway.tls.as_ref().map(|tls| -> Result<_> {
+            let name = host.trim_matches(['[', ']']).to_owned().try_into()?;
+            Ok((Arc::new(super::tls::config(&tls.chain)?).into(), name))
+        });
+        Ok(Self { tls: tls.transpose()?, address, resolved: Arc::default() })
     }
 
     pub async fn connect(&self) -> Result<Connection> {
@@ -68,7 +59,15 @@ impl Route {
         first: ClosesFirst,
         held: impl Sized + 'static,
     ) -> Result<Connection> {
-        let socket = TcpStream::connect(&self.address).await?;
+        let resolved = *self.resolved.lock();
+        let socket = match resolved {
+            Some(address) => TcpStream::connect(address).await,
+            None => TcpStream::connect(&self.address).await,
+        };
+        if resolved.is_none() || socket.is_err() {
+            *self.resolved.lock() = socket.as_ref().ok().and_then(|it| it.peer_addr().ok());
+        }
+        let socket = socket?;
         socket.set_nodelay(true)?;
         match &self.tls {
             Some((connector, name)) => {
