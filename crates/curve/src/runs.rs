@@ -24,6 +24,9 @@ const FEW_IN_LANES: usize = 3000;
 /// An addition makes a coordinate larger by two products at most, and operands have a limit.
 const ROUNDS_BETWEEN_TIDYING: usize = 64;
 
+/// How far ahead affine rounds ask for their points.
+const ROWS_AHEAD: usize = 6;
+
 /// A round of one row is over sooner than a point comes from memory.
 const ROUNDS_AHEAD: usize = 2;
 
@@ -148,26 +151,34 @@ fn sum_projective<G: Base, F: Field<Plain = G::Plain>>(points: &[G], pieces: &[&
 fn sum_pieces<G: Base, F: Field<Plain = G::Plain>>(points: &[G], pieces: &[&[Term]]) -> Vec<G> {
     let (order, sorted) = by_length(pieces, 2);
 
+    // A row fetches its next points straight after its addition, while it is still in the cache.
+    let ahead = |pieces: &[&[Term]], row: usize, round| {
+        let later = pieces.iter().skip((row + ROWS_AHEAD) * F::LANES);
+        look_ahead(points, later.take(F::LANES), round);
+    };
     let mut rows = Vec::with_capacity(sorted.len().div_ceil(F::LANES));
+    let mut differences = vec![F::one(); sorted.len().div_ceil(F::LANES)];
     for (i, pieces) in sorted.chunks(F::LANES).enumerate() {
-        look_ahead(points, sorted.iter().skip(i * F::LANES + 24).take(F::LANES), 0);
-        look_ahead(points, pieces.iter(), 1);
+        (0..2).for_each(|round| ahead(&sorted, i, round));
         rows.push(Row::<F>::start(points, pieces));
+        rows[i].fetch(points, pieces, 1, &mut differences[i]);
     }
-    let mut differences = vec![F::one(); rows.len()];
     for round in 1..sorted[0].len() {
         let growing = &sorted[..sorted.partition_point(|piece| piece.len() > round)];
         differences.truncate(growing.len().div_ceil(F::LANES));
-        for (i, pieces) in growing.chunks(F::LANES).enumerate() {
-            rows[i].fetch(points, pieces, round, &mut differences[i]);
-        }
+        look_ahead(points, growing.iter().take(ROWS_AHEAD * F::LANES), round + 1);
         let zeros = invert_all(&mut differences);
         for (i, pieces) in growing.chunks(F::LANES).enumerate() {
-            look_ahead(points, pieces.iter(), round + 1);
-            rows[i].spoiled |= zeros[i];
-            rows[i].add(&differences[i], pieces.len());
+            ahead(growing, i, round + 1);
+            let row = &mut rows[i];
+            row.spoiled |= zeros[i];
+            row.add(&differences[i], pieces.len());
             if round % ROUNDS_BETWEEN_TIDYING == 0 {
-                rows[i].sum = Affine { x: rows[i].sum.x.tidy(), y: rows[i].sum.y.tidy() };
+                row.sum = Affine { x: row.sum.x.tidy(), y: row.sum.y.tidy() };
+            }
+            let unfinished = pieces.partition_point(|piece| piece.len() > round + 1);
+            if unfinished > 0 {
+                row.fetch(points, &pieces[..unfinished], round + 1, &mut differences[i]);
             }
         }
     }
@@ -184,8 +195,7 @@ fn sum_pieces<G: Base, F: Field<Plain = G::Plain>>(points: &[G], pieces: &[&[Ter
     ranks.into_iter().zip(pieces).map(sum).collect()
 }
 
-/// The points do not fit in the cache. A round's are asked for during the arithmetic of the round
-/// before, which hides the wait: the loop that loads them has too little else to do.
+/// The points do not fit in the cache. They are asked for early, so that arithmetic hides the wait.
 #[inline(always)]
 fn look_ahead<'a, G>(points: &[G], pieces: impl Iterator<Item = &'a &'a [Term]>, round: usize) {
     for term in pieces.filter_map(|piece| piece.get(round)) {
