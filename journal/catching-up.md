@@ -22,7 +22,7 @@ disk after both peers have restarted, having missed 25 of 2,025 settlements, and
 
 Otherwise a node that has run for a day would come back with day-old cursors. So replicas read each other every 2 s.
 Each settlement then crosses six links, where two would carry it to the third replica. Sending only keys first would
-cut the bytes by four fifths and add a round trip; it was not tried. The same rounds turned out to do three more jobs:
+cut the bytes by four fifths and add a round trip; it was not tried. [Passing cursors round a ring](store-cycle.md) later made it three. The same rounds turned out to do three more jobs:
 they bring the unasked replica up to date, an audit is one full round with a majority, and so is the last look before
 pruning.
 
