@@ -103,7 +103,7 @@ steps above:
 |---|---|---|
 | Nodes, µs | 885, 837 | 387, 373 |
 | Client, µs | 358, 326 | 208, 189 |
-| Claim p99 beyond the longest round trip, ms | 4, 5 | 9, 10 |
+| Claim p99 beyond the farthest majority, ms | 4, 5 | 9, 10 |
 
 So a stream's first byte now waits as long as it would at full load, and its ticket up to 25 ms more. An idle node's cost
 was left alone, at about a thousandth of a core.
