@@ -9,6 +9,7 @@ mod batches;
 mod call;
 mod gather;
 mod http;
+mod idle;
 mod limits;
 mod listen;
 mod mask;

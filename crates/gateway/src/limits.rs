@@ -20,6 +20,8 @@ pub const HEAD_TIME: Duration = Duration::from_secs(10);
 pub const BODY_TIME: Duration = Duration::from_secs(120);
 /// Between requests. Longer than the 60 s after which balancers usually close their end.
 pub const IDLE_TIME: Duration = Duration::from_secs(75);
+/// A connection that has been idle for less is never closed to make room.
+pub const SAFE_IDLE_TIME: Duration = Duration::from_secs(1);
 /// A peer that takes no bytes for this long is gone.
 pub const WRITE_TIME: Duration = Duration::from_secs(60);
 /// How long a refused caller may go on sending before the connection closes under it.
@@ -38,6 +40,8 @@ pub const LAST_SETTLEMENTS_TIME: Duration = Duration::from_secs(5);
 
 /// Callers' connections, if the limit on open files allows two descriptors for each.
 pub const CONNECTIONS: usize = 200_000;
+/// Once only one place in so many is free, each new connection closes an idle one.
+pub const CROWDED_SHARE: usize = 8;
 /// Connections past the limit that are kept just long enough to be told so.
 pub const SHED_CONNECTIONS: usize = 128;
 /// Descriptors left for the store, the ledger and the process itself.
@@ -61,8 +65,10 @@ pub const HANDSHAKES_IN_A_ROW: usize = 16;
 pub const HANDSHAKE_QUEUE_TIME: Duration = Duration::from_millis(250);
 /// New spends are refused while an I/O thread has this much work waiting.
 pub const BACKLOG: Duration = Duration::from_millis(25);
-/// That is looked for only after this many reads without a pause.
+/// That is looked for only after this many reads without a pause,
 pub const READS_IN_A_ROW: u32 = 256;
+/// and this long without one. What a short stall leaves behind is better served late than refused.
+pub const CATCHING_UP_TIME: Duration = Duration::from_millis(250);
 /// Refund tickets in one batch of signatures.
 pub const SIGNED_TOGETHER: usize = 64;
 /// How long a ticket that follows its reply may wait for others to share a batch.

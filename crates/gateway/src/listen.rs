@@ -11,12 +11,13 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::backend::Pool;
 use crate::http::{Caller, Socket, Wire};
+use crate::idle::Idle;
 use crate::refusal::Refusal;
 use crate::signer::Signer;
 use crate::{Gateway, PublicTls, call, limits, pace};
@@ -55,7 +56,7 @@ struct Worker {
     /// Turns to begin a handshake.
     handshakes: Semaphore,
     runtime: Handle,
-    draining: CancellationToken,
+    idle: Idle,
     /// Of all threads.
     connections: Arc<AtomicUsize>,
 }
@@ -77,7 +78,7 @@ impl Listener {
                 tls: tls.clone(),
                 handshakes: Semaphore::new(limits::HANDSHAKES_IN_A_ROW),
                 runtime: runtime.handle().clone(),
-                draining: draining.child_token(),
+                idle: Idle::new(draining.child_token()),
                 connections: connections.clone(),
             };
             let stopped = stop.clone().cancelled_owned();
@@ -134,6 +135,9 @@ async fn accept(listener: TcpListener, workers: Vec<Arc<Worker>>, tasks: TaskTra
         };
         backoff.reset();
         let open = worker.connections.load(Relaxed);
+        if open >= limit - limit / limits::CROWDED_SHARE {
+            worker.idle.make_room();
+        }
         if open >= limit + limits::SHED_CONNECTIONS {
             worker.context.gateway.stats.dropped_connections.increment(1);
             continue;
@@ -156,7 +160,8 @@ impl Worker {
                 caller.turn_away();
                 Refusal::overloaded().send(&self.context.gateway, &mut caller).await;
             }
-            while caller.keep_alive && self.next_request(&mut caller).await {
+            while caller.keep_alive && self.idle.wait(&mut caller.wire).await {
+                caller.keep_alive &= !self.idle.draining.is_cancelled();
                 call::serve(&self.context, &mut caller).await;
             }
             caller.close().await;
@@ -182,20 +187,5 @@ impl Worker {
         tokio::task::yield_now().await;
         drop(turn);
         timeout(limits::HEAD_TIME, tls.accept(socket)).await.ok()?.ok()
-    }
-
-    /// Waits for the first byte of another request.
-    async fn next_request(&self, caller: &mut Caller) -> bool {
-        let mut arrived = caller.wire.has_unread();
-        if !arrived {
-            let idle = caller.wire.fill(Instant::now() + limits::IDLE_TIME);
-            let filled = match self.draining.run_until_cancelled(idle).await {
-                Some(filled) => filled,
-                None => caller.wire.fill(Instant::now() + limits::LAST_REQUEST_TIME).await,
-            };
-            arrived = filled.is_ok();
-        }
-        caller.keep_alive &= !self.draining.is_cancelled();
-        arrived
     }
 }

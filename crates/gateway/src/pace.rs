@@ -12,7 +12,7 @@ use quietmeter_transport::Load;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::limits::{BACKLOG, BUSY_READS, GATHER_TIME, POLL_GAP, READS_IN_A_ROW};
+use crate::limits::{BACKLOG, BUSY_READS, CATCHING_UP_TIME, GATHER_TIME, POLL_GAP, READS_IN_A_ROW};
 
 thread_local! {
     /// Since the thread last ran out of work.
@@ -40,7 +40,7 @@ pub fn is_busy() -> bool {
 /// Whether more than [`BACKLOG`] of work is ahead of a new call. The queue of proofs cannot tell: if
 /// this thread is the slowest stage, that queue stays empty while every call gets later.
 pub async fn is_swamped() -> bool {
-    if READS.get() < READS_IN_A_ROW {
+    if READS.get() < READS_IN_A_ROW || POLLED.get().elapsed() < CATCHING_UP_TIME {
         return false;
     }
     let before = time_worked();
@@ -76,22 +76,32 @@ pub fn runtime() -> io::Result<Runtime> {
 mod tests {
     use super::*;
 
-    fn is_swamped_behind(work: impl FnOnce() + Send + 'static) -> bool {
+    fn is_swamped_behind(rested: Instant, work: impl FnOnce() + Send + 'static) -> bool {
         let runtime = runtime().unwrap();
-        let asking = runtime.spawn(async {
+        let asking = runtime.spawn(async move {
             READS.set(READS_IN_A_ROW);
+            POLLED.set(rested);
             tokio::spawn(async { work() });
             is_swamped().await
         });
         runtime.block_on(asking).unwrap()
     }
 
+    fn work() {
+        let end = time_worked() + 2 * BACKLOG;
+        while time_worked() < end {}
+    }
+
     #[test]
     fn work_swamps_a_thread_and_a_stall_does_not() {
-        assert!(is_swamped_behind(|| {
-            let end = time_worked() + 2 * BACKLOG;
-            while time_worked() < end {}
-        }));
-        assert!(!is_swamped_behind(|| std::thread::sleep(2 * BACKLOG)));
+        let long_ago = Instant::now() - CATCHING_UP_TIME;
+        assert!(is_swamped_behind(long_ago, work));
+        assert!(!is_swamped_behind(long_ago, || std::thread::sleep(2 * BACKLOG)));
+    }
+
+    #[test]
+    fn a_thread_that_rested_lately_is_left_to_catch_up() {
+        // In the future, so that it is still recent however slowly this test runs.
+        assert!(!is_swamped_behind(Instant::now() + Duration::from_secs(600), work));
     }
 }
