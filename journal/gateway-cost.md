@@ -52,3 +52,5 @@ The only IFMA machine at hand was saturated by other work. Its best runs cost 25
 connections and 513 with new ones, which are upper bounds and no more.
 
 Later measurements and changes are in [Speed against `baseline`](speed-against-baseline.md).
+
+Queued handshakes, gathered events and what followed are in [A busy gateway](busy-gateway.md).
