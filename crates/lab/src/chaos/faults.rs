@@ -109,7 +109,7 @@ impl Faults {
         };
         let ambush = match kind {
             Kind::Wipe(role) | Kind::RollBack(role) if self.random.random_ratio(2, 3) => {
-                Some(self.leave_behind(role, &nodes, history).await)
+                Some(self.leave_behind(role, &nodes, history).await?)
             }
             _ => None,
         };
@@ -172,15 +172,22 @@ impl Faults {
         role: NodeRole,
         damaged: &[String],
         history: &Recorder,
-    ) -> Ambush {
+    ) -> Result<Ambush> {
         let mut behind = self.names(&[role]);
         behind.retain(|name| !damaged.contains(name));
         behind.shuffle(&mut self.random);
+        // Among many store nodes, most would make a majority of no shard with the damaged ones.
+        let map = self.cluster.operator.ledger.status().await?.map;
+        let shared_seat = |one: &str, other: &str| {
+            let (one, other) = (map.node_named(one)?, map.node_named(other)?);
+            map.shards_of(one).find_map(|(_, shard)| shard.seat_of(other)).map(drop)
+        };
+        behind.sort_by_key(|name| damaged.iter().any(|it| shared_seat(it, name).is_none()));
         let current = behind.split_off(damaged.len());
         record(history, Kind::Pause, &behind);
         behind.iter().for_each(|name| self.cluster.process(name).signal(Signal::STOP));
         self.wait(3.0, 5.0).await;
-        Ambush { behind, current }
+        Ok(Ambush { behind, current })
     }
 
     async fn episode(&mut self, history: &Recorder, watch: &Watch) -> Result<()> {

@@ -54,6 +54,14 @@ pub struct Args {
     /// Replicas of each shard: 3 or 5
     #[arg(long, default_value_t = 3, conflicts_with = "cluster")]
     replicas: u8,
+    /// Store nodes, with the usual number of shards, so six make two cells. Otherwise there are 8
+    /// shards, on one node more than the replicas
+    #[arg(long, value_name = "N", conflicts_with = "cluster")]
+    stores: Option<usize>,
+    /// Each region's store nodes answer this much later than those of the region before
+    #[arg(long, value_name = "D", value_parser = humantime::parse_duration, default_value = "0s")]
+    #[arg(conflicts_with = "cluster")]
+    distance: Duration,
     /// Load this running cluster, made by `quietmeter-lab provision`. Faults must come from outside
     #[arg(long, value_name = "DIR")]
     cluster: Option<PathBuf>,
@@ -182,12 +190,12 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
     let (epoch, root_interval) = (Duration::from_secs(2), Duration::from_millis(200));
     let shape = Shape {
         gateways: 3,
-        stores: usize::from(args.replicas) + 1,
+        stores: args.stores.unwrap_or(usize::from(args.replicas) + 1),
         regions: usize::from(args.replicas) + 1,
         credit: Credit { epoch, lifetime: 30, root_interval, ..Credit::default() },
         store: Store {
             replicas: args.replicas,
-            shards: NonZeroU32::new(8),
+            shards: NonZeroU32::new(8).filter(|_| args.stores.is_none()),
             replace_after: faults::REPLACE_AFTER,
             scrub_interval: faults::SCRUB_INTERVAL,
         },
@@ -197,7 +205,7 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
     shape.write(directory)?;
     let path = Cluster::topology_path(directory);
     let mut topology = Topology::read(&path)?;
-    let network = Network::interpose(&mut topology, &directory.join("logs")).await?;
+    let network = Network::interpose(&mut topology, &directory.join("logs"), args.distance).await?;
     topology.write(&path)?;
     Mint::provision(directory)?;
     let mut cluster = LocalCluster::launch(directory, program)?;

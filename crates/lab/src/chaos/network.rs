@@ -1,20 +1,25 @@
 //! Partitions without privileges. Store and ledger nodes listen on a second loopback address, and a
 //! relay stands at the one that the topology gives. A cut holds bytes back, as lost packets do.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use quietmeter_deploy::{NodeRole, Topology};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{OnceCell, mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 const BEHIND: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 2));
+const READ_BYTES: usize = 1 << 16;
+/// Reads that can be on their way over one distant connection.
+const READS_IN_FLIGHT: usize = 256;
 
 /// The pairs of nodes of which the second does not hear the first.
 pub type Cuts = HashSet<(String, String)>;
@@ -27,21 +32,31 @@ pub struct Network {
 struct Relay {
     node: String,
     port: u16,
+    round_trip: Duration,
     cuts: watch::Receiver<Cuts>,
     pid_files: PathBuf,
 }
 
 impl Network {
     /// Moves the topology's store and ledger nodes behind relays. `pid_files` has a `NAME.pid` for each node.
-    pub async fn interpose(topology: &mut Topology, pid_files: &Path) -> Result<Self> {
+    /// The store nodes of each region are `distance` farther from everyone than those of the one before.
+    pub async fn interpose(
+        topology: &mut Topology,
+        pid_files: &Path,
+        distance: Duration,
+    ) -> Result<Self> {
+        let regions: BTreeSet<_> = topology.nodes.iter().map(|it| it.region.to_string()).collect();
         let (cuts, mut relays) = (watch::Sender::default(), JoinSet::new());
         let nodes = topology.nodes.iter_mut();
         for node in nodes.filter(|node| matches!(node.role, NodeRole::Store | NodeRole::Ledger)) {
             node.bind = Some(BEHIND);
+            let nearer = regions.range(..node.region.to_string()).count() as u32;
+            let round_trip = distance * if node.role == NodeRole::Store { nearer } else { 0 };
             for port in [node.address.port(), node.admin.port()] {
                 let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
                 let (node, pid_files) = (node.name.to_string(), pid_files.to_owned());
-                let relay = Arc::new(Relay { node, port, cuts: cuts.subscribe(), pid_files });
+                let relay =
+                    Arc::new(Relay { node, port, round_trip, cuts: cuts.subscribe(), pid_files });
                 relays.spawn(async move {
                     while let Ok((socket, _)) = listener.accept().await {
                         tokio::spawn(relay.clone().carry(socket));
@@ -61,7 +76,13 @@ impl Relay {
         let caller = Caller { port: near.peer_addr()?.port(), name: OnceCell::new() };
         let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
         let inward = self.pump(from_near, to_far, &caller, true);
-        tokio::try_join!(inward, self.pump(from_far, to_near, &caller, false)).map(drop)
+        if self.round_trip.is_zero() {
+            return tokio::try_join!(inward, self.pump(from_far, to_near, &caller, false))
+                .map(drop);
+        }
+        let (to_late, from_late) = tokio::io::duplex(READ_BYTES);
+        let outward = self.pump(from_late, to_near, &caller, false);
+        tokio::try_join!(inward, delay(from_far, to_late, self.round_trip), outward).map(drop)
     }
 
     async fn pump(
@@ -71,7 +92,7 @@ impl Relay {
         caller: &Caller,
         is_inward: bool,
     ) -> Result<()> {
-        let (mut cuts, mut buffer) = (self.cuts.clone(), vec![0; 1 << 16]);
+        let (mut cuts, mut buffer) = (self.cuts.clone(), vec![0; READ_BYTES]);
         loop {
             let length = from.read(&mut buffer).await.unwrap_or(0);
             if !cuts.borrow().is_empty() {
@@ -104,6 +125,30 @@ impl Relay {
         })
         .await?
     }
+}
+
+/// Passes each byte on `by` later, however many others are on their way.
+async fn delay(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    by: Duration,
+) -> Result<()> {
+    let (sender, mut receiver) = mpsc::channel(READS_IN_FLIGHT);
+    let reading = async move {
+        let mut buffer = vec![0; READ_BYTES];
+        while let Ok(length @ 1..) = from.read(&mut buffer).await {
+            sender.send((Instant::now() + by, buffer[..length].to_vec())).await?;
+        }
+        anyhow::Ok(())
+    };
+    let writing = async {
+        while let Some((due, bytes)) = receiver.recv().await {
+            sleep_until(due).await;
+            to.write_all(&bytes).await?;
+        }
+        Ok(to.shutdown().await?)
+    };
+    tokio::try_join!(reading, writing).map(drop)
 }
 
 struct Caller {
