@@ -4,6 +4,7 @@ mod aside;
 mod crashes;
 mod damage;
 mod fixture;
+mod growth;
 mod memory;
 mod model;
 mod rig;

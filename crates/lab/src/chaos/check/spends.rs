@@ -43,8 +43,21 @@ fn acceptance(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(boo
             && story.charge() > Some(index.base_fee);
         require(has_run || !is_charged, Promise::RightCharge, "a call that never ran was charged");
     }
+    let is_kept = story.charge() != Some(0) || !was_answered_in_calm(index, story);
+    require(is_kept, Promise::RightCharge, "it was refunded in full without a fault");
     // Every lane keeps asking until it has a ticket or its credit has expired.
     require(story.settled().is_some(), Promise::NoStrandedRefund, "it never got a ticket");
+}
+
+/// Whether nothing was wrong from the spend's first try until a whole answer came with its ticket (S5).
+fn was_answered_in_calm(index: &Index<'_>, story: &Story<'_>) -> bool {
+    let began = story.exchanges.iter().map(|it| it.span.from).min();
+    let is_paid =
+        |it: &Exchange| was_served(it) && it.answer == Answer::Whole && it.ticket.is_some();
+    let ended = story.exchanges.iter().find(|it| is_paid(it)).map(|it| it.span.to);
+    began
+        .zip(ended)
+        .is_some_and(|(from, to)| index.calms.iter().any(|it| it.from <= from && to <= it.to))
 }
 
 fn ticket(story: &Story<'_>, require: &mut impl FnMut(bool, Promise, &str)) {

@@ -181,6 +181,17 @@ fn the_charge_is_the_price_of_the_offer_that_ran() {
 }
 
 #[test]
+fn only_a_fault_makes_a_whole_answer_free() {
+    let free = |calm| {
+        let audit = Event::Audit(Totals { charged: 0, ..AUDIT });
+        broken(&[sound(ticket(0, 0)), vec![Event::Calm(calm), audit]].concat())
+    };
+    assert_eq!(free(between(9, 11)), [RightCharge]);
+    assert_eq!(free(between(9, 10)), []);
+    assert_eq!(free(between(11, 12)), []);
+}
+
+#[test]
 fn an_accepted_spend_is_known_until_it_expires() {
     assert_eq!(with([not_spent(9)]), []);
     assert_eq!(with([not_spent(25)]), [NeverForgotten]);
