@@ -19,7 +19,7 @@ any stall would then lose connections. One thread, 8,000 calls a second for thre
 | Served of 1,200, in the second after it | 294 and 429 | All but 4 and 9 |
 | p99 two seconds later | 4.0 and 3.8 s | 43 and 19 ms |
 
-The second thread made a call dearer: 353 to 366 µs of I/O against 292, at 3,000 a second. Each thread woke for fewer handshakes,
+The second thread made a call dearer: 353 to 366 µs of I/O against 292, at 3,000 a second, though the load tool had changed too. Each thread woke for fewer handshakes,
 with colder tables. Dealing connections in runs won back about a tenth: 296 to 329 µs in runs of 8 or 32, against 340 and 353. A
 third run without them cost 283, but the machine was saturated and everything came in bursts.
 
@@ -44,10 +44,10 @@ try io_uring, which would save only that. The way to pay less is to send less of
 
 | | Before | After | nginx |
 |---|---|---|---|
-| µs an event, 500 streams at 100 a second | As nginx, by the row below | 5.9 to 7.3 | 18.7 to 20.0 |
-| µs an event, 6,000 streams at 3 a second, which are never gathered | Level with nginx | 22.2 to 26.7 | 20.1 to 24.6 |
+| µs an event, 500 streams at 100 a second | 17.1 to 20.0 | 5.9 to 7.3 | 18.7 to 20.0 |
+| µs an event, 6,000 streams at 3 a second, which are never gathered | Not run | 22.2 to 26.7 | 20.1 to 24.6 |
 | `chat.toml` at 400 a second, µs a call in all | 3,090 and 4,015 | 1,837 and 1,850 | |
-| One cell of real machines, the same workload | 2,700 | 874 | |
+| Real machines, with the other roles' gains included | 2,700, at 360 a second a gateway | 874, at 890 | |
 
 Gathering alone left as much time in verifying as in relaying. At a few hundred calls a second no proof waited for another, so that a
 lone caller would never wait. A gateway that is busy with streams has no lone caller, and now waits: batches went from 1 or 2
@@ -77,6 +77,13 @@ A call is two reads and three writes, and the writes are half of the I/O time. T
 
 Not built: sending the claim while the proof is still being verified. That would hide the batch behind the round trip and allow far larger
 batches. But a gateway that died in between would leave a claim with a false proof, and the sweep would refund it in full.
+
+## Floods
+
+We left the batching policy alone. It already shrinks a batch as proofs get dearer, and [the verifier](verifier.md) is cheapest under a flood
+at the 16 to 32 proofs that result. With 10% false proofs, three searches held 5,977, 7,095 and 8,463 honest calls a second, against
+12,851, 11,723 and 8,964 without. The machine's noise ended the searches, so the first pair's 47% and the last one's 94% both mean little.
+No honest call failed.
 
 ## Three faults that only real load showed
 
