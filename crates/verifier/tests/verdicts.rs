@@ -131,6 +131,16 @@ fn errors_that_cancel_without_weights_are_both_caught() {
         for _ in 0..100 {
             assert_eq!(verify(&verifier, &[&first, &second]), [Err(Rejection::False); 2]);
         }
+        // Among valid proofs they are found by derived tests, at every two places of a set.
+        let (verifier, good) =
+            (Verifier::with_engine(forger.verifying_key(), engine), valid(&forger, &mut rng));
+        for (a, b) in (0..8).flat_map(|a| (0..a).map(move |b| (a, b))) {
+            let (mut cases, mut expected) = ([&good; 16], [Ok(()); 16]);
+            for (place, case) in [(a, &first), (b, &second)] {
+                (cases[place], expected[place]) = (case, Err(Rejection::False));
+            }
+            assert_eq!(verify(&verifier, &cases), expected, "{engine:?}");
+        }
     }
 }
 
