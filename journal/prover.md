@@ -69,4 +69,33 @@ Folding each list with random weights needs about 20 pairings. What costs is the
 it cannot be dropped: a test adds a point of small order to one entry, and every pairing equation still holds.
 Another test makes the leak concrete: with one entry changed, spends that receive a transfer fail and all others pass.
 
-Later measurements and changes are in [Speed against `baseline`](speed-against-baseline.md).
+The next measurements are in [Speed against `baseline`](speed-against-baseline.md).
+
+## Without IFMA, again
+
+We had kept the prover off the AVX2 lanes because they lost on Zen 5. But Zen 5 has IFMA, and a much faster scalar multiplier than the processors that
+need this path. On Zen 3 the lanes took 206 ms for 30,000 points of G1 against blst's 253, and were 4% slower in G2.
+
+Each step below is old against new at the same time on one core of Zen 5, by CPU time. Taking turns had been too noisy to judge the split scalars by.
+
+| Step | IFMA | AVX2 | blst |
+|---|---:|---:|---:|
+| Inverting in Fp2 through norms, and tidying a sum every 64 rounds | 0 | -4% | -2% |
+| Longer pieces, so that fewer sums are stored and loaded again | -5% | -11% | -3% |
+| Scalars split by the endomorphism, which we had turned down | -7% | -10% | -5% |
+| A row fetches its next points straight after its addition | 0 | 0 | -5% |
+
+The last step showed in the AVX2 lanes only on Zen 3, at about 3%. The split doubles the points in memory, and costs about 8 ms when the key is loaded.
+
+| Idle Zen 3, medians of three runs, ms | Before | After |
+|---|---:|---:|
+| Cold proof, one core | 394 to 412 | 301 to 308 |
+| The same on blst alone | 394 to 412 | 360 to 364 |
+| Cold proof, eight cores | 67 to 80 | 59 to 70 |
+| Loading the key, one core | 34 | 42 to 44 |
+
+So 300 ms is still missed there, by up to 3%. These did not help:
+
+- 512 or 256 pieces at a time, to fit Zen 3's smaller cache: 305 to 317 ms.
+- Arithmetic by value in the affine addition, to save copies: nothing in the lanes, and 12% slower on blst.
+- Inline sums and differences in the Fourier transform: under 2%.

@@ -23,6 +23,7 @@ already generic for the circuit's sake, so it runs on lanes unchanged. A table o
 instruction is then a constant-time look-up. That is why the table went back to 4 bits, which costs the portable path about 2 µs.
 
 So the aim is met only in batches, and only with IFMA: 19 µs each for two, 10 for four, 5.6 for eight. Without IFMA it is about 37.
+[A later look](verifier-small-batches.md#signing) found little more to gain in small batches.
 
 ## Constant time
 

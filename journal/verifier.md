@@ -15,7 +15,7 @@ We counted field multiplications first, and did not build the alternatives in th
   fails on some points outside the subgroup, but only by making a coordinate zero for good, which we refuse.
 - **Weights share the doublings of the check in G1.** A 128-bit weight by the usual endomorphism method
   costs about 890 multiplications. Ours costs about 550, as 36 digits from a set of twelve.
-  `randomizer.rs` shows that the `2^129` weights all differ.
+  Those gave `2^129` weights. [Small batches](verifier-small-batches.md) replaced them with 24 digits from a set of 48.
 - **No batched subgroup checks.** The cofactor of G1 has the factor 3, so a random combination catches a
   bad point only two times in three, and would need 81 rounds.
 - **Projective Miller loops.** Affine ones save a sixth of each step but need 68 inversions in a row.
@@ -60,6 +60,7 @@ are lanes, and gets the last part of each failing set by division. In simulation
 
 The price is that every proof needs its weight, so a batch that is all false costs more than before. A
 moving average of failures decides whether to try a batch whole first, since under a flood that try is wasted.
+This search was [replaced in its turn](floods.md).
 
 ## AVX2 lanes
 
@@ -77,7 +78,8 @@ compiler spilled. A lone proof was slower in these lanes than on blst (1,200 aga
 We also expected the prover to gain, and it did not: 306 ms at best against 313, and worse beside a busy
 neighbour. Its sums load a point for every six multiplications, so they stay on blst too.
 
-Every AVX2 figure here is from Zen 5 with IFMA switched off. We have not measured a processor that lacks it.
+Every AVX2 figure here is from Zen 5 with IFMA switched off. On Zen 3, which lacks it, a batch of 28 later took 283 in these lanes
+against 458 on blst, and a lone proof 1,460 against 1,180 to 1,220. [The prover](prover.md) has since moved to these lanes.
 
 ## Where it stands against `baseline`
 
