@@ -6,7 +6,7 @@ use super::io::Io;
 use crate::limits::{
     MAX_HELD_REPLIES, MAX_OPEN_RECORDS, NARROW_SEARCH, SEALED_SEARCHES_PER_SECOND,
 };
-use crate::{Question, Storage, Tick};
+use crate::{Question, Storage, Tag, Tick};
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -19,7 +19,13 @@ pub(super) struct Admission {
 
 impl Admission {
     /// New work is refused long before settling is, because a refused claim costs only a retry.
-    pub fn admits<S: Storage>(&mut self, io: &Io<S>, shard: ShardId, question: &Question) -> bool {
+    pub fn admits<S: Storage>(
+        &mut self,
+        io: &Io<S>,
+        shard: ShardId,
+        tag: Tag,
+        question: &Question,
+    ) -> bool {
         let (span, full) = match question {
             Question::Prepare { .. } | Question::Accept { .. } => {
                 return io.held() < 2 * MAX_HELD_REPLIES;
@@ -32,7 +38,7 @@ impl Admission {
             ),
             Question::LookUp(epochs) => (epochs.end().saturating_sub(*epochs.start()), false),
         };
-        !full && (span <= NARROW_SEARCH || self.admits_search(io, shard, question))
+        !full && (span <= NARROW_SEARCH || self.admits_search(io, shard, tag, question))
     }
 
     /// S6. Each sealed epoch in a search costs a disk read, on the thread that serves everyone.
@@ -40,9 +46,11 @@ impl Admission {
         &mut self,
         io: &Io<S>,
         shard: ShardId,
+        tag: Tag,
         question: &Question,
     ) -> bool {
         const SAVED_UP: Tick = 2_000;
+        const RANKS: Tick = 10;
         let epochs = question.epochs();
         let filed = io.storage.filed(shard);
         let files = filed.iter().filter(|(e, filed)| epochs.contains(e) && filed.sealed.count > 0);
@@ -50,7 +58,11 @@ impl Admission {
         if files <= NARROW_SEARCH.into() {
             return true;
         }
-        let admitted = self.searched_until <= (io.now + SAVED_UP) * 1_000;
+        // A search is wasted unless a majority makes it, and replicas that each took the first to come
+        // would seldom agree. So half of what is saved up is kept for ever rarer tags, which they share.
+        let rank = RANKS.min(tag.leading_zeros().into());
+        let allowed = SAVED_UP / 2 + SAVED_UP / 2 * rank / RANKS;
+        let admitted = self.searched_until <= (io.now + allowed) * 1_000;
         if admitted {
             let cost = files * 1_000_000 / SEALED_SEARCHES_PER_SECOND;
             self.searched_until = self.searched_until.max(io.now * 1_000) + cost;

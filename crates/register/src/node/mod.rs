@@ -212,7 +212,7 @@ impl<S: Storage> Node<S> {
         let io = &mut self.io;
         let (view, answer) = match self.replicas.get_mut(&slot.shard) {
             Some(replica) if replica.role == Role::Voting => {
-                let admitted = self.admission.admits(io, slot.shard, question);
+                let admitted = self.admission.admits(io, slot.shard, tag, question);
                 let answer =
                     if admitted { replica.ask(io, slot.key, tag, question)? } else { Answer::Busy };
                 (replica.view.view_number, answer)

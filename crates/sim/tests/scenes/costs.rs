@@ -5,8 +5,9 @@ use quietmeter_register::limits::{
     HEAD_START_MARGIN, HEARTBEAT, MAX_HEAD_START, MAX_HELD_REPLIES, PAGE_RECORDS, PULL_IDLE,
     SEALED_SEARCHES_PER_SECOND,
 };
-use quietmeter_register::{Answer, Effect, Outcome, Output, Question, Request, Tick};
+use quietmeter_register::{Answer, Effect, Outcome, Output, Question, Request, Tag, Tick};
 use quietmeter_shardmap::NodeId;
+use quietmeter_sim::Dice;
 
 use crate::stage::{A, Pid, Stage, accept, charged, proof, slot, terms};
 
@@ -255,4 +256,30 @@ fn searches_of_many_sealed_epochs_are_limited_and_others_are_not() {
 
     stage.now += 100;
     assert_ne!(stage.ask(0, 0, Question::LookUp(1..=EPOCHS)).answer, Answer::Busy);
+}
+
+#[test]
+fn replicas_that_are_asked_for_far_too_many_searches_choose_the_same_ones() {
+    const EPOCHS: u32 = 20;
+    const SECONDS: u64 = 20;
+    let (mut stage, mut dice) = (Stage::new(3, 0), Dice::new(1));
+    (1..=EPOCHS).for_each(|epoch| file(&mut stage, &ALL, epoch.into()..(epoch + 1).into(), epoch));
+    for pid in ALL {
+        (0..500).for_each(|_| stage.node(pid).storage().seal_one());
+    }
+    let mut useful_reads = 0;
+    for step in 0..SECONDS * 1_000 * 5 {
+        stage.now += Tick::from(step % 5 == 0);
+        let random = dice.seed();
+        let tag = Tag::from_le_bytes(*random.first_chunk().unwrap());
+        // Searches of one width would keep the replicas in step.
+        let (first, width) = (usize::from(random[8]) % 3, EPOCHS - u32::from(random[9]) % 15);
+        let mut admits =
+            |pid| stage.ask(pid, tag, Question::LookUp(1..=width)).answer != Answer::Busy;
+        if admits(first) & admits((first + 1) % 3) {
+            useful_reads += 2 * u64::from(width);
+        }
+    }
+    let allowed = 3 * (SECONDS + 2) * SEALED_SEARCHES_PER_SECOND;
+    assert!((allowed * 2 / 3..=allowed).contains(&useful_reads), "{useful_reads} of {allowed}");
 }
