@@ -54,8 +54,8 @@ const CLOSE_ENOUGH: f64 = 1.12;
 const RETREATS: usize = 3;
 /// A thread that keeps time waits milliseconds for its turn if it wakes and finds no core free.
 const PROVER_THREADS: usize = 1;
-/// A run has a lane for each call that arrives in this time, or more than it has sockets.
-const LANES_COVER: Duration = Duration::from_secs(3);
+/// A run has a wallet for each call that arrives in this time, whatever its workload says.
+const WALLETS_COVER: Duration = Duration::from_secs(3);
 const MOST_EXTRA_WALLETS: usize = 50_000;
 /// Funding stops this long before `--start-at`, to let the last deposits reach a root.
 const FUNDED_BEFORE: Duration = Duration::from_secs(8);
@@ -187,11 +187,8 @@ impl Args {
         if let Some(cluster) = &own {
             self.fault.check(cluster, length)?;
         }
-        let lanes = rate.map_or(0, |rate| (rate * LANES_COVER.as_secs_f64()) as usize);
         let funding = Funding {
-            least: lanes
-                .min(Sockets::share(1).in_all.saturating_add(lanes / 10))
-                .clamp(threads, MOST_EXTRA_WALLETS.max(threads)),
+            least: rate.map_or(0, least_wallets).max(threads),
             until: self.start_at.map(|start| start - FUNDED_BEFORE),
             file: self.keep_wallets.clone(),
         };
@@ -237,6 +234,14 @@ impl Args {
         let fault = struck.and_then(|second| Effect::new(&measurement.tally, second));
         Ok(Report { peak_per_s, fault, ..Report::new(&measurement) })
     }
+}
+
+/// Calls hold their lanes while servers are slow, and a run that has none left is void. No more can
+/// be held than there are sockets, besides the calls that are being made ready or checked.
+fn least_wallets(rate: f64) -> usize {
+    let arriving = (rate * WALLETS_COVER.as_secs_f64()) as usize;
+    let held = Sockets::share(1).in_all.saturating_add(arriving / 10);
+    arriving.min(held).min(MOST_EXTRA_WALLETS)
 }
 
 /// Returns how long ago `start` was.
