@@ -60,7 +60,8 @@ impl<T> Batches<T> {
             && self.jobs.front().is_some_and(|&(_, oldest)| now > oldest + QUEUE_TIME);
         (self.jobs.len() < self.capacity && !is_late).then(|| {
             self.jobs.push_back((job, now));
-            self.jobs.len() == 1 || self.is_full()
+            // Each proof beyond those expected brings the start forward.
+            self.jobs.len() == 1 || self.due() <= Some(now)
         })
     }
 
@@ -162,6 +163,13 @@ mod tests {
             queue.push((), now, true);
             assert_eq!(queue.due() > Some(now + VERIFIED_WITHIN / 2), waits);
         }
+    }
+
+    #[test]
+    fn a_burst_of_dear_proofs_wakes_a_verifier_once_it_would_take_all_the_time() {
+        let (mut queue, now) = steady(MICROSECOND * 700, MICROSECOND * 1300);
+        let woken_at = (2..).find(|_| queue.push((), now, false) == Some(true));
+        assert_eq!(woken_at, Some(6));
     }
 
     #[test]
