@@ -80,10 +80,16 @@ batches. But a gateway that died in between would leave a claim with a false pro
 
 ## Floods
 
-We left the batching policy alone. It already shrinks a batch as proofs get dearer, and [the verifier](verifier.md) is cheapest under a flood
+A flood has no batching policy of its own. The usual one shrinks a batch as proofs get dearer, and [the verifier](verifier.md) is cheapest under a flood
 at the 16 to 32 proofs that result. With 10% false proofs, three searches held 5,977, 7,095 and 8,463 honest calls a second, against
 12,851, 11,723 and 8,964 without. The machine's noise ended the searches, so the first pair's 47% and the last one's 94% both mean little.
 No honest call failed.
+
+**Without IFMA the aim of one half is missed.** Eight cores of a quiet EPYC held 1,318, 710 and 616 honest calls a second, against 4,297,
+4,491 and 3,584. The limit on p99 ended those searches with most cores idle: finding a false proof takes several slow steps, which its
+batch waits for. We suspected that bursts overfilled batches, and now wake the verifier as soon as a burst has used up a batch's time.
+That keeps the rule that `batches.rs` states, and did not help: at 2,000 a second on a crowded machine with IFMA off, p99 was 37 to 42 ms
+against 36 to 42, and a call cost 1,380 to 1,446 µs against 1,301 to 1,354. Releasing honest proofs as the search clears them is untried.
 
 ## Three faults that only real load showed
 
