@@ -18,6 +18,7 @@ use crate::journal::Journal;
 use crate::limits::{MAX_UNSYNCED_BYTES, PAGE_BYTES};
 use crate::pages::Label;
 use crate::recover::{Recovered, recover};
+use crate::search::{Findings, Search};
 use crate::shelf::Shelf;
 use crate::state::Change;
 use crate::syncer::Syncer;
@@ -33,6 +34,7 @@ pub struct Disk {
     aside: Aside,
     imports: BTreeMap<ShardId, Import>,
     salvaged: Option<String>,
+    findings: Option<Findings>,
 }
 
 /// Figures for metrics. Gathering them walks every shard and epoch.
@@ -77,7 +79,7 @@ impl Disk {
         let aside = Aside::start(kept, &upkeep, wake)?;
         damage.into_iter().for_each(|damage| upkeep.report(&journal, damage));
         upkeep.compact_next(journal.state());
-        Ok(Self { journal, upkeep, aside, imports: BTreeMap::new(), salvaged })
+        Ok(Self { journal, upkeep, aside, imports: BTreeMap::new(), salvaged, findings: None })
     }
 
     /// Why this start may have lost synced writes. Every shard's [`Progress`] was then reset, so the
@@ -143,20 +145,15 @@ impl Disk {
     }
 
     /// A [`find`](Storage::find) costs one read for each sealed epoch in its range, and blocks for
-    /// them all. If there are any, this returns those reads, to be run on another thread first.
-    pub fn warm_up(
-        &self,
-        slot: Slot,
-        epochs: RangeInclusive<Epoch>,
-    ) -> Option<impl FnOnce() + Send + use<>> {
-        let sealed: Vec<_> =
-            self.shelves(slot.shard, epochs).filter_map(|shelf| shelf.sealed).collect();
-        let directory = (!sealed.is_empty()).then(|| self.upkeep.site.directory.clone())?;
-        Some(move || {
-            for sealed in sealed {
-                let _found_again_by_find = sealed.get(&*directory, slot.key);
-            }
-        })
+    /// them all. This returns those reads, to be made on another thread.
+    pub fn search(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> Search {
+        let files = self.shelves(slot.shard, epochs).filter_map(|shelf| shelf.sealed).collect();
+        Search { directory: self.upkeep.site.directory.clone(), key: slot.key, files }
+    }
+
+    /// Spares [`find`](Storage::find) the reads of one of this disk's searches, until the next call.
+    pub fn rely_on(&mut self, findings: Option<Findings>) {
+        self.findings = findings;
     }
 
     pub fn usage(&self) -> Usage {
@@ -302,10 +299,17 @@ impl Storage for Disk {
         // Each filter is a cache miss. Asked for in one tight loop, they are waited for together.
         let sections = shelves.clone().flat_map(|shelf| &shelf.sections);
         std::hint::black_box(sections.fold(0, |words, section| words ^ section.touch_filter(key)));
+        let (directory, findings) = (self.directory(), self.findings.as_ref());
         let found =
-            shelves.find_map(|shelf| shelf.find_in_files(self.directory(), key).transpose());
+            shelves.find_map(|shelf| shelf.find_in_files(directory, key, findings).transpose());
         drop(shelves);
         self.noting(found.transpose())
+    }
+
+    fn sealed_reads(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> u64 {
+        let files = self.shelves(slot.shard, epochs).filter_map(|shelf| shelf.sealed.as_ref());
+        let known = files.map(|sealed| self.findings.as_ref()?.of(sealed, slot.key));
+        known.take_while(|known| known.flatten().is_none()).filter(Option::is_none).count() as u64
     }
 
     fn filed(&self, shard: ShardId) -> Vec<(Epoch, Filed)> {

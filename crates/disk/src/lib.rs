@@ -28,6 +28,7 @@ mod plan;
 mod recover;
 mod sealed;
 mod sealed_page;
+mod search;
 mod shelf;
 mod state;
 mod syncer;
@@ -39,6 +40,7 @@ pub use config::Config;
 pub use disk::{Disk, Usage};
 pub use error::{Fatal, OpenError};
 pub use files::{Directory, File, FileKind, FileName, LockedDirectory};
+pub use search::{Findings, Search};
 
 /// Numbers the commits of one [`Disk`], from 1. Zero is durable from the start.
 pub type Seq = u64;

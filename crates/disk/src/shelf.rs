@@ -13,6 +13,7 @@ use crate::memtable::{Entry, Memtable};
 use crate::merge::Union;
 use crate::pages::Label;
 use crate::sealed::Sealed;
+use crate::search::Findings;
 use crate::table::Section;
 
 /// Each settlement is in exactly one of the four places, which go from newest to oldest.
@@ -69,6 +70,7 @@ impl Shelf {
         &self,
         directory: &dyn Directory,
         key: Key,
+        findings: Option<&Findings>,
     ) -> Result<Option<Settlement>, Damage> {
         // Newest first, since a key that is asked for again is most often a recent one.
         for section in self.sections.iter().rev().filter(|section| section.may_hold(key)) {
@@ -76,7 +78,9 @@ impl Shelf {
                 return Ok(Some(settlement));
             }
         }
-        self.sealed.as_ref().map_or(Ok(None), |sealed| sealed.get(directory, key))
+        let Some(sealed) = &self.sealed else { return Ok(None) };
+        let known = findings.and_then(|findings| findings.of(sealed, key));
+        known.map_or_else(|| sealed.get(directory, key), Ok)
     }
 
     /// Reads only the tables that overlap `arrivals`, so its cost follows what the asker missed.

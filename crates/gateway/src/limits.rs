@@ -85,8 +85,11 @@ pub const QUEUE_TIME: Duration = Duration::from_millis(250);
 
 /// Unpaid requests that wait for the store or the ledger, so that they cannot crowd out paid ones.
 pub const UNPAID_IN_FLIGHT: usize = 1024;
-/// Look-ups of more than two epochs, each second (S6).
-pub const WIDE_LOOK_UPS: u32 = 50;
+/// Those of them that are look-ups of more than two epochs, which may wait longer (S6).
+pub const WIDE_IN_FLIGHT: usize = UNPAID_IN_FLIGHT / 2;
+/// The epochs that such look-ups span, each second, and the most that one of them counts as.
+pub const LOOK_UP_EPOCHS: u32 = 20_000;
+pub const WIDEST_LOOK_UP: u32 = 400;
 /// Requests to the backend on free routes, each second.
 pub const FREE_CALLS: u32 = 200;
 /// Tiles kept in memory, at 10 KiB each.

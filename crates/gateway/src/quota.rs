@@ -63,11 +63,16 @@ impl Rate {
     }
 
     pub fn allows(&self, now: Instant) -> bool {
+        self.allows_many(now, 1)
+    }
+
+    /// Room for one is room for all, or a stream of small requests would keep out every large one.
+    pub fn allows_many(&self, now: Instant, events: u32) -> bool {
         let mut busy_until = self.busy_until.lock();
-        let after = now.max(*busy_until) + self.gap;
-        let allowed = after <= now + Duration::from_secs(1);
+        let from = now.max(*busy_until);
+        let allowed = from + self.gap <= now + Duration::from_secs(1);
         if allowed {
-            *busy_until = after;
+            *busy_until = from + self.gap * events;
         }
         allowed
     }
@@ -92,5 +97,13 @@ mod tests {
         let allowed = |at: Instant| (0..100).filter(|_| rate.allows(at)).count();
         assert_eq!(allowed(start), 10);
         assert_eq!(allowed(start + Duration::from_millis(300)), 3);
+    }
+
+    #[test]
+    fn a_rate_counts_each_request_by_its_size() {
+        for (size, expected) in [(4, 250), (100, 10), (5000, 1)] {
+            let (rate, now) = (Rate::per_second(1000), Instant::now());
+            assert_eq!((0..1000).filter(|_| rate.allows_many(now, size)).count(), expected);
+        }
     }
 }

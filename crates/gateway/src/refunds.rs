@@ -11,7 +11,7 @@ use quietmeter_protocol::{Claim, DeploymentId, Epoch, Nullifier, Refund, RefundT
 use quietmeter_store_client::{Claimed, Haste, LookUp, StoreClient};
 
 use crate::limits;
-use crate::quota::{Quota, Rate};
+use crate::quota::{Quota, Rate, Share};
 use crate::refusal::Refusal;
 use crate::signer::Signer;
 use crate::stats::Stats;
@@ -21,14 +21,16 @@ pub struct Refunds {
     deployment: DeploymentId,
     store: StoreClient,
     look_ups: Quota,
-    wide_look_ups: Rate,
+    wide_look_ups: Quota,
+    wide_epochs: Rate,
 }
 
 impl Refunds {
     pub fn new(key: RefundKey, deployment: DeploymentId, store: StoreClient) -> Self {
         let look_ups = Quota::new(limits::UNPAID_IN_FLIGHT);
-        let wide_look_ups = Rate::per_second(limits::WIDE_LOOK_UPS);
-        Self { key, deployment, store, look_ups, wide_look_ups }
+        let wide_look_ups = Quota::new(limits::WIDE_IN_FLIGHT);
+        let wide_epochs = Rate::per_second(limits::LOOK_UP_EPOCHS);
+        Self { key, deployment, store, look_ups, wide_look_ups, wide_epochs }
     }
 
     /// Only ever given refunds that the store has decided: of two tickets, a caller would pick one.
@@ -50,15 +52,21 @@ impl Refunds {
         nullifier: Nullifier,
         epochs: RangeInclusive<Epoch>,
     ) -> Result<Option<RefundTicket>, Refusal> {
-        if epochs.end() - epochs.start() > 1 && !self.wide_look_ups.allows(Instant::now()) {
-            return Err(Refusal::new(Code::RateLimited, "too many look-ups of many epochs"));
-        }
+        let span = (epochs.end() - epochs.start()).saturating_add(1);
+        let _wide_room = (span > 2).then(|| self.admit_wide(span)).transpose()?;
         let _room = self.look_ups.one().ok_or_else(Refusal::overloaded)?;
         match self.store.look_up(nullifier, epochs).await? {
             LookUp::NotFound => Ok(None),
             LookUp::InProgress => Err(Refusal::in_progress()),
             LookUp::Settled(refund) => Ok(Some(self.sign(&refund))),
         }
+    }
+
+    fn admit_wide(&self, span: Epoch) -> Result<Share<'_>, Refusal> {
+        let cost = span.min(limits::WIDEST_LOOK_UP);
+        let room = self.wide_look_ups.one();
+        room.filter(|_| self.wide_epochs.allows_many(Instant::now(), cost))
+            .ok_or_else(|| Refusal::new(Code::RateLimited, "too many look-ups of many epochs"))
     }
 
     /// A final `refusal` tells the caller that nothing was spent, so it is given only once the store

@@ -22,7 +22,7 @@ pub use message::{
     Answer, Fetch, Fetched, PROTOCOL_VERSION, PeerMessage, Question, Reply, Request, ShardAudit,
     Summary, Tag, Trust,
 };
-pub use node::{Barrier, Caller, Node, Output};
+pub use node::{Barrier, Caller, Node, Output, room_for};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Record, Settlement, Terms};
 pub use storage::{Damaged, Filed, Page, Progress, Pruned, Saved, Storage};

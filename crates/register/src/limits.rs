@@ -44,7 +44,7 @@ pub const MAX_OPEN_RECORDS: usize = 2_000_000;
 /// Replies that wait for a sync, past which new claims are refused. At twice as many, all is refused.
 pub const MAX_HELD_REPLIES: usize = 32_768;
 /// A search of more epochs than this spends the node's allowance of sealed files, which is given
-/// here for each second. Two seconds' worth can be saved up.
+/// here for each second. Two seconds' worth can be saved up. Files that another thread has read are free.
 pub const NARROW_SEARCH: u32 = 3;
 pub const SEALED_SEARCHES_PER_SECOND: u64 = 2_000;
 

@@ -120,6 +120,13 @@ pub trait Storage {
         epochs: RangeInclusive<Epoch>,
     ) -> Result<Option<Settlement>, Damaged>;
 
+    /// The most sealed files that such a [`find`](Self::find) would have to read.
+    fn sealed_reads(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> u64 {
+        let filed = self.filed(slot.shard);
+        let files = filed.iter().filter(|(e, filed)| epochs.contains(e) && filed.sealed.count > 0);
+        files.count() as u64
+    }
+
     /// Each epoch that holds a settlement, ascending, without reading the disk.
     fn filed(&self, shard: ShardId) -> Vec<(Epoch, Filed)>;
 

@@ -14,8 +14,8 @@ mod limits;
 mod metrics;
 mod owner;
 mod restarts;
+mod searches;
 mod serving;
-mod warming;
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -31,9 +31,29 @@ pub const SYNC_LAG: Duration = Duration::from_millis(1500);
 
 /// A search of more epochs than this has its reads made by another thread.
 pub const WIDE_SEARCH: u32 = 3;
-/// How many such searches may wait. Look-ups cost their sender nothing, so they are refused first.
-pub const WAITING_CLAIMS: usize = 1024;
-pub const WAITING_LOOK_UPS: usize = 256;
+
+/// Of one queue of such searches.
+pub struct SearchLimits {
+    pub threads: u32,
+    /// The time that they may spend reading, in percent of one thread's.
+    pub percent: u32,
+    /// Searches that wait, and their sealed files.
+    pub waiting: u64,
+    pub files: u64,
+}
+
+/// A full queue of either kind is about a second of cold reads.
+pub const CLAIM_SEARCHES: SearchLimits =
+    SearchLimits { threads: 4, percent: 400, waiting: 2048, files: 32_768 };
+/// Look-ups cost their sender nothing, so they leave most of even a single core to paid calls.
+pub const LOOK_UP_SEARCHES: SearchLimits =
+    SearchLimits { threads: 1, percent: 25, waiting: 512, files: 8192 };
+/// For how long a share of time can be saved up.
+pub const SAVED_UP_READING: Duration = Duration::from_millis(500);
+/// Finished searches that the serving thread answers before it turns to other requests.
+pub const SEARCHES_IN_A_ROW: usize = 32;
+/// A search that has not begun by then is refused, while its asker still waits for an answer.
+pub const SEARCH_WAIT: Duration = Duration::from_secs(1);
 
 /// How often the disk's gauges are brought up to date.
 pub const USAGE_INTERVAL: Duration = Duration::from_secs(2);

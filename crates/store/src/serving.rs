@@ -17,10 +17,12 @@ use tokio_util::sync::CancellationToken;
 use crate::callers::{Callers, Heard};
 use crate::commits::Commits;
 use crate::ledger::Ledger;
-use crate::limits::{DRAIN, PEER_TURN, STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES};
+use crate::limits::{
+    DRAIN, PEER_TURN, SEARCHES_IN_A_ROW, STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES,
+};
 use crate::metrics::{Metrics, record_usage};
 use crate::restarts::Restarts;
-use crate::warming::{Admission, Warming};
+use crate::searches::{Admission, Searched, Searches};
 
 /// Why a life ended.
 pub enum End {
@@ -44,7 +46,7 @@ pub struct Serving {
     clock: Clock,
     ledger: Ledger,
     callers: Callers,
-    warming: Warming,
+    searches: Searches,
     peers: Mesh<PeerMessage>,
     /// Peers' messages that wait until this cycle's votes have left.
     from_peers: VecDeque<(NodeId, PeerMessage)>,
@@ -70,7 +72,7 @@ impl Serving {
             callers: Callers::accept(listener, credentials.clone(), ledger.maps.clone()),
             peers: Mesh::new(credentials),
             ledger,
-            warming: Warming::default(),
+            searches: Searches::new(),
             from_peers: VecDeque::new(),
             commits: Commits::new(),
             outputs: Vec::new(),
@@ -100,9 +102,7 @@ impl Serving {
                 () = &mut stopping, if stop_by.is_none() => stop_by = Some(Instant::now() + DRAIN),
                 Ok(()) = self.ledger.maps.changed() => self.on_map(),
                 Ok(()) = self.ledger.epochs.changed() => self.on_epoch(),
-                Some((caller, request)) = self.warming.next() => {
-                    self.node.on_request(self.clock.tick_at(Instant::now()), caller, request);
-                }
+                searched = self.searches.next() => self.on_searched(searched),
                 () = disk_news.notified() => {}
                 () = self.callers.wait(), if stop_by.is_none() => {}
                 () = self.peers.wait() => {}
@@ -160,6 +160,22 @@ impl Serving {
         self.node.storage().seal_below(epoch.saturating_sub(1));
     }
 
+    /// Takes the other finished searches too, so that their votes share a sync.
+    fn on_searched(&mut self, first: Searched) {
+        let tick = self.clock.tick_at(Instant::now());
+        let others = std::iter::from_fn(|| self.searches.try_next()).take(SEARCHES_IN_A_ROW);
+        for Searched { caller, outcome } in std::iter::once(first).chain(others) {
+            match outcome {
+                Ok((request, findings)) => {
+                    self.node.storage().rely_on(Some(findings));
+                    self.node.on_request(tick, caller, request);
+                }
+                Err(refusal) => self.callers.reply(caller, &refusal),
+            }
+        }
+        self.node.storage().rely_on(None);
+    }
+
     fn hear_callers(&mut self, now: Instant) {
         let overloaded = self.callers.is_swamped(now)
             || self.node.storage().is_backlogged()
@@ -173,7 +189,7 @@ impl Serving {
             match heard {
                 Heard::Request(caller, request) => {
                     requests += 1;
-                    match self.warming.admit(self.node.storage(), caller, request) {
+                    match self.searches.admit(self.node.storage(), caller, request) {
                         Admission::Now(request) => self.node.on_request(tick, caller, request),
                         Admission::Later => {}
                         Admission::Refused(reply) => self.callers.reply(caller, &reply),

@@ -149,6 +149,8 @@ fn seal(dir: &Path, shards: u32) -> Result<()> {
     let waits = driver.look_up(1, 0..usage.sealed_records, SAMPLES)?;
     let bytes = (measure::bytes_read()? - read) / waits.len();
     println!("cold look-ups: {}, {bytes} bytes read each", percentiles(&waits));
+    let waits = driver.look_up(1, 0..usage.sealed_records, SAMPLES)?;
+    println!("warm look-ups: {}", percentiles(&waits));
 
     let (scratch, shard) = (tempfile::tempdir_in(dir)?, ShardId(0));
     let mut peer = Driver::open(Config::new(scratch.path()), shards, 0)?;

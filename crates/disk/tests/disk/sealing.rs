@@ -37,6 +37,33 @@ fn a_sealed_record_takes_at_most_64_bytes_no_memory_and_one_read() {
 }
 
 #[test]
+fn findings_spare_only_the_reads_that_were_made() {
+    let memory = Memory::default();
+    let mut rig = Rig::open(&memory, small());
+    (1..=9).for_each(|epoch| rig.fill(epoch, [epoch.into()]));
+    rig.seal_below(10);
+    let slot = |number| Slot { shard: SHARD, key: record(number, 1).0 };
+    let find = |rig: &mut Rig, number| {
+        let (bound, before) = (rig.disk.sealed_reads(slot(number), 0..=99), memory.inside().reads);
+        let found = rig.disk.find(slot(number), 0..=99).unwrap();
+        let reads = memory.inside().reads - before;
+        assert!(reads <= bound);
+        (found, reads, bound)
+    };
+
+    rig.disk.rely_on(Some(rig.disk.search(slot(4), 0..=99).run()));
+    assert_eq!(find(&mut rig, 4), (Some(record(4, 4).1), 0, 0));
+    assert_eq!(find(&mut rig, 5), (Some(record(5, 5).1), 5, 9), "another key");
+
+    rig.disk.rely_on(Some(rig.disk.search(slot(77), 3..=99).run()));
+    assert_eq!(find(&mut rig, 77), (None, 2, 2), "epochs that were not searched");
+    rig.fill(6, [77]);
+    assert_eq!(find(&mut rig, 77).0, Some(record(77, 6).1), "a settlement that came since");
+    rig.seal_below(11);
+    assert_eq!(find(&mut rig, 77), (Some(record(77, 6).1), 1, 3), "a file that was sealed again");
+}
+
+#[test]
 fn sealing_erases_the_order_of_arrival() {
     let sealed = |numbers: Vec<u64>| {
         let memory = Memory::default();

@@ -1,12 +1,10 @@
 //! What a node refuses when it has too much to do.
 
-use quietmeter_shardmap::ShardId;
-
 use super::io::Io;
 use crate::limits::{
     MAX_HELD_REPLIES, MAX_OPEN_RECORDS, NARROW_SEARCH, SEALED_SEARCHES_PER_SECOND,
 };
-use crate::{Question, Storage, Tag, Tick};
+use crate::{Question, Slot, Storage, Tag, Tick};
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -22,7 +20,7 @@ impl Admission {
     pub fn admits<S: Storage>(
         &mut self,
         io: &Io<S>,
-        shard: ShardId,
+        slot: Slot,
         tag: Tag,
         question: &Question,
     ) -> bool {
@@ -38,35 +36,36 @@ impl Admission {
             ),
             Question::LookUp(epochs) => (epochs.end().saturating_sub(*epochs.start()), false),
         };
-        !full && (span <= NARROW_SEARCH || self.admits_search(io, shard, tag, question))
+        !full && (span <= NARROW_SEARCH || self.admits_search(io, slot, tag, question))
     }
 
-    /// S6. Each sealed epoch in a search costs a disk read, on the thread that serves everyone.
+    /// S6. Bounds the sealed files that are read on the thread that serves everyone.
     fn admits_search<S: Storage>(
         &mut self,
         io: &Io<S>,
-        shard: ShardId,
+        slot: Slot,
         tag: Tag,
         question: &Question,
     ) -> bool {
         const SAVED_UP: Tick = 2_000;
-        const RANKS: Tick = 10;
-        let epochs = question.epochs();
-        let filed = io.storage.filed(shard);
-        let files = filed.iter().filter(|(e, filed)| epochs.contains(e) && filed.sealed.count > 0);
-        let files = files.count() as u64;
+        let files = io.storage.sealed_reads(slot, question.epochs());
         if files <= NARROW_SEARCH.into() {
             return true;
         }
-        // A search is wasted unless a majority makes it, and replicas that each took the first to come
-        // would seldom agree. So half of what is saved up is kept for ever rarer tags, which they share.
-        let rank = RANKS.min(tag.leading_zeros().into());
-        let allowed = SAVED_UP / 2 + SAVED_UP / 2 * rank / RANKS;
-        let admitted = self.searched_until <= (io.now + allowed) * 1_000;
+        let admitted = self.searched_until <= (io.now + room_for(tag, SAVED_UP)) * 1_000;
         if admitted {
             let cost = files * 1_000_000 / SEALED_SEARCHES_PER_SECOND;
             self.searched_until = self.searched_until.max(io.now * 1_000) + cost;
         }
         admitted
     }
+}
+
+/// How much of a node's `whole` room for searches a question with this tag may fill.
+///
+/// A search is wasted unless a majority makes it, and replicas that each took the first to come would
+/// seldom agree. So half of the room is kept for ever rarer tags, which they share.
+pub fn room_for(tag: Tag, whole: u64) -> u64 {
+    const RANKS: u64 = 10;
+    whole / 2 + whole / 2 * RANKS.min(tag.leading_zeros().into()) / RANKS
 }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap};
 
 use self::admission::Admission;
+pub use self::admission::room_for;
 use self::io::{Asker, Io};
 use self::membership::Identity;
 use self::replica::{Replica, Role};
@@ -212,7 +213,7 @@ impl<S: Storage> Node<S> {
         let io = &mut self.io;
         let (view, answer) = match self.replicas.get_mut(&slot.shard) {
             Some(replica) if replica.role == Role::Voting => {
-                let admitted = self.admission.admits(io, slot.shard, tag, question);
+                let admitted = self.admission.admits(io, slot, tag, question);
                 let answer =
                     if admitted { replica.ask(io, slot.key, tag, question)? } else { Answer::Busy };
                 (replica.view.view_number, answer)

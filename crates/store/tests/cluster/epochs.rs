@@ -18,7 +18,7 @@ async fn epoch(cluster: &Cluster) -> Epoch {
     cluster.ledger.head().await.unwrap().epoch
 }
 
-fn sealed_files(dir: &Path) -> Vec<PathBuf> {
+pub fn sealed_files(dir: &Path) -> Vec<PathBuf> {
     let files = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
     files.filter(|path| path.extension().is_some_and(|kind| kind == "sealed")).collect()
 }

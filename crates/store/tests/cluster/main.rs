@@ -4,4 +4,5 @@ mod calls;
 mod epochs;
 mod moves;
 mod returns;
+mod searches;
 mod support;
