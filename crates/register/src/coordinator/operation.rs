@@ -110,6 +110,10 @@ impl Operation {
         self.purpose == Purpose::Settle
     }
 
+    fn deadline(&self) -> Tick {
+        if self.is_settling() { SETTLE_DEADLINE } else { DEADLINE }
+    }
+
     pub fn awaits(&self, node: NodeId) -> bool {
         self.poll.seats().contains(&(node, Vote::Awaited))
     }
@@ -165,7 +169,7 @@ impl Operation {
 
     pub fn on_due(&mut self, wire: &mut Wire) -> Next {
         let age = wire.now - self.begun;
-        if age >= if self.is_settling() { SETTLE_DEADLINE } else { DEADLINE } {
+        if age >= self.deadline() {
             return self.fail(wire, Unavailable::NoMajority);
         }
         if let Some(job) = self.job.take_if(|_| age >= SETTLE_PATIENCE) {
@@ -333,7 +337,9 @@ impl Operation {
 
     fn back_off(&mut self, wire: &mut Wire) -> Next {
         let window = (wire.now - self.asked_at + 2).min(RESEND) << self.setbacks.min(8);
-        self.due = wire.now + 1 + wire.draw() % window.min(2 * RESEND);
+        // To sleep past the deadline would refuse a caller whom a majority is ready to answer.
+        let left = (self.begun + self.deadline()).saturating_sub(wire.now);
+        self.due = wire.now + 1 + wire.draw() % window.min(2 * RESEND).min(left / 2 + 1);
         Next::Wait
     }
 

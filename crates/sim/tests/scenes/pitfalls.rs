@@ -1,9 +1,11 @@
 //! Schedules under which a plausible reading of the rules goes wrong. Each leads the production nodes
 //! up to the fatal step, and sees them refuse it.
 
+use std::collections::VecDeque;
+
 use quietmeter_protocol::Money;
-use quietmeter_register::limits::LEASE;
-use quietmeter_register::{Answer, Question, Request};
+use quietmeter_register::limits::{DEADLINE, LEASE};
+use quietmeter_register::{Answer, Effect, Outcome, Question, Record, Reply, Request};
 use quietmeter_shardmap::{Command, NodeId};
 
 use crate::stage::{A, B, SHARD, Stage, accept, charged, prepare, proof, slot, terms};
@@ -241,5 +243,39 @@ fn rot_that_is_found_during_a_rebuild_is_made_good_only_by_the_very_same_settlem
         stage.talk(&[x, Y, Z], 10_000);
         assert_eq!([stage.votes(x), stage.votes(Y)], [third_has_all; 2]);
         assert_eq!(stage.holds(x, slot(1)).is_some(), third_has_all);
+    }
+}
+
+#[test]
+fn a_recovery_that_is_outbid_does_not_back_off_past_its_deadline() {
+    let mut stage = Stage::new(3, 0);
+    for _ in 0..200 {
+        let (mut gateway, mut now, mut effects) = (stage.coordinator(), 0, VecDeque::new());
+        gateway.look_up(now, 0, slot(0), 0..=9);
+        let outcome = loop {
+            effects.extend(gateway.effects());
+            let Some(effect) = effects.pop_front() else {
+                now = gateway.next_tick().unwrap().max(now);
+                gateway.tick(now);
+                continue;
+            };
+            let (to, tag, question) = match effect {
+                Effect::Done { outcome, .. } => break outcome,
+                Effect::Send { to, request: Request::Ask { tag, question, .. }, .. } => {
+                    (to, tag, question)
+                }
+                Effect::Send { .. } => continue,
+            };
+            let answer = match question {
+                _ if now >= DEADLINE * 4 / 5 => Answer::Decided(charged(proof(A))),
+                Question::Prepare { ballot, .. } => Answer::Outbid(ballot),
+                _ => {
+                    Answer::Open { record: Record::claim(None, A, proof(A)).into(), running: false }
+                }
+            };
+            now += 20;
+            gateway.on_reply(now, to, Reply { tag, view: 1, answer });
+        };
+        assert!(matches!(outcome, Outcome::Settled(_)), "{outcome:?} at {now}");
     }
 }
