@@ -142,14 +142,24 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     }
 
     let end = Instant::now() + args.duration;
+    let healed = CancellationToken::new();
     let striking = async {
+        let _on_return = healed.drop_guard_ref();
         let Some(faults) = &mut faults else {
             tokio::time::sleep_until(end).await;
             return until_at_rest(&operator).await;
         };
         faults.run(&history, &watch, end).await
     };
-    let (struck, paid) = tokio::join!(striking, pay_honestly(&mut wallet, end, &history));
+    let paying = async {
+        pay_honestly(&mut wallet, end, &history).await?;
+        // The last faults can outlast `end` by most of a lifetime, and unused credit rightly expires.
+        while !healed.is_cancelled() {
+            pay_honestly(&mut wallet, Instant::now() + 3 * GAP, &history).await?;
+        }
+        anyhow::Ok(())
+    };
+    let (struck, paid) = tokio::join!(striking, paying);
     let calm = history.now();
     stop.cancel();
     let finishing = async {
