@@ -190,8 +190,19 @@ async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer() -> Result
     let last_epoch = forgotten.balance().await?.last_epoch.unwrap();
 
     let wallet = testbed.wallet("sleeper", "1").await?;
-    let spend = wallet.sign(&Request::post(CHAT, chat("uncollected"))?).await?;
-    let ticket = testbed.settle(&testbed.gateways()[0], &spend, &chat("uncollected")).await?;
+    let (spend, ticket) = eventually("a signed spend arrives in time", async || {
+        let spend = wallet.sign(&Request::post(CHAT, chat("uncollected"))?).await?;
+        match testbed.settle(&testbed.gateways()[0], &spend, &chat("uncollected")).await {
+            Ok(ticket) => Ok(Some((spend, ticket))),
+            // A spend lasts two epochs (C8), and on a slow machine proving it can take as long.
+            Err(cause) => {
+                let is_late = testbed.head().await?.epoch > spend.claim.epoch + 1;
+                assert!(is_late && cause.to_string().contains("stale_root"), "{cause}");
+                wallet.cancel().await.map(|_| None).map_err(Into::into)
+            }
+        }
+    })
+    .await?;
     until_epoch(spend.claim.epoch + 5).await?;
     assert!(sleeper.run(&["balance"]).await?.contains("expires 20"));
     let charge = spend.claim.reserve.nanos() - ticket.refund.amount.nanos();
