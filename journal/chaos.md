@@ -148,3 +148,70 @@ under the first table, these are not shown by a chaos run:
 | `store_faults.rs` takes an answer whose ticket comes later (75f2af5) | Sound: docs/gateway.md allows it. It counts as a refusal, so the tests that allow none are as strict. The ticket must still come, and a second answer now fails |
 | Two wallets' look-ups may start at different floors | A real difference, which the threat model states. The exception was wider than that, and was [narrowed](privacy-checks.md#comparing-two-wallets) |
 | The soak judges record counts by their mean | The median was [wrong in both directions](soak.md). The next default run, beside the third hour, passed this and failed on p99 |
+
+## Version 0.2.0: cells, distance and load
+
+The changes since 0.1.0 were read by someone who wrote none of them, and the list of promises was read against the manual again.
+
+| New promise | Source | Checked by |
+|---|---|---|
+| Any gateway serves any spend, whatever its cell | docs/routing.md | Lanes pick gateways at random. `--stores 6` or more makes several cells |
+| Holding back a question costs no answer | docs/store.md | `--distance`. The simulator sends at once, so it is blind to this |
+| A call keeps its charge, though heartbeats now wait | S5 | A whole answer in a calm stretch must not be free. Calm stretches are shorter than a lease, so long calls are still left to other tests |
+| Gathered events and signatures arrive whole | docs/gateway.md | `--lanes 6000`, about 4,000 calls a second. No metric shows that gathering began, and its 50 ms are not judged |
+| Every format of 0.1.0 is read, and its clusters keep one cell | CHANGELOG.md | `tests/upgrade` |
+| An old gateway cannot misplace nullifiers | [Sectors](sectors.md#old-clusters) | `tests/upgrade` |
+| A detour gets past a frozen gateway | docs/routing.md | `tests/outside/nginx/run`, which passed 12 times of 12 beside the last runs below |
+
+Among twelve store nodes, most pairs share no shard, so an ambush now picks nodes that do. With the bug "a replica votes before
+it has caught up" put in, both three-minute runs of that shape failed, with 32 and 7 violations.
+
+**The reading** found nothing that loses data or gives a wrong answer. The verifier's weights take 48^24 values, and a proof is in at most
+31 tests, which gives 2^-129. No fault test, simulator or model had been loosened, nor had the soak and the rollout test by
+their new load. One gap: the disk's crash tests replace a log at 1,500 bytes, so none reached the new growth between syncs. `growth.rs` does.
+
+### What failed
+
+**Renewals starved each other.** The first run with 6,000 lanes let the real wallet's credit expire. I first suspected the busy
+machine. But in healthy stretches no ordinary call was refused, while 43 of about 40,000 renewals won in 3.7 s. Past its allowance of sealed
+reads each replica took the first searches to come, and two seldom took the same. Now they choose by the question's tag. In a scene,
+that raised the useful reads from 22% to 86% of the allowance. My first scene passed without the fix, because searches of one width keep replicas in step.
+
+That was not enough. The same run then kept the wallet, but 98 spends were refused until they expired. I took that for a limit, wrongly:
+[wide searches](wide-searches.md) tells how it was removed. Both causes were in 0.1.0 too.
+
+**A back-off outlasted its deadline.** Seed 26770 of the simulator refused a claim with a majority up. It had tied with a rival beside a dead
+replica, was outbid in recovery, and drew a wait that ended after its 3 s. The code was old, and the seed had only begun to lead
+there. A wait now takes at most half of the time that is left.
+
+**The lab let its own wallet expire.** In a run with twelve store nodes the last faults went on for 52 s after `--duration`. The wallet had
+stopped calling by then, and its credit lasts a minute. The test was wrong. Now the wallet calls until the faults end, and
+a second reader agreed that this is stricter.
+
+### All runs
+
+Release builds on a busy machine. *The six* are the seeds of the earlier hours. *The wide three* last ten minutes each:
+`--seed 7 --stores 12 --distance 40ms`, `--seed 8 --replicas 5 --stores 12 --distance 25ms` and `--seed 9 --stores 6 --distance 40ms`.
+*The heavy one* is `--seed 12 --stores 6 --distance 40ms --lanes 6000 --duration 2m`.
+
+| Commit | Run | Faults | Spends | First sent in an outage | Replays | Violations |
+|---|---|---|---|---|---|---|
+| 963adcf, with the new options | Seed 11, twelve nodes, 3 min | 46 | 15,315 | 1,016 | 13,782 | 0 |
+| | The upgrade | | 23,482 | | 32,483 | 0 |
+| | The heavy one | 26 | 236,388 | 28,358 | 236,405 | 1,164: the wallet expired, which ended the run with calls under way |
+| cae47a0 | The heavy one | 26 | 274,821 | 28,764 | 363,644 | 99: the stranded spends, and so the audit |
+| c1eab06 | The six | 748 | 308,056 | 12,422 | 209,987 | 0 |
+| | The wide three | 364 | 145,088 | 6,352 | 107,839 | 1: the idle wallet |
+| | The upgrade | | 22,889 | | 31,832 | 0 |
+| | `sim --seeds 0..100000` | | 3,325,132 | | | 1: seed 26770 |
+| **d4771e1** | The six | 735 | 309,477 | 12,132 | 212,085 | 0 |
+| | The wide three | 348 | 138,912 | 5,878 | 103,518 | 0 |
+| | The heavy one | 22 | 253,407 | 17,570 | 316,665 | 0 |
+| | The upgrade | | 22,332 | | 31,373 | 0 |
+| | `sim --seeds 0..100000`, history `da72a84c86d49208` | | 3,324,836 | | | 0 |
+
+`planted` caught all 30 bugs on c1eab06 and on d4771e1. The last heavy run got through four faults fewer in its two minutes, on a busier machine.
+The run in [wide searches](wide-searches.md#results) had all 26.
+
+The upgrade replaces the 15 servers of a cluster that 0.1.0 founded, one by one. It deals no other fault meanwhile, and no run went back
+to the old build. An old gateway among cells logs only that the ledger's connections close, and not why.
