@@ -24,7 +24,8 @@ pub const IDLE_TIME: Duration = Duration::from_secs(75);
 pub const SAFE_IDLE_TIME: Duration = Duration::from_secs(1);
 /// A peer that takes no bytes for this long is gone.
 pub const WRITE_TIME: Duration = Duration::from_secs(60);
-/// How long a refused caller may go on sending before the connection closes under it.
+/// How long a refused caller may go on sending before the connection closes under it. One past the
+/// limit of connections has as long to begin its request.
 pub const LINGER_TIME: Duration = Duration::from_secs(2);
 pub const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// The backend's longest silence, which is also how long the official SDKs wait.

@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
@@ -157,8 +157,13 @@ impl Worker {
         if let Some(socket) = Box::pin(self.open(socket)).await {
             let mut caller = Caller::new(Wire::new(socket));
             if is_excess {
+                // A client that reads a reply before it has asked reports a broken connection.
+                let has_asked =
+                    caller.wire.fill(Instant::now() + limits::LINGER_TIME).await.is_ok();
                 caller.turn_away();
-                Refusal::overloaded().send(&self.context.gateway, &mut caller).await;
+                if has_asked {
+                    Refusal::overloaded().send(&self.context.gateway, &mut caller).await;
+                }
             }
             while caller.keep_alive && self.idle.wait(&mut caller.wire).await {
                 caller.keep_alive &= !self.idle.draining.is_cancelled();

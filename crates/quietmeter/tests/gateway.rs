@@ -121,8 +121,11 @@ async fn a_gateway_out_of_connections_refuses_before_it_claims() -> Result<()> {
     let address = testbed.process("gateway-0").node.address.to_string();
     let crowd =
         try_join_all((0..600 / 4).map(|_| tokio::net::TcpStream::connect(&address))).await?;
+    let mut silent = tokio::net::TcpStream::connect(&address).await?;
     let reply = fetch::pay(&format!("{gateway}{CHAT}"), &spend, &body).await?;
     assert_eq!(fetch::refusal(&reply), Some(Code::Overloaded));
+    let unasked = tokio::io::AsyncReadExt::read(&mut silent, &mut [0]).await?;
+    assert_eq!(unasked, 0, "a refusal that comes before its request breaks HTTP clients");
     assert_eq!((testbed.all_runs().await?, testbed.operator.audit().await?.open_claims), (0, 0));
     drop(crowd);
     testbed.settle(&gateway, &spend, &body).await?;
