@@ -161,6 +161,7 @@ impl Worker {
                 let has_asked =
                     caller.wire.fill(Instant::now() + limits::LINGER_TIME).await.is_ok();
                 caller.turn_away();
+                caller.keep_alive = false;
                 if has_asked {
                     Refusal::overloaded().send(&self.context.gateway, &mut caller).await;
                 }

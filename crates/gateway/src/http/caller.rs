@@ -69,7 +69,7 @@ impl Caller {
 
     /// The next reply goes out without a request having been read, and is the last.
     pub fn turn_away(&mut self) {
-        (self.body, self.keep_alive) = (Body::UntilClose, false);
+        self.body = Body::UntilClose;
     }
 
     /// Resolves when the caller has left.
