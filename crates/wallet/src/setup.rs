@@ -44,12 +44,15 @@ impl Wallet {
 
         let secret = WalletSecret::random();
         let identity = Identity { secret, deployment, id, refund_key, route, created };
+        // Without this head, the next gateway's could be older than the tree that the wallet starts at.
+        let head = Some(heads::to_hex(window.newest()));
         blocking(move || {
             files.prepare()?;
             let _lock = files.lock()?;
             check_vacant(&files)?;
             files.write(Name::ProvingKey, |_| key)?;
-            StateFile::new(files.clone()).create(State::new(&identity.created))?;
+            StateFile::new(files.clone())
+                .create(State { head, ..State::new(&identity.created) })?;
             identity.save(&files)
         })
         .await?;

@@ -83,6 +83,22 @@ async fn behind_one_url_a_tile_may_come_from_a_gateway_that_lags_the_heads() -> 
     pay(&wallet, "just after a root").await.map(drop)
 }
 
+#[tokio::test]
+async fn a_new_wallet_may_next_ask_a_gateway_that_lags_its_first_head() -> Result<()> {
+    let testbed = one_region().await;
+    let gateway = &testbed.gateways()[0];
+    let heads = async || quietmeter::fetch::get(&format!("{gateway}{HEADS_PATH}")).await;
+    let old = heads().await?.into_body();
+    wallet_via(&testbed, "earlier", &[gateway]).await?;
+    assert_ne!(heads().await?.into_body(), old);
+
+    let balancer = Relay::to(gateway).await?;
+    let wallet = Wallet::init(&testbed.scratch("w"), Setup::new([&*balancer.url])).await?;
+    balancer.replace(HEADS_PATH, old.to_vec());
+    wallet.deposit_code().await?;
+    Ok(())
+}
+
 struct Nginx {
     url: String,
     directory: PathBuf,
