@@ -215,3 +215,17 @@ The run in [wide searches](wide-searches.md#results) had all 26.
 
 The upgrade replaces the 15 servers of a cluster that 0.1.0 founded, one by one. It deals no other fault meanwhile, and no run went back
 to the old build. An old gateway among cells logs only that the ledger's connections close, and not why.
+
+### Again on 90b0fb6
+
+After d4771e1 a gateway past its limit of connections began to wait for a request before it refuses. Someone who wrote none of
+the code read that fix and the two changed tests, and found them sound. These runs went side by side, once each.
+
+| Run | Faults | Spends | First sent in an outage | Replays | Violations |
+|---|---|---|---|---|---|
+| The six | 759 | 315,410 | 13,057 | 216,118 | 0 |
+| Seed 7 of the wide three | 129 | 46,202 | 1,938 | 35,498 | 0 |
+| The heavy one | 22 | 262,828 | 24,714 | 322,064 | 0 |
+
+No run aims at that limit, so the fix itself rests on its test in `gateway.rs`. The store's code had not changed, so the simulator
+and `planted` were not repeated. Nor were seeds 8 and 9, or the upgrade.
