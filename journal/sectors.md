@@ -4,7 +4,8 @@
 
 A call cost 197 µs with 6 gateways and 24 store nodes, and 413 µs with 48 and 204. p99 went from 25 ms to 107
 ([the runs](full-size.md)). A gateway's batch of about 25 calls makes 50 claims, and over 204 nodes nearly each of those is a socket
-write of its own, and so is each grant. A write costs [a dozen times what a message does](store-cost.md).
+write of its own, and so is each grant. A write costs [a dozen times what a message does](store-cost.md). I took that for
+the whole cause. The last sections say how much of it was.
 
 ## Options
 
@@ -58,3 +59,41 @@ that no gateway can miss, since two gateways that disagree would each accept the
 | The deployment's version | Old wallets would refuse a new cluster, though nothing changes for them |
 | A field at the end of the shard map | The decoder ignores trailing bytes, so an old gateway would read the map and misplace every nullifier |
 | **The upper half of the map's horizon, widened to 64 bits** | Old maps are the same bytes, and an old build fails to decode a new one |
+
+## What it gained, and the diagnosis that was mostly wrong
+
+I expected the full cluster to cost what the small one does. It did not.
+
+| Run at 48 gateways and 204 store nodes | µs a call | p99 beyond the round trip, ms |
+|---|---|---|
+| 0.1.0, two-core store machines, eight gateways in every region | 413 | 107 |
+| Midway, by sector | 312 | 119, with one gateway stuck |
+| Midway, at random, on the same cluster | 346 | 153 |
+| Final, by sector, two runs of five minutes | 316, 306 | 47, 40 |
+| Final, at random, on the same cluster | 341 | 70 |
+
+So sectors are worth about 30 µs and 25 ms, and more than halve a store node's packets. I had blamed fan-out for 216 µs. Part of that gap
+was closed by [holding back the nearer replica's questions](store-cycle.md), which helps random routing too. Most of it was never fan-out.
+
+What showed this was a yardstick that I should have had from the start: the CPU of each thread, beside work that cannot depend on the
+cluster's size. The simulated backend cost 26 µs a call in the small cluster and 39 in the large one, on the same build. Verifying rose
+with it, gateway by gateway: 71 µs where the backend cost 25, and 133 where it cost 50. A bare echo through the tunnels had a p99 of 11 ms.
+The large cluster crowds its own hosts, and its tunnels use twice the product's CPU.
+
+The rest of the gain came from [the verifier](verifier-small-batches.md), the store's cycle and the machines' shape. A store node costs 59 µs a call
+on two cores and 48 on one, since a wake-up across virtual cores is dear. The two builds in turn on one small cluster, on busy hosts:
+
+| | µs a call | p99, ms |
+|---|---|---|
+| 0.1.0 | 263, 259, 264 | 48, 60, 76 |
+| 0.2.0 | 230, 234, 232 | 66, 56, 57 |
+
+## What the large runs found
+
+- **A stuck gateway.** One on a slow host lost 225,000 calls at its limit of connections. We put it down to [a starved signer](busy-gateway.md),
+  found separately, and it did not recur after that fix.
+- **A new wallet failed** on one of 48 machines, because its second gateway lagged its first by one root. It had kept the tree it began at, but not that head.
+- **A spoilt fault run.** I began the plan late, so the heal came after the load had ended. Its audit showed $0.0029 more than the load's tickets, out of
+  $14,967, which is about five calls. I take them to be repeats that TCP delivered after the heal, when the load had already asked for their
+  tickets and left. I did not confirm that. No claim stayed open, and no answer was wrong.
+- **A lost half-size run.** Its load began before the gateways listened.
