@@ -1,6 +1,7 @@
 # Speed against `baseline`
 
-[The performance page](../docs/performance.md) has the figures that came out of this. Here is what was tried on the way.
+[The performance page](../docs/performance.md) has the current figures. Here is what was tried on the way to 0.1.0. The last section
+compares 0.2.0.
 
 We wanted an idle machine with IFMA and did not get one. The 8-core Zen 5 machines shared their hosts with the full-size
 load test, and one cold proof took anything from 121 to 290 ms there. The idle 32-core machine was a Zen 3 without IFMA.
@@ -106,3 +107,23 @@ servers' own eight cores. So they show that the load collapses there, and leave 
 
 Four runs with 204 store nodes on one machine, two of them with new TLS connections, were all void, beside other work. So the cost of
 new connections at real fan-out is unmeasured. At this commit all 29 planted bugs were still caught.
+
+## 0.2.0
+
+The steps are in the entries on [small batches](verifier-small-batches.md), [floods](floods.md), [a busy gateway](busy-gateway.md),
+[the store's cycle](store-cycle.md) and [sectors](sectors.md). On one Zen 5 machine with IFMA, on a busy host, each build's own `bench` in turn:
+
+| | Paid a second | µs a call |
+|---|---|---|
+| `baseline`, kept | 720, 703, 571 | 2,171, 2,067, 2,518 |
+| 0.2.0, kept | 11,621, 11,719, 11,812 | 230, 230, 249 |
+| 0.1.0, new TLS, on another machine | 2,894, 3,459, 2,825 | 526, 456, 502 |
+| 0.2.0, new TLS, on that one | 5,136, 5,831, 6,458 | 433, 400, 352 |
+| 0.2.0, kept, on a third | 10,208, 12,825, 11,138 | 222, 215, 219 |
+| The same with 10% false proofs, honest calls only | 9,668, 9,761, 10,493 | 361, 348, 288 |
+
+Much of each gain is a higher rate, which the old builds could not reach within the latency limit. In an earlier, busier hour `baseline` gave
+3,747, 3,472 and 5,854 µs, against 391, 319 and 538.
+
+At first 0.2.0 looked slower than the 143 to 167 µs that 0.1.0 had once shown. Only running them in turn told the host from the code. So the
+last round timed a cold proof on each machine beside the bench, and the manual sorts its rows by that.
