@@ -229,3 +229,16 @@ the code read that fix and the two changed tests, and found them sound. These ru
 
 No run aims at that limit, so the fix itself rests on its test in `gateway.rs`. The store's code had not changed, so the simulator
 and `planted` were not repeated. Nor were seeds 8 and 9, or the upgrade.
+
+### Again on 732f2e2
+
+The last fix has a new wallet save the head that it was made at. Someone who wrote none of the code found it right, and repeated the same runs, once each.
+
+| Run | Faults | Spends | First sent in an outage | Replays | Violations |
+|---|---|---|---|---|---|
+| The six | 759 | 318,248 | 12,915 | 215,437 | 0 |
+| Seed 7 of the wide three | 129 | 45,485 | 1,709 | 35,123 | 0 |
+| The heavy one | 26 | 311,181 | 26,183 | 382,562 | 0 |
+
+Each run makes its wallet before the faults begin, so the fix itself rests on its test in `wallet/sectors.rs`. The same runs as above were left out.
+By the code, `repair` still drops that head. A gateway whose tree is older than the wallet itself can then fail a command, which spends nothing.
