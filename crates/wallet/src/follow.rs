@@ -11,6 +11,7 @@ use quietmeter_credit::tree::{Frontier, Progress, TileId, Tiles, Tracker, TreeEr
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::api::{PRICES_PATH, TILES_PATH};
 use quietmeter_protocol::{CHECKPOINT_ROOTS, Commitment, Head, Height};
+use tokio::time::sleep;
 
 use crate::deposits::{Code, Deposits, Rescan};
 use crate::error::{Error, Result};
@@ -160,11 +161,17 @@ impl Wallet {
         }
         let (began, mut found) = (Instant::now(), 0);
         loop {
+            let may_wait = began.elapsed() < limits::DEPOSIT_DELAY;
             let window = self.window().await?;
             // Read after the heads, so that it has every code that can be funded under them.
             let before = self.snapshot().await?;
-            // Another process may have got further meanwhile.
             let head = window.newest().head();
+            // A repaired wallet has no head to put beside a lagging gateway's, only the tree it began at.
+            if may_wait && head.size < self.identity.created.frontier.size() {
+                sleep(limits::DEPOSIT_MOMENT).await;
+                continue;
+            }
+            // Another process may have got further meanwhile.
             if before.deposits.head.is_some_and(|known| known != *head && known.may_follow(head)) {
                 continue;
             }

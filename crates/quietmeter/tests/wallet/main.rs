@@ -4,6 +4,7 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod faults;
+mod lag;
 mod library;
 mod old_copies;
 mod privacy;

@@ -7,11 +7,10 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures_util::future::try_join_all;
 use quietmeter::local::{Shape, Signal};
 use quietmeter_protocol::Sector;
-use quietmeter_protocol::api::{Code, HEADS_PATH, TILES_PATH};
+use quietmeter_protocol::api::{Code, HEADS_PATH};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
-use super::relay::{Act, Relay};
 use super::*;
 
 const GATEWAYS: usize = 3;
@@ -68,35 +67,6 @@ async fn a_url_with_a_sector_leads_each_spend_to_its_gateway_or_past_it() -> Res
     testbed.process("gateway-1").kill();
     pay_until_one_is_for(1, &wallet).await?;
     assert_books_balance(&testbed, &wallet).await
-}
-
-#[tokio::test]
-async fn behind_one_url_a_tile_may_come_from_a_gateway_that_lags_the_heads() -> Result<()> {
-    let testbed = one_region().await;
-    let balancer = Relay::to(&testbed.gateways()[0]).await?;
-    let wallet = wallet_via(&testbed, "w", &[&balancer.url]).await?;
-    let lag = r#"{"error": {"code": "root_unknown", "message": "not yet", "retryable": true}}"#;
-    let mut lag = Some(Act::Reply(503, lag.into()));
-    balancer.rule(move |request| {
-        lag.take_if(|_| request.uri().path().starts_with(TILES_PATH)).unwrap_or(Act::Pass)
-    });
-    pay(&wallet, "just after a root").await.map(drop)
-}
-
-#[tokio::test]
-async fn a_new_wallet_may_next_ask_a_gateway_that_lags_its_first_head() -> Result<()> {
-    let testbed = one_region().await;
-    let gateway = &testbed.gateways()[0];
-    let heads = async || quietmeter::fetch::get(&format!("{gateway}{HEADS_PATH}")).await;
-    let old = heads().await?.into_body();
-    wallet_via(&testbed, "earlier", &[gateway]).await?;
-    assert_ne!(heads().await?.into_body(), old);
-
-    let balancer = Relay::to(gateway).await?;
-    let wallet = Wallet::init(&testbed.scratch("w"), Setup::new([&*balancer.url])).await?;
-    balancer.replace(HEADS_PATH, old.to_vec());
-    wallet.deposit_code().await?;
-    Ok(())
 }
 
 struct Nginx {
