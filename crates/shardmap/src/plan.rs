@@ -7,8 +7,9 @@ use crate::placement::{Regions, scatter};
 use crate::{Command, Duty, Liveness, NodeId, Shard, ShardId, ShardMap, Standing};
 
 /// The next moves, at most one a shard: off dead and draining nodes first, then across regions, then
-/// towards even loads. Seats go to nodes that hold neighbouring shards where they can. Call it again as they finish. [`ShardMap::apply`] checks the fault budget
-/// again, so a plan made from a stale map is harmless.
+/// towards even loads. Seats go to nodes that hold neighbouring shards where they can. Call it again
+/// as they finish. [`ShardMap::apply`] checks the fault budget again, so a plan made from a stale map
+/// is harmless.
 pub fn plan(map: &ShardMap, liveness: &Liveness) -> Vec<Command> {
     let mut planner = Planner::new(map, liveness);
     let outage = liveness.is_outage(map);
