@@ -18,9 +18,11 @@ mod searches;
 mod serving;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use quietmeter_disk::{Directory, LockedDirectory};
 use quietmeter_ledger_client::LedgerClient;
 use quietmeter_protocol::DeploymentId;
 use quietmeter_transport::{Credentials, Rest, Role};
@@ -50,6 +52,19 @@ pub async fn run(
     ready: watch::Sender<bool>,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
+    run_on(Arc::new(|directory| Arc::new(directory)), config, ready, shutdown).await
+}
+
+/// Stands between a node and its data directory, so that tests can watch and stall the device.
+pub type Mount = Arc<dyn Fn(LockedDirectory) -> Arc<dyn Directory> + Send + Sync>;
+
+/// As [`run`], with the log, tables and sealed files reached through `mount`.
+pub async fn run_on(
+    mount: Mount,
+    config: Config,
+    ready: watch::Sender<bool>,
+    shutdown: CancellationToken,
+) -> anyhow::Result<()> {
     let identity = config.credentials.identity();
     anyhow::ensure!(identity.role == Role::Store, "the certificate is {identity}'s, not a store's");
     // The thread must not outlive a caller that drops this future.
@@ -60,7 +75,7 @@ pub async fn run(
     let serve = move || {
         let rest = Rest::default();
         let runtime = rest.runtime().context("cannot start the store's runtime")?;
-        let lives = runtime.spawn(life::live_until_shutdown(config, rest, ready, shutdown));
+        let lives = runtime.spawn(life::live_until_shutdown(config, mount, rest, ready, shutdown));
         runtime.block_on(lives).context("the store node stopped on a bug")?
     };
     std::thread::Builder::new().name("store".into()).spawn(move || finished.send(serve()))?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use quietmeter_disk::{Disk, OpenError, Wake};
+use quietmeter_disk::{Disk, LockedDirectory, OpenError, Wake};
 use quietmeter_transport::Rest;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
@@ -13,10 +13,11 @@ use tokio_util::sync::CancellationToken;
 use crate::ledger::Ledger;
 use crate::restarts::Restarts;
 use crate::serving::{End, Serving};
-use crate::{Config, owner};
+use crate::{Config, Mount, owner};
 
 pub async fn live_until_shutdown(
     config: Config,
+    mount: Mount,
     rest: Rest,
     ready: watch::Sender<bool>,
     shutdown: CancellationToken,
@@ -38,7 +39,7 @@ pub async fn live_until_shutdown(
             resting.interrupt();
         });
         let starting = async {
-            let disk = open(&config, wake, has_served.then_some(&mut restarts)).await?;
+            let disk = open(&config, &mount, wake, has_served.then_some(&mut restarts)).await?;
             start(&config, &listener, disk, &mut restarts).await
         };
         let Some(serving) = shutdown.run_until_cancelled(starting).await else { return Ok(()) };
@@ -66,6 +67,7 @@ pub async fn live_until_shutdown(
 /// since it may be a wrong setting.
 async fn open(
     config: &Config,
+    mount: &Mount,
     wake: Wake,
     mut retries: Option<&mut Restarts>,
 ) -> anyhow::Result<Disk> {
@@ -76,8 +78,10 @@ async fn open(
         ..quietmeter_disk::Config::new(&config.data_dir)
     };
     loop {
-        let (settings, wake) = (settings.clone(), wake.clone());
-        let opened = tokio::task::spawn_blocking(move || Disk::open(settings, wake)).await?;
+        let (settings, mount, wake) = (settings.clone(), mount.clone(), wake.clone());
+        let open =
+            move || Disk::open_in(mount(LockedDirectory::open(&settings.dir)?), settings, wake);
+        let opened = tokio::task::spawn_blocking(open).await?;
         match (opened, &mut retries) {
             (Err(error @ OpenError::Io(_)), Some(retries)) => {
                 tracing::error!("{error}: trying again");

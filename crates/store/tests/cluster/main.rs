@@ -2,6 +2,7 @@
 
 mod calls;
 mod epochs;
+mod hangs;
 mod moves;
 mod returns;
 mod searches;

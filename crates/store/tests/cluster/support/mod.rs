@@ -1,6 +1,7 @@
 //! A ledger and store nodes in one process, on real sockets and real files.
 
 pub mod calls;
+pub mod device;
 mod distance;
 
 use std::net::TcpListener;
@@ -19,6 +20,8 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::device::Device;
+
 const HEAD_SEED: [u8; 32] = [1; 32];
 
 #[derive(Clone)]
@@ -32,6 +35,8 @@ pub struct Plan {
     pub scrub_interval: Duration,
     /// One for each region, from anywhere. With none there is a region for each replica, and no delay.
     pub round_trips: Vec<Duration>,
+    /// Puts each of the first stores on a [`Device`].
+    pub devices: bool,
 }
 
 impl Default for Plan {
@@ -46,6 +51,7 @@ impl Default for Plan {
             replace_after: day,
             scrub_interval: Duration::from_secs(1),
             round_trips: Vec::new(),
+            devices: false,
         }
     }
 }
@@ -91,6 +97,7 @@ impl Store {
 
 pub struct Cluster {
     pub stores: Vec<Store>,
+    pub devices: Vec<Device>,
     pub authority: Authority,
     /// With the operator's rights.
     pub ledger: LedgerClient,
@@ -138,6 +145,7 @@ impl Cluster {
         let maps = ledger.watch_map().await;
 
         let mut cluster = Self {
+            devices: stores.iter().filter(|_| plan.devices).map(|_| Device::default()).collect(),
             stores,
             authority,
             ledger,
@@ -178,7 +186,13 @@ impl Cluster {
     }
 
     pub fn start_store(&mut self, index: usize) {
-        self.stores[index].running = Some(Self::run(self.config(index)));
+        let config = self.config(index);
+        self.stores[index].running = Some(match self.devices.get(index) {
+            Some(device) => Running::spawn(|ready, shutdown| {
+                quietmeter_store::run_on(device.mount(), config, ready, shutdown)
+            }),
+            None => Self::run(config),
+        });
     }
 
     pub async fn stop_store(&mut self, index: usize) {
