@@ -18,7 +18,8 @@ use crate::journal::Journal;
 use crate::limits::{MAX_UNSYNCED_BYTES, PAGE_BYTES};
 use crate::pages::Label;
 use crate::recover::{Recovered, recover};
-use crate::search::{Findings, Search};
+use crate::sealed::Sealed;
+use crate::search::{Findings, Hits, Search};
 use crate::shelf::Shelf;
 use crate::state::Change;
 use crate::syncer::Syncer;
@@ -35,6 +36,7 @@ pub struct Disk {
     imports: BTreeMap<ShardId, Import>,
     salvaged: Option<String>,
     findings: Option<Findings>,
+    hits: Hits,
 }
 
 /// Figures for metrics. Gathering them walks every shard and epoch.
@@ -79,7 +81,8 @@ impl Disk {
         let aside = Aside::start(kept, &upkeep, wake)?;
         damage.into_iter().for_each(|damage| upkeep.report(&journal, damage));
         upkeep.compact_next(journal.state());
-        Ok(Self { journal, upkeep, aside, imports: BTreeMap::new(), salvaged, findings: None })
+        let (imports, findings, hits) = Default::default();
+        Ok(Self { journal, upkeep, aside, imports, salvaged, findings, hits })
     }
 
     /// Why this start may have lost synced writes. Every shard's [`Progress`] was then reset, so the
@@ -156,6 +159,12 @@ impl Disk {
         self.findings = findings;
     }
 
+    /// If one of this disk's searches found its key, spares later [`find`](Storage::find)s of that
+    /// key every sealed read, until many other keys have been remembered.
+    pub fn remember(&mut self, findings: &Findings) {
+        self.hits.note(findings);
+    }
+
     pub fn usage(&self) -> Usage {
         let mut usage = Usage { files_aside: self.aside.files() as u64, ..Usage::default() };
         let bytes = |pages: Range<u64>| (pages.end - pages.start) * PAGE_BYTES as u64;
@@ -199,6 +208,30 @@ impl Disk {
             .flatten()
     }
 
+    fn find_sealed<'a>(
+        &self,
+        shelves: impl Iterator<Item = &'a Shelf>,
+        slot: Slot,
+        epochs: &RangeInclusive<Epoch>,
+    ) -> Result<Option<Settlement>, Damage> {
+        let mut files = shelves.filter_map(|shelf| shelf.sealed.as_ref()).peekable();
+        if let Some(settlement) = files.peek().and_then(|_| self.recall(slot, epochs)) {
+            return Ok(Some(settlement));
+        }
+        let search = |sealed: &Sealed| {
+            let known = self.findings.as_ref().and_then(|findings| findings.of(sealed, slot.key));
+            known.map_or_else(|| sealed.get(self.directory(), slot.key), Ok).transpose()
+        };
+        files.find_map(search).transpose()
+    }
+
+    /// Only while the very file is still here. A replica that took a discarded settlement for filed
+    /// would not copy it again.
+    fn recall(&self, slot: Slot, epochs: &RangeInclusive<Epoch>) -> Option<Settlement> {
+        let (label, settlement) = self.hits.get(slot)?;
+        (epochs.contains(&label.epoch) && self.journal.state().holds(label)).then_some(settlement)
+    }
+
     fn noting<T>(&mut self, result: Result<T, Damage>) -> Result<T, Damaged> {
         result.map_err(|damage| self.upkeep.note(&self.journal, damage))
     }
@@ -240,6 +273,20 @@ impl Disk {
         }
         Ok(())
     }
+}
+
+/// Searches all but the sealed files.
+fn find_live<'a>(
+    mut shelves: impl Iterator<Item = &'a Shelf> + Clone,
+    key: Key,
+) -> Result<Option<Settlement>, Damage> {
+    if let Some(settlement) = shelves.clone().find_map(|shelf| shelf.find_in_memory(key)) {
+        return Ok(Some(settlement));
+    }
+    // Each filter is a cache miss. Asked for in one tight loop, they are waited for together.
+    let sections = shelves.clone().flat_map(|shelf| &shelf.sections);
+    std::hint::black_box(sections.fold(0, |words, section| words ^ section.touch_filter(key)));
+    shelves.find_map(|shelf| shelf.find_in_tables(key).transpose()).transpose()
 }
 
 impl Storage for Disk {
@@ -291,22 +338,24 @@ impl Storage for Disk {
         slot: Slot,
         epochs: RangeInclusive<Epoch>,
     ) -> Result<Option<Settlement>, Damaged> {
-        let Slot { shard, key } = slot;
-        let mut shelves = self.shelves(shard, epochs);
-        if let Some(settlement) = shelves.clone().find_map(|shelf| shelf.find_in_memory(key)) {
-            return Ok(Some(settlement));
-        }
-        // Each filter is a cache miss. Asked for in one tight loop, they are waited for together.
-        let sections = shelves.clone().flat_map(|shelf| &shelf.sections);
-        std::hint::black_box(sections.fold(0, |words, section| words ^ section.touch_filter(key)));
-        let (directory, findings) = (self.directory(), self.findings.as_ref());
-        let found =
-            shelves.find_map(|shelf| shelf.find_in_files(directory, key, findings).transpose());
-        drop(shelves);
-        self.noting(found.transpose())
+        let shelves = self.shelves(slot.shard, epochs.clone());
+        let found = match find_live(shelves.clone(), slot.key) {
+            Ok(None) => self.find_sealed(shelves, slot, &epochs),
+            found => {
+                drop(shelves);
+                found
+            }
+        };
+        self.noting(found)
     }
 
     fn sealed_reads(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> u64 {
+        // Damage to a table ends a `find` too.
+        if self.recall(slot, &epochs).is_some()
+            || !matches!(find_live(self.shelves(slot.shard, epochs.clone()), slot.key), Ok(None))
+        {
+            return 0;
+        }
         let files = self.shelves(slot.shard, epochs).filter_map(|shelf| shelf.sealed.as_ref());
         let known = files.map(|sealed| self.findings.as_ref()?.of(sealed, slot.key));
         known.take_while(|known| known.flatten().is_none()).filter(Option::is_none).count() as u64

@@ -30,6 +30,10 @@ pub(crate) const MAX_TABLE_RECORDS: u64 = 64_000_000;
 /// How full a sealed file's pages are on average. Fuller pages spill further, so reads get longer.
 pub(crate) const SEALED_FILL_PERCENT: u64 = 98;
 
+/// Settlements from sealed files that are kept in memory, at about 220 bytes each. To outrun them a
+/// caller needs that many spent tickets on one node, and a current proof for each.
+pub(crate) const MAX_HITS: usize = 65_536;
+
 /// One call that reads arrivals looks at no more records than this, or than its limit if higher.
 pub(crate) const MAX_RECORDS_SCANNED: usize = 16_384;
 

@@ -3,11 +3,13 @@
 //! A sealed file never changes, and one [`Disk`](crate::Disk) never uses a name twice. So what a file
 //! says of a key stays true, and a file that was sealed again meanwhile is simply read again.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use quietmeter_register::{Key, Settlement};
+use quietmeter_register::{Key, Settlement, Slot};
 
 use crate::files::Directory;
+use crate::limits::MAX_HITS;
 use crate::pages::Label;
 use crate::sealed::Sealed;
 
@@ -26,7 +28,21 @@ pub struct Findings {
     files: Vec<(Label, Option<Settlement>)>,
 }
 
+/// The last settlements that searches found, each with its file. A spent ticket can be proved again
+/// and sent for ever, at no cost. It never says that a key is absent, so no grant rests on it.
+#[derive(Default)]
+pub(crate) struct Hits {
+    found: BTreeMap<Slot, (Label, Settlement)>,
+    /// Oldest first.
+    order: VecDeque<Slot>,
+}
+
 impl Search {
+    /// The most reads that it will make.
+    pub fn reads(&self) -> u64 {
+        self.files.len() as u64
+    }
+
     /// Blocks for the reads. It stops at damage, which the node then meets for itself.
     pub fn run(self) -> Findings {
         let mut files = Vec::with_capacity(self.files.len());
@@ -47,5 +63,49 @@ impl Findings {
         let files = (self.key == key).then_some(&self.files)?;
         let at = files.binary_search_by(|(label, _)| sealed.label.cmp(label)).ok()?;
         Some(files[at].1)
+    }
+}
+
+impl Hits {
+    pub fn note(&mut self, findings: &Findings) {
+        let Some(&(label, Some(settlement))) = findings.files.last() else { return };
+        let slot = Slot { shard: label.shard, key: findings.key };
+        if self.found.insert(slot, (label, settlement)).is_some() {
+            return;
+        }
+        if self.order.len() == MAX_HITS
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.found.remove(&oldest);
+        }
+        self.order.push_back(slot);
+    }
+
+    pub fn get(&self, slot: Slot) -> Option<(Label, Settlement)> {
+        self.found.get(&slot).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_protocol::Money;
+    use quietmeter_shardmap::ShardId;
+
+    use super::*;
+    use crate::{FileKind, FileName};
+
+    #[test]
+    fn the_oldest_hit_makes_room() {
+        let (shard, file) = (ShardId(0), FileName { number: 1, kind: FileKind::Sealed });
+        let (label, money) = (Label { shard, epoch: 1, file }, Money::ZERO);
+        let found = Settlement { salt: 0, state: 0.into(), refund: money, charge: money, epoch: 1 };
+        let key = |number: usize| Key::from(*(number as u128).to_le_bytes().first_chunk().unwrap());
+        let mut hits = Hits::default();
+        for number in (0..=MAX_HITS).flat_map(|number| [number; 2]) {
+            hits.note(&Findings { key: key(number), files: vec![(label, Some(found))] });
+        }
+        assert_eq!((hits.found.len(), hits.order.len()), (MAX_HITS, MAX_HITS));
+        let is_kept = |number| hits.get(Slot { shard, key: key(number) }).is_some();
+        assert_eq!([0, 1, MAX_HITS].map(is_kept), [false, true, true]);
     }
 }

@@ -13,7 +13,6 @@ use crate::memtable::{Entry, Memtable};
 use crate::merge::Union;
 use crate::pages::Label;
 use crate::sealed::Sealed;
-use crate::search::Findings;
 use crate::table::Section;
 
 /// Each settlement is in exactly one of the four places, which go from newest to oldest.
@@ -66,21 +65,14 @@ impl Shelf {
         self.memtables().find_map(|memtable| memtable.get(key))
     }
 
-    pub fn find_in_files(
-        &self,
-        directory: &dyn Directory,
-        key: Key,
-        findings: Option<&Findings>,
-    ) -> Result<Option<Settlement>, Damage> {
+    pub fn find_in_tables(&self, key: Key) -> Result<Option<Settlement>, Damage> {
         // Newest first, since a key that is asked for again is most often a recent one.
         for section in self.sections.iter().rev().filter(|section| section.may_hold(key)) {
             if let Some(settlement) = section.get(key)? {
                 return Ok(Some(settlement));
             }
         }
-        let Some(sealed) = &self.sealed else { return Ok(None) };
-        let known = findings.and_then(|findings| findings.of(sealed, key));
-        known.map_or_else(|| sealed.get(directory, key), Ok)
+        Ok(None)
     }
 
     /// Reads only the tables that overlap `arrivals`, so its cost follows what the asker missed.

@@ -64,6 +64,39 @@ fn findings_spare_only_the_reads_that_were_made() {
 }
 
 #[test]
+fn a_key_that_is_live_or_remembered_needs_no_sealed_read() {
+    let memory = Memory::default();
+    let mut rig = Rig::open(&memory, small());
+    (1..=9).for_each(|epoch| rig.fill(epoch, [epoch.into()]));
+    rig.seal_below(10);
+    let slot = |number| Slot { shard: SHARD, key: record(number, 1).0 };
+    let find = |rig: &mut Rig, number, epochs: std::ops::RangeInclusive<_>| {
+        let bound = rig.disk.sealed_reads(slot(number), epochs.clone());
+        let before = memory.inside().reads;
+        let found = rig.disk.find(slot(number), epochs).unwrap();
+        (found.map(|found| found.epoch), memory.inside().reads - before, bound)
+    };
+
+    rig.fill(2, 100..300);
+    assert_eq!(find(&mut rig, 100, 0..=99), (Some(2), 1, 0), "in a table, behind sealed epochs");
+    rig.disk.settle(slot(300), &record(300, 2).1);
+    assert_eq!(find(&mut rig, 300, 0..=99), (Some(2), 0, 0), "in memory");
+
+    for number in [2, 4, 77] {
+        rig.disk.remember(&rig.disk.search(slot(number), 0..=99).run());
+    }
+    assert_eq!(find(&mut rig, 4, 0..=99), (Some(4), 0, 0));
+    assert_eq!(find(&mut rig, 4, 5..=99), (None, 5, 5), "other epochs");
+    assert_eq!(find(&mut rig, 77, 0..=99), (None, 9, 9), "an absence is never remembered");
+    assert_eq!(rig.disk.find(Slot { shard: ShardId(8), ..slot(4) }, 0..=99), Ok(None));
+    rig.seal_below(11);
+    assert_eq!(find(&mut rig, 2, 0..=99), (Some(2), 8, 9), "a file that was sealed again");
+    rig.disk.discard(SHARD, 4);
+    rig.rest().unwrap();
+    assert_eq!(find(&mut rig, 4, 0..=99), (None, 8, 8), "a file that is gone");
+}
+
+#[test]
 fn sealing_erases_the_order_of_arrival() {
     let sealed = |numbers: Vec<u64>| {
         let memory = Memory::default();
