@@ -43,9 +43,10 @@ pub const PAUSE: Tick = 2_000;
 pub const MAX_OPEN_RECORDS: usize = 2_000_000;
 /// Replies that wait for a sync, past which new claims are refused. At twice as many, all is refused.
 pub const MAX_HELD_REPLIES: usize = 32_768;
-/// A search of more epochs than this spends the node's allowance of sealed files, which is given
-/// here for each second. Two seconds' worth can be saved up. Files that another thread has read are free.
+/// A search of more epochs than this is wide.
 pub const NARROW_SEARCH: u32 = 3;
+/// The node's allowance of sealed files for wide searches. Two seconds' worth can be saved up, and
+/// ballots may overdraw as much again. Files that another thread has read are free.
 pub const SEALED_SEARCHES_PER_SECOND: u64 = 2_000;
 
 /// Sizes of one answer to a peer. Each stays under 1 MiB.

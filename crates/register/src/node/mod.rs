@@ -115,6 +115,14 @@ impl<S: Storage> Node<S> {
         }
     }
 
+    /// S6: the most sealed files that the node would read to answer `question` now, or 0 if that is
+    /// no wide search. A driver can have them read elsewhere first, which spares the node's allowance.
+    pub fn wide_reads(&self, slot: Slot, question: &Question) -> u64 {
+        let replica = question.is_wide().then(|| self.replicas.get(&slot.shard)).flatten();
+        let voter = replica.filter(|replica| replica.role == Role::Voting);
+        voter.map_or(0, |voter| voter.wide_reads(&self.io.storage, slot.key, question))
+    }
+
     pub fn on_peer(&mut self, now: Tick, from: NodeId, message: PeerMessage) {
         self.io.now = now;
         self.hear(from, message);
@@ -213,7 +221,7 @@ impl<S: Storage> Node<S> {
         let io = &mut self.io;
         let (view, answer) = match self.replicas.get_mut(&slot.shard) {
             Some(replica) if replica.role == Role::Voting => {
-                let admitted = self.admission.admits(io, slot, tag, question);
+                let admitted = self.admission.admits(io, replica, slot.key, tag, question);
                 let answer =
                     if admitted { replica.ask(io, slot.key, tag, question)? } else { Answer::Busy };
                 (replica.view.view_number, answer)

@@ -138,6 +138,12 @@ impl Replica {
         self.role = role;
     }
 
+    /// The most sealed files that [`ask`](Self::ask) would read, or 0 if the question is narrow.
+    pub fn wide_reads(&self, storage: &impl Storage, key: Key, question: &Question) -> u64 {
+        let searches = question.is_wide() && !self.open.contains_key(&key);
+        if searches { storage.sealed_reads(self.slot(key), question.epochs()) } else { 0 }
+    }
+
     pub fn ask<S: Storage>(
         &mut self,
         io: &mut Io<S>,

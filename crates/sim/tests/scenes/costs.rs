@@ -9,7 +9,7 @@ use quietmeter_register::{Answer, Effect, Outcome, Output, Question, Request, Ta
 use quietmeter_shardmap::NodeId;
 use quietmeter_sim::Dice;
 
-use crate::stage::{A, Pid, Stage, accept, charged, proof, slot, terms};
+use crate::stage::{A, Pid, Stage, accept, charged, prepare, proof, slot, terms};
 
 const ALL: [Pid; 3] = [0, 1, 2];
 
@@ -256,6 +256,50 @@ fn searches_of_many_sealed_epochs_are_limited_and_others_are_not() {
 
     stage.now += 100;
     assert_ne!(stage.ask(0, 0, Question::LookUp(1..=EPOCHS)).answer, Answer::Busy);
+}
+
+/// Every replica has one sealed file for each epoch up to `last`. None holds slot 0.
+fn aged(last: u32) -> Stage {
+    let mut stage = Stage::new(3, 0);
+    (1..=last).for_each(|epoch| file(&mut stage, &ALL, epoch.into()..(epoch + 1).into(), epoch));
+    for pid in ALL {
+        (0..500).for_each(|_| stage.node(pid).storage().seal_one());
+    }
+    stage
+}
+
+#[test]
+fn any_question_of_more_than_three_epochs_is_wide_unless_its_record_is_at_hand() {
+    let mut stage = aged(20);
+    let questions = |floor| {
+        let terms = terms(A, 20, floor);
+        let ballots = [prepare(1, terms), accept(1, terms, charged(terms))];
+        ballots.into_iter().chain([Question::Claim(terms), Question::LookUp(floor..=20)])
+    };
+    assert!(questions(18).all(|question| stage.node(0).wide_reads(slot(0), &question) == 0));
+    assert!(questions(17).all(|question| stage.node(0).wide_reads(slot(0), &question) == 4));
+    let mut look_up = || stage.ask(0, 0, Question::LookUp(17..=20)).answer;
+    let served = (0..5_000).take_while(|_| look_up() == Answer::Nothing).count() as u64;
+    assert_eq!(served, 1 + 2 * SEALED_SEARCHES_PER_SECOND / 4);
+
+    assert!(stage.grants(0, A));
+    assert!(questions(1).all(|question| stage.node(0).wide_reads(slot(0), &question) == 0));
+    assert!(matches!(stage.ask(0, 0, Question::LookUp(1..=20)).answer, Answer::Open { .. }));
+}
+
+#[test]
+fn ballots_that_need_a_wide_search_are_limited_too_but_after_look_ups() {
+    const EPOCHS: u32 = 20;
+    let mut stage = aged(EPOCHS);
+    let renewal = terms(A, EPOCHS, 1);
+    while stage.ask(0, 0, Question::LookUp(1..=EPOCHS)).answer == Answer::Nothing {}
+    let mut answer = |number, question| {
+        stage.tell(0, Request::Ask { tag: 0, slot: slot(number), question }).unwrap().answer
+    };
+    let promised = (100..1_000).take_while(|&n| answer(n, prepare(1, renewal)) != Answer::Busy);
+    assert_eq!(promised.count() as u64, 2 * SEALED_SEARCHES_PER_SECOND / u64::from(EPOCHS));
+    assert_eq!(answer(99, accept(1, renewal, charged(renewal))), Answer::Busy);
+    assert_eq!(answer(100, accept(1, renewal, charged(renewal))), Answer::Yes, "it holds this one");
 }
 
 #[test]
