@@ -29,10 +29,7 @@ pub const BACKLOG: Duration = Duration::from_millis(100);
 /// They are also refused while the oldest write has waited this long for its sync.
 pub const SYNC_LAG: Duration = Duration::from_millis(1500);
 
-/// A search of more epochs than this has its reads made by another thread.
-pub const WIDE_SEARCH: u32 = 3;
-
-/// Of one queue of such searches.
+/// Of one queue of wide searches.
 pub struct SearchLimits {
     pub threads: u32,
     /// The time that they may spend reading, in percent of one thread's.
@@ -42,12 +39,17 @@ pub struct SearchLimits {
     pub files: u64,
 }
 
-/// A full queue of either kind is about a second of cold reads.
+/// A full queue of any kind is about a second of cold reads.
 pub const CLAIM_SEARCHES: SearchLimits =
     SearchLimits { threads: 4, percent: 400, waiting: 2048, files: 32_768 };
+/// Prepares and accepts search only at a replica that missed the claim, so there are few.
+pub const BALLOT_SEARCHES: SearchLimits =
+    SearchLimits { threads: 2, percent: 200, waiting: 1024, files: 16_384 };
 /// Look-ups cost their sender nothing, so they leave most of even a single core to paid calls.
 pub const LOOK_UP_SEARCHES: SearchLimits =
     SearchLimits { threads: 1, percent: 25, waiting: 512, files: 8192 };
+/// Questions that may wait for another's search of the same key: a few rivals, and their resends.
+pub const FOLLOWERS: usize = 15;
 /// For how long a share of time can be saved up.
 pub const SAVED_UP_READING: Duration = Duration::from_millis(500);
 /// Finished searches that the serving thread answers before it turns to other requests.

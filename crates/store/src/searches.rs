@@ -1,40 +1,52 @@
 //! Keeps long searches off the serving thread (S6).
 //!
 //! A search of many epochs costs one read for each sealed file. Other threads make those reads, and
-//! the node answers from their findings, so ordinary calls never wait for them. Claims and look-ups
-//! have a queue and threads each, so look-ups, which are free, cannot hold up a renewal.
+//! the node answers from their findings, so ordinary calls never wait for them. Claims, ballots and
+//! look-ups have a queue and threads each, so look-ups, which are free, cannot hold up a renewal, and
+//! renewals cannot hold up settling.
+//!
+//! Sending a spend again is free too. So a queue holds one search for each key, and none for a key
+//! that the node holds undecided, live, or from an earlier claim's search.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quietmeter_disk::{Disk, Findings, Search};
-use quietmeter_register::{Answer, Caller, Question, Reply, Request, Storage, Tag, room_for};
+use quietmeter_register::{
+    Answer, Caller, Node, Question, Reply, Request, Slot, Tag, Tick, room_for,
+};
 use tokio::sync::mpsc;
 
+use crate::callers::Callers;
 use crate::limits::{
-    CLAIM_SEARCHES, LOOK_UP_SEARCHES, SAVED_UP_READING, SEARCH_WAIT, SearchLimits, WIDE_SEARCH,
+    BALLOT_SEARCHES, CLAIM_SEARCHES, FOLLOWERS, LOOK_UP_SEARCHES, SAVED_UP_READING, SEARCH_WAIT,
+    SEARCHES_IN_A_ROW, SearchLimits,
 };
 
-pub enum Admission {
-    Now(Request),
-    /// It comes back from [`Searches::next`].
-    Later,
-    Refused(Reply),
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Kind {
+    Claim,
+    Ballot,
+    LookUp,
 }
 
 pub struct Searched {
-    pub caller: Caller,
-    pub outcome: Result<(Request, Findings), Reply>,
+    id: (Kind, Slot),
+    /// `None` if it waited too long to begin.
+    findings: Option<Findings>,
 }
 
-struct Job {
+struct Asker {
     caller: Caller,
     tag: Tag,
     request: Request,
+}
+
+struct Job {
+    id: (Kind, Slot),
     search: Search,
-    files: u64,
     since: Instant,
 }
 
@@ -48,43 +60,59 @@ struct Queue {
 }
 
 pub struct Searches {
-    claims: Arc<Mutex<Queue>>,
-    look_ups: Arc<Mutex<Queue>>,
+    /// One for each [`Kind`].
+    queues: [Arc<Mutex<Queue>>; 3],
+    /// Who waits for each search that has yet to be answered. It was begun for the first of them.
+    askers: HashMap<(Kind, Slot), Vec<Asker>>,
     finish: mpsc::Sender<Searched>,
     finished: mpsc::Receiver<Searched>,
 }
 
 impl Searches {
     pub fn new() -> Self {
-        let queue = |limits| Arc::new(Mutex::new(Queue::new(limits, Instant::now())));
+        let queues = [CLAIM_SEARCHES, BALLOT_SEARCHES, LOOK_UP_SEARCHES]
+            .map(|limits| Arc::new(Mutex::new(Queue::new(limits, Instant::now()))));
         let (finish, finished) = mpsc::channel(CLAIM_SEARCHES.waiting as usize);
-        Self { claims: queue(CLAIM_SEARCHES), look_ups: queue(LOOK_UP_SEARCHES), finish, finished }
+        Self { queues, askers: HashMap::new(), finish, finished }
     }
 
-    pub fn admit(&mut self, disk: &Disk, caller: Caller, request: Request) -> Admission {
+    /// Gives `request` to the node, at once or after its search, or refuses it.
+    pub fn submit(
+        &mut self,
+        tick: Tick,
+        node: &mut Node<Disk>,
+        callers: &Callers,
+        caller: Caller,
+        request: Request,
+    ) {
         let Request::Ask { tag, slot, ref question } = request else {
-            return Admission::Now(request);
+            return node.on_request(tick, caller, request);
         };
-        let (epochs, shared) = match question {
-            Question::Claim(terms) => (terms.floor..=terms.epoch, &self.claims),
-            Question::LookUp(epochs) => (epochs.clone(), &self.look_ups),
-            _ => return Admission::Now(request),
+        if node.wide_reads(slot, question) == 0 {
+            return node.on_request(tick, caller, request);
+        }
+        let kind = match question {
+            Question::Claim(_) => Kind::Claim,
+            Question::Prepare { .. } | Question::Accept { .. } => Kind::Ballot,
+            Question::LookUp(_) => Kind::LookUp,
         };
-        let is_wide = epochs.end().saturating_sub(*epochs.start()) >= WIDE_SEARCH;
-        let files = if is_wide { disk.sealed_reads(slot, question.epochs()) } else { 0 };
-        if files == 0 {
-            return Admission::Now(request);
+        let (id, queue, since) = ((kind, slot), &self.queues[kind as usize], Instant::now());
+        let has_room = match self.askers.get(&id) {
+            Some(askers) => askers.len() <= FOLLOWERS,
+            None => queue.lock().has_room(tag, since),
+        };
+        if !has_room {
+            return callers.reply(caller, &busy(tag));
         }
-        let since = Instant::now();
-        if !shared.lock().has_room(tag, since) {
-            return Admission::Refused(busy(tag));
+        let askers = self.askers.entry(id).or_default();
+        if askers.is_empty() {
+            let search = node.storage().search(slot, question.epochs());
+            if queue.lock().push(Job { id, search, since }) {
+                let (queue, finish) = (queue.clone(), self.finish.clone());
+                tokio::task::spawn_blocking(move || work(&queue, &finish));
+            }
         }
-        let search = disk.search(slot, question.epochs());
-        if shared.lock().push(Job { caller, tag, request, search, files, since }) {
-            let (shared, finish) = (shared.clone(), self.finish.clone());
-            tokio::task::spawn_blocking(move || work(&shared, &finish));
-        }
-        Admission::Later
+        askers.push(Asker { caller, tag, request });
     }
 
     /// Cancelling it loses nothing.
@@ -92,8 +120,43 @@ impl Searches {
         self.finished.recv().await.expect("this holds a sender")
     }
 
-    pub fn try_next(&mut self) -> Option<Searched> {
-        self.finished.try_recv().ok()
+    /// Takes the other finished searches too, so that their votes share a sync.
+    pub fn answer(
+        &mut self,
+        tick: Tick,
+        node: &mut Node<Disk>,
+        callers: &Callers,
+        first: Searched,
+    ) {
+        self.answer_one(tick, node, callers, first);
+        for _ in 0..SEARCHES_IN_A_ROW {
+            let Ok(searched) = self.finished.try_recv() else { return };
+            self.answer_one(tick, node, callers, searched);
+        }
+    }
+
+    fn answer_one(
+        &mut self,
+        tick: Tick,
+        node: &mut Node<Disk>,
+        callers: &Callers,
+        Searched { id, findings }: Searched,
+    ) {
+        let mut askers = self.askers.remove(&id).into_iter().flatten();
+        let Some(findings) = findings else {
+            return askers.for_each(|asker| callers.reply(asker.caller, &busy(asker.tag)));
+        };
+        // A look-up needs no proof, so look-ups could cheaply push out what claims have found.
+        if id.0 == Kind::Claim {
+            node.storage().remember(&findings);
+        }
+        node.storage().rely_on(Some(findings));
+        if let Some(first) = askers.next() {
+            node.on_request(tick, first.caller, first.request);
+        }
+        // The others may reach further back, and then need a search of their own.
+        askers.for_each(|asker| self.submit(tick, node, callers, asker.caller, asker.request));
+        node.storage().rely_on(None);
     }
 }
 
@@ -105,15 +168,14 @@ fn busy(tag: Tag) -> Reply {
 /// Empties the queue by itself, since the serving thread may be resting until its next cycle.
 fn work(queue: &Mutex<Queue>, finish: &mpsc::Sender<Searched>) {
     loop {
-        let Some(Job { caller, tag, request, search, since, .. }) = queue.lock().pop() else {
+        let Some(Job { id, search, since }) = queue.lock().pop() else {
             return;
         };
         let begun = Instant::now();
-        let is_fresh = begun < since + SEARCH_WAIT;
-        let outcome = if is_fresh { Ok((request, search.run())) } else { Err(busy(tag)) };
+        let findings = (begun < since + SEARCH_WAIT).then(|| search.run());
         let took = begun.elapsed();
         queue.lock().charge(begun, took);
-        if finish.blocking_send(Searched { caller, outcome }).is_err() {
+        if finish.blocking_send(Searched { id, findings }).is_err() {
             return;
         }
     }
@@ -133,7 +195,7 @@ impl Queue {
 
     /// Returns whether the caller must start another thread.
     fn push(&mut self, job: Job) -> bool {
-        self.files += job.files;
+        self.files += job.search.reads();
         self.jobs.push_back(job);
         let is_short = self.threads < self.limits.threads;
         self.threads += u32::from(is_short);
@@ -144,7 +206,7 @@ impl Queue {
     fn pop(&mut self) -> Option<Job> {
         let job = self.jobs.pop_front();
         match &job {
-            Some(job) => self.files -= job.files,
+            Some(job) => self.files -= job.search.reads(),
             None => self.threads -= 1,
         }
         job

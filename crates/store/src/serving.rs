@@ -17,12 +17,10 @@ use tokio_util::sync::CancellationToken;
 use crate::callers::{Callers, Heard};
 use crate::commits::Commits;
 use crate::ledger::Ledger;
-use crate::limits::{
-    DRAIN, PEER_TURN, SEARCHES_IN_A_ROW, STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES,
-};
+use crate::limits::{DRAIN, PEER_TURN, STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES};
 use crate::metrics::{Metrics, record_usage};
 use crate::restarts::Restarts;
-use crate::searches::{Admission, Searched, Searches};
+use crate::searches::{Searched, Searches};
 
 /// Why a life ended.
 pub enum End {
@@ -160,20 +158,9 @@ impl Serving {
         self.node.storage().seal_below(epoch.saturating_sub(1));
     }
 
-    /// Takes the other finished searches too, so that their votes share a sync.
-    fn on_searched(&mut self, first: Searched) {
+    fn on_searched(&mut self, searched: Searched) {
         let tick = self.clock.tick_at(Instant::now());
-        let others = std::iter::from_fn(|| self.searches.try_next()).take(SEARCHES_IN_A_ROW);
-        for Searched { caller, outcome } in std::iter::once(first).chain(others) {
-            match outcome {
-                Ok((request, findings)) => {
-                    self.node.storage().rely_on(Some(findings));
-                    self.node.on_request(tick, caller, request);
-                }
-                Err(refusal) => self.callers.reply(caller, &refusal),
-            }
-        }
-        self.node.storage().rely_on(None);
+        self.searches.answer(tick, &mut self.node, &self.callers, searched);
     }
 
     fn hear_callers(&mut self, now: Instant) {
@@ -189,11 +176,7 @@ impl Serving {
             match heard {
                 Heard::Request(caller, request) => {
                     requests += 1;
-                    match self.searches.admit(self.node.storage(), caller, request) {
-                        Admission::Now(request) => self.node.on_request(tick, caller, request),
-                        Admission::Later => {}
-                        Admission::Refused(reply) => self.callers.reply(caller, &reply),
-                    }
+                    self.searches.submit(tick, &mut self.node, &self.callers, caller, request);
                 }
                 Heard::Peer(node, message) => self.from_peers.push_back((node, message)),
                 Heard::PeerConnected(node) => self.peers.redial(node),

@@ -4,6 +4,7 @@ mod calls;
 mod epochs;
 mod hangs;
 mod moves;
+mod replays;
 mod returns;
 mod searches;
 mod support;

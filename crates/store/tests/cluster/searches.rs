@@ -13,8 +13,12 @@ use crate::support::{Cluster, Plan};
 
 /// One shard, with one spend in each epoch up to `last`, all sealed.
 async fn aged(last: Epoch) -> (Cluster, StoreClient, History) {
+    aged_on(Plan::default(), last).await
+}
+
+pub async fn aged_on(plan: Plan, last: Epoch) -> (Cluster, StoreClient, History) {
     let (epoch, scrub_interval) = (Duration::from_millis(50), Duration::from_secs(3600));
-    let plan = Plan { epoch, lifetime: 9999, shards: Some(1), scrub_interval, ..Plan::default() };
+    let plan = Plan { epoch, lifetime: 9999, shards: Some(1), scrub_interval, ..plan };
     let cluster = Cluster::start(plan).await;
     let (gateway, mut history) = (cluster.gateway().await, History::default());
     for epoch in 1..=last {
