@@ -56,9 +56,54 @@ claims a second. In every other stretch of 4 s it adds 2,000 look-ups a second o
 
 Running old and new side by side was a mistake, since the old code's 96 reading threads took the machine from both.
 
+## Replays
+
+A fresh renewal costs a base fee. A replay cost nothing, and took a whole search's place in the renewals' queue. The
+search threads read only sealed files, so they went through all of them even for a key that was in memory.
+
+| Option | Verdict |
+|---|---|
+| Ask the undecided records, memory and live tables before queueing | Chosen. Alone it misses a spent ticket that is proved again |
+| Remember the epoch in which a key was found, and read that one file | Not built. The read would either hold up the serving thread or still take a place in the queue |
+| Remember the settlement, with the name of its file | Chosen. The name matters: `find` also tells a replica whether it must copy a settlement, so one from a discarded file must not count |
+| Let look-ups add to that memory | Not built. They need no proof, so they could push out what claims found |
+| One search for each key, which later questions share | Chosen. Otherwise about 45 copies of one proof fill the common tags' half of the queue before the first has found anything |
+| Refuse a second question for a key that is being searched for | Not built. A gateway asks again after 500 ms, and would be refused by its own first question |
+
+`what_a_flood_of_replays_costs_renewals` (ignored, in the store crate) sends three nodes 20 fresh renewals a second over
+365 small files, each read slowed by 100 µs, and 2,000 replays a second of one spend. Dev profile, 8 cores of a busy
+machine, two stretches of 5 s each:
+
+| Replays | Old: served of 100 | Their median wait | New: served of 100 | Their median wait |
+|---|---|---|---|---|
+| None | 100, 100 | 69, 73 ms | 100, 100 | 66, 66 ms |
+| Of a settled renewal | 1, 2 | 75, 994 ms | 100, 100 | 66, 66 ms |
+| Of a ticket spent in the oldest epoch | 2, 2 | 1 s, 1 s | 100, 100 | 66, 66 ms |
+
+An ordinary claim now walks its two epochs once more, since all tables come before any sealed file. The `capacity`
+example's miss of a fresh key among 4 million, in six alternating runs, took 143 to 214 ns before (mean 167) and 153 to
+185 ns after (mean 168).
+
+## One meaning of wide
+
+The threads took searches of four epochs or more, and the node's count began at five. Now the node decides for both, at
+four. So the count became stricter by one epoch, and no bound became looser. The node also stopped counting files for a
+record that it holds undecided, which it never read.
+
+Prepares and accepts on an old floor were neither counted nor moved. At a replica that had missed the claims, 20 accepts
+made 800 reads on the serving thread. The guess was that replays could provoke this for free. By the code they cannot do
+so twice: the first ballot leaves a record, which answers the rest. But one base fee bought one such search, by a look-up
+through another gateway between the accept and its mark, and a dead replica caused one for each renewal under way.
+Gateways' ballots now have a queue of their own, so that a rush of renewals cannot hold up settling. Peers' ballots are
+counted, and may overdraw by two seconds, or sweeps' look-ups would use up what their own recoveries need.
+
 ## Not done
 
-- No flood was measured on cold files, where reads share the device with the log's syncs, or on a node with one core.
-- A replayed renewal costs its sender nothing, yet waits in the renewals' queue.
-- A recovery or a settlement on an old floor, at a replica that holds no claim for it, still reads on the serving
-  thread, uncounted.
+- No flood was measured on files that are really cold, where reads share the device with the log's syncs, or on a node
+  with one core.
+- Each spent ticket still buys one search at each replica, for the price of a proof. With more than 65,536 of them on one
+  node, and a current proof for each, a caller can go round for ever.
+- A renewal that is refused after its search, as when its shard has no majority, leaves no record. Each try searches
+  again, though only one at a time.
+- Some wide searches are still made on the serving thread. A peer's sweep is counted. A rejoin and an audit check each
+  undecided renewal uncounted, but no caller can start those.
