@@ -155,9 +155,14 @@ impl Pool {
         Box::pin(tokio::time::timeout(limits::CONNECT_TIME, backend.connect())).await?
     }
 
-    fn take(&self) -> Option<Wire> {
+    pub fn close_expired(&self) {
         let (mut idle, now) = (self.0.lock(), Instant::now());
         while idle.pop_front_if(|(_, expires)| *expires < now).is_some() {}
+    }
+
+    fn take(&self) -> Option<Wire> {
+        self.close_expired();
+        let mut idle = self.0.lock();
         std::iter::from_fn(|| idle.pop_back())
             .find_map(|(mut wire, _)| wire.is_quiet().then_some(wire))
     }

@@ -1,5 +1,7 @@
 //! Connections that wait for a request, and when they stop waiting.
 
+use std::sync::Arc;
+
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -7,16 +9,17 @@ use tokio_util::sync::CancellationToken;
 use crate::http::{Fault, Wire};
 use crate::limits::{IDLE_TIME, LAST_REQUEST_TIME, SAFE_IDLE_TIME};
 
-/// Those of one I/O thread.
+#[derive(Default)]
 pub struct Idle {
     pub draining: CancellationToken,
-    /// Its waiters are in the order in which they fell idle.
-    crowded: Notify,
+    /// Shared by all threads. Its waiters are in the order in which they fell idle.
+    crowded: Arc<Notify>,
 }
 
 impl Idle {
-    pub fn new(draining: CancellationToken) -> Self {
-        Self { draining, crowded: Notify::new() }
+    /// With a token of its own, which its connections can wait on without sharing a lock.
+    pub fn for_another_thread(&self) -> Self {
+        Self { draining: self.draining.child_token(), crowded: self.crowded.clone() }
     }
 
     /// Closes the connection that has been idle the longest. Otherwise those that one balancer opened
@@ -67,7 +70,7 @@ mod tests {
             let caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
             (caller, Wire::new(Socket::Left(listener.accept().await.unwrap().0)))
         };
-        let idle = Idle::new(CancellationToken::new());
+        let idle = Idle::default();
         let ((_silent, mut older), (mut caller, mut newer)) = (connect().await, connect().await);
         let (mut older, mut newer) = (pin!(idle.wait(&mut older)), pin!(idle.wait(&mut newer)));
         for waiting in [&mut older, &mut newer] {

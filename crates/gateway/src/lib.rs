@@ -20,14 +20,17 @@ mod refunds;
 mod refusal;
 mod relay;
 mod signer;
+mod spread;
 mod stats;
 mod tls;
 mod verify;
+mod workers;
 
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use futures_util::future;
 use quietmeter_credit::{PUBLIC_INPUTS, RefundKey};
 use quietmeter_ledger_client::{LedgerClient, Window};
 use quietmeter_meter::PriceTable;
@@ -125,7 +128,9 @@ pub async fn run(
     ready.send_replace(true);
     tracing::info!(deployment = %id, "the gateway is ready");
 
-    shutdown.run_until_cancelled(gateway.stats.follow(gateway.window.clone())).await;
+    let following =
+        future::join(gateway.stats.follow(gateway.window.clone()), listener.follow_load());
+    shutdown.run_until_cancelled(following).await;
     ready.send_replace(false);
     let drained = async {
         listener.drain().await;

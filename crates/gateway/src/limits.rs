@@ -1,5 +1,6 @@
 //! Every limit of the gateway. `docs/gateway.md` states them for operators.
 
+use std::ops::Range;
 use std::time::Duration;
 
 /// The request line and headers of a request, or the head of the backend's reply.
@@ -52,6 +53,14 @@ pub const POOLED_CONNECTIONS: usize = 1024;
 
 /// How long a spend waits for a root or an epoch that this gateway is about to learn of.
 pub const NEWS_TIME: Duration = Duration::from_millis(500);
+/// How often the gateway looks whether fewer I/O threads could take its requests,
+pub const NARROWING_PERIOD: Duration = Duration::from_millis(500);
+/// each working for this share of the time.
+pub const THREAD_SHARE: Range<f64> = 0.45..0.6;
+/// All of them take requests once one has worked this long without a pause,
+pub const STRAINED_AFTER: Duration = Duration::from_millis(8);
+/// or runs this many calls. A stream cannot change threads, and its cost comes later.
+pub const STRAINING_CALLS: usize = 512;
 /// Reads a second from which an I/O thread counts as busy.
 pub const BUSY_READS: u32 = 4000;
 /// How often a busy I/O thread polls its sockets, if it has run out of work.

@@ -37,10 +37,15 @@ pub fn is_busy() -> bool {
     gather_time() == GATHER_TIME
 }
 
+/// How long ago the thread last ran out of work.
+pub fn time_without_pause() -> Duration {
+    POLLED.get().elapsed()
+}
+
 /// Whether more than [`BACKLOG`] of work is ahead of a new call. The queue of proofs cannot tell: if
 /// this thread is the slowest stage, that queue stays empty while every call gets later.
 pub async fn is_swamped() -> bool {
-    if READS.get() < READS_IN_A_ROW || POLLED.get().elapsed() < CATCHING_UP_TIME {
+    if READS.get() < READS_IN_A_ROW || time_without_pause() < CATCHING_UP_TIME {
         return false;
     }
     let before = time_worked();

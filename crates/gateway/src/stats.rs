@@ -50,6 +50,8 @@ pub struct Stats {
     pub connections: Gauge,
     pub connection_limit: Gauge,
     pub dropped_connections: Counter,
+    /// Those that take new requests.
+    pub io_threads: Gauge,
     pub proofs: Counter,
     pub batches: Counter,
     /// Replies that left without their refund ticket.
@@ -83,6 +85,7 @@ impl Stats {
             connections: gauge!("quietmeter_gateway_connections"),
             connection_limit: gauge!("quietmeter_gateway_connection_limit"),
             dropped_connections: counter!("quietmeter_gateway_dropped_connections_total"),
+            io_threads: gauge!("quietmeter_gateway_io_threads"),
             proofs: counter!("quietmeter_gateway_proofs_total"),
             batches: counter!("quietmeter_gateway_batches_total"),
             late_refunds: counter!("quietmeter_gateway_late_refunds_total"),

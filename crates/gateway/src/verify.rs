@@ -2,11 +2,10 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, Thread};
 use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Mutex, MutexGuard};
 use quietmeter_credit::public_inputs;
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Element, Root, Spend};
@@ -21,15 +20,15 @@ use crate::refusal::Refusal;
 use crate::stats::Stats;
 
 pub struct Verifiers {
-    shared: Arc<Shared>,
+    queue: Arc<Mutex<Queue>>,
     stats: Arc<Stats>,
 }
 
-struct Shared {
-    queue: Mutex<Batches<Job>>,
-    /// Signalled for the first proof of a batch and for its last, not for each.
-    changed: Condvar,
-    is_closed: AtomicBool,
+struct Queue {
+    batches: Batches<Job>,
+    /// Only the last is woken. Its cache is the warmest, and threads that the load does not need sleep on.
+    sleepers: Vec<Thread>,
+    is_closed: bool,
 }
 
 struct Job {
@@ -54,18 +53,18 @@ impl Verifiers {
         store: &StoreClient,
         stats: &Arc<Stats>,
     ) -> io::Result<Self> {
-        let queue = Mutex::new(Batches::new(threads * QUEUED_PROOFS, Instant::now()));
-        let shared = Arc::new(Shared { queue, changed: Condvar::new(), is_closed: false.into() });
-        let verifiers = Self { shared, stats: stats.clone() };
+        let batches = Batches::new(threads * QUEUED_PROOFS, Instant::now());
+        let queue = Arc::new(Mutex::new(Queue { batches, sleepers: Vec::new(), is_closed: false }));
+        let verifiers = Self { queue, stats: stats.clone() };
         let verifier = Arc::new(verifier);
         for _ in 0..threads {
-            let (shared, verifier) = (verifiers.shared.clone(), verifier.clone());
+            let (queue, verifier) = (verifiers.queue.clone(), verifier.clone());
             let (store, stats) = (store.clone(), stats.clone());
-            std::thread::Builder::new().name("verify".into()).spawn(move || {
-                while let Some(batch) = shared.next_batch() {
+            thread::Builder::new().name("verify".into()).spawn(move || {
+                while let Some(batch) = next_batch(&queue) {
                     let (proofs, started) = (batch.len(), Instant::now());
                     check(&verifier, &store, &stats, batch);
-                    shared.queue.lock().verified(proofs, started.elapsed());
+                    queue.lock().batches.verified(proofs, started.elapsed());
                 }
             })?;
         }
@@ -103,46 +102,52 @@ impl Verifiers {
         wants_claim: bool,
     ) -> Result<Option<Claiming>, Refusal> {
         let (verified, verdict) = oneshot::channel();
-        let queued = Instant::now();
-        let job = Job { spend, root, digest, wants_claim, queued, verified };
-        let wakes = self.shared.queue.lock().push(job, queued, pace::is_busy());
-        if wakes.ok_or_else(Refusal::overloaded)? {
-            self.shared.changed.notify_one();
-        }
+        self.push(Job { spend, root, digest, wants_claim, queued: Instant::now(), verified })?;
         self.stats.proofs.increment(1);
         verdict.await.map_err(|_| {
             Refusal::new(Code::InvalidSpend, "the proof is false, or was made for another request")
         })
     }
+
+    fn push(&self, job: Job) -> Result<(), Refusal> {
+        let (queued, mut queue) = (job.queued, self.queue.lock());
+        if queue.batches.push(job, queued, pace::is_busy()).ok_or_else(Refusal::overloaded)? {
+            wake_one(queue);
+        }
+        Ok(())
+    }
 }
 
 impl Drop for Verifiers {
     fn drop(&mut self) {
-        // Under the lock, so that no thread is between its check and its sleep.
-        let _queue = self.shared.queue.lock();
-        self.shared.is_closed.store(true, Relaxed);
-        self.shared.changed.notify_all();
+        let mut queue = self.queue.lock();
+        queue.is_closed = true;
+        queue.sleepers.iter().for_each(Thread::unpark);
     }
 }
 
-impl Shared {
-    fn next_batch(&self) -> Option<Vec<Job>> {
-        let mut queue = self.queue.lock();
-        while !self.is_closed.load(Relaxed) {
-            match queue.due() {
-                None => self.changed.wait(&mut queue),
-                Some(due) if due > Instant::now() => _ = self.changed.wait_until(&mut queue, due),
-                Some(_) => {
-                    let batch = queue.take();
-                    if queue.due().is_some() {
-                        self.changed.notify_one();
-                    }
-                    return Some(batch);
-                }
+fn wake_one(queue: MutexGuard<Queue>) {
+    let sleeper = queue.sleepers.last().cloned();
+    drop(queue);
+    sleeper.inspect(Thread::unpark);
+}
+
+fn next_batch(queue: &Mutex<Queue>) -> Option<Vec<Job>> {
+    let (me, mut queue) = (thread::current(), queue.lock());
+    while !queue.is_closed {
+        let wait = queue.batches.due().map(|due| due.saturating_duration_since(Instant::now()));
+        if wait.is_some_and(|wait| wait.is_zero()) {
+            let batch = queue.batches.take();
+            if queue.batches.due().is_some() {
+                wake_one(queue);
             }
+            return Some(batch);
         }
-        None
+        queue.sleepers.push(me.clone());
+        MutexGuard::unlocked(&mut queue, || wait.map_or_else(thread::park, thread::park_timeout));
+        queue.sleepers.retain(|sleeper| sleeper.id() != me.id());
     }
+    None
 }
 
 fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, mut batch: Vec<Job>) {

@@ -2,11 +2,14 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::io;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::time::{Instant, Sleep};
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
@@ -30,6 +33,19 @@ pub struct Wire {
 impl Wire {
     pub fn new(socket: Socket) -> Self {
         Self { socket, unread: Vec::new(), alarm: Box::pin(tokio::time::sleep(limits::HEAD_TIME)) }
+    }
+
+    /// Has `runtime` watch the socket and keep its time from now on. An error changes nothing.
+    pub fn move_to(&mut self, runtime: &Handle) -> io::Result<()> {
+        let _entered = runtime.enter();
+        let socket = match &mut self.socket {
+            Either::Left(socket) => socket,
+            Either::Right(tls) => tls.get_mut().0,
+        };
+        // TLS lends its socket but does not give it up, so this takes a second descriptor.
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        self.alarm.set(tokio::time::sleep_until(self.alarm.deadline()));
+        Ok(())
     }
 
     pub fn has_unread(&self) -> bool {

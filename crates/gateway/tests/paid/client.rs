@@ -1,5 +1,7 @@
 //! A caller built on hyper, which shares no code with the gateway's HTTP.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use http::HeaderMap;
 use http_body_util::{BodyExt, Full};
@@ -10,6 +12,8 @@ use quietmeter_protocol::{RefundTicket, Spend};
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 use crate::rig::{Node, soon};
 
@@ -140,6 +144,19 @@ impl Reply {
     pub fn body_without_ticket(&self) -> String {
         self.body.split_inclusive('\n').filter(|line| !line.starts_with(REFUND_COMMENT)).collect()
     }
+}
+
+/// Trusts only this certificate, which is for `localhost`.
+pub async fn connect_with_tls(node: &Node, trusted: &rcgen::Certificate) -> TlsStream<TcpStream> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(trusted.der().clone()).unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let config = rustls::ClientConfig::builder_with_provider(provider.into());
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = config.with_root_certificates(roots).with_no_client_auth();
+    let socket = TcpStream::connect(&node.address).await.unwrap();
+    let connector = TlsConnector::from(Arc::new(config));
+    connector.connect("localhost".try_into().unwrap(), socket).await.unwrap()
 }
 
 pub async fn send_raw(node: &Node, bytes: &str) -> TcpStream {

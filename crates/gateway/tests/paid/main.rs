@@ -5,3 +5,4 @@ mod client;
 mod metering;
 mod rig;
 mod serving;
+mod threads;

@@ -9,7 +9,7 @@ use rustls::pki_types::PrivateKeyDer;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::client::{CHAT, Call, Reply, raw, read_until, send_raw};
+use crate::client::{CHAT, Call, Reply, connect_with_tls, raw, read_until, send_raw};
 use crate::rig::*;
 
 /// A gateway in front of a socket on which the test plays the backend.
@@ -201,17 +201,8 @@ async fn tls_works_on_both_sides_and_an_unknown_backend_gets_no_key() {
         rig.gateway_with(backend.trusting(&backends.cert.pem()).unwrap(), Some(tls.clone())).await;
     assert!(tls.renew(&new.cert.pem(), &old.signing_key.serialize_pem()).is_err());
     tls.renew(&new.cert.pem(), &new.signing_key.serialize_pem()).unwrap();
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(new.cert.der().clone()).unwrap();
-    let config = rustls::ClientConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()
-        .unwrap();
-    let connector = tokio_rustls::TlsConnector::from(Arc::new(
-        config.with_root_certificates(roots).with_no_client_auth(),
-    ));
     for call in [Call::model(CHAT, "", true), Call::post("/echo", "x".repeat(5 << 20))] {
-        let socket = TcpStream::connect(&gateway.address).await.unwrap();
-        let socket = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+        let socket = connect_with_tls(&gateway, &new.cert).await;
         assert_eq!(socket.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
         let unpaid = call.clone().with("x-api-key", BACKEND_KEY).to(&rig.backend).await;
         let reply = Reply::read(rig.pay(call).over(socket).await).await;

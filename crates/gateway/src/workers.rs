@@ -1,0 +1,198 @@
+//! The I/O threads, each with a runtime of its own, and the life of a connection on them.
+//!
+//! A call stays on one thread, and so does the backend connection that it uses. Between calls a
+//! connection moves to the thread that [`Spread`] names.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::backend::Pool;
+use crate::http::{Caller, Socket, Wire};
+use crate::idle::Idle;
+use crate::refusal::Refusal;
+use crate::signer::Signer;
+use crate::spread::Spread;
+use crate::{Gateway, PublicTls, call, limits, pace};
+
+pub struct Workers {
+    pub gateway: Arc<Gateway>,
+    pub tls: Option<PublicTls>,
+    pub idle: Idle,
+    pub tasks: TaskTracker,
+    all: Vec<Worker>,
+    spread: Spread,
+    connections: AtomicUsize,
+}
+
+struct Worker {
+    context: call::Context,
+    /// Turns to begin a handshake.
+    handshakes: Semaphore,
+    runtime: Handle,
+    idle: Idle,
+    calls: AtomicUsize,
+}
+
+/// A connection's place among those that are open.
+struct Place {
+    workers: Arc<Workers>,
+    number: usize,
+    thread: usize,
+}
+
+impl Workers {
+    /// The threads end with `stop`.
+    pub fn start(
+        threads: usize,
+        tls: Option<PublicTls>,
+        gateway: &Arc<Gateway>,
+        stop: &CancellationToken,
+    ) -> io::Result<Self> {
+        let idle = Idle::default();
+        let start_one = |_| {
+            let runtime = pace::runtime()?;
+            let signer = Signer::start(gateway.clone(), runtime.handle());
+            let worker = Worker {
+                context: call::Context { gateway: gateway.clone(), pool: Pool::default(), signer },
+                handshakes: Semaphore::new(limits::HANDSHAKES_IN_A_ROW),
+                runtime: runtime.handle().clone(),
+                idle: idle.for_another_thread(),
+                calls: 0.into(),
+            };
+            let stopped = stop.clone().cancelled_owned();
+            std::thread::Builder::new()
+                .name("io".into())
+                .spawn(move || runtime.block_on(stopped))?;
+            Ok(worker)
+        };
+        Ok(Self {
+            all: (0..threads).map(start_one).collect::<io::Result<_>>()?,
+            gateway: gateway.clone(),
+            tls,
+            idle,
+            tasks: TaskTracker::new(),
+            spread: Spread::new(threads),
+            connections: 0.into(),
+        })
+    }
+
+    /// That of the thread which takes requests at any load.
+    pub fn first_runtime(&self) -> &Handle {
+        &self.all[0].runtime
+    }
+
+    pub fn connections(&self) -> usize {
+        self.connections.load(Relaxed)
+    }
+
+    pub async fn follow_load(&self) {
+        let worked = |worker: &Worker| worker.runtime.metrics().worker_total_busy_duration(0);
+        let worked = || self.all.iter().map(worked).sum::<Duration>();
+        loop {
+            let (before, since) = (worked(), Instant::now());
+            sleep(limits::NARROWING_PERIOD).await;
+            self.spread.review((worked() - before).div_duration_f64(since.elapsed()));
+            self.gateway.stats.io_threads.set(self.spread.width() as f64);
+            // A thread that takes no requests would keep them for good.
+            self.all.iter().for_each(|worker| worker.context.pool.close_expired());
+        }
+    }
+
+    /// Connections with the same number share a thread. An excess one is only told so.
+    pub fn serve(self: &Arc<Self>, socket: std::net::TcpStream, number: usize, is_excess: bool) {
+        self.connections.fetch_add(1, Relaxed);
+        self.gateway.stats.connections.increment(1);
+        let place = Place { workers: self.clone(), number, thread: self.spread.thread_of(number) };
+        let runtime = &self.all[place.thread].runtime;
+        self.tasks.spawn_on(place.begin(socket, is_excess), runtime);
+    }
+}
+
+impl Place {
+    fn worker(&self) -> &Worker {
+        &self.workers.all[self.thread]
+    }
+
+    async fn begin(self, socket: std::net::TcpStream, is_excess: bool) {
+        // Boxed, or a handshake's state would count in the size of every connection's task.
+        let Some(socket) = Box::pin(self.open(socket)).await else { return };
+        let mut caller = Caller::new(Wire::new(socket));
+        if is_excess {
+            // A client that reads a reply before it has asked reports a broken connection.
+            let has_asked = caller.wire.fill(Instant::now() + limits::LINGER_TIME).await.is_ok();
+            caller.turn_away();
+            caller.keep_alive = false;
+            if has_asked {
+                Refusal::overloaded().send(&self.workers.gateway, &mut caller).await;
+            }
+        }
+        self.converse(caller).await
+    }
+
+    /// A handshake costs more than the rest of a call's I/O. If every caller got one, an overloaded
+    /// thread would do nothing else, and refuse each call that followed.
+    async fn open(&self, socket: std::net::TcpStream) -> Option<Socket> {
+        let Some(tls) = &self.workers.tls else {
+            return TcpStream::from_std(socket).ok().map(Socket::Left);
+        };
+        self.notice_strain();
+        let turn = timeout(limits::HANDSHAKE_QUEUE_TIME, self.worker().handshakes.acquire()).await;
+        if turn.is_err() {
+            self.workers.gateway.stats.dropped_connections.increment(1);
+            return None;
+        }
+        let socket = TcpStream::from_std(socket).ok()?;
+        // Running calls go first. The poll in between also finds this caller's first bytes, which
+        // would otherwise wait out the thread's next pause.
+        tokio::task::yield_now().await;
+        drop(turn);
+        timeout(limits::HEAD_TIME, tls.accept(socket)).await.ok()?.ok()
+    }
+
+    async fn converse(self, mut caller: Caller) {
+        let (workers, worker) = (&self.workers, self.worker());
+        while caller.keep_alive && worker.idle.wait(&mut caller.wire).await {
+            self.notice_strain();
+            let thread = workers.spread.thread_of(self.number);
+            if thread != self.thread && caller.wire.move_to(&workers.all[thread].runtime).is_ok() {
+                return self.go_on_at(thread, caller);
+            }
+            caller.keep_alive &= !worker.idle.draining.is_cancelled();
+            worker.calls.fetch_add(1, Relaxed);
+            call::serve(&worker.context, &mut caller).await;
+            worker.calls.fetch_sub(1, Relaxed);
+        }
+        caller.close().await;
+    }
+
+    fn go_on_at(mut self, thread: usize, caller: Caller) {
+        self.thread = thread;
+        let workers = self.workers.clone();
+        workers.tasks.spawn_on(self.converse(caller), &workers.all[thread].runtime);
+    }
+
+    fn notice_strain(&self) {
+        if pace::time_without_pause() > limits::STRAINED_AFTER
+            || self.worker().calls.load(Relaxed) >= limits::STRAINING_CALLS
+        {
+            self.workers.spread.widen();
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.workers.gateway.stats.connections.decrement(1);
+        self.workers.connections.fetch_sub(1, Relaxed);
+    }
+}
