@@ -95,5 +95,6 @@ on two cores and 48 on one, since a wake-up across virtual cores is dear. The tw
 - **A new wallet failed** on one of 48 machines, because its second gateway lagged its first by one root. It had kept the tree it began at, but not that head.
 - **A spoilt fault run.** I began the plan late, so the heal came after the load had ended. Its audit showed $0.0029 more than the load's tickets, out of
   $14,967, which is about five calls. I take them to be repeats that TCP delivered after the heal, when the load had already asked for their
-  tickets and left. I did not confirm that. No claim stayed open, and no answer was wrong.
+  tickets and left. No claim stayed open, and no answer was wrong. That run's data is gone, but the mechanism was reproduced on one machine, with a gateway's packets
+  dropped until the load had exited. The audit equalled the tickets until the heal. Then the gateway admitted 11 more calls, and the audit rose by exactly their charges.
 - **A lost half-size run.** Its load began before the gateways listened.
