@@ -114,7 +114,7 @@ impl Wallet {
         let _place = self.desk.join_queue()?;
         let (began, since, mut changes) = (Instant::now(), now(), self.desk.changes());
         let mut shares = self.options.parallel || purpose == Purpose::Signed;
-        let (mut quoted, mut looked_for_deposit, mut tally) = (None, false, Tally::default());
+        let (mut quoted, mut search, mut tally) = (None, Search::NotBegun, Tally::default());
         while began.elapsed() < limits::QUEUE_TIME {
             let prices = match self.up_to_date().await {
                 Ok(prices) => prices,
@@ -159,16 +159,18 @@ impl Wallet {
                     let _ = timeout(limits::POLL, changes.changed()).await;
                 }
                 Next::Nothing => {
-                    let state = self.snapshot().await?;
-                    if looked_for_deposit {
-                        let expected = state.deposits.expects_one();
-                        if !expected || began.elapsed() > limits::DEPOSIT_DELAY {
-                            return Err(self.shortfall(&state, price));
-                        }
-                        sleep(limits::DEPOSIT_MOMENT).await;
+                    match search {
+                        Search::NotBegun => {}
+                        Search::Awaiting => sleep(limits::DEPOSIT_MOMENT).await,
+                        Search::Over => return Err(self.shortfall(&*self.snapshot().await?, price)),
                     }
+                    // A slow look tells only of the moment at which it began.
+                    let may_yet_come = began.elapsed() < limits::DEPOSIT_DELAY;
                     self.refresh(Duration::ZERO).await?;
-                    looked_for_deposit = true;
+                    // Read before the next plan. After it, another call may have found the deposit,
+                    // which is then neither expected nor in that plan.
+                    let expected = self.snapshot().await?.deposits.expects_one();
+                    search = if may_yet_come && expected { Search::Awaiting } else { Search::Over };
                 }
             }
         }
@@ -225,6 +227,13 @@ impl Wallet {
             }
         }
     }
+}
+
+/// How far a call that lacks the money has got in looking for a deposit.
+enum Search {
+    NotBegun,
+    Awaiting,
+    Over,
 }
 
 trait Quotes {

@@ -1,7 +1,10 @@
 //! Behind one URL, each request may reach a gateway that lags the one before.
 
+use std::time::Duration;
+
 use quietmeter::local::Shape;
 use quietmeter_protocol::api::{HEADS_PATH, TILES_PATH};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::relay::{Act, Relay};
 use super::*;
@@ -64,4 +67,21 @@ async fn a_repaired_wallet_waits_for_heads_as_new_as_itself() -> Result<()> {
     balancer.rule(move |request| lag.take_if(|_| request.uri() == HEADS_PATH).unwrap_or(Act::Pass));
     assert_eq!(cli.balance().await?, (DOLLAR, 0));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_slow_look_does_not_use_up_the_time_that_a_deposit_may_take() -> Result<()> {
+    let testbed = one_region().await;
+    let gateway = &testbed.gateways()[0];
+    let balancer = Relay::to(gateway).await?;
+    let old = fetch::get(&format!("{gateway}{HEADS_PATH}")).await?.into_body();
+    balancer.replace(HEADS_PATH, old.to_vec());
+    let wallet = Wallet::init(&testbed.scratch("w"), Setup::new([&*balancer.url])).await?;
+    let warm = wallet.clone();
+    let _warm = AbortOnDropHandle::new(tokio::spawn(async move { warm.keep_warm().await }));
+    fund(&testbed, &wallet, "1").await?;
+
+    let mut lag = Some(Act::Late(Duration::from_secs(4), old));
+    balancer.rule(move |request| lag.take_if(|_| request.uri() == HEADS_PATH).unwrap_or(Act::Pass));
+    pay(&wallet, "just after the deposit").await.map(drop)
 }

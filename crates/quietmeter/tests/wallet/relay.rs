@@ -1,6 +1,7 @@
 //! A stand-in for a gateway, which records what a wallet sends and can misbehave.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
@@ -21,6 +22,8 @@ pub enum Act {
     LoseReply,
     Freeze,
     Reply(u16, Bytes),
+    /// Replies with this body and status 200, after a pause.
+    Late(Duration, Bytes),
     Alter(fn(&mut Response<Bytes>)),
 }
 
@@ -106,6 +109,10 @@ impl Relay {
             Act::Freeze => std::future::pending().await,
             Act::Reply(status, body) => {
                 Some(Response::builder().status(*status).body(body.clone())?)
+            }
+            Act::Late(pause, body) => {
+                tokio::time::sleep(*pause).await;
+                Some(Response::new(body.clone()))
             }
             _ => Some(fetch::send(onward).await?),
         };
