@@ -83,7 +83,11 @@ impl NodeProcess {
             return Some(child.id());
         }
         // Only a live node holds the lock, so the id cannot be one that was handed out again.
-        let is_held = File::open(&self.pid_file).ok()?.try_lock_shared().is_err();
+        let file = File::open(&self.pid_file).ok()?;
+        let is_held = file.try_lock_shared().is_err();
+        // Closing is not enough: a process that another thread is spawning shares the open file, and
+        // its lock would tell the node that is started next that it is already running.
+        let _ = file.unlock();
         is_held.then(|| fs::read_to_string(&self.pid_file).ok()?.trim().parse().ok())?
     }
 
