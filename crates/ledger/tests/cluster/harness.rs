@@ -35,11 +35,12 @@ struct Running {
     task: JoinHandle<anyhow::Result<()>>,
 }
 
-/// Below the range that the system hands out, so that nobody takes it while its node restarts.
+/// A loopback host of its own, so that no other test takes the port before its node starts, or while
+/// it is stopped.
 fn free_address() -> String {
-    let addresses = std::iter::repeat_with(|| rand::random_range(10_000..32_000));
-    let mut addresses = addresses.map(|port| format!("127.0.0.1:{port}"));
-    addresses.find(|address| TcpListener::bind(address).is_ok()).unwrap()
+    let [a, b] = rand::random::<[u8; 2]>();
+    let host = format!("127.{}.{a}.{b}", rand::random_range(1..255));
+    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
 }
 
 pub fn head_key() -> HeadKey {
