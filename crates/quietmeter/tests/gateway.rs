@@ -15,6 +15,8 @@ use quietmeter_lab::{CHAT, Lane, Terms, Testbed, chat, eventually};
 use quietmeter_protocol::api::{Code, HEADS_PATH, REFUNDS_PATH};
 use quietmeter_protocol::{Head, Money, ROOT_WINDOW, SignedHead};
 
+use common::until_gateways_are_current;
+
 #[tokio::test]
 async fn one_proof_at_two_gateways_runs_once_and_has_one_ticket() -> Result<()> {
     const LANES: usize = 25;
@@ -49,6 +51,7 @@ async fn without_a_majority_the_backend_sees_nothing() -> Result<()> {
     let mut testbed = common::start(Shape::default()).await;
     let (mut lane, body) = (testbed.lanes(1).await?.remove(0), chat("hello"));
     let spend = testbed.spend(&mut lane, &body).await?;
+    until_gateways_are_current(&testbed).await?;
     for name in ["store-0", "store-1"] {
         testbed.process(name).kill();
     }
@@ -79,6 +82,7 @@ async fn a_gateway_killed_mid_call_strands_nothing() -> Result<()> {
     let (mut lane, gateways) = (testbed.lanes(1).await?.remove(0), testbed.gateways());
     let body = chat("[sim delay=1h]");
     let spend = testbed.spend(&mut lane, &body).await?;
+    until_gateways_are_current(&testbed).await?;
     let url = format!("{}{CHAT}", gateways[0]);
     let crash = async {
         eventually("it runs", async || Ok((testbed.all_runs().await? == 1).then_some(()))).await?;
@@ -236,6 +240,7 @@ async fn a_rush_of_deposits_leaves_an_earlier_root_in_the_window() -> Result<()>
     let roots = testbed.head().await?.height - before.height;
     let intervals = began.elapsed().div_duration_f64(Credit::default().root_interval);
     assert!(roots as f64 <= intervals + 2.0, "{roots} roots in {intervals} intervals");
+    until_gateways_are_current(&testbed).await?;
     assert_eq!(attempt(&testbed, &mut lane, &gateways[0], before).await?, None);
     Ok(())
 }

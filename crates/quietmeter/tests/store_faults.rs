@@ -48,6 +48,8 @@ impl Traffic {
     async fn start(testbed: &Testbed) -> Result<Self> {
         let (mut tasks, paid, stop) = (JoinSet::new(), Arc::default(), CancellationToken::new());
         let (lanes, gateways) = (testbed.lanes(LANES).await?, testbed.gateways());
+        // Otherwise a `root_unknown` from before any fault would count as a refusal.
+        common::until_gateways_are_current(testbed).await?;
         let heads = testbed.operator.ledger.watch_heads(&testbed.operator.cluster.deployment).await;
         for (mut lane, gateway) in lanes.into_iter().zip(gateways.iter().cycle()) {
             let (mint, url) = (testbed.mint.clone(), format!("{gateway}{CHAT}"));

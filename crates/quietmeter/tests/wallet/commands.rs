@@ -67,6 +67,7 @@ async fn signed_spends_wait_side_by_side_until_sent_or_cancelled() -> Result<()>
     let (balance, pending) = cli.balance().await?;
     assert_eq!((balance + pending + 3 * FEE, pending), (DOLLAR, 30_000_000));
     assert!(cli.call("while three are out").await?.contains("choices"));
+    until_gateways_are_current(&testbed).await?;
     assert_eq!(post(&gateways[0], &body, &[("authorization", &signed[1])]).await?.status(), 200);
     assert_eq!(
         post(&gateways[1], &chat("altered"), &[("authorization", &signed[0])]).await?.status(),
@@ -123,6 +124,7 @@ async fn a_backup_catches_up_by_itself_and_so_does_the_original() -> Result<()> 
         original.deposit_code().await?;
     }
     fund(&testbed, &original, "2").await?;
+    until_gateways_are_current(&testbed).await?;
     let balance = eventually("the top-up is seen", async || {
         Ok(Some(original.balance().await?.balance).filter(|balance| *balance > 2 * DOLLAR))
     })
@@ -139,6 +141,7 @@ async fn a_backup_catches_up_by_itself_and_so_does_the_original() -> Result<()> 
     let restored = Wallet::open(&testbed.scratch("early"))?;
     fund(&testbed, &restored, "4").await?;
     try_join_all((0..3).map(|_| pay(&restored, "[sim delay=300ms]"))).await?;
+    until_gateways_are_current(&testbed).await?;
     assert_books_balance(&testbed, &restored).await?;
 
     // Nothing on the original's disk shows that it is now the old copy.
@@ -151,6 +154,7 @@ async fn a_damaged_file_is_named_and_loses_nothing() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     pay(&wallet, "first").await?;
+    until_gateways_are_current(&testbed).await?;
     let before = cli.balance().await?;
     for name in ["wallet", "state", "proving-key"] {
         let path = cli.0.join(name);
@@ -181,7 +185,8 @@ async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer() -> Result
         eventually("the epoch comes", async || {
             Ok((testbed.head().await?.epoch >= epoch).then_some(()))
         })
-        .await
+        .await?;
+        until_gateways_are_current(&testbed).await
     };
     let (sleeper, served) = (Cli(testbed.scratch("sleeper")), Cli(testbed.scratch("served")));
     testbed.wallet("served", "1").await?;

@@ -28,6 +28,8 @@ use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
+use common::until_gateways_are_current;
+
 const DOLLAR: u64 = 1_000_000_000;
 const FEE: u64 = 1_000;
 

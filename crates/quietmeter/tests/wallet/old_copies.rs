@@ -22,6 +22,7 @@ async fn balance_notices_a_restored_snapshot_by_asking_about_one_ticket() -> Res
     let relay = Relay::to(&testbed.gateways()[0]).await?;
     let (wallet, cli) =
         (wallet_via(&testbed, "w", &[&relay.url]).await?, Cli(testbed.scratch("w")));
+    until_gateways_are_current(&testbed).await?;
     assert!(wallet.balance().await?.exhaustive, "one look-up covers a wallet with one lane");
     try_join_all((0..6).map(|_| pay(&wallet, "[sim delay=300ms]"))).await?;
 

@@ -24,6 +24,7 @@ fn signed(testbed: &Testbed, heads: &[Head]) -> Result<Vec<u8>> {
 /// Makes deposits, and returns a head that has them and that the first gateway knows.
 async fn grow(testbed: &Testbed, deposits: usize) -> Result<Head> {
     testbed.lanes(deposits).await?;
+    until_gateways_are_current(testbed).await?;
     testbed.head().await
 }
 
@@ -201,6 +202,7 @@ async fn a_backup_with_a_code_and_no_lane_does_not_count_a_deposit_that_was_spen
     copy(&testbed.scratch("w"), &testbed.scratch("backup"))?;
     testbed.operator.deposit(code, "1".parse()?).await?;
     let charge = pay(&original, "first").await?.charge.nanos();
+    until_gateways_are_current(&testbed).await?;
     assert_eq!(Cli(testbed.scratch("backup")).balance().await?, (DOLLAR - charge, 0));
     Ok(())
 }
