@@ -240,5 +240,21 @@ The last fix has a new wallet save the head that it was made at. Someone who wro
 | Seed 7 of the wide three | 129 | 45,485 | 1,709 | 35,123 | 0 |
 | The heavy one | 26 | 311,181 | 26,183 | 382,562 | 0 |
 
-Each run makes its wallet before the faults begin, so the fix itself rests on its test in `wallet/sectors.rs`. The same runs as above were left out.
-By the code, `repair` still drops that head. A gateway whose tree is older than the wallet itself can then fail a command, which spends nothing.
+Each run makes its wallet before the faults begin, so the fix itself rests on its test in `wallet/lag.rs`. The same runs as above were left out.
+`repair` drops that head, so since bf71627 a repaired wallet waits up to 3 s for heads as new as the tree that it began at.
+
+### Races in the tests
+
+That test was itself racy: it took a gateway to have a root as soon as the ledger confirmed the deposit. bf71627 replaced it, and someone who
+wrote neither found the new one as strict. Without the saved head it fails, as the old one did. Without the wait, the test of `repair` fails.
+
+To find more of the kind, a temporary patch delayed every head by 0.3 to 1 s on its way to a gateway, which promise 3 allows.
+
+| Race | In | Now |
+|---|---|---|
+| One slow answer from before the root used up a call's 3 s of waiting for a deposit | The wallet | Only a look that began after the 3 s ends the wait. `wallet/lag.rs` has its test |
+| Another call could find the deposit between a call's plan and its check that one is expected | The wallet | It checks first. This was found by reading: 20 runs of 24 waiting calls did not hit it, so it has no test |
+| A `root_unknown` before the first fault counted as a refusal, or a balance or tree was read too early | `store_faults.rs`, `gateway.rs`, `wallet/` | They wait until the gateways have the root. No assertion changed |
+| A process being spawned could inherit the lock that probes a pid file, and so stop that node's restart | Local clusters | The probe unlocks |
+| Two tests could draw one port | The ledger's tests | Each node has its own loopback host |
+| The bench names a head 0.4 s after the ledger shows it, and counts `root_unknown` as a failed call | The soak | Unchanged. It fails under the patch |
