@@ -180,11 +180,17 @@ async fn a_base_fee_above_the_owners_cap_is_not_paid() -> Result<()> {
     let gateway = &testbed.gateways()[0];
     let relay = Relay::to(gateway).await?;
     let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
-    relay.next_spend(Act::Freeze);
-    let unsent = pay(&wallet, "never arrives");
-    let pending = eventually("the spend is out", async || {
-        Ok((wallet.balance().await?.pending > 0).then_some(()))
+    let (report, mut sent) = tokio::sync::mpsc::unbounded_channel();
+    relay.rule(move |request| {
+        spend_in(request).and_then(|_| report.send(()).ok()).map_or(Act::Pass, |()| Act::Freeze)
     });
+    let unsent = pay(&wallet, "never arrives");
+    let pending = async {
+        // A `balance` any sooner could meet the call, which would then split its lane first.
+        sent.recv().await;
+        ensure!(wallet.balance().await?.pending > 0, "the spend is not out");
+        Ok(())
+    };
     tokio::select! { outcome = unsent => panic!("{outcome:?}"), out = pending => out? }
 
     relay.replace(PRICES_PATH, prices_with_fee(gateway, DOLLAR / 2).await?);
