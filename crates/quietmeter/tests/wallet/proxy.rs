@@ -48,14 +48,17 @@ async fn sixty_three_calls_pass_one_that_is_stuck() -> Result<()> {
 
     let (balance, pending) = cli.balance().await?;
     assert_eq!((balance + pending + fees as u64 * FEE, pending), (DOLLAR, 640_000_000));
+    let ended = async || {
+        let history = wallet.history().await?;
+        anyhow::Ok(history.iter().filter(|entry| matches!(entry.event, Event::Call { .. })).count())
+    };
+    // A call holds its whole lane, so the 64 may hold nearly all of the dollar.
+    fund(&testbed, &wallet, "0.1").await?;
     cli.call("from another process").await?;
+    assert_eq!(ended().await?, 1, "it waited for a stuck call");
     // The app hangs up on all of them, and the proxy alone collects the refunds.
     calls.shutdown().await;
-    let collected = async || {
-        let history = wallet.history().await?;
-        Ok((history.iter().filter(|entry| matches!(entry.event, Event::Call { .. })).count() == 65)
-            .then_some(()))
-    };
+    let collected = async || Ok((ended().await? == 65).then_some(()));
     eventually("the refunds are collected", collected).await?;
     assert_books_balance(&testbed, &wallet).await
 }
