@@ -248,13 +248,17 @@ Each run makes its wallet before the faults begin, so the fix itself rests on it
 That test was itself racy: it took a gateway to have a root as soon as the ledger confirmed the deposit. bf71627 replaced it, and someone who
 wrote neither found the new one as strict. Without the saved head it fails, as the old one did. Without the wait, the test of `repair` fails.
 
-To find more of the kind, a temporary patch delayed every head by 0.3 to 1 s on its way to a gateway, which promise 3 allows.
+To find more of the kind, a temporary patch delayed every head by up to 2.5 s on its way to a gateway, which promise 3 allows.
 
 | Race | In | Now |
 |---|---|---|
 | One slow answer from before the root used up a call's 3 s of waiting for a deposit | The wallet | Only a look that began after the 3 s ends the wait. `wallet/lag.rs` has its test |
 | Another call could find the deposit between a call's plan and its check that one is expected | The wallet | It checks first. This was found by reading: 20 runs of 24 waiting calls did not hit it, so it has no test |
 | A `root_unknown` before the first fault counted as a refusal, or a balance or tree was read too early | `store_faults.rs`, `gateway.rs`, `wallet/` | They wait until the gateways have the root. No assertion changed |
+| A `balance` met the call whose spend was to be held back, so the call split its lane first: 13 failures in 160 under the patch | `wallet/provider.rs` | `balance` runs once the spend has arrived: none in 90 |
+| 64 stuck calls could hold nearly all of a dollar. The next one queued for nine minutes, and the test still passed | `wallet/proxy.rs` | That call gets a top-up, and must end before any stuck one |
 | A process being spawned could inherit the lock that probes a pid file, and so stop that node's restart | Local clusters | The probe unlocks |
 | Two tests could draw one port | The ledger's tests | Each node has its own loopback host |
 | The bench names a head 0.4 s after the ledger shows it, and counts `root_unknown` as a failed call | The soak | Unchanged. It fails under the patch |
+
+The tests with nginx passed 185 times in 185, 40 of them under the patch.
