@@ -54,6 +54,7 @@ async fn sixty_three_calls_pass_one_that_is_stuck() -> Result<()> {
     };
     // A call holds its whole lane, so the 64 may hold nearly all of the dollar.
     fund(&testbed, &wallet, "0.1").await?;
+    until_gateways_are_current(&testbed).await?;
     cli.call("from another process").await?;
     assert_eq!(ended().await?, 1, "it waited for a stuck call");
     // The app hangs up on all of them, and the proxy alone collects the refunds.
