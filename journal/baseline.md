@@ -1,6 +1,6 @@
 # The baseline, and how load is measured
 
-Commit `1ddf77417a73c41c5c95932009aae212c4ddfbf0`, tagged `baseline`, is the first on which `bench` ran the main job.
+Commit `1ddf77417a73c41c5c95932009aae212c4ddfbf0`, which this journal calls `baseline`, is the first on which `bench` ran the main job.
 It has the portable batch verifier and nothing tuned end to end.
 
 ## Figures

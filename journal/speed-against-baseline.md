@@ -127,3 +127,14 @@ Much of each gain is a higher rate, which the old builds could not reach within 
 
 At first 0.2.0 looked slower than the 143 to 167 µs that 0.1.0 had once shown. Only running them in turn told the host from the code. So the
 last round timed a cold proof on each machine beside the bench, and the manual sorts its rows by that.
+
+0.1.0 and bf71627 in turn on the Zen 3, each build's own search:
+
+| | 0.1.0: µs a call, and paid a second | bf71627 |
+|---|---|---|
+| Kept | 940, 775, 800 at 4,924, 11,694, 8,348 | 664, 762, 696 at 13,316, 11,706, 14,497 |
+| New TLS | 1,199, 1,218, 1,200 at 3,974, 4,683, 4,083 | 932, 969, 971 at 5,824, 5,821, 6,927 |
+
+[Fewer threads](io-threads.md) came after that. Then we at last had an idle machine with IFMA, and 3269b16 met the goals for kept connections, new TLS and IFMA off in
+three runs of three. Its code is hardly cheaper at those rates than what missed them on eight shared cores. The wider machine holds several times the
+rate, so batches are full and the load does not compete for the servers' cores.
