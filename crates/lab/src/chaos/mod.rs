@@ -62,6 +62,9 @@ pub struct Args {
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration, default_value = "0s")]
     #[arg(conflicts_with = "cluster")]
     distance: Duration,
+    /// Of each gateway, and of the backend. From 3 on, connections move between I/O threads
+    #[arg(long, value_name = "N", default_value = "2", conflicts_with = "cluster")]
+    threads: NonZeroUsize,
     /// Load this running cluster, made by `quietmeter-lab provision`. Faults must come from outside
     #[arg(long, value_name = "DIR")]
     cluster: Option<PathBuf>,
@@ -209,7 +212,7 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
             replace_after: faults::REPLACE_AFTER,
             scrub_interval: faults::SCRUB_INTERVAL,
         },
-        threads: NonZeroUsize::new(2).expect("not zero"),
+        threads: args.threads,
         ..Shape::default()
     };
     shape.write(directory)?;
