@@ -262,3 +262,49 @@ To find more of the kind, a temporary patch delayed every head by up to 2.5 s on
 | The bench names a head 0.4 s after the ledger shows it, and counts `root_unknown` as a failed call | The soak | Unchanged. It fails under the patch |
 
 The tests with nginx passed 185 times in 185, 40 of them under the patch.
+
+### Again on 3269b16
+
+Someone who wrote none of the code read all changes since 732f2e2, and found nothing that loses data, gives a wrong answer or hangs.
+One new test is racy, as the end of this section tells.
+
+| New promise | Source | Checked by |
+|---|---|---|
+| A replay takes no place in a queue of searches, and no absence is remembered | docs/store.md | `replays.rs`, the disk's `sealing.rs`, and chaos's replays of sealed spends |
+| Wide prepares and accepts have their own queue and limits | docs/store.md | `replays.rs` and the scenes in `costs.rs`. No test fills that queue |
+| A node whose sync hangs confirms nothing more, refuses no call, and goes on afterwards | docs/faults.md | `hangs.rs`. Chaos deals no such fault |
+| A light load gathers on few threads, and kept connections move between calls | docs/gateway.md | `threads.rs`, and chaos with `--threads` |
+| Strain opens all threads | docs/gateway.md | A unit test of the rule. No test causes the 8 ms or the 512 calls, but the last two chaos runs below widened |
+| A repaired wallet waits for a lagging gateway, and a slow look does not end the wait for a deposit | CHANGELOG.md | `wallet/lag.rs` |
+
+Chaos gave each gateway two threads, and so one for I/O. It now takes `--threads`, which is all that these release builds add to 3269b16.
+The chaos runs went side by side, the two heavy ones in turn. Each was made once.
+
+| Run | Faults | Spends | First sent in an outage | Replays | Violations |
+|---|---|---|---|---|---|
+| The six | 759 | 315,881 | 13,092 | 214,924 | 0 |
+| The wide three | 364 | 142,230 | 6,407 | 104,229 | 0 |
+| The heavy one | 26 | 332,700 | 27,447 | 401,891 | 0 |
+| `--seed 13 --threads 8 --duration 10m` | 125 | 57,536 | 3,575 | 36,946 | 0 |
+| The heavy one with `--threads 8` | 26 | 334,951 | 29,686 | 387,560 | 0 |
+| The upgrade from d4e249b | | 23,630 | | 32,741 | 0 |
+| `sim --seeds 0..100000`, history `da72a84c86d49208` | | 3,324,836 | | | 0 |
+
+`planted` caught all 30 bugs. The simulator's history is that of d4771e1, so no seed meets the changed limits on searches. Polled every 0.4 s, the
+gateways' `io_threads` changed 16 times in seed 13 and 415 times in the heavy run, with up to 3,333 connections open at one gateway. Chaos has no TLS,
+so moving a TLS session rests on `threads.rs`.
+
+| Changed test | Verdict |
+|---|---|
+| The wait in `Traffic::start`, and those in `gateway.rs` and `wallet/` | Sound. The old tests gave a root less than its 3 s. The waits come before any fault, and the 3 s keep their own test. The rush of deposits is stricter, since the gateway now has the roots that could push the old one out |
+| `a_base_fee_above_the_owners_cap_is_not_paid` | Sound and stricter: the first `balance` must show the spend |
+| `sixty_three_calls_pass_one_that_is_stuck` | Sound and stricter. The manual lets a call queue when all money is held. The top-up comes after the checks of the 64, and the next call must now end first |
+| A loopback host for each ledger node | Sound. No assertion changed |
+
+The two tests of `threads.rs` passed 78 times in 78, 58 of them on two cores. Both fail if connections never move. `hangs.rs` never failed, in 418 runs.
+
+**`replays_of_a_ticket_that_was_spent_long_ago_keep_no_renewal_out` is racy.** It passed 67 times in 67 on two or more cores. But with six tests at once
+on two cores, beside 16 busy loops, it failed 8 times in 351, the last 336 with added logging. Each time it counted too many sealed reads: 1,797 to 2,640,
+where it allows 1,680. No node searched twice for a key. Once one replica has found the settlement, the gateway sends the others a decided mark for each replay.
+A replica whose own search has yet to end reads one sealed file for each mark, on its serving thread. No answer was wrong and no renewal was refused, but
+docs/store.md does not count that read.
