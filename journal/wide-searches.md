@@ -84,6 +84,9 @@ An ordinary claim now walks its two epochs once more, since all tables come befo
 example's miss of a fresh key among 4 million, in six alternating runs, took 143 to 214 ns before (mean 167) and 153 to
 185 ns after (mean 168).
 
+The test of this failed 8 times in 351 on a crowded machine. Each replay that one replica answered sent the others a decided mark, and one
+that was still searching read a file for each. Dropping those marks cured it, but would also drop one that is news. So the first now waits for the search.
+
 ## One meaning of wide
 
 The threads took searches of four epochs or more, and the node's count began at five. Now the node decides for both, at

@@ -64,6 +64,9 @@ pub struct Searches {
     queues: [Arc<Mutex<Queue>>; 3],
     /// Who waits for each search that has yet to be answered. It was begun for the first of them.
     askers: HashMap<(Kind, Slot), Vec<Asker>>,
+    /// Decided marks for keys that a claim is searching for. Every replay that another replica answers
+    /// brings one, and each would cost a read. They all say the same, so the first waits for the findings.
+    marks: HashMap<Slot, (Caller, Request)>,
     finish: mpsc::Sender<Searched>,
     finished: mpsc::Receiver<Searched>,
 }
@@ -73,7 +76,7 @@ impl Searches {
         let queues = [CLAIM_SEARCHES, BALLOT_SEARCHES, LOOK_UP_SEARCHES]
             .map(|limits| Arc::new(Mutex::new(Queue::new(limits, Instant::now()))));
         let (finish, finished) = mpsc::channel(CLAIM_SEARCHES.waiting as usize);
-        Self { queues, askers: HashMap::new(), finish, finished }
+        Self { queues, askers: HashMap::new(), marks: HashMap::new(), finish, finished }
     }
 
     /// Gives `request` to the node, at once or after its search, or refuses it.
@@ -85,6 +88,12 @@ impl Searches {
         caller: Caller,
         request: Request,
     ) {
+        if let Request::Decided { slot, .. } = request
+            && self.askers.contains_key(&(Kind::Claim, slot))
+        {
+            self.marks.entry(slot).or_insert((caller, request));
+            return;
+        }
         let Request::Ask { tag, slot, ref question } = request else {
             return node.on_request(tick, caller, request);
         };
@@ -143,13 +152,16 @@ impl Searches {
         Searched { id, findings }: Searched,
     ) {
         let mut askers = self.askers.remove(&id).into_iter().flatten();
+        if let (Kind::Claim, slot) = id {
+            // A look-up needs no proof, so look-ups could cheaply push out what claims have found.
+            findings.iter().for_each(|findings| node.storage().remember(findings));
+            if let Some((caller, mark)) = self.marks.remove(&slot) {
+                node.on_request(tick, caller, mark);
+            }
+        }
         let Some(findings) = findings else {
             return askers.for_each(|asker| callers.reply(asker.caller, &busy(asker.tag)));
         };
-        // A look-up needs no proof, so look-ups could cheaply push out what claims have found.
-        if id.0 == Kind::Claim {
-            node.storage().remember(&findings);
-        }
         node.storage().rely_on(Some(findings));
         if let Some(first) = askers.next() {
             node.on_request(tick, first.caller, first.request);
