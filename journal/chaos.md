@@ -303,8 +303,29 @@ so moving a TLS session rests on `threads.rs`.
 
 The two tests of `threads.rs` passed 78 times in 78, 58 of them on two cores. Both fail if connections never move. `hangs.rs` never failed, in 418 runs.
 
-**`replays_of_a_ticket_that_was_spent_long_ago_keep_no_renewal_out` is racy.** It passed 67 times in 67 on two or more cores. But with six tests at once
+**`replays_of_a_ticket_that_was_spent_long_ago_keep_no_renewal_out` was racy.** It passed 67 times in 67 on two or more cores. But with six tests at once
 on two cores, beside 16 busy loops, it failed 8 times in 351, the last 336 with added logging. Each time it counted too many sealed reads: 1,797 to 2,640,
 where it allows 1,680. No node searched twice for a key. Once one replica has found the settlement, the gateway sends the others a decided mark for each replay.
-A replica whose own search has yet to end reads one sealed file for each mark, on its serving thread. No answer was wrong and no renewal was refused, but
-docs/store.md does not count that read.
+A replica whose own search had yet to end read one sealed file for each mark, on its serving thread. No answer was wrong and no renewal was refused, but
+docs/store.md did not count that read.
+
+### Again on c615135
+
+The last fix holds the first decided mark for a key until a claim's search for it has ended, and drops the others. Someone who wrote none of
+the code read it, and found no leaked mark, wrong answer or stranded refund. Every end of a search hands the mark on, also one that waited too
+long to begin, and does so before the claim is answered. A node that stops loses its held marks, like any on their way, and copies those settlements from its peers.
+
+These runs of a release build went side by side on a busy machine, once each.
+
+| Run | Faults | Spends | First sent in an outage | Replays | Violations |
+|---|---|---|---|---|---|
+| The six | 759 | 316,431 | 13,023 | 215,132 | 0 |
+| Seed 7 of the wide three | 129 | 46,158 | 1,773 | 35,201 | 0 |
+| The heavy one with `--threads 8` | 26 | 304,443 | Not recorded | 383,154 | 0 |
+
+The racy test is unchanged. With six copies at once on two cores, beside 16 busy loops, it passed 302 times in 302. At the old rate about
+seven would have failed, though the old code was not run beside it.
+
+No test aims at a held mark that is news, and no metric shows whether chaos met one, so that case rests on the reading. A mark still costs
+its read on the serving thread if no claim is searching for the key, as after a look-up. The simulator does not run the changed code, so it and
+`planted` were not repeated. Nor were seeds 8, 9 and 13, the heavy one with two threads, or the upgrade.
