@@ -266,7 +266,7 @@ The tests with nginx passed 185 times in 185, 40 of them under the patch.
 ### Again on 3269b16
 
 Someone who wrote none of the code read all changes since 732f2e2, and found nothing that loses data, gives a wrong answer or hangs.
-One new test is racy, as the end of this section tells.
+One new test was racy, as the end of this section tells.
 
 | New promise | Source | Checked by |
 |---|---|---|
