@@ -1,5 +1,6 @@
 //! What the tests of several crates share.
 
+use std::net::TcpListener;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
@@ -22,6 +23,14 @@ pub async fn eventually<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>)
 
 pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     eventually(what, async || holds().await.then_some(())).await
+}
+
+/// A loopback host of its own, so that no other test takes the port before its node starts, or while
+/// it is stopped.
+pub fn free_address() -> String {
+    let [a, b] = rand::random::<[u8; 2]>();
+    let host = format!("127.{}.{a}.{b}", rand::random_range(1..255));
+    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
 }
 
 /// Makes `to` hold the files of `from` and no others.

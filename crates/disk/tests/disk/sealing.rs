@@ -36,13 +36,22 @@ fn a_sealed_record_takes_at_most_64_bytes_no_memory_and_one_read() {
     }
 }
 
+/// Each holds the record of its own number.
+fn nine_sealed_epochs(memory: &Memory) -> Rig {
+    let mut rig = Rig::open(memory, small());
+    (1..=9).for_each(|epoch| rig.fill(epoch, [epoch.into()]));
+    rig.seal_below(10);
+    rig
+}
+
+fn slot(number: u64) -> Slot {
+    Slot { shard: SHARD, key: record(number, 1).0 }
+}
+
 #[test]
 fn findings_spare_only_the_reads_that_were_made() {
     let memory = Memory::default();
-    let mut rig = Rig::open(&memory, small());
-    (1..=9).for_each(|epoch| rig.fill(epoch, [epoch.into()]));
-    rig.seal_below(10);
-    let slot = |number| Slot { shard: SHARD, key: record(number, 1).0 };
+    let mut rig = nine_sealed_epochs(&memory);
     let find = |rig: &mut Rig, number| {
         let (bound, before) = (rig.disk.sealed_reads(slot(number), 0..=99), memory.inside().reads);
         let found = rig.disk.find(slot(number), 0..=99).unwrap();
@@ -66,10 +75,7 @@ fn findings_spare_only_the_reads_that_were_made() {
 #[test]
 fn a_key_that_is_live_or_remembered_needs_no_sealed_read() {
     let memory = Memory::default();
-    let mut rig = Rig::open(&memory, small());
-    (1..=9).for_each(|epoch| rig.fill(epoch, [epoch.into()]));
-    rig.seal_below(10);
-    let slot = |number| Slot { shard: SHARD, key: record(number, 1).0 };
+    let mut rig = nine_sealed_epochs(&memory);
     let find = |rig: &mut Rig, number, epochs: std::ops::RangeInclusive<_>| {
         let bound = rig.disk.sealed_reads(slot(number), epochs.clone());
         let before = memory.inside().reads;

@@ -1,7 +1,6 @@
 //! Ledger nodes in this process, each with its own threads, port and disk.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use quietmeter_ledger::Config;
 use quietmeter_ledger_client::{Deposit, LedgerClient, Peer, Phase};
 use quietmeter_protocol::{Commitment, Deployment, DepositCode, Element, HeadKey, Money};
 use quietmeter_shardmap::{NodeSpec, Topology};
-use quietmeter_testkit::{PATIENCE, eventually};
+use quietmeter_testkit::{PATIENCE, eventually, free_address};
 use quietmeter_transport::{Authority, Role};
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -33,14 +32,6 @@ struct Running {
     ready: watch::Receiver<bool>,
     stop: CancellationToken,
     task: JoinHandle<anyhow::Result<()>>,
-}
-
-/// A loopback host of its own, so that no other test takes the port before its node starts, or while
-/// it is stopped.
-fn free_address() -> String {
-    let [a, b] = rand::random::<[u8; 2]>();
-    let host = format!("127.{}.{a}.{b}", rand::random_range(1..255));
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
 }
 
 pub fn head_key() -> HeadKey {

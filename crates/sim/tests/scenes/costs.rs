@@ -306,11 +306,7 @@ fn ballots_that_need_a_wide_search_are_limited_too_but_after_look_ups() {
 fn replicas_that_are_asked_for_far_too_many_searches_choose_the_same_ones() {
     const EPOCHS: u32 = 20;
     const SECONDS: u64 = 20;
-    let (mut stage, mut dice) = (Stage::new(3, 0), Dice::new(1));
-    (1..=EPOCHS).for_each(|epoch| file(&mut stage, &ALL, epoch.into()..(epoch + 1).into(), epoch));
-    for pid in ALL {
-        (0..500).for_each(|_| stage.node(pid).storage().seal_one());
-    }
+    let (mut stage, mut dice) = (aged(EPOCHS), Dice::new(1));
     let mut useful_reads = 0;
     for step in 0..SECONDS * 1_000 * 5 {
         stage.now += Tick::from(step % 5 == 0);

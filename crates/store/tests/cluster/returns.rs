@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use quietmeter_protocol::DeploymentId;
 use quietmeter_shardmap::{Command, Member, NodeId};
-use quietmeter_testkit::{copy_dir, until};
+use quietmeter_testkit::{copy_dir, free_address, until};
 
 use crate::support::calls::{History, Load, fresh_claim, pay_many};
-use crate::support::{Cluster, Plan, free_address};
+use crate::support::{Cluster, Plan};
 
 /// Under load, stops each node in turn, lets `harm` at its directory, and starts it again.
 async fn harm_each_in_turn(cluster: &mut Cluster, harm: impl Fn(&Path)) -> History {

@@ -4,7 +4,6 @@ pub mod calls;
 pub mod device;
 mod distance;
 
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +12,7 @@ use quietmeter_ledger_client::{LedgerClient, Peer};
 use quietmeter_protocol::{Deployment, HeadKey, Money};
 use quietmeter_shardmap::{Command, NodeId, NodeSpec, ShardMap, Topology};
 use quietmeter_store_client::{Audit, StoreClient};
-use quietmeter_testkit::{PATIENCE, until};
+use quietmeter_testkit::{PATIENCE, free_address, until};
 use quietmeter_transport::{Authority, Credentials, Role};
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -250,13 +249,6 @@ impl Cluster {
         let operator = self.credentials("operator", Role::Operator);
         quietmeter_store_client::audit(&operator, self.maps.clone()).await.unwrap()
     }
-}
-
-/// A loopback host of its own, so that no other test takes the port while its node is stopped.
-pub fn free_address() -> String {
-    let [a, b] = rand::random::<[u8; 2]>();
-    let host = format!("127.{}.{a}.{b}", rand::random_range(1..255));
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
 }
 
 fn spec(index: usize, regions: usize) -> NodeSpec {
