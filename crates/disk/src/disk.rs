@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_register::{
-    Damaged, Filed, Key, Page, Progress, Pruned, Record, Saved, Settlement, Slot, Storage, Totals,
+    Damaged, Filed, Key, Notes, Page, Progress, Pruned, Record, Saved, Settlement, Slot, Storage,
+    Topic, Totals,
 };
 use quietmeter_shardmap::ShardId;
 
@@ -296,6 +297,14 @@ impl Storage for Disk {
             (id, Saved { progress: shard.progress.clone(), pruned: shard.pruned.clone(), open })
         });
         shards.collect()
+    }
+
+    fn notes(&self) -> &Notes {
+        &self.journal.state().notes
+    }
+
+    fn put_note(&mut self, topic: Topic, note: Option<Vec<u8>>) {
+        self.journal.record(Change::PutNote(topic, note));
     }
 
     fn put_open(&mut self, slot: Slot, record: &Record) {

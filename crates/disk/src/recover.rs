@@ -59,7 +59,7 @@ impl Log {
         };
         let unintelligible = |_| OpenError::Unintelligible { file: self.name };
         let mut state =
-            before.map_or_else(|| postcard::from_bytes(snapshot).map_err(unintelligible), Ok)?;
+            before.map_or_else(|| State::from_snapshot(snapshot).map_err(unintelligible), Ok)?;
         let (mut reached_end, mut garbage) = (false, Garbage::default());
         for &(mut rest) in payloads {
             while !rest.is_empty() {
@@ -108,6 +108,7 @@ fn replay(directory: &dyn Directory, names: &[FileName]) -> Result<Replay, OpenE
 
 /// What is left is an older copy of this disk. Peers must not take it for a source (S9).
 fn distrust(state: &mut State) {
+    state.notes.clear();
     for shard in state.shards.values_mut() {
         shard.progress = Progress::default();
         shard.shelves.retain(|_, shelf| shelf.adds_up());

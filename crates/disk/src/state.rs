@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{Key, Progress, Pruned, Record, Settlement, Slot};
+use quietmeter_register::{Key, Notes, Progress, Pruned, Record, Settlement, Slot, Topic};
 use quietmeter_shardmap::ShardId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,7 @@ pub(crate) enum Change {
         output: Sealed,
     },
     Imported(Sealed),
+    PutNote(Topic, Option<Vec<u8>>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -83,11 +84,21 @@ impl Garbage {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {
     pub shards: BTreeMap<ShardId, Shard>,
+    /// They follow the rest in a snapshot, so that one from before there were notes reads as having none.
+    #[serde(skip)]
+    pub notes: Notes,
 }
 
 impl State {
     pub fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("every field has a known length")
+        postcard::to_stdvec(&(self, &self.notes)).expect("every field has a known length")
+    }
+
+    pub fn from_snapshot(snapshot: &[u8]) -> postcard::Result<Self> {
+        Ok(match postcard::take_from_bytes(snapshot)? {
+            (state, []) => state,
+            (state, notes) => Self { notes: postcard::from_bytes(notes)?, ..state },
+        })
     }
 
     pub fn shelf(&self, shard: ShardId, epoch: Epoch) -> Option<&Shelf> {
@@ -148,6 +159,8 @@ impl State {
                     self.shards.remove(&shard).unwrap_or_default().shelves.into_values(),
                 );
             }
+            Change::PutNote(topic, Some(note)) => drop(self.notes.insert(topic, note)),
+            Change::PutNote(topic, None) => drop(self.notes.remove(&topic)),
             Change::Freeze => self.freeze(),
             Change::Flushed(sections) => {
                 for section in sections {

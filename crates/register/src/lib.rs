@@ -25,7 +25,7 @@ pub use message::{
 pub use node::{Barrier, Caller, Node, Output, room_for};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Record, Settlement, Terms};
-pub use storage::{Damaged, Filed, Page, Progress, Pruned, Saved, Storage};
+pub use storage::{Damaged, Filed, Notes, Page, Progress, Pruned, Saved, Storage, Topic};
 pub use totals::Totals;
 
 /// Milliseconds on a clock that never runs backwards. Safety depends on nothing else about it.

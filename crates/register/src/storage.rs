@@ -62,6 +62,16 @@ pub struct Saved {
     pub open: BTreeMap<Key, Record>,
 }
 
+/// What a note is about. Variants are only ever added, at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Topic {
+    Cluster,
+    View(ShardId),
+}
+
+/// The few bytes that a node keeps beside its records, for a ledger that is restored (S15).
+pub type Notes = BTreeMap<Topic, Vec<u8>>;
+
 /// The settlements that a replica has filed under one epoch of one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Filed {
@@ -83,7 +93,7 @@ pub struct Page {
 /// **Writes** are seen by reads at once, and cannot fail here: an engine that cannot write fails its
 /// next sync, which ends the [`Node`](crate::Node). A crash keeps some prefix of the writes, at least
 /// up to the last finished sync, and never part of one call. If an engine cannot tell that it has
-/// such a prefix, it must forget every shard's [`Progress`].
+/// such a prefix, it must forget every shard's [`Progress`], and all [`Notes`].
 ///
 /// **Settlements** never change. Those of one shard and epoch are numbered from 0 in order of arrival,
 /// and keep their numbers across restarts. An engine may *seal* the first so many whenever it likes,
@@ -91,6 +101,11 @@ pub struct Page {
 pub trait Storage {
     /// Every shard that has anything stored. Called once, first.
     fn load(&mut self) -> BTreeMap<ShardId, Saved>;
+
+    fn notes(&self) -> &Notes;
+
+    /// Replaces the note on `topic`, or with `None` removes it.
+    fn put_note(&mut self, topic: Topic, note: Option<Vec<u8>>);
 
     fn put_open(&mut self, slot: Slot, record: &Record);
 

@@ -9,7 +9,8 @@ use std::ops::{Range, RangeInclusive};
 
 use quietmeter_protocol::Epoch;
 use quietmeter_register::{
-    Damaged, Filed, Key, Page, Progress, Pruned, Record, Saved, Settlement, Slot, Storage, Totals,
+    Damaged, Filed, Key, Notes, Page, Progress, Pruned, Record, Saved, Settlement, Slot, Storage,
+    Topic, Totals,
 };
 use quietmeter_shardmap::ShardId;
 use rustc_hash::FxBuildHasher;
@@ -31,6 +32,7 @@ struct Shelf {
 struct Image {
     shards: BTreeMap<ShardId, Saved>,
     shelves: BTreeMap<(ShardId, Epoch), Shelf>,
+    notes: Notes,
 }
 
 #[derive(Clone)]
@@ -41,6 +43,7 @@ enum Write {
     Prune(ShardId, Pruned),
     Discard(ShardId, Epoch),
     Drop(ShardId),
+    Note(Topic, Option<Vec<u8>>),
     Seal(ShardId, Epoch),
     Import(ShardId, Epoch, Settlements),
 }
@@ -91,6 +94,8 @@ impl Image {
                 self.shards.remove(&shard);
                 self.shelves.retain(|&(of, _), _| of != shard);
             }
+            Write::Note(topic, Some(note)) => drop(self.notes.insert(topic, note)),
+            Write::Note(topic, None) => drop(self.notes.remove(&topic)),
             Write::Seal(shard, epoch) => {
                 if let Some(shelf) = self.shelves.get_mut(&(shard, epoch)) {
                     shelf.arrivals.sort_by_key(|(key, _)| *key);
@@ -153,6 +158,14 @@ impl SimDisk {
     pub fn forget_progress(&mut self) {
         for shard in self.current.shards.keys().copied().collect::<Vec<_>>() {
             self.write(Write::Progress(shard, Progress::default()));
+        }
+        self.forget_notes();
+    }
+
+    /// Also as a disk is that a release without notes has written.
+    pub fn forget_notes(&mut self) {
+        for topic in self.current.notes.keys().copied().collect::<Vec<_>>() {
+            self.write(Write::Note(topic, None));
         }
         self.sync(self.writes());
     }
@@ -221,6 +234,14 @@ impl SimDisk {
 impl Storage for SimDisk {
     fn load(&mut self) -> BTreeMap<ShardId, Saved> {
         self.current.shards.clone()
+    }
+
+    fn notes(&self) -> &Notes {
+        &self.current.notes
+    }
+
+    fn put_note(&mut self, topic: Topic, note: Option<Vec<u8>>) {
+        self.write(Write::Note(topic, note));
     }
 
     fn put_open(&mut self, slot: Slot, record: &Record) {
