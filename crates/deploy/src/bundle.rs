@@ -3,19 +3,25 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quietmeter_credit::RefundKey;
 use quietmeter_ledger_client::Peer;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, HeadKey};
-use quietmeter_transport::{Authority, Role};
+use quietmeter_protocol::{Deployment, DeploymentId, HeadKey};
+use quietmeter_transport::{Credentials, Role};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use zeroize::Zeroizing;
 
-use crate::keys::{self, DEPLOYMENT, PROVING_KEY, SECRETS};
+use crate::cluster::with_spare;
+use crate::custody::{Estate, Survey};
+use crate::keys::{self, DEPLOYMENT, PROVING_KEY};
 use crate::{CredentialFiles, Node, NodeRole, Secret, Seed, Tls, Topology, field, files};
 
 const SETTINGS: &str = "node.toml";
+/// How the first line of the settings begins. It is a comment, so that 0.2.0 can still read them.
+const LABEL: &str = "# A node of Quietmeter deployment ";
+const COPY_AGAIN: &str = "run `quietmeter provision`, and copy the bundle again";
 const PRICES: &str = "prices.toml";
 const BACKEND_KEY: &str = "backend.key";
 const BACKEND_CA: &str = "backend.pem";
@@ -51,42 +57,43 @@ pub struct NodeSettings {
 pub struct Bundle {
     directory: PathBuf,
     pub settings: NodeSettings,
+    /// Whose the settings say they are. Those of 0.2.0 do not say.
+    label: Option<DeploymentId>,
 }
 
 impl Bundle {
     pub(crate) fn write(
-        cluster: &Path,
+        survey: &Survey,
+        estate: &Estate,
         directory: &Path,
         topology: &Topology,
-        authority: &Authority,
         node: &Node,
     ) -> Result<()> {
         let mut written = Vec::new();
-        if node.role != NodeRole::Backend {
+        if certified(node.role).is_some() {
             written.extend(CredentialFiles::NAMES);
         }
-        let mut copy = |from: &Path, name: &'static str| {
+        let mut put = |bytes: &[u8], name: &'static str| {
             written.push(name);
-            files::write(&directory.join(name), files::read(from)?).map(|()| PathBuf::from(name))
+            files::write(&directory.join(name), bytes).map(|()| PathBuf::from(name))
         };
         // A store node only ever sees keyed hashes, so it gets no key that could test a nullifier.
-        let (role, secrets): (_, &[Secret]) = match node.role {
-            NodeRole::Gateway => (Some(Role::Gateway), &[Secret::Refund]),
-            NodeRole::Ledger => (Some(Role::Ledger), &[Secret::Head]),
-            NodeRole::Store => (Some(Role::Store), &[]),
-            NodeRole::Backend => (None, &[]),
+        let keys: &[&str] = match node.role {
+            NodeRole::Gateway => &[Secret::Refund.file(), PROVING_KEY],
+            NodeRole::Ledger => &[Secret::Head.file()],
+            NodeRole::Store | NodeRole::Backend => &[],
         };
-        for secret in secrets {
-            copy(&cluster.join(SECRETS).join(secret.file()), secret.file())?;
+        for key in keys {
+            put(survey.file(key), key)?;
         }
-        if let Some(role) = role {
-            CredentialFiles::at(directory).issue(authority, &node.name, role)?;
-            copy(&cluster.join(DEPLOYMENT), DEPLOYMENT)?;
+        if let Some(role) = certified(node.role) {
+            CredentialFiles::at(directory).issue(estate, &node.name, role)?;
+            put(&serde_json::to_vec_pretty(&estate.deployment)?, DEPLOYMENT)?;
         }
+        let mut copy = |from: &Path, name| put(&files::read(from)?, name);
 
         let (mut node, backend) = (node.clone(), &topology.backend);
         if node.role == NodeRole::Gateway {
-            copy(&cluster.join(PROVING_KEY), PROVING_KEY)?;
             copy(&topology.prices, PRICES)?;
             node.backend_url.get_or_insert_with(|| backend.url.clone());
         }
@@ -108,7 +115,8 @@ impl Bundle {
             node,
             ledger: topology.ledger_peers(),
         };
-        files::write(&directory.join(SETTINGS), toml::to_string(&settings)?)?;
+        let text = format!("{LABEL}{}\n{}", estate.deployment.id(), toml::to_string(&settings)?);
+        files::write(&directory.join(SETTINGS), text)?;
         // The name may have had another role before, or other settings.
         files::remove(directory, contents().filter(|name| !written.contains(name)))
     }
@@ -132,45 +140,53 @@ impl Bundle {
             format!("{} is not a bundle: `quietmeter provision` makes them", directory.display())
         })?;
         let settings: NodeSettings = files::parse_toml(&text, &path)?;
+        let label = text.lines().next().and_then(|line| line.strip_prefix(LABEL)?.parse().ok());
         ensure!(!settings.ledger.is_empty(), "{} names no ledger node", path.display());
-        Ok(Self { directory: directory.to_owned(), settings })
+        Ok(Self { directory: directory.to_owned(), settings, label })
     }
 
     pub fn credential_files(&self) -> CredentialFiles {
         CredentialFiles::at(&self.directory)
     }
 
+    /// Fails if the certificate is another node's.
+    pub fn credentials(&self) -> Result<Credentials> {
+        let node = &self.settings.node;
+        let role = certified(node.role).context("this role has no certificate")?;
+        self.credential_files().load_as(&node.name, role)
+    }
+
     pub fn deployment(&self) -> Result<Deployment> {
-        keys::read_deployment(&self.directory)
+        let deployment = keys::read_deployment(&self.directory)?;
+        ensure!(
+            self.label.is_none_or(|id| id == deployment.id()),
+            "{} and {SETTINGS} are not of one deployment: {COPY_AGAIN}",
+            self.directory.join(DEPLOYMENT).display()
+        );
+        Ok(deployment)
     }
 
     /// A gateway with another key would sign tickets that no wallet can spend.
     pub fn refund_key(&self) -> Result<RefundKey> {
-        let key = RefundKey::from_seed(&*Secret::Refund.read(&self.directory)?);
-        self.belongs(Secret::Refund.file(), key.public() == self.deployment()?.refund_key)?;
-        Ok(key)
+        Ok(RefundKey::from_seed(&*self.seed(Secret::Refund)?))
     }
 
     pub fn head_key(&self) -> Result<HeadKey> {
-        let key = HeadKey::from_seed(&*Secret::Head.read(&self.directory)?);
-        self.belongs(Secret::Head.file(), key.public() == self.deployment()?.head_key)?;
-        Ok(key)
+        Ok(HeadKey::from_seed(&*self.seed(Secret::Head)?))
     }
 
     /// A gateway with another key would look for every nullifier in the wrong place, and find each
     /// one unspent. So this key is derived from the refund key, which the deployment vouches for.
     pub fn store_key(&self) -> Result<Seed> {
-        self.refund_key()?;
-        let seed = Secret::Refund.read(&self.directory)?;
+        let seed = self.seed(Secret::Refund)?;
         let hash = Sha256::new_with_prefix(b"quietmeter store key").chain_update(&seed);
         Ok(Seed::new(hash.finalize().into()))
     }
 
     pub fn proving_key(&self) -> Result<Vec<u8>> {
         let key = files::read(&self.directory.join(PROVING_KEY))?;
-        let hash: [u8; 32] = Sha256::digest(&key).into();
-        self.belongs(PROVING_KEY, hash == self.deployment()?.proving_key_sha256)?;
-        Ok(key)
+        let is_right = keys::is_proving_key(&key, &self.deployment()?);
+        self.own(PROVING_KEY, is_right.then_some(key))
     }
 
     pub fn prices_path(&self) -> PathBuf {
@@ -191,19 +207,86 @@ impl Bundle {
         self.directory.join(file)
     }
 
-    fn belongs(&self, file: &str, matches: bool) -> Result<()> {
+    fn seed(&self, secret: Secret) -> Result<Seed> {
+        let text = Zeroizing::new(files::read_text(&self.directory.join(secret.file()))?);
+        let deployment = self.deployment()?;
+        self.own(secret.file(), keys::parse_seed(&text).filter(|it| secret.is_of(it, &deployment)))
+    }
+
+    fn own<T>(&self, file: &str, checked: Option<T>) -> Result<T> {
         let path = self.directory.join(file);
-        ensure!(matches, "{} is not this deployment's: copy the bundle again", path.display());
-        Ok(())
+        checked
+            .with_context(|| format!("{} is not this deployment's: {COPY_AGAIN}", path.display()))
     }
 }
 
+/// The role in a node's certificate, if it has one.
+fn certified(role: NodeRole) -> Option<Role> {
+    match role {
+        NodeRole::Gateway => Some(Role::Gateway),
+        NodeRole::Ledger => Some(Role::Ledger),
+        NodeRole::Store => Some(Role::Store),
+        NodeRole::Backend => None,
+    }
+}
+
+/// Reads each file that the topology names, so that a wrong one stops `provision` before it writes.
+pub(crate) fn check_inputs(topology: &Topology, nodes: &Path) -> Result<()> {
+    let spare = |node: &Node, name| {
+        let path = nodes.join(&*node.name).join(name);
+        move |cause| with_spare(cause, &path)
+    };
+    let gateway = topology.with_role(NodeRole::Gateway).next().expect("a topology has a gateway");
+    read_prices(&topology.prices).map_err(spare(gateway, PRICES))?;
+    if let Some(file) = &topology.backend.key_file {
+        check_backend_key(file).map_err(spare(gateway, BACKEND_KEY))?;
+    }
+    if let Some(file) = &topology.backend.ca_file {
+        check_pem(file, "CERTIFICATE").map_err(spare(gateway, BACKEND_CA))?;
+    }
+    for (node, tls) in topology.nodes.iter().filter_map(|node| Some((node, node.tls.as_ref()?))) {
+        check_pem(&tls.chain, "CERTIFICATE").map_err(spare(node, TLS_CHAIN))?;
+        check_pem(&tls.key, "PRIVATE KEY").map_err(spare(node, TLS_KEY))?;
+    }
+    Ok(())
+}
+
+fn check_pem(path: &Path, what: &str) -> Result<()> {
+    let text = Zeroizing::new(files::read_filled(path)?);
+    let has_it = text.contains(&format!("{what}-----"));
+    ensure!(has_it, "{} holds no {} in PEM form", path.display(), what.to_lowercase());
+    Ok(())
+}
+
+/// Anything around the key would go to the backend with it, and every call would be a charged 502.
+fn check_backend_key(path: &Path) -> Result<()> {
+    let key = Zeroizing::new(read_backend_key(path)?);
+    let is_name = |name: &str| name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
+    let unpadded = key.trim_end_matches('=');
+    let extra = if key.starts_with('#') || key.contains(" #") {
+        "a comment"
+    } else if key.contains('\n') {
+        "more than one line"
+    } else if unpadded.split_once('=').is_some_and(|(name, _)| is_name(name)) {
+        "a name and `=` before the key"
+    } else if key.contains(['"', '\'', '`', '“', '‘']) {
+        "quotes"
+    } else if key.contains(char::is_whitespace) {
+        "a word such as `Bearer` beside the key"
+    } else if !key.bytes().all(|byte| byte.is_ascii_graphic()) {
+        "a character that is not plain ASCII"
+    } else {
+        return Ok(());
+    };
+    bail!("{} has {extra}, and must hold the backend's key alone", path.display())
+}
+
 /// With an empty key, users would pay the base fee for calls that the backend refuses.
-pub(crate) fn read_backend_key(path: &Path) -> Result<String> {
+fn read_backend_key(path: &Path) -> Result<String> {
     Ok(files::read_filled(path)?.trim().to_owned())
 }
 
-pub(crate) fn read_prices(path: &Path) -> Result<PriceTable> {
+fn read_prices(path: &Path) -> Result<PriceTable> {
     PriceTable::from_toml(&files::read_text(path)?)
         .with_context(|| format!("{} has a wrong setting", path.display()))
 }

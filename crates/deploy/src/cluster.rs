@@ -1,85 +1,119 @@
 //! The operator's directory: the topology, the keys, and the bundles made from them.
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use quietmeter_circuit::Trapdoor;
 use quietmeter_protocol::Deployment;
 use quietmeter_shardmap::ShardMap;
 use quietmeter_transport::{Credentials, Role};
 
-use crate::keys::{self, DEPLOYMENT};
-use crate::{Bundle, CredentialFiles, Topology, bundle, files, routing};
+use crate::custody::{self, Estate, FOUNDED, OWNER, Survey};
+use crate::keys::{self, AUTHORITY, DEPLOYMENT, SECRETS};
+use crate::record::{self, Founding, Owner};
+use crate::{Bundle, CredentialFiles, NodeRole, Topology, bundle, files, routing};
 
-const FOUNDED: &str = "founded";
-const NODES: &str = "nodes";
+pub(crate) const NODES: &str = "nodes";
+const TOPOLOGY: &str = "topology.toml";
+const LOCK: &str = ".lock";
+const PROVISION_MENDS: &str = "`quietmeter provision` mends that, or says how to";
 
+/// A cluster's directory whose files agree on whose they are.
 #[derive(Clone)]
 pub struct Cluster {
     pub directory: PathBuf,
     pub topology: Topology,
     pub deployment: Deployment,
+    /// Set by [`Self::provision`] if it could not bring `secrets/` up to date.
+    pub warning: Option<String>,
 }
 
 impl Cluster {
     pub fn topology_path(directory: &Path) -> PathBuf {
-        directory.join("topology.toml")
+        directory.join(TOPOLOGY)
     }
 
-    /// Makes the keys if the directory has none, and then every bundle, with fresh certificates,
-    /// and each region's routing. It deletes what an earlier topology needed and this one does not.
+    /// Whether a deployment's keys, or anything made from them, is in `directory`.
+    pub fn is_begun(directory: &Path) -> Result<bool> {
+        Ok(!Survey::of(directory)?.is_blank())
+    }
+
+    /// Reads the topology. If that fails, the error says where the last good one is.
+    pub fn read_topology(directory: &Path) -> Result<Topology> {
+        Topology::read(&Self::topology_path(directory))
+            .map_err(|cause| with_spare(cause, &directory.join(SECRETS).join(TOPOLOGY)))
+    }
+
+    /// Makes the keys if the directory shows no trace of any, and puts back lost copies of them. It
+    /// then writes every bundle, with fresh certificates, and each region's routing, and deletes what
+    /// an earlier topology needed and this one does not. It never replaces a key.
     ///
     /// Whoever keeps `trapdoor` can prove anything to this deployment. Only the lab passes one.
     pub fn provision(directory: &Path, trapdoor: Option<&Trapdoor>) -> Result<Self> {
-        let topology = Topology::read(&Self::topology_path(directory))?;
-        bundle::read_prices(&topology.prices)?;
-        topology.backend.key_file.as_deref().map(bundle::read_backend_key).transpose()?;
+        let topology = Self::read_topology(directory)?;
+        let nodes = directory.join(NODES);
+        bundle::check_inputs(&topology, &nodes)?;
         ShardMap::found(&topology.placement())?;
-        if !directory.join(DEPLOYMENT).exists() {
-            // New keys over old ones would void every deposit.
-            ensure!(
-                !directory.join(NODES).exists() && !directory.join(FOUNDED).exists(),
-                "{} is missing, yet bundles were made here: copy it back from one of them",
-                directory.join(DEPLOYMENT).display()
-            );
+        // Two first runs at once would each keep some of the other's keys.
+        let lock = quietmeter_files::open_private(&directory.join(LOCK))
+            .and_then(|lock| lock.lock().map(|()| lock))
+            .with_context(|| format!("cannot write in {}", directory.display()))?;
+        if !Self::is_begun(directory)? {
             keys::generate(directory, &topology.credit, trapdoor.unwrap_or(&Trapdoor::random()))?;
         }
-        let cluster = Self::open(directory)?;
-        cluster.check_unchanged()?;
-        let authority = keys::read_authority(directory)?;
+        let survey = Survey::of(directory)?;
+        let mut estate = survey.judge()?;
+        check_unchanged(directory, &topology, &mut estate)?;
+        let mut unwritten = survey.fill(&estate)?;
+
         for role in [Role::Operator, Role::Billing] {
-            CredentialFiles::at(&directory.join(role.as_str())).issue(
-                &authority,
-                role.as_str(),
-                role,
-            )?;
+            let files = CredentialFiles::at(&directory.join(role.as_str()));
+            files.issue(&estate, role.as_str(), role)?;
         }
         for node in &topology.nodes {
-            Bundle::write(
-                directory,
-                &cluster.bundle_path(&node.name),
-                &topology,
-                &authority,
-                node,
-            )?;
+            Bundle::write(&survey, &estate, &nodes.join(&*node.name), &topology, node)?;
         }
-        Bundle::remove_retired(&directory.join(NODES), &topology)?;
+        Bundle::remove_retired(&nodes, &topology)?;
+        let mut cluster = Self::open(directory)?;
         routing::write(&cluster.routing_path(""), &topology)?;
+
+        let typed = files::read(&Self::topology_path(directory))?;
+        unwritten =
+            unwritten.or(files::write(&directory.join(SECRETS).join(TOPOLOGY), typed).err());
+        cluster.warning = unwritten.map(|cause| {
+            format!("secrets/ alone is not a whole backup, so keep the whole directory: {cause:#}")
+        });
+        // A process that another thread is spawning shares the open file, and would keep the lock.
+        lock.unlock()?;
         Ok(cluster)
     }
 
     /// Needs neither `secrets/` nor `nodes/`, so those can be kept offline.
     pub fn open(directory: &Path) -> Result<Self> {
         ensure!(
-            directory.join(DEPLOYMENT).exists(),
+            directory.join(DEPLOYMENT).exists() || Self::is_begun(directory)?,
             "{} holds no cluster: `quietmeter dev` or `quietmeter provision` makes one",
             directory.display()
         );
+        let deployment = keys::read_deployment(directory).map_err(mendable)?;
+        let founding = std::fs::read(directory.join(FOUNDED)).ok();
+        let founding = founding.and_then(|bytes| Founding::parse(&bytes));
+        let named =
+            [(OWNER, owner(directory).map(|it| it.id)), (FOUNDED, founding.map(|it| it.id))];
+        for (file, id) in named {
+            if id.is_some_and(|id| id != deployment.id()) {
+                let [one, other] = [DEPLOYMENT, file].map(|file| directory.join(file));
+                let (one, other) = (one.display(), other.display());
+                return Err(mendable(anyhow!("{one} and {other} are not of one deployment")));
+            }
+        }
         Ok(Self {
             directory: std::path::absolute(directory)
                 .context("cannot find the current directory")?,
-            topology: Topology::read(&Self::topology_path(directory))?,
-            deployment: keys::read_deployment(directory)?,
+            topology: Self::read_topology(directory)?,
+            deployment,
+            warning: None,
         })
     }
 
@@ -94,32 +128,102 @@ impl Cluster {
 
     /// The credentials of [`Role::Operator`] or [`Role::Billing`].
     pub fn credentials(&self, role: Role) -> Result<Credentials> {
-        CredentialFiles::at(&self.directory.join(role.as_str())).load()
+        let directory = self.directory.join(role.as_str());
+        let load = || {
+            let path = directory.join(AUTHORITY);
+            let held = files::read_text(&path)?;
+            ensure!(
+                owner(&self.directory).is_none_or(|it| custody::same_pem(&it.authority, &held)),
+                "{} is not this deployment's",
+                path.display()
+            );
+            CredentialFiles::at(&directory).load_as(role.as_str(), role)
+        };
+        load().map_err(mendable)
     }
 
     /// Kept here, off the nodes: a ledger that has lost every disk must not be founded again.
     pub fn is_founded(&self) -> bool {
-        self.directory.join(FOUNDED).exists()
+        self.founding_paths().iter().any(|path| path.exists())
     }
 
+    /// Records that the ledger was founded, with the topology's replicas and shards.
     pub fn mark_founded(&self) -> Result<()> {
-        files::write(&self.directory.join(FOUNDED), format!("{}\n", self.deployment.id()))
-    }
-
-    fn check_unchanged(&self) -> Result<()> {
-        let (credit, fixed) = (&self.topology.credit, &self.deployment);
-        for (setting, is_same) in [
-            ("epoch", credit.epoch.as_millis() == fixed.epoch_ms.into()),
-            ("lifetime", credit.lifetime == fixed.lifetime()),
-            ("reserve_tiers", credit.reserve_tiers == fixed.reserve_tiers),
-        ] {
-            ensure!(
-                is_same,
-                "`credit.{setting}` is part of the deployment id that wallets pin, so it cannot \
-                 change: {} has the value in force",
-                self.directory.join(DEPLOYMENT).display()
-            );
-        }
+        let shards = NonZeroU32::new(ShardMap::found(&self.topology.placement())?.shard_count());
+        let replicas = Some(self.topology.store.replicas);
+        let text = record::to_text(&Founding { id: self.deployment.id(), replicas, shards });
+        let [top, operator, secrets] = self.founding_paths();
+        files::write(&top, &text)?;
+        files::write(&operator, &text)?;
+        // It may be offline or read-only. The next `provision` then makes this copy.
+        let _ = quietmeter_files::create(&secrets, text);
         Ok(())
     }
+
+    fn founding_paths(&self) -> [PathBuf; 3] {
+        ["", Role::Operator.as_str(), SECRETS].map(|home| self.directory.join(home).join(FOUNDED))
+    }
+}
+
+fn owner(directory: &Path) -> Option<Owner> {
+    record::parse(&std::fs::read(directory.join(OWNER)).ok()?)
+}
+
+fn mendable(cause: anyhow::Error) -> anyhow::Error {
+    anyhow!("{cause:#}: {PROVISION_MENDS}")
+}
+
+/// Adds to an error about one of the operator's own files where a copy of it is, if one is.
+pub(crate) fn with_spare(cause: anyhow::Error, spare: &Path) -> anyhow::Error {
+    if !spare.exists() {
+        return cause;
+    }
+    let cause = format!("{cause:#}");
+    anyhow!("{}\nThe one that was last provisioned is {}", cause.trim_end(), spare.display())
+}
+
+/// Refuses a topology that changes what cannot change, or that describes another cluster.
+fn check_unchanged(directory: &Path, topology: &Topology, estate: &mut Estate) -> Result<()> {
+    let refuse = |cause| Err(with_spare(cause, &directory.join(SECRETS).join(TOPOLOGY)));
+    let (credit, store, fixed) = (&topology.credit, &topology.store, &estate.deployment);
+    for (setting, is_same) in [
+        ("epoch", credit.epoch.as_millis() == fixed.epoch_ms.into()),
+        ("lifetime", credit.lifetime == fixed.lifetime()),
+        ("reserve_tiers", credit.reserve_tiers == fixed.reserve_tiers),
+    ] {
+        if !is_same {
+            return refuse(anyhow!(
+                "`credit.{setting}` is part of the deployment id that wallets pin, so it cannot \
+                 change: {} has the value in force",
+                directory.join(DEPLOYMENT).display()
+            ));
+        }
+    }
+    let Some(founding) = &mut estate.founding else { return Ok(()) };
+    // 0.2.0 did not record the settings, so they are taken to be those that are typed now.
+    if founding.replicas.is_none() {
+        (founding.replicas, founding.shards) = (Some(store.replicas), store.shards);
+    }
+    if let Some(replicas) = founding.replicas.filter(|fixed| *fixed != store.replicas) {
+        return refuse(anyhow!(
+            "`store.replicas` was fixed at {replicas} when the cluster was founded"
+        ));
+    }
+    if store.shards.is_some() && store.shards != founding.shards {
+        let at = founding.shards.map_or(String::new(), |shards| format!(" at {shards}"));
+        bail!("`store.shards` was fixed{at} when the cluster was founded: take the setting out");
+    }
+
+    let bundles = files::subdirectories(&directory.join(NODES))?;
+    let earlier = bundles.iter().filter_map(|path| Bundle::open(path).ok()).next();
+    let is_listed = |name: &str| topology.node(name).is_ok_and(|it| it.role == NodeRole::Ledger);
+    if earlier.is_some_and(|it| !it.settings.ledger.iter().any(|peer| is_listed(&peer.name))) {
+        return refuse(anyhow!(
+            "{} names none of this cluster's ledger nodes, so it seems to be another cluster's. \
+             If they are all to go at once, first move {} away",
+            Cluster::topology_path(directory).display(),
+            directory.join(NODES).display()
+        ));
+    }
+    Ok(())
 }

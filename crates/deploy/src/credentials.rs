@@ -2,11 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use quietmeter_transport::{Authority, Credentials, Role};
+use anyhow::{Context, Result, ensure};
+use quietmeter_transport::{Credentials, Role};
 use zeroize::Zeroizing;
 
+use crate::custody::Estate;
 use crate::files;
+use crate::keys::AUTHORITY;
 
 pub struct CredentialFiles {
     authority: PathBuf,
@@ -15,16 +17,16 @@ pub struct CredentialFiles {
 }
 
 impl CredentialFiles {
-    pub(crate) const NAMES: [&str; 2] = ["authority.pem", "identity.pem"];
+    pub(crate) const NAMES: [&str; 2] = [AUTHORITY, "identity.pem"];
 
     pub(crate) fn at(directory: &Path) -> Self {
         let [authority, identity] = Self::NAMES.map(|name| directory.join(name));
         Self { authority, identity }
     }
 
-    pub(crate) fn issue(&self, authority: &Authority, name: &str, role: Role) -> Result<()> {
-        let issued = authority.issue(name, role)?;
-        files::write(&self.authority, authority.certificate_pem())?;
+    pub(crate) fn issue(&self, estate: &Estate, name: &str, role: Role) -> Result<()> {
+        let issued = estate.authority.issue(name, role)?;
+        files::write(&self.authority, estate.authority.certificate_pem())?;
         files::write(&self.identity, Zeroizing::new(issued.certificate_pem + &issued.key_pem))
     }
 
@@ -34,6 +36,14 @@ impl CredentialFiles {
 
     pub fn load(&self) -> Result<Credentials> {
         self.parse(|authority, identity| Ok(Credentials::from_pem(authority, identity, identity)?))
+    }
+
+    /// Loads them, and checks that they are not those of a neighbour in the same deployment.
+    pub(crate) fn load_as(&self, name: &str, role: Role) -> Result<Credentials> {
+        let credentials = self.load()?;
+        let (found, path) = (credentials.identity(), self.identity.display());
+        ensure!(found.name == name && found.role == role, "{path} is for {found}, not for {name}");
+        Ok(credentials)
     }
 
     /// Moves running `credentials` to what the files hold now.

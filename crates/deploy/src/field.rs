@@ -126,14 +126,48 @@ pub(crate) fn lifetime<'de, D: Deserializer<'de>>(from: D) -> Result<Epoch, D::E
     require(Epoch::deserialize(from)?, |epochs| (2..=MAX_LIFETIME).contains(epochs), &rule)
 }
 
+/// A duration such as `90s` or `5m`. The library would read `5M` as five months.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    if text.split(|letter: char| !letter.is_alphabetic()).any(|unit| unit == "M") {
+        return Err("`M` could be minutes or months: write `m` or `months`".into());
+    }
+    humantime::parse_duration(text)
+        .map_err(|cause| format!("that is not a duration such as 25ms, 5m or 1d: {cause}"))
+}
+
+fn duration<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+    parse_duration(&String::deserialize(from)?).map_err(de::Error::custom)
+}
+
 pub(crate) fn epoch<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
-    let rule = "an epoch lasts at least 1s";
-    require(humantime_serde::deserialize(from)?, |time: &Duration| time.as_secs() >= 1, rule)
+    require(duration(from)?, |time| time.as_secs() >= 1, "an epoch lasts at least 1s")
 }
 
 pub(crate) fn interval<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
-    let rule = "an interval lasts at least 1ms";
-    require(humantime_serde::deserialize(from)?, |time: &Duration| time.as_millis() >= 1, rule)
+    require(duration(from)?, |time| time.as_millis() >= 1, "an interval lasts at least 1ms")
+}
+
+/// Deposits wait for a root, so a slip from `500ms` to `500m` would stop them for hours.
+pub(crate) fn root_interval<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+    let rule = "roots are at most 1h apart: milliseconds are written `ms`";
+    require(interval(from)?, |time| time.as_secs() <= 3600, rule)
+}
+
+pub(crate) fn round_trip<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+    let rule = "a round trip takes at most 2s: milliseconds are written `ms`";
+    require(duration(from)?, |time| time.as_millis() <= 2000, rule)
+}
+
+pub(crate) fn header_name<'de, D: Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+    let is_name = |name: &String| name.parse::<http::HeaderName>().is_ok();
+    let rule = "give the header's name alone, such as x-api-key";
+    require(String::deserialize(from)?, is_name, rule).map(Some)
+}
+
+pub(crate) fn some_http_url<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Option<String>, D::Error> {
+    http_url(from).map(Some)
 }
 
 pub(crate) fn http_url<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {

@@ -1,8 +1,7 @@
 //! Reading and writing settings, with errors that name the file.
 
 use std::fs;
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -39,16 +38,18 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     if fs::read(path).is_ok_and(|present| present == contents.as_ref()) {
         return Ok(());
     }
-    let replace = || -> std::io::Result<()> {
-        let directory = path.parent().expect("a file's path has a parent");
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(contents.as_ref())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        fs::File::open(directory)?.sync_all()
-    };
-    replace().with_context(|| format!("cannot write {}", path.display()))
+    in_own_directory(path, || quietmeter_files::replace(path, contents))
+}
+
+/// As [`write()`], but fails if the file exists.
+pub fn create(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    in_own_directory(path, || quietmeter_files::create(path, contents))
+}
+
+fn in_own_directory(path: &Path, write: impl FnOnce() -> std::io::Result<()>) -> Result<()> {
+    let directory = path.parent().expect("a file's path has a parent");
+    let written = quietmeter_files::make_private_dir(directory).and_then(|()| write());
+    written.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Deletes those of `names` that exist, and then the directory if that has emptied it. Whatever else
@@ -67,9 +68,13 @@ pub(crate) fn remove<'a>(directory: &Path, names: impl IntoIterator<Item = &'a s
 
 /// Links are left out, since one may be another name for a directory that is in use.
 pub(crate) fn subdirectories(directory: &Path) -> Result<Vec<PathBuf>> {
+    if !directory.exists() {
+        return Ok(Vec::new());
+    }
     let list = || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect();
     let paths: std::io::Result<Vec<_>> = list();
     let mut paths = paths.with_context(|| format!("cannot list {}", directory.display()))?;
     paths.retain(|path| path.is_dir() && !path.is_symlink());
+    paths.sort();
     Ok(paths)
 }

@@ -15,16 +15,19 @@ use crate::{Credit, files};
 pub(crate) const DEPLOYMENT: &str = "deployment.json";
 pub(crate) const PROVING_KEY: &str = "proving.key";
 pub(crate) const SECRETS: &str = "secrets";
-const AUTHORITY_CERTIFICATE: &str = "authority.pem";
-const AUTHORITY_KEY: &str = "authority.key";
+pub(crate) const AUTHORITY: &str = "authority.pem";
+pub(crate) const AUTHORITY_KEY: &str = "authority.key";
+/// In `secrets/` while keys are being made. Keys beside it have never been used.
+const UNFINISHED: &str = "unfinished";
 
+/// The 32 secret bytes from which a key is derived.
 pub type Seed = Zeroizing<[u8; 32]>;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Secret {
     /// Signs refund tickets, so it can mint credit.
     Refund,
-    /// Signs heads.
+    /// Signs heads, and the list of relays.
     Head,
 }
 
@@ -36,14 +39,11 @@ impl Secret {
         }
     }
 
-    pub(crate) fn read(self, directory: &Path) -> Result<Seed> {
-        let path = directory.join(self.file());
-        let text = Zeroizing::new(files::read_text(&path)?);
-        let mut seed = Seed::default();
-        hex::decode_to_slice(text.trim(), &mut *seed)
-            .ok()
-            .with_context(|| format!("{} is damaged: it is not 64 hex digits", path.display()))?;
-        Ok(seed)
+    pub(crate) fn is_of(self, seed: &Seed, deployment: &Deployment) -> bool {
+        match self {
+            Self::Refund => RefundKey::from_seed(seed).public() == deployment.refund_key,
+            Self::Head => HeadKey::from_seed(seed).public() == deployment.head_key,
+        }
     }
 
     fn generate(self, directory: &Path) -> Result<Seed> {
@@ -53,11 +53,26 @@ impl Secret {
     }
 }
 
-/// Writes the deployment's file last: a directory that has it has everything.
+pub(crate) fn parse_seed(text: &str) -> Option<Seed> {
+    let mut seed = Seed::default();
+    let digits = text.trim_start_matches('\u{feff}').trim();
+    hex::decode_to_slice(digits, &mut *seed).ok().map(|()| seed)
+}
+
+pub(crate) fn is_proving_key(bytes: &[u8], deployment: &Deployment) -> bool {
+    Sha256::digest(bytes)[..] == deployment.proving_key_sha256
+}
+
+pub(crate) fn is_unfinished(secrets: &Path) -> bool {
+    secrets.join(UNFINISHED).exists()
+}
+
+/// Writes nothing outside `secrets/`, so a run that is interrupted can simply begin again.
 pub(crate) fn generate(cluster: &Path, credit: &Credit, trapdoor: &Trapdoor) -> Result<()> {
     let secrets = cluster.join(SECRETS);
+    files::write(&secrets.join(UNFINISHED), "")?;
     let authority = Authority::generate()?;
-    files::write(&secrets.join(AUTHORITY_CERTIFICATE), authority.certificate_pem())?;
+    files::write(&secrets.join(AUTHORITY), authority.certificate_pem())?;
     files::write(&secrets.join(AUTHORITY_KEY), Zeroizing::new(authority.key_pem()))?;
     let head_key = HeadKey::from_seed(&*Secret::Head.generate(&secrets)?).public();
     let refund_key = RefundKey::from_seed(&*Secret::Refund.generate(&secrets)?).public();
@@ -65,7 +80,7 @@ pub(crate) fn generate(cluster: &Path, credit: &Credit, trapdoor: &Trapdoor) -> 
     let (proving_key, verifying_key) =
         quietmeter_circuit::setup(trapdoor, &RefundPublicKey::from_bytes(&refund_key)?);
     let proving_key = proving_key.to_bytes();
-    files::write(&cluster.join(PROVING_KEY), &proving_key)?;
+    files::write(&secrets.join(PROVING_KEY), &proving_key)?;
     let deployment = Deployment {
         version: Deployment::VERSION,
         refund_key,
@@ -76,18 +91,20 @@ pub(crate) fn generate(cluster: &Path, credit: &Credit, trapdoor: &Trapdoor) -> 
         lookbacks: credit.lookbacks(),
         epoch_ms: credit.epoch.as_millis().try_into().context("the epoch is too long")?,
     };
-    files::write(&cluster.join(DEPLOYMENT), serde_json::to_string_pretty(&deployment)?)
+    files::write(&secrets.join(DEPLOYMENT), serde_json::to_string_pretty(&deployment)?)?;
+    // Were the mark to come back after a power cut, a backup of these keys would pass for unused.
+    files::remove(&secrets, [UNFINISHED])?;
+    Ok(quietmeter_files::sync_parent(&secrets.join(UNFINISHED))?)
 }
 
-pub(crate) fn read_authority(cluster: &Path) -> Result<Authority> {
-    let read = |file| files::read_text(&cluster.join(SECRETS).join(file)).map(Zeroizing::new);
-    Authority::from_pem(&read(AUTHORITY_CERTIFICATE)?, &read(AUTHORITY_KEY)?)
-        .with_context(|| format!("the authority in {} is damaged", cluster.join(SECRETS).display()))
+pub(crate) fn parse_deployment(text: &str) -> Result<Deployment> {
+    let deployment: Deployment = serde_json::from_str(text)?;
+    deployment.check()?;
+    Ok(deployment)
 }
 
 pub(crate) fn read_deployment(directory: &Path) -> Result<Deployment> {
     let path = directory.join(DEPLOYMENT);
-    let deployment: Deployment = files::read_json(&path)?;
-    deployment.check().with_context(|| format!("{} is damaged", path.display()))?;
-    Ok(deployment)
+    parse_deployment(&files::read_text(&path)?)
+        .with_context(|| format!("{} is damaged", path.display()))
 }

@@ -5,16 +5,18 @@
 mod bundle;
 mod cluster;
 mod credentials;
+mod custody;
 mod field;
 pub mod files;
 mod keys;
+mod record;
 mod routing;
 mod topology;
 
 pub use bundle::{Bundle, NodeSettings};
 pub use cluster::Cluster;
 pub use credentials::CredentialFiles;
-pub use field::{Address, Name};
+pub use field::{Address, Name, parse_duration};
 use keys::Secret;
 pub use keys::Seed;
 pub use topology::{Backend, Credit, Node, NodeRole, RoundTrip, Store, Tls, Topology};

@@ -40,6 +40,7 @@ pub struct Backend {
     /// A file that holds the backend's API key.
     pub key_file: Option<PathBuf>,
     /// The header that carries the key, if it is not a bearer token.
+    #[serde(default, deserialize_with = "field::header_name")]
     pub key_header: Option<String>,
     /// A PEM file of the private authority that signed the backend's certificate.
     pub ca_file: Option<PathBuf>,
@@ -55,7 +56,10 @@ pub struct Credit {
     pub epoch: Duration,
     #[serde(deserialize_with = "field::lifetime")]
     pub lifetime: Epoch,
-    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "field::interval")]
+    #[serde(
+        serialize_with = "humantime_serde::serialize",
+        deserialize_with = "field::root_interval"
+    )]
     pub root_interval: Duration,
     #[serde(with = "field::tiers")]
     pub reserve_tiers: Vec<Money>,
@@ -147,6 +151,7 @@ pub struct Node {
     /// Gateways only: serve TLS instead of plain HTTP.
     pub tls: Option<Tls>,
     /// Gateways only: a nearer backend than `backend.url`.
+    #[serde(default, deserialize_with = "field::some_http_url")]
     pub backend_url: Option<String>,
     /// Ledger nodes only: where a billing system deposits.
     pub billing: Option<Address>,
@@ -193,7 +198,7 @@ pub struct Tls {
 #[serde(deny_unknown_fields)]
 pub struct RoundTrip {
     pub between: [Name; 2],
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "field::round_trip")]
     pub time: Duration,
 }
 

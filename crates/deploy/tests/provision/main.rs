@@ -1,5 +1,7 @@
 //! The sample topology, provisioned as an operator would, and then got wrong in ordinary ways.
 
+mod mishaps;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -62,12 +64,11 @@ fn bundles_hold_only_their_roles_secrets_and_keys_are_made_once() {
 
     fs::write(gateway.join("refund.key"), "00".repeat(32)).unwrap();
     assert!(cause(bundle.store_key()).contains("refund.key is not this deployment's"));
+    fs::remove_file(gateway.join("refund.key")).unwrap();
 
     let topology = Cluster::topology_path(directory.path());
     fs::write(&topology, sample() + "[credit]\nlifetime = 30\n").unwrap();
     assert!(cause(provision()).contains("`credit.lifetime` is part of the deployment id"));
-    fs::remove_file(directory.path().join("deployment.json")).unwrap();
-    assert!(cause(provision()).contains("copy it back"));
 }
 
 #[test]
@@ -120,6 +121,48 @@ fn an_empty_key_file_is_refused() {
 }
 
 #[test]
+fn a_key_file_with_more_than_the_key_is_refused_without_quoting_it() {
+    let directory = directory(&sample());
+    for (typed, why) in [
+        ("Bearer sk-secret", "`Bearer`"),
+        ("# production\nsk-secret", "a comment"),
+        ("sk-secret # production", "a comment"),
+        ("sk-old\nsk-secret", "more than one line"),
+        ("\"sk-secret\"", "quotes"),
+        ("'sk-secret'", "quotes"),
+        ("OPENAI_API_KEY=sk-secret", "a name and `=`"),
+        ("sk-secret\u{200b}", "not plain ASCII"),
+    ] {
+        fs::write(directory.path().join("backend.key"), typed).unwrap();
+        let cause = cause(Cluster::provision(directory.path(), None));
+        assert!(cause.contains(why) && !cause.contains("sk-secret"), "{typed}: {cause}");
+    }
+    fs::write(directory.path().join("backend.key"), "c2stc2VjcmV0cw==\n").unwrap();
+    Cluster::provision(directory.path(), None).unwrap();
+}
+
+#[test]
+fn what_founding_fixed_cannot_change() {
+    let directory = directory(&sample());
+    let provision = |store: &str| {
+        let topology = format!("{}[store]\n{store}", sample());
+        fs::write(Cluster::topology_path(directory.path()), topology).unwrap();
+        Cluster::provision(directory.path(), None)
+    };
+    provision("shards = 7").unwrap();
+    provision("").unwrap().mark_founded().unwrap();
+    assert!(cause(provision("shards = 64")).contains("`store.shards` was fixed at 12"));
+    let cluster = provision("shards = 12").unwrap();
+
+    // 0.2.0 recorded the id alone.
+    for copy in ["operator/founded", "secrets/founded"] {
+        fs::remove_file(directory.path().join(copy)).unwrap();
+    }
+    fs::write(directory.path().join("founded"), format!("{}\n", cluster.deployment.id())).unwrap();
+    assert!(cause(provision("").and_then(|_| provision("shards = 64"))).contains("was fixed when"));
+}
+
+#[test]
 fn a_topology_with_one_character_changed_is_read_or_refused_by_name() {
     let directory = directory("");
     let (path, mut random) =
@@ -159,6 +202,10 @@ fn a_wrong_setting_is_refused_with_its_line() {
         ("role = \"ledger\"", "role = \"store\"", 44, "takes no `billing`"),
         ("[\"east\", \"central\"]", "[\"east\", \"centre\"]", 68, "no node is in region centre"),
         ("\"25ms\"", "\"25\"", 70, "duration"),
+        ("\"25ms\"", "\"25m\"", 70, "milliseconds are written `ms`"),
+        ("[backend]", "[store]\nreplace_after = '5M'\n[backend]", 6, "minutes or months"),
+        ("[backend]", "[credit]\nroot_interval = '500m'\n[backend]", 6, "written `ms`"),
+        ("key_file", "key_header = 'Authorization: Bearer'\nkey_file", 7, "name alone"),
     ] {
         let directory = directory(&sample().replacen(right, wrong, 1));
         let cause = cause(Cluster::provision(directory.path(), None));
