@@ -59,3 +59,26 @@ arithmetic and a hook aborts on panic in any profile, but we could not show the 
 `provision` left the keys of a node that had gone from the topology, and the refund key of a gateway that had become a store node. It now
 deletes the files that it could have written, by name. Deleting whole directories would have been shorter, and would have taken the data
 of an operator who keeps `--data` inside a bundle.
+
+## Whose file is this?
+
+`provision` took a missing `deployment.json` to mean a new cluster. Run on exactly what the manual said to back up, it exited 0 and wrote new
+keys over the saved ones. With another cluster's `secrets/` it rewrote 25 files. The common cause was that one file's presence stood for the
+whole directory, and that nothing tied the certificate authority to a deployment.
+
+| Option | Why not |
+|---|---|
+| Derive `deployment.json` from the keys | The verifying key's rows are divided by a part of the trapdoor that the proving key does not have. So 0.2.0's backup was never enough |
+| A label inside each key file | Existing secrets would have to be rewritten, which is the thing to be ruled out. The signing keys already say whose they are, by their public halves |
+| Trust `secrets/`, and rewrite the rest | That is the second fault |
+| Overwrite whatever disagrees with the majority | The odd file may be another cluster's only copy of a key |
+| Let all copies vote, fill in what is missing, and only name what is wrong | Chosen |
+
+`owner.toml` holds the deployment and the authority's certificate under a checksum. A first design had only the id in it, and lost the vote on
+paper: a `deployment.json` with one flipped digit in its verifying key still matches all three keys, and would have outvoted the record.
+
+A backup taken before `found` does not know that the ledger has a history. Presuming that it has would leave a new cluster with no way to begin,
+so `found` asks the gateways and store nodes, none of which can be ready without one. If they are all down too, nothing can tell.
+
+The test removes, empties, cuts short, flips a bit in and swaps each file in turn, in today's layout and in 0.2.0's, and then does what the
+error says. Only `authority.key` ever needs the backup.

@@ -150,7 +150,15 @@ impl Cluster {
     /// Records that the ledger was founded, with the topology's replicas and shards.
     pub fn mark_founded(&self) -> Result<()> {
         let shards = NonZeroU32::new(ShardMap::found(&self.topology.placement())?.shard_count());
-        let replicas = Some(self.topology.store.replicas);
+        self.record_founding(Some(self.topology.store.replicas), shards)
+    }
+
+    /// Records that the ledger was founded at some earlier time, perhaps from another topology.
+    pub fn mark_founded_earlier(&self) -> Result<()> {
+        self.record_founding(None, None)
+    }
+
+    fn record_founding(&self, replicas: Option<u8>, shards: Option<NonZeroU32>) -> Result<()> {
         let text = record::to_text(&Founding { id: self.deployment.id(), replicas, shards });
         let [top, operator, secrets] = self.founding_paths();
         files::write(&top, &text)?;
@@ -200,7 +208,7 @@ fn check_unchanged(directory: &Path, topology: &Topology, estate: &mut Estate) -
         }
     }
     let Some(founding) = &mut estate.founding else { return Ok(()) };
-    // 0.2.0 did not record the settings, so they are taken to be those that are typed now.
+    // Settings that were not recorded are taken to be those that are typed now.
     if founding.replicas.is_none() {
         (founding.replicas, founding.shards) = (Some(store.replicas), store.shards);
     }

@@ -23,7 +23,7 @@ pub(crate) struct Owner {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Founding {
     pub id: DeploymentId,
-    /// Unknown in a record from 0.2.0 or earlier, which is the id alone.
+    /// Unknown in a record that was made later, and in one from 0.2.0, which is the id alone.
     pub replicas: Option<u8>,
     pub shards: Option<NonZeroU32>,
 }

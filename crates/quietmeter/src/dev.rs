@@ -7,8 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use humantime::parse_duration;
-use quietmeter_deploy::{Cluster, NodeRole, Topology};
+use quietmeter_deploy::{Cluster, NodeRole, Topology, parse_duration};
 use quietmeter_protocol::Epoch;
 
 use crate::local::{LocalCluster, Program, Shape};
@@ -64,9 +63,10 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
     ensure!(directory.to_str().is_some(), "the directory's name must be UTF-8");
     let _lock = lock(&directory)?;
     let topology = Cluster::topology_path(&directory);
-    if topology.exists() {
+    // Keys without a topology are a cluster that has lost it, and a new one would orphan its nodes.
+    if topology.exists() || Cluster::is_begun(&directory)? {
         note(format_args!("resuming the cluster in {}", directory.display()));
-        args.amend(&topology)?;
+        args.amend(&directory)?;
     } else {
         note(format_args!("making keys in {}", directory.display()));
         args.shape()?.write(&directory)?;
@@ -86,7 +86,8 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
 
 fn lock(directory: &Path) -> Result<File> {
     let shown = directory.display();
-    std::fs::create_dir_all(directory).with_context(|| format!("cannot make {shown}"))?;
+    quietmeter_files::make_private_dir(directory)
+        .with_context(|| format!("cannot make {shown}"))?;
     let lock = File::open(directory)?;
     lock.try_lock().ok().with_context(|| format!("another `dev` is running in {shown}"))?;
     Ok(lock)
@@ -125,8 +126,9 @@ impl Args {
     }
 
     /// Applies the flags that may change between runs, and refuses a change to any other.
-    fn amend(&self, path: &Path) -> Result<()> {
-        let before = Topology::read(path)?;
+    fn amend(&self, directory: &Path) -> Result<()> {
+        let path = &Cluster::topology_path(directory);
+        let before = Cluster::read_topology(directory)?;
         let count = |role| before.with_role(role).count() as u16;
         let regions = before.nodes.iter().map(|node| &node.region).collect::<HashSet<_>>().len();
         // Regions beyond the number of nodes stay empty, so the topology cannot show them.

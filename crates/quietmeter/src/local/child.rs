@@ -48,8 +48,8 @@ impl NodeProcess {
     pub(super) fn new(cluster: &Cluster, node: &Node, program: &Program) -> Result<Self> {
         let data_dir = cluster.directory.join("data").join(&*node.name);
         let logs = cluster.directory.join("logs");
-        fs::create_dir_all(&data_dir)?;
-        fs::create_dir_all(&logs)?;
+        quietmeter_files::make_private_dir(&data_dir)?;
+        quietmeter_files::make_private_dir(&logs)?;
         let (log, pid_file) =
             (logs.join(format!("{}.log", node.name)), logs.join(format!("{}.pid", node.name)));
         let mut argv = program.0.clone();

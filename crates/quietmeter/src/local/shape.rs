@@ -57,7 +57,7 @@ impl Shape {
         let replicas = self.store.replicas;
         ensure!(self.gateways > 0 && self.regions > 0, "a cluster needs a gateway and a region");
         ensure!(self.stores >= replicas.into(), "{replicas} replicas need {replicas} store nodes");
-        std::fs::create_dir_all(directory)?;
+        quietmeter_files::make_private_dir(directory)?;
         let roles = [
             (NodeRole::Gateway, self.gateways),
             (NodeRole::Store, self.stores),
@@ -81,8 +81,11 @@ impl Shape {
         let (url, key_file, other_models) = match &self.backend_url {
             Some(url) => (url.clone(), self.backend_key_file.clone(), ANY_MODEL_PRICES),
             None => {
-                let key = format!("sim-{}\n", hex::encode(rand::random::<[u8; 16]>()));
-                files::write(&directory.join(BACKEND_KEY), key)?;
+                // A key that was put here beforehand may be the only copy of a real one.
+                if !directory.join(BACKEND_KEY).exists() {
+                    let key = format!("sim-{}\n", hex::encode(rand::random::<[u8; 16]>()));
+                    files::create(&directory.join(BACKEND_KEY), key)?;
+                }
                 (nodes.last().expect("the backend is last").url(), Some(BACKEND_KEY.into()), "")
             }
         };

@@ -6,10 +6,10 @@ pub mod restore;
 mod roles;
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::Bundle;
 use tokio::sync::watch;
 use tracing_subscriber::EnvFilter;
@@ -45,11 +45,19 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn hold_pid_file(path: &Path) -> Result<File> {
-    let options = File::options().write(true).create(true).truncate(false).clone();
+    let options = File::options().read(true).write(true).create(true).truncate(false).clone();
     let mut file = options.open(path).with_context(|| format!("cannot open {}", path.display()))?;
     file.try_lock()
         .with_context(|| format!("this node is already running: {} has its id", path.display()))?;
+    let mut held = Vec::new();
+    (&file).take(32).read_to_end(&mut held)?;
+    ensure!(
+        held.len() < 32 && held.trim_ascii().iter().all(u8::is_ascii_digit),
+        "{} holds something other than a process id: give --pid-file another path",
+        path.display()
+    );
     file.set_len(0)?;
+    file.rewind()?;
     file.write_all(format!("{}\n", std::process::id()).as_bytes())?;
     Ok(file)
 }

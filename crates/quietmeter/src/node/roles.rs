@@ -131,7 +131,7 @@ fn threads(bundle: &Bundle, default: usize) -> usize {
 /// Credentials that follow their files, so a certificate is renewed without a restart.
 fn credentials(bundle: &Bundle) -> Result<Credentials> {
     let files = bundle.credential_files();
-    let credentials = files.load()?;
+    let credentials = bundle.credentials()?;
     let followed = credentials.clone();
     reload::follow("certificate", files.paths().map(Path::to_owned).into(), move || {
         let renewed = files.renew(&followed);

@@ -118,6 +118,7 @@ impl Command {
                     nodes.display(),
                     cluster.routing_path("").display()
                 ));
+                cluster.warning.iter().for_each(note);
                 print(format!("deployment {}", cluster.deployment.id()))
             }
             Self::Found(at) => print(match at.operator()?.found().await? {

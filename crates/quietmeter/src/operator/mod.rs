@@ -7,7 +7,8 @@ mod status;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use quietmeter_deploy::Cluster;
+use futures_util::future::join_all;
+use quietmeter_deploy::{Cluster, NodeRole};
 use quietmeter_ledger_client::{Deposit, LedgerClient, Receipt};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_transport::{Credentials, Role};
@@ -36,6 +37,14 @@ impl Operator {
     pub async fn found(&self) -> Result<bool> {
         if self.cluster.is_founded() {
             return Ok(false);
+        }
+        // The directory may come from a backup that is older than the founding. Only a ledger with a
+        // history can make a gateway or a store node ready, even if its disks have been lost since.
+        let nodes = self.cluster.topology.nodes.iter();
+        let followers =
+            nodes.filter(|node| matches!(node.role, NodeRole::Gateway | NodeRole::Store));
+        if join_all(followers.map(NodeState::probe)).await.contains(&NodeState::Ready) {
+            return self.cluster.mark_founded_earlier().map(|()| false);
         }
         let founding = self.ledger.found(self.cluster.topology.placement());
         founding.await.context("founding needs every ledger node running")?;
