@@ -26,16 +26,12 @@ mod head;
 #[path = "../../crates/gateway/src/limits.rs"]
 mod limits;
 
-/// This and [`push_header`] stand in for those of the parsers' parent module.
+/// This stands in for that of the parsers' parent module.
 #[allow(dead_code)]
 enum Fault {
     Closed,
     Malformed(&'static str),
     TooLarge { what: &'static str, limit: usize },
-}
-
-fn push_header(out: &mut Vec<u8>, name: &str, value: &[u8]) {
-    out.extend([name.as_bytes(), b": ", value, b"\r\n"].concat());
 }
 
 /// A request's method and target or a reply's status, and then the body.
@@ -50,19 +46,19 @@ struct Head {
 type Parse = fn(&[u8]) -> Result<Option<(Head, usize)>, Fault>;
 
 fn request(bytes: &[u8]) -> Result<Option<(Head, usize)>, Fault> {
-    Ok(RequestHead::parse(bytes)?.map(|(head, length)| {
+    Ok(RequestHead::parse(bytes)?.map(|((head, framing), length)| {
         let mut written = head.forwarded.iter().flatten().chain(head.target.as_bytes());
         assert!(!written.any(|byte| b"\r\n\0".contains(byte)), "a line could be injected");
         // hyper leaves a fragment off.
         let line = format!("{} {}", head.method, head.target.split('#').next().unwrap());
-        (Head { line, body: head.body, keep_alive: head.keep_alive }, length)
+        (Head { line, body: framing.body, keep_alive: framing.keep_alive }, length)
     }))
 }
 
 fn reply(bytes: &[u8]) -> Result<Option<(Head, usize)>, Fault> {
     Ok(BackendHead::parse(bytes)?.map(|(head, length)| {
-        let count = |end| head.headers.iter().filter(|&&byte| byte == end).count();
-        assert_eq!(count(b'\r'), count(b'\n'));
+        let mut written = head.headers.iter().flat_map(|(_, value)| value.iter());
+        assert!(!written.any(|byte| b"\r\n".contains(byte)), "a line could be injected");
         let keep_alive = head.status < 200;
         (Head { line: head.status.to_string(), body: head.body, keep_alive }, length)
     }))

@@ -1,30 +1,18 @@
 //! The gateway: takes a spend, runs the backend once, and signs the refund.
 //!
-//! `call.rs` is the life of a request. It keeps nothing on disk, so any gateway can take any call
-//! and return any refund. `docs/gateway.md` describes it for operators.
+//! A request comes in through `front`, lives in `call` and goes out through `upstream`. A gateway keeps
+//! nothing on disk, so any gateway can take any call and return any refund. `docs/gateway.md`
+//! describes it for operators.
 
-mod admit;
-mod backend;
-mod batches;
 mod call;
-mod gather;
+mod front;
 mod http;
-mod idle;
 mod limits;
-mod listen;
-mod mask;
-mod pace;
+mod load;
 mod public;
-mod quota;
-mod refunds;
 mod refusal;
-mod relay;
-mod signer;
-mod spread;
 mod stats;
-mod tls;
-mod verify;
-mod workers;
+mod upstream;
 
 use std::sync::Arc;
 
@@ -41,9 +29,9 @@ use quietmeter_verifier::{Verifier, VerifyingKey};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-pub use backend::Backend;
-use quota::{Quota, Rate};
-pub use tls::PublicTls;
+pub use front::PublicTls;
+use load::quota::{Quota, Rate};
+pub use upstream::Backend;
 
 pub struct Config {
     pub listen: String,
@@ -69,8 +57,8 @@ struct Gateway {
     prices: watch::Receiver<Arc<PriceTable>>,
     window: watch::Receiver<Arc<Window>>,
     backend: Backend,
-    verifiers: verify::Verifiers,
-    refunds: refunds::Refunds,
+    verifiers: call::Verifiers,
+    refunds: call::Refunds,
     public: public::Public,
     bodies: Quota,
     free_calls: Rate,
@@ -96,7 +84,7 @@ pub async fn run(
         .context("the deployment's verifying key cannot be used")?;
     ensure!(key.rows.len() == PUBLIC_INPUTS + 1, "the verifying key is for another circuit");
     let public = public::Public::new(&deployment, config.proving_key, ledger.clone())?;
-    let socket = listen::bind(&config.listen).await?;
+    let socket = front::bind(&config.listen).await?;
 
     let verifier = tokio::task::spawn_blocking(move || Verifier::new(&key));
     let join = async {
@@ -112,8 +100,8 @@ pub async fn run(
     let (id, stats) = (deployment.id(), Arc::new(stats::Stats::new()));
     let threads = config.threads.max(1);
     let gateway = Arc::new(Gateway {
-        verifiers: verify::Verifiers::start(threads, verifier.await?, &store, &stats)?,
-        refunds: refunds::Refunds::new(config.refund_key, id, store.clone()),
+        verifiers: call::Verifiers::start(threads, verifier.await?, &store, &stats)?,
+        refunds: call::Refunds::new(config.refund_key, id, store.clone()),
         deployment,
         id,
         prices: config.prices,
@@ -124,7 +112,7 @@ pub async fn run(
         free_calls: Rate::per_second(limits::FREE_CALLS),
         stats,
     });
-    let listener = listen::Listener::start(socket, config.tls, threads, &gateway)?;
+    let listener = front::Listener::start(socket, config.tls, threads, &gateway)?;
     ready.send_replace(true);
     tracing::info!(deployment = %id, "the gateway is ready");
 

@@ -13,15 +13,17 @@ use quietmeter_protocol::api::{self, Code};
 use quietmeter_protocol::{Deployment, Epoch, Nullifier, SignedHead};
 use sha2::{Digest, Sha256};
 
-use crate::http::{Caller, ReplyHead, RequestHead};
-use crate::quota::Quota;
-use crate::refusal::Refusal;
+use crate::front::{Caller, ReplyHead};
+use crate::http::{Header, RequestHead, header};
+use crate::load::quota::Quota;
+use crate::refusal::{JSON, NO_STORE, Refusal};
 use crate::{Gateway, limits};
 
-const FRESH_JSON: &[u8] = b"content-type: application/json\r\ncache-control: no-store\r\n";
-const FRESH_BYTES: &[u8] = b"content-type: application/octet-stream\r\ncache-control: no-store\r\n";
-const LASTING_BYTES: &[u8] =
-    b"content-type: application/octet-stream\r\ncache-control: public, max-age=31536000, immutable\r\n";
+const BYTES: Header = header("content-type", "application/octet-stream");
+const FRESH_JSON: &[Header] = &[JSON, NO_STORE];
+const FRESH_BYTES: &[Header] = &[BYTES, NO_STORE];
+const LASTING_BYTES: &[Header] =
+    &[BYTES, header("cache-control", "public, max-age=31536000, immutable")];
 /// A caller is better off trying another gateway than waiting longer for a tile.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -63,7 +65,7 @@ impl Public {
         &self,
         gateway: &Gateway,
         request: &RequestHead,
-        caller: &mut Caller,
+        caller: &mut impl Caller,
     ) -> Result<(), Refusal> {
         let unknown = || Refusal::new(Code::UnknownRoute, "a gateway has no such route of its own");
         let mut ticket = None;

@@ -8,10 +8,12 @@ use quietmeter_protocol::{DecodeError, Money, RefundTicket};
 use quietmeter_store_client::Unavailable;
 
 use crate::Gateway;
-use crate::admit::Unfit;
-use crate::http::{Caller, Fault, ReplyHead, push_header};
+use crate::call::Unfit;
+use crate::front::{Caller, ReplyHead};
+use crate::http::{Fault, Header, header};
 
-pub const JSON: &[u8] = b"content-type: application/json\r\n";
+pub const JSON: Header = header("content-type", "application/json");
+pub const NO_STORE: Header = header("cache-control", "no-store");
 
 /// Its message may quote the request, so it goes to the caller and never to a log (P1).
 pub struct Refusal {
@@ -66,15 +68,14 @@ impl Refusal {
         [b"event: error\ndata: ", &self.body()[..], b"\n\n"].concat()
     }
 
-    pub async fn send(self, gateway: &Gateway, caller: &mut Caller) {
+    pub async fn send(self, gateway: &Gateway, caller: &mut impl Caller) {
         gateway.stats.refused(self.code);
-        let mut headers = [JSON, b"cache-control: no-store\r\n"].concat();
-        if self.code.retryable() {
-            push_header(&mut headers, "retry-after", "1");
-        } else {
+        let advice = match self.code.retryable() {
+            true => header("retry-after", "1"),
             // The SDKs would otherwise send a 409 or a 502 again, with a ticket that is spent.
-            push_header(&mut headers, "x-should-retry", "false");
-        }
+            false => header("x-should-retry", "false"),
+        };
+        let headers = [JSON, NO_STORE, advice];
         let (status, ticket) = (self.code.status(), self.ticket.as_deref().copied());
         caller.reply(ReplyHead { status, headers: &headers, ticket }, &self.body()).await;
     }

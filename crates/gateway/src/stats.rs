@@ -10,7 +10,7 @@ use quietmeter_protocol::Money;
 use quietmeter_protocol::api::Code;
 use tokio::sync::watch;
 
-use crate::quota::Rate;
+use crate::load::quota::Rate;
 
 /// The upper bounds, in milliseconds, by which admissions are counted.
 const ADMISSION_MS: [u64; 6] = [5, 10, 25, 100, 250, 1000];

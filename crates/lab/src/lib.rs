@@ -9,9 +9,9 @@ pub mod deposits;
 mod lane;
 pub mod micro;
 mod mint;
-pub mod relay;
 pub mod roots;
 pub mod soak;
+pub mod streams;
 mod testbed;
 
 pub use billing::Billing;

@@ -22,8 +22,8 @@ enum Lab {
     Soak(quietmeter_lab::soak::Args),
     #[command(flatten)]
     Store(quietmeter_sim::Command),
-    /// The cost of an open stream and of a relayed event, beside nginx
-    Relay(quietmeter_lab::relay::Args),
+    /// The cost of an open stream and of an event that is passed on, beside nginx
+    Streams(quietmeter_lab::streams::Args),
     /// Fill a ledger through its billing API, then spend from it, restart it and back it up
     Deposits(quietmeter_lab::deposits::Args),
     /// The cost of each cryptographic step
@@ -51,7 +51,7 @@ fn run(lab: Lab, program: Program) -> Result<()> {
         Lab::Roots(args) => quietmeter_lab::roots::run(args),
         Lab::Soak(args) => quietmeter_lab::soak::run(args, program),
         Lab::Store(command) => command.run(),
-        Lab::Relay(args) => quietmeter_lab::relay::run(args, program),
+        Lab::Streams(args) => quietmeter_lab::streams::run(args, program),
         Lab::Deposits(args) => quietmeter_lab::deposits::run(args, program),
         Lab::Micro(args) => quietmeter_lab::micro::run(args, program),
         Lab::Provision { cluster } => Mint::provision(&cluster),

@@ -1,9 +1,11 @@
 //! Reads the heads of callers' requests and the backend's replies, keeping only what is used.
 
-use httparse::{EMPTY_HEADER, Header, Status};
+use std::borrow::Cow;
+
+use httparse::{EMPTY_HEADER, Status};
 use quietmeter_protocol::{DecodeError, FORWARDED_HEADERS, Spend};
 
-use super::{Body, Fault, push_header};
+use super::{Body, Fault};
 use crate::limits;
 
 /// The only headers of the backend's that reach a caller. The rest may describe our account there.
@@ -18,6 +20,17 @@ const RETURNED_HEADERS: [&str; 8] = [
     "x-should-retry",
 ];
 
+/// A head and its length, once the bytes hold all of it.
+type Parsed<T> = Result<Option<(T, usize)>, Fault>;
+
+/// A reply's header: its name in lower case, and its value.
+pub type Header = (Cow<'static, str>, Cow<'static, [u8]>);
+
+pub const fn header(name: &'static str, value: &'static str) -> Header {
+    (Cow::Borrowed(name), Cow::Borrowed(value.as_bytes()))
+}
+
+/// What a request asks for, however it travelled.
 pub struct RequestHead {
     pub method: String,
     /// The path with its query.
@@ -25,6 +38,10 @@ pub struct RequestHead {
     /// The value of each of [`FORWARDED_HEADERS`], or nothing.
     pub forwarded: [Vec<u8>; FORWARDED_HEADERS.len()],
     pub spend: Option<Result<Box<Spend>, DecodeError>>,
+}
+
+/// How an HTTP/1.1 request and its reply are delimited.
+pub struct Framing {
     pub body: Body,
     pub keep_alive: bool,
     pub takes_chunks: bool,
@@ -34,16 +51,37 @@ pub struct RequestHead {
 
 pub struct BackendHead {
     pub status: u16,
-    /// The lines of [`RETURNED_HEADERS`].
-    pub headers: Vec<u8>,
+    /// Those among [`RETURNED_HEADERS`].
+    pub headers: Vec<Header>,
     pub is_event_stream: bool,
     pub body: Body,
     pub keep_alive: bool,
 }
 
 impl RequestHead {
-    /// The head and its length, once `bytes` holds all of it.
-    pub fn parse(bytes: &[u8]) -> Result<Option<(Self, usize)>, Fault> {
+    /// Refuses whatever could end a line early when it is written out for the backend.
+    pub fn new(method: &str, target: &str, headers: &[httparse::Header]) -> Result<Self, Fault> {
+        let is_visible = |text: &str| text.bytes().all(|byte| byte.is_ascii_graphic());
+        if method.is_empty() || !is_visible(method) {
+            return Err(Fault::Malformed("the method is not a word"));
+        }
+        if !target.starts_with('/') || !is_visible(target) {
+            return Err(Fault::Malformed("the target is not an ASCII path"));
+        }
+        let headers = Headers(headers);
+        let mut forwarded = <[Vec<u8>; FORWARDED_HEADERS.len()]>::default();
+        for (value, name) in forwarded.iter_mut().zip(FORWARDED_HEADERS) {
+            value.extend_from_slice(headers.only(name)?.unwrap_or_default());
+            if value.iter().any(|&byte| byte.is_ascii_control() && byte != b'\t') {
+                return Err(Fault::Malformed("a header holds a control character"));
+            }
+        }
+        let spend = headers.only("authorization")?.and_then(Spend::from_authorization);
+        let spend = spend.map(|spend| spend.map(Box::new));
+        Ok(Self { method: method.into(), target: target.into(), forwarded, spend })
+    }
+
+    pub fn parse(bytes: &[u8]) -> Parsed<(Self, Framing)> {
         if bytes.is_empty() {
             return Ok(None);
         }
@@ -52,34 +90,22 @@ impl RequestHead {
         let Status::Complete(length) = request.parse(bytes).map_err(fault)? else {
             return Ok(None);
         };
+        let (method, target) = request.method.zip(request.path).unwrap_or_default();
+        let head = Self::new(method, target, request.headers)?;
         let (headers, is_modern) = (Headers(request.headers), request.version == Some(1));
-        let target = request.path.unwrap_or_default();
-        if !target.starts_with('/') || !target.is_ascii() {
-            return Err(Fault::Malformed("the target is not an ASCII path"));
-        }
-        let mut forwarded = <[Vec<u8>; FORWARDED_HEADERS.len()]>::default();
-        for (value, name) in forwarded.iter_mut().zip(FORWARDED_HEADERS) {
-            value.extend_from_slice(headers.only(name)?.unwrap_or_default());
-        }
-        let spend = headers.only("authorization")?.and_then(Spend::from_authorization);
-        let head = Self {
-            method: request.method.unwrap_or_default().into(),
-            target: target.into(),
-            forwarded,
-            spend: spend.map(|spend| spend.map(Box::new)),
+        let framing = Framing {
             body: headers.body(is_modern)?.unwrap_or(Body::Length(0)),
             keep_alive: is_modern && !headers.lists("connection", "close"),
             takes_chunks: is_modern,
             takes_trailers: is_modern && headers.lists("te", "trailers"),
             expects_continue: is_modern && headers.lists("expect", "100-continue"),
         };
-        Ok(Some((head, length)))
+        Ok(Some(((head, framing), length)))
     }
 }
 
 impl BackendHead {
-    /// The head and its length, once `bytes` holds all of it.
-    pub fn parse(bytes: &[u8]) -> Result<Option<(Self, usize)>, Fault> {
+    pub fn parse(bytes: &[u8]) -> Parsed<Self> {
         if bytes.is_empty() {
             return Ok(None);
         }
@@ -95,9 +121,9 @@ impl BackendHead {
             ..200 | 204 | 304 => Body::Length(0),
             _ => headers.body(is_modern)?.unwrap_or(Body::UntilClose),
         };
-        let mut returned = Vec::with_capacity(128);
+        let mut returned = Vec::with_capacity(4);
         for name in RETURNED_HEADERS {
-            headers.named(name).for_each(|value| push_header(&mut returned, name, value));
+            returned.extend(headers.named(name).map(|value| (name.into(), value.to_vec().into())));
         }
         let head = Self {
             status,
@@ -126,7 +152,7 @@ fn fault(error: httparse::Error) -> Fault {
 }
 
 #[derive(Clone, Copy)]
-struct Headers<'a>(&'a [Header<'a>]);
+struct Headers<'a>(&'a [httparse::Header<'a>]);
 
 impl<'a> Headers<'a> {
     fn named(self, name: &str) -> impl Iterator<Item = &'a [u8]> {
@@ -176,8 +202,9 @@ mod tests {
 
     use super::*;
 
-    fn request(headers: &str) -> Result<Option<(RequestHead, usize)>, Fault> {
-        RequestHead::parse(format!("POST /a?b HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes())
+    fn request(headers: &str) -> Result<Option<RequestHead>, Fault> {
+        let text = format!("POST /a?b HTTP/1.1\r\n{headers}\r\n\r\n");
+        Ok(RequestHead::parse(text.as_bytes())?.map(|((head, _), _)| head))
     }
 
     #[test]
@@ -203,7 +230,7 @@ mod tests {
         let reply = b"HTTP/1.1 200 OK\r\nSet-Cookie: a\r\nOpenAI-Organization: b\r\n\
             Quietmeter-Refund: c\r\nContent-Type: Text/Event-Stream; charset=utf-8\r\n\r\n";
         let (head, _) = BackendHead::parse(reply).unwrap().unwrap();
-        assert_eq!(head.headers, b"content-type: Text/Event-Stream; charset=utf-8\r\n");
+        assert_eq!(head.headers, [header("content-type", "Text/Event-Stream; charset=utf-8")]);
         assert!(head.is_event_stream && head.body == Body::UntilClose && !head.keep_alive);
     }
 
@@ -214,7 +241,7 @@ mod tests {
         fn no_forwarded_value_can_start_another_line(
             headers in "((content-type|anthropic-beta|te): ?[a \t\r\n\0é]{0,5}\r?\n){0,3}x: y"
         ) {
-            if let Ok(Some((head, _))) = request(&headers) {
+            if let Ok(Some(head)) = request(&headers) {
                 prop_assert!(!head.forwarded.concat().iter().any(|byte| b"\r\n\0".contains(byte)));
             }
         }

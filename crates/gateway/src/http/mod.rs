@@ -6,13 +6,11 @@
 //! The backend never sees a caller's framing: its request is written afresh from parsed values.
 
 mod body;
-mod caller;
 mod head;
 mod wire;
 
 pub use body::Body;
-pub use caller::{Caller, Length, ReplyHead};
-pub use head::{BackendHead, RequestHead};
+pub use head::{BackendHead, Header, RequestHead, header};
 pub use wire::{Socket, Wire};
 
 /// Why a message could not be read or written. It never quotes the message.

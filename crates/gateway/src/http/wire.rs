@@ -15,7 +15,8 @@ use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
 use super::{Body, Fault};
-use crate::{limits, pace};
+use crate::limits;
+use crate::load::pace;
 
 thread_local! {
     static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 
 use crate::Testbed;
-use crate::relay::resident_kib;
+use crate::streams::resident_kib;
 
 const STORE: &str = "store-0";
 const MIB: f64 = (1 << 20) as f64;

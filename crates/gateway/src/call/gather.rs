@@ -38,7 +38,7 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
 
     /// When each of a hundred events is passed on, counted from the first token.
-    fn relay(gap: Duration, bytes: usize, longest: Duration) -> Vec<Duration> {
+    fn pass_on(gap: Duration, bytes: usize, longest: Duration) -> Vec<Duration> {
         let began = Instant::now();
         let (mut gather, mut sent, mut reads_from) = (Gather::new(began), Vec::new(), began);
         while sent.len() < 100 {
@@ -56,7 +56,7 @@ mod tests {
 
     #[test]
     fn a_quick_stream_takes_few_writes_and_no_event_is_far_behind() {
-        let mut sent = relay(10 * MS, 200, 50 * MS);
+        let mut sent = pass_on(10 * MS, 200, 50 * MS);
         for (sent, arrived) in sent.iter().zip(on_arrival(10 * MS)) {
             assert!(*sent - arrived <= (50 * MS).min(arrived / 2));
         }
@@ -69,7 +69,7 @@ mod tests {
         for (gap, bytes, longest) in
             [(60 * MS, 200, 50 * MS), (MS, GATHERED_BYTES, 50 * MS), (MS, 200, Duration::ZERO)]
         {
-            assert_eq!(relay(gap, bytes, longest), on_arrival(gap));
+            assert_eq!(pass_on(gap, bytes, longest), on_arrival(gap));
         }
     }
 }

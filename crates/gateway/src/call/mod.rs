@@ -1,6 +1,14 @@
-//! The life of a request: read, quote, admit, verify and claim, forward, settle.
+//! The life of a request: quote, admit, verify and claim, forward, settle.
 //!
 //! A call runs to its end in one task that nothing cancels, so settling outlives the caller.
+
+mod admit;
+mod batches;
+mod forward;
+mod gather;
+mod refunds;
+mod signer;
+mod verify;
 
 use std::sync::Arc;
 
@@ -9,24 +17,21 @@ use quietmeter_meter::{Api, Kind, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BUILT_IN_PATH, Code, OWN_PATHS};
 use quietmeter_protocol::{DeploymentId, Element, Root, Spend, request_digest};
 use quietmeter_store_client::{ClaimOutcome, Claimed};
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 
-use crate::admit::{self, Unfit};
+pub use admit::Unfit;
+use forward::Forward;
+use refunds::Payment;
+pub use refunds::Refunds;
+use signer::Signer;
+pub use verify::Verifiers;
 
-use crate::backend::Pool;
-use crate::http::{Body, Caller, Fault, RequestHead};
-use crate::quota::Share;
-use crate::refunds::Payment;
+use crate::front::{Caller, Request};
+use crate::load::pace;
 use crate::refusal::Refusal;
-use crate::relay::Relay;
-use crate::signer::Signer;
-use crate::{Gateway, limits, pace};
-
-struct Request<'a> {
-    head: RequestHead,
-    body: Vec<u8>,
-    memory: Share<'a>,
-}
+use crate::upstream::Pool;
+use crate::{Gateway, limits};
 
 /// A request that may go ahead.
 struct Cleared<'a> {
@@ -40,14 +45,21 @@ struct Cleared<'a> {
 pub struct Context {
     pub gateway: Arc<Gateway>,
     pub pool: Pool,
-    pub signer: Signer,
+    signer: Signer,
 }
 
-/// Reads one request and answers it.
-pub async fn serve(context: &Context, caller: &mut Caller) {
+impl Context {
+    pub fn start(gateway: &Arc<Gateway>, runtime: &Handle) -> Self {
+        let signer = Signer::start(gateway.clone(), runtime);
+        Self { gateway: gateway.clone(), pool: Pool::default(), signer }
+    }
+}
+
+/// Answers one request.
+pub async fn serve(context: &Context, request: Request<'_>, caller: &mut impl Caller) {
     let gateway = &context.gateway;
     // Boxed, so that an open stream does not carry the state of the phases before it.
-    match Box::pin(clear(gateway, caller)).await {
+    match Box::pin(clear(gateway, request, caller)).await {
         Ok(Some(cleared)) => forward(context, caller, cleared).await,
         Ok(None) => {}
         Err(refusal) => refusal.send(gateway, caller).await,
@@ -56,10 +68,10 @@ pub async fn serve(context: &Context, caller: &mut Caller) {
 
 /// Everything before the backend. `None` means that the gateway has answered by itself.
 async fn clear<'a>(
-    gateway: &'a Gateway,
-    caller: &mut Caller,
+    gateway: &Gateway,
+    request: Request<'a>,
+    caller: &mut impl Caller,
 ) -> Result<Option<Cleared<'a>>, Refusal> {
-    let request = read(gateway, caller).await?;
     let arrived = Instant::now();
     if request.head.target.starts_with(OWN_PATHS) && request.head.target != BUILT_IN_PATH {
         return gateway.public.answer(gateway, &request.head, caller).await.map(|()| None);
@@ -83,30 +95,6 @@ async fn clear<'a>(
         }
     };
     Ok(Some(Cleared { request, quote, claimed }))
-}
-
-async fn read<'a>(gateway: &'a Gateway, caller: &mut Caller) -> Result<Request<'a>, Refusal> {
-    const TOO_LARGE: Fault =
-        Fault::TooLarge { what: "the body, in bytes,", limit: limits::BODY_BYTES };
-    let head = caller.read_head().await?;
-    if matches!(head.body, Body::Length(declared) if declared > limits::BODY_BYTES as u64) {
-        return Err(TOO_LARGE.into());
-    }
-    if head.expects_continue {
-        caller.wire.write(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
-    }
-    let (mut body, mut memory) = (Vec::new(), gateway.bodies.nothing());
-    let deadline = Instant::now() + limits::BODY_TIME;
-    while !caller.body.is_done() {
-        caller.wire.read_body(&mut caller.body, &mut body, deadline).await?;
-        if body.len() > limits::BODY_BYTES {
-            return Err(TOO_LARGE.into());
-        }
-        if !memory.grow_to(body.len().saturating_sub(limits::SMALL_BODY_BYTES)) {
-            return Err(Refusal::overloaded());
-        }
-    }
-    Ok(Request { head, body, memory })
 }
 
 /// The request's price and its digest (C7).
@@ -179,18 +167,18 @@ async fn pay(
     Err(gateway.refunds.unless_spent(&claim, refusal).await)
 }
 
-async fn forward(context: &Context, caller: &mut Caller, cleared: Cleared<'_>) {
+async fn forward(context: &Context, caller: &mut impl Caller, cleared: Cleared<'_>) {
     let Context { gateway, pool, signer } = context;
     let Cleared { request, quote: Quote { kind, tariff, edited_body, .. }, claimed } = cleared;
     let payment = Payment::new(signer, &gateway.stats, claimed, tariff);
-    let relay = Relay { gateway, pool, caller };
+    let forward = Forward { gateway, pool, caller };
     if kind == Kind::BuiltIn {
         drop(request);
-        return relay.do_nothing(payment).await;
+        return forward.do_nothing(payment).await;
     }
     let is_json = !matches!(kind, Kind::Free | Kind::Paid(Api::PerCall));
     let Request { head, body, memory } = request;
     let outgoing = gateway.backend.request(&head, is_json, &edited_body.unwrap_or(body));
     drop(head);
-    relay.run(outgoing, memory, payment).await;
+    forward.run(outgoing, memory, payment).await;
 }

@@ -8,21 +8,24 @@ use quietmeter_meter::{Charge, Flow, StreamMeter};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{Code, REFUND_COMMENT};
 
-use crate::backend::{Answer, Pool};
-use crate::gather::Gather;
-use crate::http::{Body, Caller, Fault, Length, ReplyHead};
-use crate::quota::Share;
-use crate::refunds::Payment;
+use super::gather::Gather;
+use super::refunds::Payment;
+use crate::front::{Caller, Ending, ReplyHead};
+use crate::http::{Body, Fault, Header, header};
+use crate::load::pace;
+use crate::load::quota::Share;
 use crate::refusal::{JSON, Refusal};
-use crate::{Gateway, limits, pace};
+use crate::upstream::{Answer, Pool};
+use crate::{Gateway, limits};
 
 /// Keeps a proxy in front of the gateway from delivering a stream in one lump.
-const UNBUFFERED: &[u8] = b"cache-control: no-cache\r\nx-accel-buffering: no\r\n";
+const UNBUFFERED: [Header; 2] =
+    [header("cache-control", "no-cache"), header("x-accel-buffering", "no")];
 
-pub struct Relay<'a> {
+pub struct Forward<'a, C> {
     pub gateway: &'a Gateway,
     pub pool: &'a Pool,
-    pub caller: &'a mut Caller,
+    pub caller: &'a mut C,
 }
 
 /// Why a reply stopped short.
@@ -31,11 +34,11 @@ enum Stop {
     Backend(Fault),
 }
 
-impl Relay<'_> {
+impl<C: Caller> Forward<'_, C> {
     /// The built-in route.
     pub async fn do_nothing(mut self, payment: Payment<'_>) {
         let charge = payment.tariff.whole(&[]);
-        self.deliver(200, JSON, b"{}", payment, charge).await;
+        self.deliver(200, &[JSON], b"{}", payment, charge).await;
     }
 
     pub async fn run(mut self, request: Vec<u8>, memory: Share<'_>, payment: Payment<'_>) {
@@ -58,7 +61,9 @@ impl Relay<'_> {
             Err(stop) => return self.stopped(stop, payment).await,
         };
         self.gateway.stats.backend.count(1, started.elapsed());
-        self.gateway.backend.mask.answer(&mut answer.head.headers);
+        for (_, value) in &mut answer.head.headers {
+            self.gateway.backend.mask.answer(value.to_mut());
+        }
         let head = &answer.head;
         let is_short =
             matches!(head.body, Body::Length(bytes) if bytes <= limits::SHORT_REPLY_BYTES);
@@ -134,18 +139,18 @@ impl Relay<'_> {
     async fn deliver(
         &mut self,
         status: u16,
-        headers: &[u8],
+        headers: &[Header],
         body: &[u8],
         payment: Payment<'_>,
         charge: Charge,
     ) {
-        let trails = self.caller.takes_trailers && !payment.is_free() && !body.is_empty();
+        let trails = self.caller.takes_trailers() && !payment.is_free() && !body.is_empty();
         if !trails {
             let ticket = payment.settle_now(charge).await;
             return self.caller.reply(ReplyHead { status, headers, ticket }, body).await;
         }
         let ticket = payment.settle(charge);
-        self.caller.queue_head(ReplyHead { status, headers, ticket: None }, Length::Trailed);
+        self.caller.begin(ReplyHead { status, headers, ticket: None }, Ending::Ticket);
         if self.caller.send(body).await.is_ok() {
             self.caller.end(&[], ticket.await).await;
         }
@@ -155,7 +160,7 @@ impl Relay<'_> {
     async fn pass_through(&mut self, mut answer: Answer, payment: Payment<'_>) {
         let charge = payment.tariff.whole(&[]);
         let ticket = payment.settle_now(charge).await;
-        self.queue_open_head(&mut answer, ticket);
+        self.begin_open(&mut answer, ticket);
         let (mut held, mut next) = (Vec::new(), answer.arrived().map_err(Stop::Backend));
         while let Ok(data) = next {
             held.extend(data);
@@ -170,8 +175,6 @@ impl Relay<'_> {
             }
             next = self.unless_hung_up(answer.next()).await;
         }
-        // Closing without the last chunk is how the caller learns that the reply is not whole.
-        self.caller.keep_alive = false;
     }
 
     async fn metered_stream(
@@ -180,8 +183,8 @@ impl Relay<'_> {
         mut meter: StreamMeter,
         payment: Payment<'_>,
     ) {
-        self.queue_open_head(&mut answer, None);
-        let last = self.relay_events(&mut answer, &mut meter).await;
+        self.begin_open(&mut answer, None);
+        let last = self.pass_events(&mut answer, &mut meter).await;
         let ticket = payment.settle(meter.charge());
         let Some(mut last) = last else { return };
         // A backend that was cut off must stop now, and not once the store has answered.
@@ -202,7 +205,7 @@ impl Relay<'_> {
     }
 
     /// Passes events on until the last, which it returns. `None` means that the caller hung up.
-    async fn relay_events(
+    async fn pass_events(
         &mut self,
         answer: &mut Answer,
         meter: &mut StreamMeter,
@@ -248,9 +251,10 @@ impl Relay<'_> {
         }
     }
 
-    fn queue_open_head(&mut self, answer: &mut Answer, ticket: Option<RefundTicket>) {
-        let headers = [&std::mem::take(&mut answer.head.headers), UNBUFFERED].concat();
+    fn begin_open(&mut self, answer: &mut Answer, ticket: Option<RefundTicket>) {
+        let mut headers = std::mem::take(&mut answer.head.headers);
+        headers.extend(UNBUFFERED);
         let head = ReplyHead { status: answer.head.status, headers: &headers, ticket };
-        self.caller.queue_head(head, Length::Open);
+        self.caller.begin(head, Ending::Plain);
     }
 }

@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::http::Socket;
-use crate::pace;
+use crate::load::pace;
 
 /// Clones share one certificate, so [`PublicTls::renew`] reaches a running gateway.
 #[derive(Clone)]

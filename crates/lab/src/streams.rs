@@ -1,4 +1,4 @@
-//! `quietmeter-lab relay`: what an open stream and a relayed event cost a gateway, beside nginx.
+//! `quietmeter-lab streams`: what an open stream and each of its events cost a gateway, beside nginx.
 //!
 //! Each proxy is started afresh with one worker, in front of the same simulated backend. Its CPU time
 //! and memory come from `/proc`, while all streams are open and none is starting or ending.
@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::bench::{Route, self_signed};
 use crate::{CHAT, Lane, Terms, Testbed, eventually};
 
-/// Slow enough for one nginx worker to open them while it relays the others.
+/// Slow enough for one nginx worker to open them while it serves the others.
 const OPENED_PER_SECOND: f64 = 1000.0;
 /// Keeps the measured window clear of the last stream's start and the first stream's end.
 const MARGIN: Duration = Duration::from_secs(2);

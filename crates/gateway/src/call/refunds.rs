@@ -10,10 +10,10 @@ use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Claim, DeploymentId, Epoch, Nullifier, Refund, RefundTicket};
 use quietmeter_store_client::{Claimed, Haste, LookUp, StoreClient};
 
+use super::signer::Signer;
 use crate::limits;
-use crate::quota::{Quota, Rate, Share};
+use crate::load::quota::{Quota, Rate, Share};
 use crate::refusal::Refusal;
-use crate::signer::Signer;
 use crate::stats::Stats;
 
 pub struct Refunds {

@@ -25,7 +25,7 @@ impl Mask {
     }
 
     /// Overwrites each copy of the key in an answer. Returns how many bytes at the end could be the
-    /// start of another copy, which a relay holds back until it has seen what follows.
+    /// start of another copy, which the gateway holds back until it has seen what follows.
     pub fn answer(&self, bytes: &mut [u8]) -> usize {
         let key = self.0.as_ref().map_or(&[][..], Finder::needle);
         if key.len() < UNMISTAKABLE_BYTES {

@@ -15,7 +15,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::{Gateway, limits, pace};
+use crate::load::pace;
+use crate::{Gateway, limits};
 
 /// Tickets that are signed side by side.
 const LANES: usize = 8;

@@ -1,23 +1,23 @@
 //! The backend: its address and key, the request that it is sent, and connections to it.
 
-use std::collections::VecDeque;
+mod mask;
+mod pool;
+
 use std::io::Write;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use parking_lot::Mutex;
 use quietmeter_protocol::FORWARDED_HEADERS;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 
-use crate::http::{BackendHead, Fault, RequestHead, Socket, Wire, push_header};
-use crate::limits;
-use crate::mask::Mask;
-use crate::quota::Share;
+use mask::Mask;
+pub(crate) use pool::{Answer, Pool};
+
+use crate::http::{RequestHead, Socket, Wire, push_header};
 
 /// Where paid calls go. It has no `Debug`, because it holds the key.
 #[derive(Clone)]
@@ -133,110 +133,4 @@ fn connector(certificates: Vec<CertificateDer<'static>>) -> anyhow::Result<TlsCo
             .with_root_certificates(roots)
             .with_no_client_auth();
     Ok(Arc::new(config).into())
-}
-
-/// One I/O thread's idle connections to the backend, oldest first.
-#[derive(Default)]
-pub(crate) struct Pool(Mutex<VecDeque<(Wire, Instant)>>);
-
-/// A reply whose body is still to be read. Dropping it closes the connection, which is how HTTP/1.1
-/// tells a backend to stop.
-pub(crate) struct Answer {
-    pub head: BackendHead,
-    wire: Wire,
-}
-
-impl Pool {
-    pub async fn connection(&self, backend: &Backend) -> std::io::Result<Wire> {
-        if let Some(wire) = self.take() {
-            return Ok(wire);
-        }
-        // A handshake's state would otherwise count in the size of every call's task.
-        Box::pin(tokio::time::timeout(limits::CONNECT_TIME, backend.connect())).await?
-    }
-
-    pub fn close_expired(&self) {
-        let (mut idle, now) = (self.0.lock(), Instant::now());
-        while idle.pop_front_if(|(_, expires)| *expires < now).is_some() {}
-    }
-
-    fn take(&self) -> Option<Wire> {
-        self.close_expired();
-        let mut idle = self.0.lock();
-        std::iter::from_fn(|| idle.pop_back())
-            .find_map(|(mut wire, _)| wire.is_quiet().then_some(wire))
-    }
-
-    /// Keeps the connection if its reply has arrived to the end.
-    pub fn put(&self, answer: Answer) -> BackendHead {
-        let mut idle = self.0.lock();
-        if answer.head.keep_alive
-            && answer.head.body.is_done()
-            && idle.len() < limits::POOLED_CONNECTIONS
-        {
-            idle.push_back((answer.wire, Instant::now() + limits::POOLED_TIME));
-        }
-        answer.head
-    }
-}
-
-impl Answer {
-    /// Sends `request` once. It is never sent again, because the backend may have run it.
-    pub async fn to(request: Vec<u8>, mut wire: Wire, memory: Share<'_>) -> Result<Self, Fault> {
-        // A backend that refuses a long body early has still sent a reply that is worth reading.
-        if let Err(Fault::TimedOut) = wire.write(&request).await {
-            return Err(Fault::TimedOut);
-        }
-        drop((request, memory));
-        let deadline = Instant::now() + limits::BACKEND_TIME;
-        loop {
-            let head = wire.read_head(deadline, BackendHead::parse).await?;
-            if head.status >= 200 {
-                return Ok(Self { head, wire });
-            }
-        }
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.head.body.is_done()
-    }
-
-    /// The part of the body that has arrived, without waiting.
-    pub fn arrived(&mut self) -> Result<Vec<u8>, Fault> {
-        let mut data = Vec::new();
-        self.wire.take_body(&mut self.head.body, &mut data)?;
-        Ok(data)
-    }
-
-    /// Discards what has reached the socket, without waiting.
-    pub fn skip_arrived(&mut self) {
-        if !self.is_done() && !self.wire.is_quiet() {
-            self.head.keep_alive &= self.arrived().is_ok();
-        }
-    }
-
-    /// Waits for more of the body. It is empty only at the end.
-    pub async fn next(&mut self) -> Result<Vec<u8>, Fault> {
-        let mut data = Vec::new();
-        self.append_to(&mut data).await?;
-        Ok(data)
-    }
-
-    pub async fn whole(&mut self) -> Result<Vec<u8>, Fault> {
-        let mut body = Vec::new();
-        while !self.is_done() {
-            self.append_to(&mut body).await?;
-            if body.len() > limits::REPLY_BYTES {
-                return Err(Fault::TooLarge {
-                    what: "the reply, in bytes,",
-                    limit: limits::REPLY_BYTES,
-                });
-            }
-        }
-        Ok(body)
-    }
-
-    async fn append_to(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {
-        self.wire.read_body(&mut self.head.body, data, Instant::now() + limits::BACKEND_TIME).await
-    }
 }

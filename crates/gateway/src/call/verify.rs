@@ -8,14 +8,14 @@ use std::time::Instant;
 use parking_lot::{Mutex, MutexGuard};
 use quietmeter_credit::public_inputs;
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Element, Root, Spend};
+use quietmeter_protocol::{Claim, Element, Root, Spend};
 use quietmeter_store_client::{ClaimOutcome, Pending, StoreClient, Unavailable};
 use quietmeter_verifier::Verifier;
 use tokio::sync::oneshot;
 
-use crate::batches::Batches;
+use super::batches::Batches;
 use crate::limits::QUEUED_PROOFS;
-use crate::pace;
+use crate::load::pace;
 use crate::refusal::Refusal;
 use crate::stats::Stats;
 
@@ -80,7 +80,7 @@ impl Verifiers {
         self.submit(spend, root, digest, false).await.map(drop)
     }
 
-    /// This is the only place that claims, so no nullifier is claimed without a valid proof.
+    /// The claim leaves from the verifier's thread, with the rest of its batch.
     pub async fn verify_and_claim(
         &self,
         spend: Box<Spend>,
@@ -150,18 +150,38 @@ fn next_batch(queue: &Mutex<Queue>) -> Option<Vec<Job>> {
     None
 }
 
+/// A claim whose proof holds. Only [`Verified::among`] makes one, and [`claim_all`] takes nothing else.
+struct Verified(Claim);
+
+impl Verified {
+    fn among(verifier: &Verifier, batch: &[Job]) -> Vec<Option<Self>> {
+        let statement = |job: &'_ Job| public_inputs(&job.spend.claim, job.root, job.digest);
+        let proofs: Vec<_> = batch.iter().map(|job| (&job.spend.proof, statement(job))).collect();
+        let verdicts = verifier.verify_batch(&proofs).into_iter().zip(batch);
+        verdicts.map(|(verdict, job)| verdict.ok().map(|()| Self(job.spend.claim))).collect()
+    }
+}
+
+/// The only place that claims, so no nullifier is claimed without a valid proof.
+fn claim_all<'a>(
+    store: &StoreClient,
+    spends: impl Iterator<Item = &'a Verified>,
+) -> Vec<Pending<ClaimOutcome>> {
+    store.claim_all(spends.map(|verified| verified.0))
+}
+
 fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, mut batch: Vec<Job>) {
     let started = Instant::now();
     stats.batches.increment(1);
     batch.iter().for_each(|job| stats.queue.count(1, started - job.queued));
-    let statement = |job: &'_ Job| public_inputs(&job.spend.claim, job.root, job.digest);
-    let proofs: Vec<_> = batch.iter().map(|job| (&job.spend.proof, statement(job))).collect();
-    let mut verdicts = verifier.verify_batch(&proofs).into_iter();
+    let verdicts = Verified::among(verifier, &batch);
     let since = Instant::now();
     stats.verify.count(batch.len(), since - started);
-    batch.retain(|_| matches!(verdicts.next(), Some(Ok(()))));
-    let claims = batch.iter().filter(|job| job.wants_claim).map(|job| job.spend.claim);
-    let mut claims = store.claim_all(claims).into_iter().map(|outcome| Claiming { outcome, since });
+    let mut holds = verdicts.iter().map(Option::is_some);
+    let wanted = batch.iter().zip(&verdicts).filter(|(job, _)| job.wants_claim);
+    let claims = claim_all(store, wanted.filter_map(|(_, verified)| verified.as_ref()));
+    let mut claims = claims.into_iter().map(|outcome| Claiming { outcome, since });
+    batch.retain(|_| holds.next() == Some(true));
     for job in batch {
         _ = job.verified.send(if job.wants_claim { claims.next() } else { None });
     }

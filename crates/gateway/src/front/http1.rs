@@ -1,4 +1,4 @@
-//! A caller's connection: requests in, replies out.
+//! The HTTP/1.1 front: a connection that carries one request at a time.
 
 use std::io::Write;
 
@@ -6,63 +6,73 @@ use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::time::Instant;
 
-use super::{Body, Fault, RequestHead, Wire, push_header};
+use super::{Caller, Ending, ReplyHead, Upload};
+use crate::call::Context;
+use crate::http::{Body, Fault, RequestHead, Wire, push_header};
 use crate::limits;
+use crate::refusal::Refusal;
 
 /// A longer body is written from where it lies, and not copied behind its head.
 const COPIED_BYTES: usize = 64 << 10;
 
-pub struct Caller {
+pub struct Connection {
     pub wire: Wire,
     /// Written by the next flush, so that a head and a body share one packet.
     queued: Vec<u8>,
     /// What remains of the request's body.
-    pub body: Body,
+    body: Body,
     /// Whether another request may follow the current one.
     pub keep_alive: bool,
-    pub takes_trailers: bool,
+    /// A reply has begun and not ended.
+    is_replying: bool,
+    expects_continue: bool,
+    takes_trailers: bool,
     takes_chunks: bool,
     takes_body: bool,
 }
 
-pub struct ReplyHead<'a> {
-    pub status: u16,
-    /// Whole lines.
-    pub headers: &'a [u8],
-    pub ticket: Option<RefundTicket>,
-}
-
 #[derive(Clone, Copy)]
-pub enum Length {
+enum Length {
     Known(usize),
-    Open,
-    /// Open, and followed by the refund ticket.
-    Trailed,
+    Open(Ending),
 }
 
-impl Caller {
+impl Connection {
     pub fn new(wire: Wire) -> Self {
         Self {
             wire,
             queued: Vec::new(),
             body: Body::Length(0),
             keep_alive: true,
+            is_replying: false,
+            expects_continue: false,
             takes_trailers: false,
             takes_chunks: false,
             takes_body: true,
         }
     }
 
-    pub async fn read_head(&mut self) -> Result<RequestHead, Fault> {
+    /// Reads one request and answers it.
+    pub async fn serve(&mut self, context: &Context) {
+        match self.read_head().await {
+            Ok(head) => super::serve(context, head, self).await,
+            Err(fault) => Refusal::from(fault).send(&context.gateway, self).await,
+        }
+        // Closing without the last chunk is how the caller learns that a reply is not whole.
+        self.keep_alive &= !self.is_replying;
+    }
+
+    async fn read_head(&mut self) -> Result<RequestHead, Fault> {
         // Until a head has parsed, there is no telling where the next one would start.
         self.turn_away();
         self.takes_body = true;
-        let head =
+        let (head, framing) =
             self.wire.read_head(Instant::now() + limits::HEAD_TIME, RequestHead::parse).await?;
-        self.body = head.body;
-        self.keep_alive &= head.keep_alive;
-        self.takes_trailers = head.takes_trailers;
-        self.takes_chunks = head.takes_chunks;
+        self.body = framing.body;
+        self.keep_alive &= framing.keep_alive;
+        self.expects_continue = framing.expects_continue;
+        self.takes_trailers = framing.takes_trailers;
+        self.takes_chunks = framing.takes_chunks;
         self.takes_body = head.method != "HEAD";
         Ok(head)
     }
@@ -72,33 +82,18 @@ impl Caller {
         self.body = Body::UntilClose;
     }
 
-    /// Resolves when the caller has left.
-    pub async fn hung_up(&mut self) {
-        self.wire.closed().await;
-        self.keep_alive = false;
-    }
-
     pub async fn close(&mut self) {
         self.wire.close(!self.body.is_done()).await;
     }
 
-    /// Sends a whole reply.
-    pub async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {
-        self.queue_head(head, Length::Known(body.len()));
-        if self.takes_body && self.queue(body).await.is_err() {
-            return;
-        }
-        self.finish().await;
-    }
-
-    pub fn queue_head(&mut self, head: ReplyHead, length: Length) {
+    fn queue_head(&mut self, head: ReplyHead, length: Length) {
         self.keep_alive &= self.body.is_done();
         let reason =
             http::StatusCode::from_u16(head.status).ok().and_then(|s| s.canonical_reason());
         let out = &mut self.queued;
         out.reserve(2048);
         _ = write!(out, "HTTP/1.1 {} {}\r\n", head.status, reason.unwrap_or_default());
-        out.extend_from_slice(head.headers);
+        head.headers.iter().for_each(|(name, value)| push_header(out, name, value));
         if let Some(ticket) = head.ticket {
             push_header(out, REFUND_HEADER, ticket.to_string());
         }
@@ -108,34 +103,13 @@ impl Caller {
             _ if self.takes_chunks => push_header(out, "transfer-encoding", "chunked"),
             _ => {}
         }
-        if matches!(length, Length::Trailed) {
+        if matches!(length, Length::Open(Ending::Ticket)) {
             push_header(out, "trailer", REFUND_HEADER);
         }
         if !self.keep_alive {
             push_header(out, "connection", "close");
         }
         out.extend_from_slice(b"\r\n");
-    }
-
-    /// Sends what is queued and then `data`, as the next piece of a reply of open length.
-    pub async fn send(&mut self, data: &[u8]) -> Result<(), Fault> {
-        self.queue_piece(data).await?;
-        self.flush().await
-    }
-
-    /// Sends the last piece of a reply of open length.
-    pub async fn end(&mut self, data: &[u8], trailer: Option<RefundTicket>) {
-        if self.queue_piece(data).await.is_err() {
-            return;
-        }
-        if self.takes_chunks {
-            self.queued.extend_from_slice(b"0\r\n");
-            if let Some(ticket) = trailer {
-                push_header(&mut self.queued, REFUND_HEADER, ticket.to_string());
-            }
-            self.queued.extend_from_slice(b"\r\n");
-        }
-        self.finish().await;
     }
 
     async fn finish(&mut self) {
@@ -173,5 +147,66 @@ impl Caller {
 
     async fn write(&mut self, bytes: &[u8]) -> Result<(), Fault> {
         self.wire.write(bytes).await.inspect_err(|_| self.keep_alive = false)
+    }
+}
+
+impl Upload for Connection {
+    fn declared_length(&self) -> Option<u64> {
+        if let Body::Length(length) = self.body { Some(length) } else { None }
+    }
+
+    fn is_read(&self) -> bool {
+        self.body.is_done()
+    }
+
+    async fn read(&mut self, body: &mut Vec<u8>, deadline: Instant) -> Result<(), Fault> {
+        if std::mem::take(&mut self.expects_continue) {
+            self.wire.write(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
+        }
+        self.wire.read_body(&mut self.body, body, deadline).await
+    }
+}
+
+impl Caller for Connection {
+    fn takes_trailers(&self) -> bool {
+        self.takes_trailers
+    }
+
+    async fn hung_up(&mut self) {
+        self.wire.closed().await;
+        self.keep_alive = false;
+    }
+
+    async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {
+        self.queue_head(head, Length::Known(body.len()));
+        if self.takes_body && self.queue(body).await.is_err() {
+            return;
+        }
+        self.finish().await;
+    }
+
+    fn begin(&mut self, head: ReplyHead<'_>, ending: Ending) {
+        self.is_replying = true;
+        self.queue_head(head, Length::Open(ending));
+    }
+
+    async fn send(&mut self, piece: &[u8]) -> Result<(), Fault> {
+        self.queue_piece(piece).await?;
+        self.flush().await
+    }
+
+    async fn end(&mut self, piece: &[u8], trailer: Option<RefundTicket>) {
+        if self.queue_piece(piece).await.is_err() {
+            return;
+        }
+        if self.takes_chunks {
+            self.queued.extend_from_slice(b"0\r\n");
+            if let Some(ticket) = trailer {
+                push_header(&mut self.queued, REFUND_HEADER, ticket.to_string());
+            }
+            self.queued.extend_from_slice(b"\r\n");
+        }
+        self.is_replying = false;
+        self.finish().await;
     }
 }

@@ -9,7 +9,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::workers::Workers;
+use super::workers::Workers;
 use crate::{Gateway, PublicTls, limits};
 
 /// A gateway spends about a third of its time outside verification and the store client, or two thirds

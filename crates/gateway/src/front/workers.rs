@@ -16,13 +16,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::backend::Pool;
-use crate::http::{Caller, Socket, Wire};
-use crate::idle::Idle;
+use super::http1::Connection;
+use super::idle::Idle;
+use crate::http::{Socket, Wire};
+use crate::load::pace;
+use crate::load::spread::Spread;
 use crate::refusal::Refusal;
-use crate::signer::Signer;
-use crate::spread::Spread;
-use crate::{Gateway, PublicTls, call, limits, pace};
+use crate::{Gateway, PublicTls, call, limits};
 
 pub struct Workers {
     pub gateway: Arc<Gateway>,
@@ -61,9 +61,8 @@ impl Workers {
         let idle = Idle::default();
         let start_one = |_| {
             let runtime = pace::runtime()?;
-            let signer = Signer::start(gateway.clone(), runtime.handle());
             let worker = Worker {
-                context: call::Context { gateway: gateway.clone(), pool: Pool::default(), signer },
+                context: call::Context::start(gateway, runtime.handle()),
                 handshakes: Semaphore::new(limits::HANDSHAKES_IN_A_ROW),
                 runtime: runtime.handle().clone(),
                 idle: idle.for_another_thread(),
@@ -126,7 +125,7 @@ impl Place {
     async fn begin(self, socket: std::net::TcpStream, is_excess: bool) {
         // Boxed, or a handshake's state would count in the size of every connection's task.
         let Some(socket) = Box::pin(self.open(socket)).await else { return };
-        let mut caller = Caller::new(Wire::new(socket));
+        let mut caller = Connection::new(Wire::new(socket));
         if is_excess {
             // A client that reads a reply before it has asked reports a broken connection.
             let has_asked = caller.wire.fill(Instant::now() + limits::LINGER_TIME).await.is_ok();
@@ -159,7 +158,7 @@ impl Place {
         timeout(limits::HEAD_TIME, tls.accept(socket)).await.ok()?.ok()
     }
 
-    async fn converse(self, mut caller: Caller) {
+    async fn converse(self, mut caller: Connection) {
         let (workers, worker) = (&self.workers, self.worker());
         while caller.keep_alive && worker.idle.wait(&mut caller.wire).await {
             self.notice_strain();
@@ -169,13 +168,13 @@ impl Place {
             }
             caller.keep_alive &= !worker.idle.draining.is_cancelled();
             worker.calls.fetch_add(1, Relaxed);
-            call::serve(&worker.context, &mut caller).await;
+            caller.serve(&worker.context).await;
             worker.calls.fetch_sub(1, Relaxed);
         }
         caller.close().await;
     }
 
-    fn go_on_at(mut self, thread: usize, caller: Caller) {
+    fn go_on_at(mut self, thread: usize, caller: Connection) {
         self.thread = thread;
         let workers = self.workers.clone();
         workers.tasks.spawn_on(self.converse(caller), &workers.all[thread].runtime);

@@ -1,0 +1,120 @@
+//! The ways in which a request reaches the gateway.
+//!
+//! A front parses a [`RequestHead`] and offers a [`Caller`]. Everything behind it is the same for
+//! every front, and knows nothing of sockets or framing.
+
+mod http1;
+mod idle;
+mod listen;
+mod tls;
+mod workers;
+
+use quietmeter_protocol::RefundTicket;
+use tokio::time::Instant;
+
+pub use listen::{Listener, bind};
+pub use tls::PublicTls;
+
+use crate::call::{self, Context};
+use crate::http::{Fault, Header, RequestHead};
+use crate::load::quota::Share;
+use crate::refusal::Refusal;
+use crate::{Gateway, limits};
+
+/// A request that has arrived whole.
+pub struct Request<'a> {
+    pub head: RequestHead,
+    pub body: Vec<u8>,
+    /// What the body takes of the gateway's memory.
+    pub memory: Share<'a>,
+}
+
+/// What a reply says before its body.
+pub struct ReplyHead<'a> {
+    pub status: u16,
+    pub headers: &'a [Header],
+    pub ticket: Option<RefundTicket>,
+}
+
+/// What follows the body of a reply that is sent in pieces.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Plain,
+    /// The refund ticket, as a trailer.
+    Ticket,
+}
+
+/// Where one request's reply goes: either [`Caller::reply`], or [`Caller::begin`], any number of
+/// [`Caller::send`] and then [`Caller::end`]. A reply that is begun and not ended reaches the caller
+/// as a broken one.
+pub trait Caller: Send {
+    /// Whether a refund ticket may follow the body.
+    fn takes_trailers(&self) -> bool;
+
+    /// Resolves when the caller has left.
+    fn hung_up(&mut self) -> impl Future<Output = ()> + Send;
+
+    /// Sends a whole reply.
+    fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) -> impl Future<Output = ()> + Send;
+
+    /// The head leaves with the first piece.
+    fn begin(&mut self, head: ReplyHead<'_>, ending: Ending);
+
+    /// Waits while the caller is behind, and fails once it has left or stopped reading.
+    fn send(&mut self, piece: &[u8]) -> impl Future<Output = Result<(), Fault>> + Send;
+
+    /// Sends the last piece.
+    fn end(
+        &mut self,
+        piece: &[u8],
+        trailer: Option<RefundTicket>,
+    ) -> impl Future<Output = ()> + Send;
+}
+
+/// A caller whose request has a body still to be read.
+trait Upload: Caller {
+    /// The length that the caller gave for the body.
+    fn declared_length(&self) -> Option<u64>;
+
+    fn is_read(&self) -> bool;
+
+    /// Appends at least one more byte to `body`, unless the body ends first.
+    fn read(
+        &mut self,
+        body: &mut Vec<u8>,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<(), Fault>> + Send;
+}
+
+/// Reads the rest of a request and answers it.
+async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
+    let gateway = &context.gateway;
+    match read(gateway, head, caller).await {
+        Ok(request) => call::serve(context, request, caller).await,
+        Err(refusal) => refusal.send(gateway, caller).await,
+    }
+}
+
+async fn read<'a>(
+    gateway: &'a Gateway,
+    head: RequestHead,
+    caller: &mut impl Upload,
+) -> Result<Request<'a>, Refusal> {
+    const TOO_LARGE: Fault =
+        Fault::TooLarge { what: "the body, in bytes,", limit: limits::BODY_BYTES };
+    if caller.declared_length() > Some(limits::BODY_BYTES as u64) {
+        return Err(TOO_LARGE.into());
+    }
+    let (mut body, mut memory) = (Vec::new(), gateway.bodies.nothing());
+    let deadline = Instant::now() + limits::BODY_TIME;
+    while !caller.is_read() {
+        caller.read(&mut body, deadline).await?;
+        if body.len() > limits::BODY_BYTES {
+            return Err(TOO_LARGE.into());
+        }
+        if !memory.grow_to(body.len().saturating_sub(limits::SMALL_BODY_BYTES)) {
+            return Err(Refusal::overloaded());
+        }
+    }
+    Ok(Request { head, body, memory })
+}
