@@ -21,6 +21,22 @@ pub const TILES_PATH: &str = "/quietmeter/v1/tiles/";
 pub const REFUNDS_PATH: &str = "/quietmeter/v1/refunds/";
 /// `POST`, paid: does nothing, for the base fee. It moves, renews and cancels credit.
 pub const BUILT_IN_PATH: &str = "/quietmeter/v1/noop";
+/// `POST`: a sealed request, which stands for any of the others. At a relay, `/` and the spend's
+/// sector may follow.
+pub const SEALED_PATH: &str = "/quietmeter/v1/sealed";
+/// `GET`: the signed key that requests are sealed to in this period.
+pub const SEALING_KEYS_PATH: &str = "/quietmeter/v1/sealing-keys";
+/// `GET`: the same key, unsigned, in the format of RFC 9458.
+pub const OHTTP_KEYS_PATH: &str = "/.well-known/ohttp-gateway";
+/// `GET`: the price table, signed.
+pub const SIGNED_PRICES_PATH: &str = "/quietmeter/v1/signed-prices";
+
+/// The media type of a sealed request.
+pub const SEALED_REQUEST_TYPE: &str = "message/ohttp-chunked-req";
+/// The media type of a sealed reply.
+pub const SEALED_REPLY_TYPE: &str = "message/ohttp-chunked-res";
+/// The media type of [`OHTTP_KEYS_PATH`].
+pub const OHTTP_KEYS_TYPE: &str = "application/ohttp-keys";
 
 /// The header or trailer that carries a refund ticket.
 pub const REFUND_HEADER: &str = "quietmeter-refund";
@@ -47,11 +63,12 @@ pub enum Code {
     ShardUnavailable,
     RootUnknown,
     Overloaded,
+    UnknownKey,
 }
 
 impl Code {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::PaymentRequired,
         Self::InvalidSpend,
         Self::InvalidRequest,
@@ -66,6 +83,7 @@ impl Code {
         Self::ShardUnavailable,
         Self::RootUnknown,
         Self::Overloaded,
+        Self::UnknownKey,
     ];
 
     pub fn status(self) -> u16 {
@@ -77,7 +95,7 @@ impl Code {
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::BackendFailed => 502,
-            Self::ShardUnavailable | Self::RootUnknown | Self::Overloaded => 503,
+            Self::ShardUnavailable | Self::RootUnknown | Self::Overloaded | Self::UnknownKey => 503,
         }
     }
 

@@ -56,7 +56,7 @@ impl Head {
 
 /// The ledger's Ed25519 key.
 #[derive(Clone)]
-pub struct HeadKey(SigningKey);
+pub struct HeadKey(pub(crate) SigningKey);
 
 impl HeadKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
