@@ -54,10 +54,14 @@ pub struct Answer {
     lease: Option<Lease>,
 }
 
+pub(crate) fn has_media_type(headers: &HeaderMap, wanted: &str) -> bool {
+    let value = headers.get(CONTENT_TYPE).map_or(&[][..], |value| value.as_bytes());
+    let name = value.split(|&byte| byte == b';').next().unwrap_or_default();
+    name.trim_ascii().eq_ignore_ascii_case(wanted.as_bytes())
+}
+
 pub(crate) fn is_event_stream(headers: &HeaderMap) -> bool {
-    headers
-        .get(CONTENT_TYPE)
-        .is_some_and(|value| value.as_bytes().starts_with(b"text/event-stream"))
+    has_media_type(headers, "text/event-stream")
 }
 
 impl Answer {

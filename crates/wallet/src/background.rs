@@ -45,8 +45,10 @@ impl Wallet {
     async fn follow_schedule(&self) -> Infallible {
         let (period, mut complaint) = (self.head_period(), None);
         loop {
-            let fetched =
-                tokio::try_join!(self.refresh(Duration::ZERO), self.prices(limits::PRICE_AGE));
+            let fetched = tokio::try_join!(
+                self.confirmed_head(Duration::ZERO),
+                self.prices(limits::PRICE_AGE)
+            );
             self.complain(&mut complaint, fetched.map(drop));
             sleep(until_next_fetch(now(), period)).await;
         }

@@ -6,17 +6,19 @@ use quietmeter_meter::{Kind, PriceTable};
 use quietmeter_protocol::{Money, Spend};
 use tokio::time::{sleep, timeout};
 
-use crate::answer::{Answer, Reply};
+use crate::answer::{Answer, Reply, has_media_type};
 use crate::deliver::Outcome;
 use crate::desk::Lease;
 use crate::error::{Error, Result, Shortfall};
+use crate::gateways::{refusal_in, stranger};
 use crate::jobs::Next;
 use crate::lanes::{Demand, Plan, Purpose, Scene, Step};
-use crate::limits;
 use crate::pacing::{Patience, Tally};
 use crate::request::Request;
+use crate::round::Miss;
 use crate::state::{State, now};
 use crate::wallet::Wallet;
+use crate::{heads, limits};
 
 impl Wallet {
     /// Sends `request` and pays for it, if it has a price. Returns when the answer begins.
@@ -89,19 +91,30 @@ impl Wallet {
         Ok(tokio::try_join!(biased; self.prover(), work)?.1)
     }
 
+    /// A free answer has no refund ticket to show where it came from. So whatever gave it must also
+    /// show signed heads, which a captive portal cannot.
     async fn call_free(&self, request: &Request) -> Result<Answer> {
-        let gateways = &self.gateways;
-        let mut causes = Vec::new();
-        for gateway in gateways.shuffled() {
-            match gateways.exchange(gateway, request.to_http(None), limits::DOCUMENT_BYTES).await {
-                Ok(reply) => {
-                    let (head, start) = reply.into_parts();
-                    return Ok(Answer::new(self, Reply { head, start, rest: None }, None).await);
-                }
-                Err(cause) => causes.push(gateway.failed(cause)),
+        let Self(inner) = self;
+        let ask = |gateway| async move {
+            let sent = request.to_http(None);
+            let (reply, _) = tokio::try_join!(
+                inner.gateways.exchange(&gateway, sent, limits::DOCUMENT_BYTES),
+                heads::shown_by(&inner.gateways, &gateway, &inner.identity.deployment),
+            )?;
+            let (head, start) = reply.into_parts();
+            if let Some(refusal) = refusal_in(&start).filter(|refusal| refusal.retryable) {
+                return Err(Miss::Refused(refusal, None));
             }
-        }
-        Err(Error::Unreachable(causes.join("; ")))
+            // Heads may have come from behind a balancer that answered the request itself.
+            let is_a_page = has_media_type(&head.headers, "text/html") && !head.status.is_success();
+            let is_json = || serde_json::from_slice::<serde::de::IgnoredAny>(&start).is_ok();
+            if is_a_page || head.status.is_server_error() && !is_json() {
+                return Err(stranger(head.status).into());
+            }
+            Ok(Reply { head, start, rest: None })
+        };
+        let reply = self.gateways.shuffled()?.first(ask).await?;
+        Ok(Answer::new(self, reply, None).await)
     }
 
     /// Splits, merges, renews and waits until a lane can pay. Returns its step and the base fee.
@@ -218,9 +231,9 @@ impl Wallet {
     }
 
     fn mention_dropped(&self, fields: Vec<String>) {
-        let mut mentioned = self.dropped_fields.lock();
+        let mut mentioned = self.mentioned.lock();
         for field in fields {
-            if mentioned.len() < limits::MENTIONED_FIELDS && mentioned.insert(field.clone()) {
+            if mentioned.len() < limits::MENTIONS && mentioned.insert(field.clone()) {
                 self.options.say(format_args!(
                     "not sending the field {field:?}, which could identify you (--allow-field sends it)"
                 ));

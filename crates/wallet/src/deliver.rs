@@ -13,11 +13,12 @@ use tokio::time::sleep;
 
 use crate::answer::{Reply, is_event_stream};
 use crate::error::{Error, Result};
-use crate::gateways::{Found, Gateway, read_body, refusal_in, retry_after, ticket_in};
+use crate::gateways::{Found, Gateway, read_body, refusal_in, retry_after, stranger, ticket_in};
 use crate::lanes::{Draft, Purpose, Settled, Step};
 use crate::limits;
 use crate::net::Connection;
 use crate::request::Request;
+use crate::round::Miss;
 use crate::state::now;
 use crate::wallet::Wallet;
 
@@ -135,26 +136,26 @@ impl Delivery<'_> {
         let sent = Sent { ticket: self.draft.ticket, claim: self.spend.claim };
         let mut offered_to = Vec::new();
         loop {
-            let (mut causes, mut refused, mut pause) = (Vec::new(), None, limits::LOOK_AGAIN);
-            for (gateway, within) in wallet.gateways.for_spend(sent.claim.nullifier) {
+            let mut round = wallet.gateways.for_spend(sent.claim.nullifier)?;
+            while let Some(gateway) = &round.next() {
                 // The disk and the handshake take their time side by side.
                 let (saved, connection) =
-                    tokio::join!(self.save(), wallet.gateways.connect(gateway, within));
+                    tokio::join!(self.save(), wallet.gateways.connect(gateway));
                 if !saved? {
                     return Ok(Outcome::Overtaken);
                 }
                 let connection = match connection {
                     Ok(connection) => connection,
-                    Err(cause) => {
-                        causes.push(gateway.failed(cause));
+                    Err(miss) => {
+                        round.missed(gateway, miss);
                         continue;
                     }
                 };
                 self.stage = self.stage.max(Stage::Refused);
                 // A balancer would otherwise send each repeat to the gateway that let it down.
                 let detour =
-                    offered_to.iter().filter(|to| **to == &gateway.address).count() % 2 == 1;
-                offered_to.push(&gateway.address);
+                    offered_to.iter().filter(|to| **to == gateway.address).count() % 2 == 1;
+                offered_to.push(gateway.address.clone());
                 let ticket = match self.offer(gateway, connection, detour).await {
                     Heard::Answer(reply) => return Ok(Outcome::Answered(reply, sent)),
                     Heard::Spent(ticket) => {
@@ -162,7 +163,7 @@ impl Delivery<'_> {
                         ticket
                     }
                     Heard::Silence(cause) => {
-                        causes.push(gateway.failed(cause));
+                        round.missed(gateway, cause.into());
                         if std::mem::replace(&mut self.stage, Stage::InDoubt) != Stage::InDoubt {
                             began = Instant::now();
                         }
@@ -186,12 +187,12 @@ impl Delivery<'_> {
                     }
                     Heard::Refusal(detail, asked) => {
                         // A new root is at most moments away, whatever the gateway rounds that to.
-                        pause = if detail.code == Code::RootUnknown {
+                        let pause = if detail.code == Code::RootUnknown {
                             limits::DEPOSIT_MOMENT
                         } else {
                             asked
                         };
-                        refused = Some(detail);
+                        round.missed(gateway, Miss::Refused(detail, Some(pause)));
                         continue;
                     }
                 };
@@ -201,8 +202,9 @@ impl Delivery<'_> {
             if self.in_doubt() && began.elapsed() > limits::SETTLE_TIME {
                 return Err(Error::Unsettled);
             }
+            let pause = round.pause().unwrap_or(limits::LOOK_AGAIN);
             if !self.in_doubt() && began.elapsed() + pause > limits::SPEND_RETRY_TIME {
-                return Err(refused.map_or(Error::Unreachable(causes.join("; ")), Error::Refused));
+                return Err(round.error());
             }
             sleep(pause).await;
         }
@@ -268,7 +270,7 @@ impl Delivery<'_> {
             cause = self.watch(gateway) => Err(cause.to_owned()),
         };
         match reply {
-            Ok(reply) => understand(reply).await.unwrap_or_else(Heard::Silence),
+            Ok(reply) => self.understand(gateway, reply).await.unwrap_or_else(Heard::Silence),
             Err(cause) => Heard::Silence(cause),
         }
     }
@@ -281,7 +283,12 @@ impl Delivery<'_> {
         let mut pause = limits::SILENCE + upload;
         loop {
             sleep(pause).await;
-            match self.wallet.gateways.look_up_besides(gateway, nullifier, (epoch, epoch)).await {
+            match self
+                .wallet
+                .gateways
+                .look_up_besides(Some(gateway), nullifier, (epoch, epoch))
+                .await
+            {
                 Ok(Found::NotSpent) => return "it did not act on the spend",
                 Ok(Found::Settled(_)) => {
                     sleep(limits::SILENCE / 2).await;
@@ -291,25 +298,37 @@ impl Delivery<'_> {
             }
         }
     }
-}
 
-/// Tells the gateway's own refusals from the backend's answers, which come with a refund ticket.
-async fn understand(reply: Response<Incoming>) -> Result<Heard, String> {
-    let (head, mut body) = reply.into_parts();
-    let ticket = ticket_in(&head.headers);
-    let ticket_follows =
-        head.headers.contains_key(http::header::TRAILER) || is_event_stream(&head.headers);
-    let may_be_a_replay = head.status == StatusCode::CONFLICT;
-    if ticket_follows || head.status.is_success() || ticket.is_some() && !may_be_a_replay {
-        return Ok(Heard::Answer(Reply { head, start: Bytes::new(), rest: Some(body) }));
-    }
-    let start = read_body(&mut body, limits::DOCUMENT_BYTES).await?;
-    Ok(match (ticket, refusal_in(&start)) {
-        (Some(ticket), Some(detail)) if detail.code == Code::AlreadySpent => Heard::Spent(ticket),
-        (Some(_), _) => Heard::Answer(Reply { head, start, rest: None }),
-        (None, Some(detail)) => Heard::Refusal(detail, retry_after(&head.headers)),
-        (None, None) => {
-            Heard::Silence(format!("something in front of it answered {}", head.status))
+    /// Tells the backend's answers, which come with a refund ticket, from the gateway's own
+    /// refusals and from the words of anything that is no gateway.
+    async fn understand(&self, from: &Gateway, reply: Response<Incoming>) -> Result<Heard, String> {
+        let (head, mut body) = reply.into_parts();
+        let ticket = ticket_in(&head.headers);
+        let ticket_follows =
+            head.headers.contains_key(http::header::TRAILER) || is_event_stream(&head.headers);
+        let may_be_a_replay = head.status == StatusCode::CONFLICT;
+        if ticket_follows
+            || ticket.is_some() && !may_be_a_replay
+            || head.status.is_success() && self.was_accepted_at(from).await
+        {
+            return Ok(Heard::Answer(Reply { head, start: Bytes::new(), rest: Some(body) }));
         }
-    })
+        let start = read_body(&mut body, limits::DOCUMENT_BYTES).await?;
+        Ok(match (ticket, refusal_in(&start)) {
+            (Some(ticket), Some(detail)) if detail.code == Code::AlreadySpent => {
+                Heard::Spent(ticket)
+            }
+            (Some(_), _) => Heard::Answer(Reply { head, start, rest: None }),
+            (None, Some(detail)) => Heard::Refusal(detail, retry_after(&head.headers)),
+            (None, None) => Heard::Silence(stranger(head.status)),
+        })
+    }
+
+    /// A 200 without a ticket is a captive portal's, unless a balancer took the ticket out. Then the
+    /// store has the spend, which no earlier offer can have put there.
+    async fn was_accepted_at(&self, gateway: &Gateway) -> bool {
+        let Claim { nullifier, epoch, .. } = self.spend.claim;
+        let found = self.wallet.gateways.look_up_besides(Some(gateway), nullifier, (epoch, epoch));
+        !self.in_doubt() && matches!(found.await, Ok(Found::InProgress | Found::Settled(_)))
+    }
 }

@@ -31,6 +31,19 @@ pub enum Error {
     #[error("this request has no price: {0}")]
     Unpriced(#[from] QuoteError),
 
+    #[error(
+        "the wallet does not know {0}, which could identify you or change the answer. Send it with \
+         `--allow-field NAME`, or leave out all such fields with `--drop-unknown-fields`"
+    )]
+    UnknownFields(String),
+    #[error(
+        "{what} has risen from {was} to {now}, over twice what you accepted. See the prices with \
+         `quietmeter wallet prices`, and agree to them with `quietmeter wallet prices --accept`"
+    )]
+    PriceRise { what: String, was: Money, now: Money },
+
+    #[error("no gateway could be used ({0})")]
+    Distrusted(String),
     #[error("no gateway could be used ({0}). Check the network and try again")]
     Unreachable(String),
     #[error("the gateway refused: {}{}", .0.message, advice(.0))]
@@ -48,6 +61,12 @@ pub enum Error {
          provider can account for them, `quietmeter wallet repair` goes on"
     )]
     Fork(String, String),
+    #[error(
+        "the provider once showed this wallet a signed head of {held}, and now stays at {shown}. \
+         Spends under a head that others lack could be linked, so none is made until the provider \
+         catches up. The signed head is {signed}. `quietmeter wallet repair` forgets it"
+    )]
+    HeadAhead { held: String, shown: String, signed: String },
     #[error("the deposit tree on offer cannot be used, so nothing is spent under it: {0}")]
     Tree(String),
     #[error("the gateway's refund ticket is refused: {0}. The spend stays pending")]
@@ -149,6 +168,7 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Unreachable(_) | Self::QueueFull | Self::NoProgress => true,
+            Self::Distrusted(_) | Self::HeadAhead { .. } => true,
             Self::Refused(detail) => detail.retryable,
             _ => false,
         }
@@ -156,7 +176,9 @@ impl Error {
 
     /// A refusal as out of date is cured by fetching heads and prices again.
     pub(crate) fn is_worth_retrying(&self) -> bool {
-        self.is_transient() || matches!(self.code(), Some(Code::StaleRoot | Code::PaymentRequired))
+        let has_waited = matches!(self, Self::HeadAhead { .. });
+        self.is_transient() && !has_waited
+            || matches!(self.code(), Some(Code::StaleRoot | Code::PaymentRequired))
     }
 
     pub(crate) fn code(&self) -> Option<Code> {

@@ -20,6 +20,8 @@ pub(crate) enum Name {
     State,
     ProvingKey,
     History,
+    /// The prices that the owner has accepted.
+    Prices,
 }
 
 impl Name {
@@ -29,6 +31,7 @@ impl Name {
             Self::State => "state",
             Self::ProvingKey => "proving-key",
             Self::History => "history",
+            Self::Prices => "prices",
         }
     }
 }
@@ -76,7 +79,7 @@ impl Files {
             .mode(0o700)
             .create(&locks)
             .map_err(failed("make", &locks))?;
-        let files = [Name::Wallet, Name::State, Name::ProvingKey, Name::History];
+        let files = [Name::Wallet, Name::State, Name::ProvingKey, Name::History, Name::Prices];
         let paths = files.map(|name| self.path(name));
         [&self.0, &locks].into_iter().chain(&paths).try_for_each(|path| make_private(path))
     }
@@ -99,6 +102,7 @@ impl Files {
             Name::State => "Restore a backup, or rebuild it with `quietmeter wallet repair`",
             Name::ProvingKey => "Fetch it again with `quietmeter wallet repair`",
             Name::History => "No money depends on it: delete it to start a new history",
+            Name::Prices => "Accept today's prices with `quietmeter wallet prices --accept`",
         };
         Error::Damaged { path: self.path(name), cause: cause.to_string(), remedy }
     }

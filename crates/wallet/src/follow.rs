@@ -1,24 +1,21 @@
-//! Keeping up with the ledger and the prices.
+//! Keeping up with the ledger.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use quietmeter_credit::tree::{Frontier, Progress, TileId, Tiles, Tracker, TreeError};
+use quietmeter_credit::tree::{Frontier, Progress, Tracker};
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::api::{PRICES_PATH, TILES_PATH};
 use quietmeter_protocol::{CHECKPOINT_ROOTS, Commitment, Head, Height};
 use tokio::time::sleep;
 
 use crate::deposits::{Code, Deposits, Rescan};
 use crate::error::{Error, Result};
-use crate::gateways::{Gateway, Gateways};
-use crate::heads::{self, Fork, Window};
+use crate::heads::{self, Lag, Window, frontier, tiles};
 use crate::history::Event;
 use crate::limits;
+use crate::prices::Prices;
 use crate::state::{State, now};
 use crate::wallet::{Wallet, blocking};
 
@@ -26,9 +23,10 @@ use crate::wallet::{Wallet, blocking};
 pub(crate) struct Freshness {
     /// When the last successful fetch of heads began.
     heads: Mutex<Option<Instant>>,
-    prices: Mutex<Option<(Instant, Arc<PriceTable>)>>,
+    /// The gateways are behind the newest head that this wallet holds.
+    pub lag: Mutex<Option<Lag>>,
+    pub prices: Prices,
     fetching_heads: tokio::sync::Mutex<()>,
-    fetching_prices: tokio::sync::Mutex<()>,
     /// Heads are being fetched on the fixed schedule.
     pub scheduled: AtomicBool,
 }
@@ -37,51 +35,8 @@ impl Freshness {
     /// For when a gateway has said that they are out of date.
     pub fn forget(&self) {
         *self.heads.lock() = None;
-        *self.prices.lock() = None;
+        self.prices.forget();
     }
-}
-
-async fn tiles(gateways: &Gateways, from: &Gateway, ids: Vec<TileId>) -> Result<Tiles, String> {
-    let one = async |id: TileId| {
-        let bytes = gateways.fetch(from, &format!("{TILES_PATH}{id}"), TileId::MAX_BYTES).await?;
-        Ok((id, bytes.into()))
-    };
-    let fetches: Vec<_> = ids.into_iter().map(one).collect();
-    stream::iter(fetches).buffer_unordered(limits::TILE_FETCHES).try_collect().await
-}
-
-enum Failure {
-    Network(String),
-    Tree(TreeError),
-}
-
-/// Tries `read` on one gateway after another, since a tile is only known to be bad at the end.
-async fn from_any<'a, T, F>(gateways: &'a Gateways, read: impl Fn(&'a Gateway) -> F) -> Result<T>
-where
-    F: Future<Output = Result<T, Failure>>,
-{
-    let (mut causes, mut flaw) = (Vec::new(), None);
-    for gateway in gateways.shuffled() {
-        match read(gateway).await {
-            Ok(value) => return Ok(value),
-            Err(Failure::Network(cause)) => causes.push(gateway.failed(cause)),
-            Err(Failure::Tree(cause)) => flaw = Some(gateway.failed(cause)),
-        }
-    }
-    Err(flaw.map_or(Error::Unreachable(causes.join("; ")), Error::Tree))
-}
-
-pub(crate) async fn frontier(gateways: &Gateways, head: &Head) -> Result<Frontier> {
-    from_any(gateways, |gateway| async {
-        let tiles = tiles(gateways, gateway, Frontier::tiles(head.size)).await;
-        Frontier::from_tiles(head.size, &tiles.map_err(Failure::Network)?)
-            .and_then(|frontier| match frontier.root() == head.root {
-                true => Ok(frontier),
-                false => Err(TreeError::WrongRoot),
-            })
-            .map_err(Failure::Tree)
-    })
-    .await
 }
 
 impl Wallet {
@@ -94,7 +49,7 @@ impl Wallet {
     /// The prices, with heads that are new enough to prove under.
     pub(crate) async fn up_to_date(&self) -> Result<Arc<PriceTable>> {
         let (heads_age, prices_age) = self.max_ages();
-        Ok(tokio::try_join!(biased; self.refresh(heads_age), self.prices(prices_age))?.1)
+        Ok(tokio::try_join!(biased; self.confirmed_head(heads_age), self.prices(prices_age))?.1)
     }
 
     /// Of heads and of prices. While the schedule works, no call brings on a fetch.
@@ -107,44 +62,6 @@ impl Wallet {
 
     pub(crate) fn is_fresh(&self) -> bool {
         self.freshness.heads.lock().is_some_and(|at| at.elapsed() <= self.max_ages().0)
-    }
-
-    pub(crate) async fn prices(&self, max_age: Duration) -> Result<Arc<PriceTable>> {
-        let known =
-            || self.freshness.prices.lock().clone().filter(|(at, _)| at.elapsed() <= max_age);
-        if let Some((_, prices)) = known() {
-            return Ok(prices);
-        }
-        let _turn = self.freshness.fetching_prices.lock().await;
-        if let Some((_, prices)) = known() {
-            return Ok(prices);
-        }
-        let prices = Arc::new(self.agreed_prices().await?);
-        *self.freshness.prices.lock() = Some((Instant::now(), prices.clone()));
-        Ok(prices)
-    }
-
-    /// Prices decide reserves, so a table that one gateway made for this wallet would mark its spends.
-    async fn agreed_prices(&self) -> Result<PriceTable> {
-        let one = |gateway| async move {
-            let json = self.gateways.fetch(gateway, PRICES_PATH, limits::DOCUMENT_BYTES).await?;
-            PriceTable::from_json(&json)
-                .map_err(|cause| format!("its prices cannot be read: {cause}"))
-        };
-        let mut tables = self.gateways.ask(2, one).await?;
-        if tables.first() != tables.last() {
-            self.options.say(
-                "gateways show different prices: either they are being changed, or one gateway is \
-                 trying to mark this wallet's calls",
-            );
-            let more = self.gateways.ask(limits::PRICE_VOTERS, one).await.unwrap_or_default();
-            if more.len() >= tables.len() {
-                tables = more;
-            }
-        }
-        let votes = |table: &PriceTable| tables.iter().filter(|other| *other == table).count();
-        let chosen = tables.iter().max_by_key(|table| (votes(table), Reverse(table.base_fee())));
-        Ok(chosen.expect("at least one gateway answered").clone())
     }
 
     /// Fetches heads unless they are under `max_age`, and follows the tree to the newest.
@@ -183,24 +100,6 @@ impl Wallet {
                 *self.freshness.heads.lock() = Some(began);
                 self.desk.notify();
                 return Ok(found);
-            }
-        }
-    }
-
-    async fn window(&self) -> Result<Window> {
-        let state = self.snapshot().await?;
-        state.check_not_halted()?;
-        match heads::fetch(&self.gateways, &self.identity.deployment, state.head.as_deref()).await?
-        {
-            Ok(window) => Ok(window),
-            Err(Fork(one, other)) => {
-                let fork = Some((one.clone(), other.clone()));
-                self.change(move |state, _| {
-                    state.fork = fork;
-                    Ok(())
-                })
-                .await?;
-                Err(Error::Fork(one, other))
             }
         }
     }
@@ -273,21 +172,20 @@ impl Wallet {
         head: &Head,
         awaited: &[Commitment],
     ) -> Result<Tracker> {
-        from_any(&self.gateways, |gateway| async {
-            let update = tracker.update(head.size, head.root, awaited.iter().copied());
-            let mut update = update.map_err(Failure::Tree)?;
+        // A tile is only known to be bad at the end, so all of them come from one gateway.
+        let read = |gateway| async move {
+            let mut update = tracker.update(head.size, head.root, awaited.iter().copied())?;
             loop {
-                let tiles = tiles(&self.gateways, gateway, update.tiles()).await;
-                let tiles = tiles.map_err(Failure::Network)?;
-                match blocking(move || update.step(&tiles)).await.map_err(Failure::Tree)? {
+                let tiles = tiles(&self.gateways, &gateway, update.tiles()).await?;
+                match blocking(move || update.step(&tiles)).await? {
                     Progress::Done(tracker) => return Ok(tracker),
                     Progress::More(more) => update = more,
                 }
                 let left = head.size - update.position();
                 self.options.say(format_args!("searching for deposits: {left} to go"));
             }
-        })
-        .await
+        };
+        self.gateways.shuffled()?.first(read).await
     }
 
     /// A proof under the checkpoint shows that its deposit is in that tree. So the tree must be

@@ -1,10 +1,19 @@
-//! Signed heads, and the check that everyone is shown the same ones (P3).
+//! Signed heads and their tiles, and the checks that everyone is shown the same ones (P3).
 
-use quietmeter_protocol::api::HEADS_PATH;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use quietmeter_credit::tree::{Frontier, TileId, Tiles, TreeError};
+use quietmeter_protocol::api::{HEADS_PATH, TILES_PATH};
 use quietmeter_protocol::{Deployment, Head, Height, ROOT_WINDOW, SignedHead};
+use tokio::time::sleep;
 
 use crate::error::{Error, Result};
-use crate::gateways::Gateways;
+use crate::gateways::{Gateway, Gateways};
+use crate::identity::Identity;
+use crate::limits;
+use crate::round::Miss;
+use crate::wallet::Wallet;
 
 /// Heads that one honest ledger could have published, oldest first. Never empty.
 #[derive(Debug)]
@@ -45,25 +54,122 @@ pub(crate) fn to_hex(head: &SignedHead) -> String {
     hex::encode(head.to_bytes())
 }
 
-/// Joins two gateways' heads with the `last` one seen. So a gateway that lags holds nothing back, and
-/// one that shows this wallet a root of its own is contradicted before any proof names that root.
+/// The heads that one gateway shows, each with the deployment's signature.
+pub(crate) async fn shown_by(
+    gateways: &Gateways,
+    gateway: &Gateway,
+    deployment: &Deployment,
+) -> Result<Vec<SignedHead>, Miss> {
+    let id = deployment.id();
+    let verify = |bytes: &[u8]| SignedHead::verify(bytes, &id, &deployment.head_key);
+    let bytes = gateways.fetch(gateway, HEADS_PATH, 2 * ROOT_WINDOW * SignedHead::BYTES).await?;
+    let heads: Result<Vec<_>, _> = bytes.chunks(SignedHead::BYTES).map(verify).collect();
+    let heads = heads.map_err(|cause| format!("it sent a head that is refused: {cause}"))?;
+    if heads.is_empty() { Err("it knows no head yet".into()) } else { Ok(heads) }
+}
+
+/// Joins two gateways' heads. So a gateway that lags holds nothing back, and one that shows this
+/// wallet a root of its own is contradicted before any proof names that root.
 pub(crate) async fn fetch(
     gateways: &Gateways,
     deployment: &Deployment,
-    last: Option<&str>,
 ) -> Result<Result<Window, Fork>> {
-    let id = deployment.id();
-    let verify = |bytes: &[u8]| SignedHead::verify(bytes, &id, &deployment.head_key);
-    let one = |gateway| async move {
-        let bytes =
-            gateways.fetch(gateway, HEADS_PATH, 2 * ROOT_WINDOW * SignedHead::BYTES).await?;
-        let heads: Result<Vec<_>, _> = bytes.chunks(SignedHead::BYTES).map(verify).collect();
-        let heads = heads.map_err(|cause| format!("it sent a head that is refused: {cause}"))?;
-        if heads.is_empty() { Err("it knows no head yet".to_owned()) } else { Ok(heads) }
+    let one = |gateway| async move { shown_by(gateways, &gateway, deployment).await };
+    Ok(Window::new(gateways.ask(2, one).await?.concat()))
+}
+
+pub(crate) async fn tiles(
+    gateways: &Gateways,
+    from: &Gateway,
+    ids: Vec<TileId>,
+) -> Result<Tiles, Miss> {
+    let one = async |id: TileId| {
+        let bytes = gateways.fetch(from, &format!("{TILES_PATH}{id}"), TileId::MAX_BYTES).await?;
+        Ok((id, bytes.into()))
     };
-    let mut heads = gateways.ask(2, one).await?.concat();
-    heads.extend(last.and_then(|last| verify(&hex::decode(last).ok()?).ok()));
-    Ok(Window::new(heads))
+    let fetches: Vec<_> = ids.into_iter().map(one).collect();
+    stream::iter(fetches).buffer_unordered(limits::TILE_FETCHES).try_collect().await
+}
+
+/// The edge of the tree that `head` names.
+pub(crate) async fn frontier(gateways: &Gateways, head: &Head) -> Result<Frontier> {
+    let read = |gateway| async move {
+        let tiles = tiles(gateways, &gateway, Frontier::tiles(head.size)).await?;
+        let frontier = Frontier::from_tiles(head.size, &tiles)?;
+        if frontier.root() == head.root { Ok(frontier) } else { Err(TreeError::WrongRoot.into()) }
+    };
+    gateways.shuffled()?.first(read).await
+}
+
+/// Fetches in a row that have all stopped short of a head that the wallet holds.
+#[derive(Clone, Copy)]
+pub(crate) struct Lag {
+    held: SignedHead,
+    shown: Head,
+    first: Instant,
+    last: Instant,
+}
+
+impl From<Lag> for Error {
+    fn from(Lag { held, shown, .. }: Lag) -> Self {
+        let place = |Head { height, epoch, checkpoint, .. }| {
+            format!("height {height} (epoch {epoch}, checkpoint {checkpoint})")
+        };
+        Self::HeadAhead { held: place(*held.head()), shown: place(shown), signed: to_hex(&held) }
+    }
+}
+
+impl Wallet {
+    /// The heads on offer, with the last one seen. Halts the wallet if they contradict each other.
+    pub(crate) async fn window(&self) -> Result<Window> {
+        let Identity { deployment, id, .. } = &self.identity;
+        let (state, asked) = (self.snapshot().await?, Instant::now());
+        state.check_not_halted()?;
+        let held = state.head.as_deref().and_then(|held| {
+            SignedHead::verify(&hex::decode(held).ok()?, id, &deployment.head_key).ok()
+        });
+        let joined = fetch(&self.gateways, deployment).await?.and_then(|mut window| {
+            let shown = *window.newest().head();
+            window.0.extend(held);
+            Ok((shown, Window::new(window.0)?))
+        });
+        let (shown, window) = match joined {
+            Ok(joined) => joined,
+            Err(Fork(one, other)) => {
+                let fork = Some((one.clone(), other.clone()));
+                self.change(move |state, _| {
+                    state.fork = fork;
+                    Ok(())
+                })
+                .await?;
+                return Err(Error::Fork(one, other));
+            }
+        };
+        let (mut lag, held) = (self.freshness.lag.lock(), *window.newest());
+        let first = lag.filter(|lag| lag.held == held).map_or(asked, |lag| lag.first);
+        *lag = (shown != *held.head()).then_some(Lag { held, shown, first, last: asked });
+        Ok(window)
+    }
+
+    /// Has heads that are under `max_age`, and whose newest was on offer at the latest fetch.
+    ///
+    /// A head that was shown once and never again may be this wallet's alone, and would mark every
+    /// spend made under it. An honest gateway lags by [`limits::DEPOSIT_DELAY`] at most.
+    pub(crate) async fn confirmed_head(&self, max_age: Duration) -> Result<()> {
+        self.refresh(max_age).await?;
+        loop {
+            let Some(lag) = *self.freshness.lag.lock() else { return Ok(()) };
+            if lag.last - lag.first > limits::DEPOSIT_DELAY {
+                return Err(lag.into());
+            }
+            sleep(limits::DEPOSIT_MOMENT).await;
+            self.refresh(limits::DEPOSIT_MOMENT).await?;
+        }
+    }
+
+    pub(crate) async fn holds_a_head_from_the_future(&self) -> bool {
+        matches!(self.confirmed_head(Duration::ZERO).await, Err(Error::HeadAhead { .. }))
+    }
 }
 
 #[cfg(test)]

@@ -1,7 +1,5 @@
 //! A wallet's secret, the one deployment that it is for, and the way there.
 
-use std::path::PathBuf;
-
 use quietmeter_credit::tree::Frontier;
 use quietmeter_credit::{RefundPublicKey, State, TicketId, WalletSecret};
 use quietmeter_protocol::{Deployment, DeploymentId, Epoch, RefundTicket};
@@ -10,33 +8,7 @@ use zeroize::Zeroizing;
 
 use crate::error::{Error, Result};
 use crate::files::{Files, Name};
-
-/// How a new wallet reaches its deployment.
-#[derive(Clone, Debug, Default)]
-pub struct Setup {
-    /// URLs of gateways of one deployment.
-    pub gateways: Vec<String>,
-    /// The id that the deployment must have, if it is known from elsewhere (P3).
-    pub deployment: Option<DeploymentId>,
-    /// `host:port` of a SOCKS5 proxy, such as Tor's, for every connection (P4).
-    pub socks5: Option<String>,
-    /// PEM certificates to trust in place of the system's.
-    pub ca_file: Option<PathBuf>,
-}
-
-impl Setup {
-    pub fn new(gateways: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        Self { gateways: gateways.into_iter().map(Into::into).collect(), ..Self::default() }
-    }
-}
-
-/// The way to the gateways.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Route {
-    pub gateways: Vec<String>,
-    pub socks5: Option<String>,
-    pub ca_pem: Option<String>,
-}
+use crate::route::Route;
 
 /// Where the ledger stood when the wallet was made. None of its deposits can be older.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

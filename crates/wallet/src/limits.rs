@@ -103,5 +103,16 @@ pub const REFUSAL_BYTES: usize = 64 << 10;
 pub const CONNECTIONS: usize = 2048;
 /// How long the proxy keeps a connection on which no request comes.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(300);
-/// Names of removed fields that are reported, once each.
-pub const MENTIONED_FIELDS: usize = 64;
+/// How long a proxy that is told to stop waits for the calls that are under way.
+pub const DRAIN_TIME: Duration = Duration::from_secs(60);
+/// Notes that are given once each, such as the names of removed fields.
+pub const MENTIONS: usize = 64;
+/// A JSON-RPC reply, which is held whole so that its ids can be put back.
+pub const RPC_REPLY_BYTES: usize = 256 << 20;
+
+/// A price may rise to this many times what the owner accepted before it is refused.
+pub const PRICE_RISE: u64 = 2;
+/// A renewal pays a base fee of up to this many nano-dollars whatever was accepted, or credit would expire.
+pub const RENEWAL_FEE: u64 = 10_000_000;
+/// Price tables kept besides the accepted one, each the first to price some request.
+pub const LATER_TABLES: usize = 16;

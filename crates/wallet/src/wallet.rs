@@ -39,6 +39,8 @@ pub struct Options {
     pub max_day: Option<Money>,
     /// Fields of a model request to send besides those that the wallet knows to be harmless.
     pub allow_fields: Vec<String>,
+    /// Removes the fields that the wallet does not know, in place of refusing their request.
+    pub drop_unknown_fields: bool,
     /// Hears about slow work and about anything odd, a sentence at a time.
     pub progress: Option<Progress>,
 }
@@ -77,7 +79,8 @@ pub struct Inner {
     pub(crate) desk: Arc<Desk>,
     pub(crate) proofs: Proofs,
     pub(crate) freshness: Freshness,
-    pub(crate) dropped_fields: Mutex<BTreeSet<String>>,
+    /// The notes that are given only once, and have been.
+    pub(crate) mentioned: Mutex<BTreeSet<String>>,
 }
 
 impl Deref for Wallet {
@@ -126,12 +129,12 @@ impl Wallet {
         let identity = Identity::load(&files)?;
         files.prepare()?;
         Ok(Self(Arc::new(Inner {
-            gateways: Gateways::new(&identity.route)?,
+            gateways: Gateways::following(&files, &identity.route, &options)?,
             state: StateFile::new(files.clone()),
             desk: Arc::new(Desk::new(files.clone())),
             proofs: Proofs::default(),
             freshness: Freshness::default(),
-            dropped_fields: Mutex::default(),
+            mentioned: Mutex::default(),
             identity,
             options,
             files,

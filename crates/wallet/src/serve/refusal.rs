@@ -43,16 +43,19 @@ impl From<Error> for Refusal {
         let (status, code) = match &error {
             Error::Refused(detail) => gateways(detail.code),
             Error::Unpriced(cause) => gateways(cause.code()),
-            Error::Input(_) => gateways(Code::InvalidRequest),
+            Error::Input(_) | Error::UnknownFields(_) => gateways(Code::InvalidRequest),
             Error::TooLarge => gateways(Code::TooLarge),
             Error::InsufficientFunds(_) => (402, json!("insufficient_funds")),
             Error::CallCap { .. } | Error::DayCap { .. } => (402, json!("cap_reached")),
+            Error::PriceRise { .. } => (402, json!("price_rise")),
             Error::QueueFull | Error::Busy => (429, json!("wallet_busy")),
-            Error::Unreachable(_) | Error::NoProgress => (503, json!("gateway_unreachable")),
+            Error::Unreachable(_) | Error::Distrusted(_) | Error::NoProgress => {
+                (503, json!("gateway_unreachable"))
+            }
             Error::AnswerLost(_) | Error::Unsettled | Error::Interrupted(_) => {
                 (502, json!("answer_lost"))
             }
-            Error::Fork(..) | Error::Tree(_) | Error::BadTicket(_) => {
+            Error::Fork(..) | Error::HeadAhead { .. } | Error::Tree(_) | Error::BadTicket(_) => {
                 (502, json!("provider_inconsistent"))
             }
             _ => (500, json!("wallet_failed")),
