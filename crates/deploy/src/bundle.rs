@@ -16,7 +16,7 @@ use zeroize::Zeroizing;
 use crate::cluster::with_spare;
 use crate::custody::{Estate, Survey};
 use crate::keys::{self, DEPLOYMENT, PROVING_KEY};
-use crate::{CredentialFiles, Node, NodeRole, Secret, Seed, Tls, Topology, field, files};
+use crate::{CredentialFiles, Deposits, Node, NodeRole, Secret, Seed, Tls, Topology, field, files};
 
 const SETTINGS: &str = "node.toml";
 /// How the first line of the settings begins. It is a comment, so that 0.2.0 can still read them.
@@ -50,6 +50,9 @@ pub struct NodeSettings {
     pub backend_key_header: Option<String>,
     pub backend_ca: Option<PathBuf>,
     backend_key: Option<PathBuf>,
+    /// Ledger nodes only.
+    #[serde(default, skip_serializing_if = "Deposits::is_default")]
+    pub deposits: Deposits,
     pub node: Node,
     pub ledger: Vec<Peer>,
 }
@@ -112,6 +115,12 @@ impl Bundle {
             backend_ca: ca_file.map(|file| copy(file, BACKEND_CA)).transpose()?,
             simulate: backend.simulate.clone().filter(|_| node.role == NodeRole::Backend),
             backend_key: key_file.map(|file| copy(file, BACKEND_KEY)).transpose()?,
+            deposits: match node.role {
+                NodeRole::Ledger => {
+                    topology.deposits.covering(read_prices(&topology.prices)?.base_fee())?
+                }
+                _ => Deposits::default(),
+            },
             node,
             ledger: topology.ledger_peers(),
         };

@@ -13,7 +13,7 @@ use quietmeter_protocol::{Epoch, Money};
 use quietmeter_shardmap::NodeSpec;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Name, field, files};
+use crate::{Address, Deposits, Name, field, files};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +27,8 @@ pub struct Topology {
     pub credit: Credit,
     #[serde(default)]
     pub store: Store,
+    #[serde(default, skip_serializing_if = "Deposits::is_default")]
+    pub deposits: Deposits,
     pub nodes: Vec<Node>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub round_trips: Vec<RoundTrip>,

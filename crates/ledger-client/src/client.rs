@@ -225,10 +225,13 @@ async fn attempt(
     limit: Duration,
 ) -> Result<Answer, Error> {
     let name = &node.endpoint().name;
-    match node.call(request, limit).await {
-        Ok(Ok(answer)) => Ok(answer),
-        Ok(Err(Failure::Refused(cause))) => Err(Error::Refused(cause)),
-        Ok(Err(Failure::Unavailable(cause))) => Err(Error::Unavailable(format!("{name}: {cause}"))),
+    match node.call_since(request.format(), request, limit).await {
+        Ok(Some(Ok(answer))) => Ok(answer),
+        Ok(Some(Err(Failure::Refused(cause)))) => Err(Error::Refused(cause)),
+        Ok(Some(Err(Failure::Unavailable(cause)))) => {
+            Err(Error::Unavailable(format!("{name}: {cause}")))
+        }
+        Ok(None) => Err(Error::Unavailable(format!("{name} runs an older release: upgrade it"))),
         Err(error @ quietmeter_transport::Error::Connect { .. }) => {
             Err(Error::Unavailable(error.to_string()))
         }

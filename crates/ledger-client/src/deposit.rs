@@ -3,6 +3,8 @@
 use quietmeter_protocol::{DepositCode, Epoch, Money};
 use serde::{Deserialize, Serialize};
 
+use crate::message::{FIRST_FORMAT, Format};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deposit {
     #[serde(with = "as_text")]
@@ -33,6 +35,31 @@ pub enum DepositRefusal {
     Zero,
     #[error("the deposit tree is full")]
     TreeFull,
+    #[error(
+        "this code was already funded by another payment: return this one, or ask for a new code"
+    )]
+    OtherPayment,
+    #[error("{amount} is less than the smallest deposit, {min}: check the amount's unit")]
+    TooSmall { amount: Money, min: Money },
+    #[error(
+        "{amount} is more than the largest deposit, {max}: check the amount's unit, or raise `deposits.max`"
+    )]
+    TooLarge { amount: Money, max: Money },
+}
+
+impl DepositRefusal {
+    /// The first format that has this refusal.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::OtherAmount(_)
+            | Self::Expired { .. }
+            | Self::FromTheFuture { .. }
+            | Self::OtherDeployment
+            | Self::Zero
+            | Self::TreeFull => FIRST_FORMAT,
+            Self::OtherPayment | Self::TooSmall { .. } | Self::TooLarge { .. } => 2,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,10 +13,19 @@ use crate::deposit::as_text;
 use crate::limits::MESSAGE_BYTES;
 use crate::{CodeState, Deposit, DepositRefusal, Peer, Phase, Receipt, Status, Totals};
 
+/// One number for all that a build of the ledger can read: messages, log entries, state and files.
+/// A link agrees on the lower of its two ends' formats, and nothing newer is sent on it.
+pub type Format = u16;
+
+/// What releases 0.1.0 and 0.2.0 read.
+pub const FIRST_FORMAT: Format = 1;
+/// The newest that this build reads. It rises once in each release that adds anything.
+pub const FORMAT: Format = 2;
+
 pub const PROTOCOL: Protocol = Protocol {
     name: "ledger",
-    version: 1,
-    oldest_version: 1,
+    version: FORMAT,
+    oldest_version: FIRST_FORMAT,
     max_message: MESSAGE_BYTES,
     max_queued: MESSAGE_BYTES,
     heartbeat: Duration::from_secs(2),
@@ -43,6 +52,32 @@ pub enum Request {
     BackupState,
     /// The deposits at these positions.
     BackupLeaves(Range<u64>),
+    /// The payments that those deposits named.
+    BackupPayments(Range<u64>),
+}
+
+impl Request {
+    /// The first format that has this request.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::Phase
+            | Self::Found(_)
+            | Self::Deposit(_)
+            | Self::CheckCode(_)
+            | Self::Totals
+            | Self::Status
+            | Self::Change(_)
+            | Self::WatchHeads(_)
+            | Self::WatchMap(_)
+            | Self::Tile(_)
+            | Self::AddMember(_)
+            | Self::RemoveMember(_)
+            | Self::Vouch
+            | Self::BackupState
+            | Self::BackupLeaves(_) => FIRST_FORMAT,
+            Self::BackupPayments(_) => 2,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

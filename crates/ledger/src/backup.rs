@@ -7,7 +7,7 @@ use futures_util::TryFutureExt;
 use quietmeter_ledger_client::message::{Answer, Request};
 use quietmeter_ledger_client::{Error, LedgerClient};
 
-use crate::copy::Copier;
+use crate::copy::{Copier, Part};
 use crate::disk::{Applied, Disk, Purpose, Reading};
 use crate::peers::unavailable;
 
@@ -32,8 +32,8 @@ pub async fn backup(ledger: &LedgerClient, file: &Path) -> anyhow::Result<u64> {
             file.display()
         );
     }
-    let leaves = |range| fetch(Request::BackupLeaves(range)).map_err(unavailable);
-    Copier::default().catch_up(&disk, &applied.state.frontier, leaves).await?;
+    let leaves = |part: Part| fetch(part.into()).map_err(unavailable);
+    Copier::default().catch_up(&disk, &applied.state, leaves).await?;
     let deposits = applied.state.frontier.size();
     disk.write(move |disk| disk.put(&applied)).await?;
     Ok(deposits)

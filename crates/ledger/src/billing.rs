@@ -26,6 +26,7 @@ use crate::limits::{
     BILLING_REQUESTS, RETRY,
 };
 use crate::node::Node;
+use crate::payment::{Order, Payment};
 use crate::serve;
 
 #[derive(Deserialize)]
@@ -40,6 +41,14 @@ struct Item {
     code: String,
     /// Named for its unit: an amount meant as dollars would otherwise use up the code for nothing.
     nano_dollars: Money,
+    payment: Option<String>,
+}
+
+impl Item {
+    fn order(&self, code: DepositCode) -> Order {
+        let payment = self.payment.as_ref().map(|id| Payment::new(&code.commitment, id));
+        Order { deposit: Deposit { code, amount: self.nano_dollars }, payment }
+    }
 }
 
 #[derive(Deserialize)]
@@ -162,11 +171,11 @@ fn parse<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
 }
 
 /// The body of a request for deposits, all of which must be well formed.
-pub fn parse_deposits(json: &[u8]) -> anyhow::Result<Vec<Deposit>> {
+pub fn parse_deposits(json: &[u8]) -> anyhow::Result<Vec<Order>> {
     let list: Deposits = parse(json).context("the list of deposits is malformed")?;
     let deposit = |(at, item): (usize, &Item)| {
         let code = item.code.parse().with_context(|| format!("deposit {at} has a bad code"))?;
-        Ok(Deposit { code, amount: item.nano_dollars })
+        Ok(item.order(code))
     };
     list.deposits.iter().enumerate().map(deposit).collect()
 }
@@ -177,11 +186,10 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
     }
     let (mut results, mut size) = (Vec::new(), 0);
     for items in request.deposits.chunks(BATCH) {
-        let parse =
-            |item: &Item| Ok(Deposit { code: code(&item.code)?, amount: item.nano_dollars });
-        let parsed: Vec<Result<Deposit, Value>> = items.iter().map(parse).collect();
-        let deposits: Vec<Deposit> = parsed.iter().flatten().copied().collect();
-        let mut outcomes = serve::deposit(node, &deposits).await?.into_iter();
+        let parse = |item: &Item| Ok(item.order(code(&item.code)?));
+        let parsed: Vec<Result<Order, Value>> = items.iter().map(parse).collect();
+        let orders: Vec<Order> = parsed.iter().flatten().copied().collect();
+        let mut outcomes = serve::deposit(node, &orders).await?.into_iter();
         for item in parsed {
             let outcome = |_| outcomes.next().expect("each deposit has one").map_err(refusal);
             let result = match item.and_then(outcome) {
@@ -228,6 +236,9 @@ fn refusal(cause: DepositRefusal) -> Value {
         DepositRefusal::OtherDeployment => "other_deployment",
         DepositRefusal::Zero => "zero_amount",
         DepositRefusal::TreeFull => "tree_full",
+        DepositRefusal::OtherPayment => "other_payment",
+        DepositRefusal::TooSmall { .. } => "amount_too_small",
+        DepositRefusal::TooLarge { .. } => "amount_too_large",
     };
     refused(reason, cause.to_string())
 }
@@ -248,12 +259,12 @@ mod tests {
         let code = DepositCode::new(&DeploymentId([3; 32]), Commitment(Element::from(4)), 9);
         let valid = json!({"deposits": [{"code": code.to_string(), "nano_dollars": 5}]});
         let (valid, mut random) = (valid.to_string().into_bytes(), StdRng::seed_from_u64(1));
-        assert_eq!(parse_deposits(&valid).unwrap()[0].code, code);
+        assert_eq!(parse_deposits(&valid).unwrap()[0].deposit.code, code);
         for _ in 0..5000 {
             let mut changed = valid.clone();
             *changed.choose_mut(&mut random).unwrap() = random.random();
             let mut deposits = parse_deposits(&changed).into_iter().flatten();
-            assert!(deposits.all(|deposit| deposit.code == code));
+            assert!(deposits.all(|order| order.deposit.code == code));
         }
     }
 }

@@ -1,12 +1,13 @@
 //! What a ledger node is told at its start.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use quietmeter_ledger_client::Peer;
-use quietmeter_protocol::{Deployment, HeadKey};
+use quietmeter_protocol::{Deployment, HeadKey, Money};
 use quietmeter_transport::{Credentials, Role};
 
 use crate::limits::MEMBERS;
@@ -29,6 +30,10 @@ pub struct Config {
     pub root_interval: Duration,
     /// How long a store node may be silent before its seats are given to others.
     pub replace_after: Duration,
+    /// The amounts with which a code may be funded.
+    pub deposits: RangeInclusive<Money>,
+    /// How often the node reads its whole file through, looking for damage.
+    pub scrub_interval: Duration,
     pub threads: usize,
 }
 
@@ -48,6 +53,7 @@ impl Config {
             "the key that signs heads is not this deployment's"
         );
         ensure!(!self.root_interval.is_zero(), "the root interval must be more than zero");
+        ensure!(!self.deposits.is_empty(), "the smallest deposit is more than the largest");
         ensure!(self.peers.len() <= MEMBERS, "a ledger has at most {MEMBERS} members");
         let names: BTreeSet<&String> = self.peers.iter().map(|peer| &peer.name).collect();
         ensure!(names.len() == self.peers.len(), "two ledger nodes have the same name");

@@ -1,75 +1,139 @@
 //! Fetches the deposits that a state covers and this disk lacks: for a snapshot, a rejoin or a backup.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
 use quietmeter_credit::tree::{Frontier, Leaf};
-use quietmeter_ledger_client::message::Failure;
+use quietmeter_ledger_client::message::{Failure, Request};
 use tokio::sync::Mutex;
 
 use crate::disk::{Applied, Disk, Reading, Writing};
 use crate::limits::LEAVES_PER_MESSAGE;
-use crate::peers::{refused, unavailable};
-use crate::state::AppendLeaves;
+use crate::payment::{Payment, PaymentsHash};
+use crate::peers::{PeerRequest, refused, unavailable};
+use crate::state::{AppendLeaves, State};
+
+/// One message of a copy, about the deposits at these positions.
+pub enum Part {
+    Leaves(Range<u64>),
+    Payments(Range<u64>),
+}
+
+impl From<Part> for Request {
+    fn from(part: Part) -> Self {
+        match part {
+            Part::Leaves(range) => Self::BackupLeaves(range),
+            Part::Payments(range) => Self::BackupPayments(range),
+        }
+    }
+}
+
+impl From<Part> for PeerRequest {
+    fn from(part: Part) -> Self {
+        match part {
+            Part::Leaves(range) => Self::Leaves(range),
+            Part::Payments(range) => Self::Payments(range),
+        }
+    }
+}
+
+/// What a run of deposits from the first on hashes to.
+#[derive(Clone, Default, PartialEq)]
+struct Hashed {
+    frontier: Frontier,
+    payments: PaymentsHash,
+}
+
+impl Hashed {
+    fn of(state: &State) -> Self {
+        Self { frontier: state.frontier.clone(), payments: state.added.payments }
+    }
+
+    fn size(&self) -> u64 {
+        self.frontier.size()
+    }
+}
 
 /// Remembers how far it got, so that a broken connection costs one message and not the whole copy.
 #[derive(Default)]
-pub struct Copier(Mutex<Frontier>);
+pub struct Copier(Mutex<Hashed>);
 
 impl Copier {
     /// Hashes all that it fetches, and succeeds only if that leads to `target`.
     pub async fn catch_up<F: Future<Output = Result<Bytes, Failure>>>(
         &self,
         disk: &Disk,
-        target: &Frontier,
-        fetch: impl Fn(Range<u64>) -> F,
+        target: &State,
+        fetch: impl Fn(Part) -> F,
     ) -> Result<(), Failure> {
-        let mut copied = self.0.lock().await;
+        let (mut copied, target) = (self.0.lock().await, Hashed::of(target));
         let own = disk.read(Reading::get::<Applied>).await.map_err(unavailable)?;
-        let own = own.map(|own| own.state.frontier).unwrap_or_default();
+        let own = own.map(|own| Hashed::of(&own.state)).unwrap_or_default();
         if own.size() > target.size() {
             return Ok(());
         }
         if !(own.size() + 1..=target.size()).contains(&copied.size()) {
             *copied = own;
         }
+        let malformed = || unavailable("the copied deposits are malformed");
         while copied.size() < target.size() {
             let wanted = copied.size()..target.size().min(copied.size() + LEAVES_PER_MESSAGE);
-            let bytes = fetch(wanted.clone()).await?;
+            let bytes = fetch(Part::Leaves(wanted.clone())).await?;
             let leaves: Option<Vec<_>> = bytes.as_chunks().0.iter().map(Leaf::from_bytes).collect();
             let leaves = leaves.filter(|leaves| leaves.len() as u64 == wanted.end - wanted.start);
-            let leaves = leaves.ok_or_else(|| unavailable("the copied deposits are malformed"))?;
-            let frontier = copied.clone();
-            let write = move |disk: &Writing| append(disk, frontier, &leaves);
+            let leaves = leaves.ok_or_else(malformed)?;
+            let mut payments = BTreeMap::new();
+            // A source of the first format has none, and could not be asked.
+            if !target.payments.is_empty() {
+                let bytes = fetch(Part::Payments(wanted)).await?;
+                payments = postcard::from_bytes(&bytes).map_err(|_| malformed())?;
+            }
+            let hashed = copied.clone();
+            let write = move |disk: &Writing| append(disk, hashed, &leaves, &payments);
             *copied = disk.write(write).await.map_err(unavailable)?;
         }
-        if *copied != *target {
-            *copied = Frontier::default();
+        if *copied != target {
+            *copied = Hashed::default();
             return Err(unavailable("the copied deposits do not lead to the expected root"));
         }
         Ok(())
     }
 }
 
-fn append(disk: &Writing, mut frontier: Frontier, leaves: &[Leaf]) -> io::Result<Frontier> {
+fn append(
+    disk: &Writing,
+    mut hashed: Hashed,
+    leaves: &[Leaf],
+    payments: &BTreeMap<u64, Payment>,
+) -> io::Result<Hashed> {
     let mut tree = disk.tree()?;
     for leaf in leaves {
-        tree.append(&mut frontier, leaf)?;
+        let payment = payments.get(&hashed.size()).copied();
+        tree.append(&mut hashed.frontier, &mut hashed.payments, leaf, payment)?;
     }
     tree.finish()?;
-    Ok(frontier)
+    Ok(hashed)
 }
 
 /// The other end of a copy.
-pub async fn serve_leaves(disk: &Disk, range: Range<u64>) -> Result<Bytes, Failure> {
-    if range.is_empty() || range.end - range.start > LEAVES_PER_MESSAGE {
+pub async fn serve_part(disk: &Disk, part: Part) -> Result<Bytes, Failure> {
+    let (Part::Leaves(range) | Part::Payments(range)) = &part;
+    let end = range.end;
+    if range.is_empty() || end - range.start > LEAVES_PER_MESSAGE {
         return Err(refused(format!("ask for 1 to {LEAVES_PER_MESSAGE} deposits at a time")));
     }
     let read = move |disk: &Reading| {
         let size = disk.get::<Applied>()?.map_or(0, |applied| applied.state.frontier.size());
-        (range.end <= size).then(|| disk.tree()?.leaves(range)).transpose()
+        let bytes = || match part {
+            Part::Leaves(range) => disk.tree()?.leaves(range),
+            Part::Payments(range) => {
+                postcard::to_stdvec(&disk.tree()?.payments(range)?).map_err(io::Error::other)
+            }
+        };
+        (end <= size).then(bytes).transpose()
     };
-    let leaves = disk.read(read).await.map_err(unavailable)?;
-    leaves.map(Bytes::from).ok_or_else(|| unavailable("this node lacks those deposits"))
+    let bytes = disk.read(read).await.map_err(unavailable)?;
+    bytes.map(Bytes::from).ok_or_else(|| unavailable("this node lacks those deposits"))
 }

@@ -12,8 +12,10 @@ mod controller;
 mod copy;
 mod disk;
 mod limits;
+mod members;
 mod node;
 mod pace;
+mod payment;
 mod peers;
 mod raft;
 mod rejoin;
@@ -22,6 +24,7 @@ mod restore;
 mod run;
 mod serve;
 mod state;
+mod upgrade;
 
 pub use backup::backup;
 pub use config::Config;

@@ -9,10 +9,10 @@ use quietmeter_ledger_client::{Peer, Phase};
 
 use crate::Config;
 use crate::controller::Heard;
-use crate::copy::Copier;
+use crate::copy::{Copier, Part};
 use crate::disk::{Applied, Disk};
 use crate::limits::PEER_CALL;
-use crate::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
+use crate::peers::{PeerAnswer, Peers, mismatch, unavailable};
 use crate::raft::{MemberId, member_id};
 use crate::replica::Replica;
 
@@ -63,12 +63,12 @@ impl Node {
 
     /// Fetches from `source` the deposits that `applied` covers.
     pub async fn copy_leaves(&self, source: &Peer, applied: &Applied) -> Result<(), Failure> {
-        let fetch = |range| async move {
-            match self.peers.call(source, PeerRequest::Leaves(range), PEER_CALL).await? {
+        let fetch = |part: Part| async move {
+            match self.peers.call(source, part.into(), PEER_CALL).await? {
                 PeerAnswer::Leaves(bytes) => Ok(bytes),
                 _ => Err(mismatch()),
             }
         };
-        self.copier.catch_up(&self.disk, &applied.state.frontier, fetch).await
+        self.copier.catch_up(&self.disk, &applied.state, fetch).await
     }
 }

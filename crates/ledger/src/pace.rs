@@ -112,6 +112,7 @@ fn report(node: &Node, replica: &Replica, ready: &watch::Sender<bool>) {
 
     let state = &replica.applied().state;
     gauge!("quietmeter_ledger_leader").set(u8::from(serving && leading));
+    gauge!("quietmeter_ledger_format").set(state.format);
     gauge!("quietmeter_ledger_epoch").set(state.head().epoch);
     gauge!("quietmeter_ledger_root_height").set(state.head().height as f64);
     gauge!("quietmeter_ledger_deposits").set(state.frontier.size() as f64);

@@ -14,12 +14,12 @@ use openraft::raft::{
 };
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Peer;
-use quietmeter_ledger_client::message::{Failure, PROTOCOL};
+use quietmeter_ledger_client::message::{FIRST_FORMAT, Failure, Format, PROTOCOL};
 use quietmeter_transport::{Client, Credentials};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Applied;
-use crate::raft::{Entry, LogId, Types, Vote};
+use crate::raft::{Entry, LogId, Types, Vote, format_of};
 use crate::rejoin::Holdings;
 use crate::state::{Change, Outcome};
 
@@ -50,6 +50,31 @@ pub enum PeerRequest {
     // Of any member.
     Clock,
     Heard,
+    /// As `Leaves`, for the payments that those deposits named. It is answered with `Leaves` too.
+    Payments(Range<u64>),
+}
+
+impl PeerRequest {
+    /// The first format in which this can be read.
+    fn format(&self) -> Format {
+        match self {
+            Self::Append(request) => {
+                request.entries.iter().map(format_of).max().unwrap_or(FIRST_FORMAT)
+            }
+            Self::Snapshot { applied, .. } => applied.state.format,
+            Self::Propose(change) => change.format(),
+            Self::Holdings
+            | Self::Entries { .. }
+            | Self::Leaves(_)
+            | Self::Vote(_)
+            | Self::PreVote(_)
+            | Self::Transfer(_)
+            | Self::ReadIndex
+            | Self::Clock
+            | Self::Heard => FIRST_FORMAT,
+            Self::Payments(_) => 2,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,12 +120,26 @@ impl Peers {
         &self.me
     }
 
-    /// An address in this node's settings overrides the one that the member joined with.
+    /// Asks one node. A request that its build cannot read is not sent.
     pub async fn call(&self, peer: &Peer, request: PeerRequest, limit: Duration) -> PeerResponse {
+        self.call_since(request.format(), peer, request, limit).await
+    }
+
+    /// Fails if the build of `peer` does not read `format`.
+    pub async fn call_since(
+        &self,
+        format: Format,
+        peer: &Peer,
+        request: PeerRequest,
+        limit: Duration,
+    ) -> PeerResponse {
+        // An address in this node's settings overrides the one that the member joined with.
         let peer = self.configured.iter().find(|known| known.name == peer.name).unwrap_or(peer);
         let connect = || Client::new(self.credentials.clone(), peer.clone().into(), PROTOCOL);
         let client = self.clients.lock().entry(peer.clone()).or_insert_with(connect).clone();
-        client.call(&(self.history.get().copied(), request), limit).await.map_err(unavailable)?
+        let call = (self.history.get().copied(), request);
+        let response = client.call_since(format, &call, limit).await.map_err(unavailable)?;
+        response.ok_or_else(|| unavailable(format!("{} runs an older release", peer.name)))?
     }
 
     /// Asks all of `peers` but this node at once, and yields the answers as they come.

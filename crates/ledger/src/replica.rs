@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, LogIdOptionExt, ReadPolicy};
+use openraft::{LogIdOptionExt, ReadPolicy};
 use parking_lot::Mutex;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{Peer, Phase};
@@ -13,16 +13,18 @@ use tokio::time::timeout;
 
 use crate::clock::Clock;
 use crate::disk::Applied;
-use crate::limits::{MEMBERS, PEER_CALL, READY_LASTS, WAITING_CHANGES, WAITING_DEPOSIT_BATCHES};
+use crate::limits::{PEER_CALL, READY_LASTS, WAITING_CHANGES, WAITING_DEPOSIT_BATCHES};
 use crate::node::Node;
-use crate::peers::{PeerAnswer, PeerRequest, Peers, mismatch, refused, unavailable};
-use crate::raft::{self, Raft, member_id};
+use crate::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
+use crate::raft::{self, Raft};
 use crate::state::{Change, Outcome};
 
 pub struct Replica {
     pub raft: Raft,
     pub clock: Mutex<Clock>,
-    peers: Arc<Peers>,
+    pub peers: Arc<Peers>,
+    /// On the leader: held through a change of members, and through whatever needs them to stay.
+    pub changing_members: tokio::sync::Mutex<()>,
     applied: watch::Receiver<Arc<Applied>>,
     /// When this node last knew that it had applied all that was committed.
     confirmed: Mutex<Option<Instant>>,
@@ -42,6 +44,7 @@ impl Replica {
             raft,
             clock,
             peers: node.peers.clone(),
+            changing_members: Default::default(),
             applied,
             confirmed: Mutex::default(),
             waiting_deposits: Semaphore::new(WAITING_DEPOSIT_BATCHES),
@@ -105,14 +108,22 @@ impl Replica {
         }
     }
 
-    /// On the leader.
+    /// On the leader. A change that some member could not read is turned away.
     pub async fn commit(&self, change: Change) -> Result<Outcome, Failure> {
+        if change.format() > self.applied().state.format {
+            self.upgrade().await?;
+        }
+        self.write(change).await
+    }
+
+    /// As [`Self::commit`], for a caller that knows that every member can read `change`.
+    pub async fn write(&self, change: Change) -> Result<Outcome, Failure> {
         // A leader without a majority would fill its log with retries.
         if !self.was_current_within(READY_LASTS) {
             self.current().await?;
         }
         let waiting = match change {
-            Change::Deposit(_) => &self.waiting_deposits,
+            Change::Deposit(_) | Change::PaidDeposit(_) => &self.waiting_deposits,
             _ => &self.waiting_changes,
         };
         let _place =
@@ -139,39 +150,6 @@ impl Replica {
             membership.voter_ids().filter_map(|id| membership.get_node(&id).cloned()).collect();
         members.sort_by(|a, b| a.name.cmp(&b.name));
         members
-    }
-
-    /// On the leader. The newcomer has to have rejoined, or it would count towards majorities that it
-    /// cannot help to make.
-    pub async fn add_member(&self, peer: Peer) -> Result<(), Failure> {
-        let ours = self.current().await?.state.history;
-        if self.members().iter().filter(|member| member.name != peer.name).count() >= MEMBERS {
-            return Err(refused(format!("a ledger has at most {MEMBERS} members")));
-        }
-        if peer.name != self.peers.me().name {
-            match self.peers.call(&peer, PeerRequest::Holdings, PEER_CALL).await? {
-                PeerAnswer::Holdings(Some(held)) if held.history() == ours => {}
-                _ => return Err(unavailable(format!("{} has not copied the ledger", peer.name))),
-            }
-        }
-        let id = member_id(&peer.name);
-        self.change_members(ChangeMembers::AddVoters([(id, peer)].into())).await
-    }
-
-    /// On the leader.
-    pub async fn remove_member(&self, name: &str) -> Result<(), Failure> {
-        self.current().await?;
-        if matches!(&self.members()[..], [only] if only.name == name) {
-            return Err(refused(format!("{name} is the ledger's last member")));
-        }
-        self.change_members(ChangeMembers::RemoveVoters([member_id(name)].into())).await
-    }
-
-    async fn change_members(&self, change: ChangeMembers<u64, Peer>) -> Result<(), Failure> {
-        if !self.raft.is_leader() {
-            return Err(unavailable("only the leader changes the members"));
-        }
-        self.raft.change_membership(change, false).await.map(drop).map_err(unavailable)
     }
 
     /// Lets another member lead, so that a planned stop costs no election timeout.

@@ -11,6 +11,7 @@ use quietmeter_protocol::{Head, SignedHead};
 use quietmeter_shardmap::Version;
 
 use crate::disk::{Applied, Disk, FILE_NAME, Purpose, Reading, Writing, sync_directory_of};
+use crate::payment::Order;
 use crate::state::{Change, Offer, Outcome, State};
 use crate::{Config, billing};
 
@@ -92,17 +93,17 @@ fn joined_heads(config: &Config, state: &State, signed: &[u8]) -> anyhow::Result
     Ok(heads)
 }
 
-async fn replay(disk: &Disk, mut state: State, deposits: Vec<Deposit>) -> anyhow::Result<State> {
-    if let Some(at) = deposits.iter().position(|deposit| !deposit.code.is_for(&state.deployment)) {
+async fn replay(disk: &Disk, mut state: State, orders: Vec<Order>) -> anyhow::Result<State> {
+    if let Some(at) = orders.iter().position(|order| !order.deposit.code.is_for(&state.deployment))
+    {
         bail!("deposit {at} in the list is for another deployment");
     }
     // These codes were young enough when they were first funded.
     let opened = state.head().epoch;
-    let offer = |Deposit { code, amount }| Offer {
-        leaf: Leaf { commitment: code.commitment, amount },
-        opened,
+    let offer = |Order { deposit: Deposit { code, amount }, payment }| {
+        (Offer { leaf: Leaf { commitment: code.commitment, amount }, opened }, payment)
     };
-    let change = Change::Deposit(deposits.into_iter().map(offer).collect());
+    let change = Change::deposit(orders.into_iter().map(offer).collect());
     let write = move |disk: &Writing| {
         let mut tree = disk.tree()?;
         let outcome = state.apply(&change, &mut tree)?;

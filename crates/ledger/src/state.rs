@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use quietmeter_credit::tree::{CAPACITY, Frontier, Leaf};
+use quietmeter_ledger_client::message::{FIRST_FORMAT, Format};
 use quietmeter_ledger_client::{CodeState, DepositRefusal, Receipt, Totals};
 use quietmeter_protocol::{
     CHECKPOINT_ROOTS, Commitment, Deployment, DeploymentId, Epoch, Head, Height, Money,
@@ -14,15 +15,26 @@ use quietmeter_shardmap::{Command, Refusal, ShardMap, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::TICK_MS;
+use crate::payment::{Payment, PaymentsHash};
 
 /// The deposits themselves, which are the only part of the state that grows.
 pub trait Leaves {
     /// The position and amount of `commitment`, if it is among the first `size` leaves.
     fn find(&self, commitment: &Commitment, size: u64) -> io::Result<Option<(u64, Money)>>;
+
+    /// The payment that the deposit at `index` named.
+    fn payment(&self, index: u64) -> io::Result<Option<Payment>>;
 }
 
 pub trait AppendLeaves: Leaves {
-    fn append(&mut self, frontier: &mut Frontier, leaf: &Leaf) -> io::Result<u64>;
+    /// Adds a deposit, moves the frontier and the hash on, and returns the deposit's index.
+    fn append(
+        &mut self,
+        frontier: &mut Frontier,
+        payments: &mut PaymentsHash,
+        leaf: &Leaf,
+        payment: Option<Payment>,
+    ) -> io::Result<u64>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,17 +57,45 @@ pub enum Change {
     /// Moves the ledger's time on to this, if it is [`State::next_tick`].
     Tick(u64),
     Map(Command),
+    /// Every member reads this format: see [`crate::upgrade`].
+    Upgrade(Format),
+    /// As `Deposit`, where some name their payment.
+    PaidDeposit(Vec<(Offer, Option<Payment>)>),
+}
+
+impl Change {
+    /// These deposits, in the oldest format that can hold them.
+    pub fn deposit(offers: Vec<(Offer, Option<Payment>)>) -> Self {
+        match offers.iter().any(|(_, payment)| payment.is_some()) {
+            true => Self::PaidDeposit(offers),
+            false => Self::Deposit(offers.into_iter().map(|(offer, _)| offer).collect()),
+        }
+    }
+
+    /// The first format that has this change. It is not committed until the ledger is in that one.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::Deposit(_)
+            | Self::Publish { .. }
+            | Self::Checkpoint
+            | Self::Tick(_)
+            | Self::Map(_) => FIRST_FORMAT,
+            Self::Upgrade(format) => *format,
+            Self::PaidDeposit(_) => 2,
+        }
+    }
 }
 
 /// Only the kind, since Raft writes entries to its own logs.
 impl fmt::Display for Change {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::Deposit(_) => "deposit",
+            Self::Deposit(_) | Self::PaidDeposit(_) => "deposit",
             Self::Publish { .. } => "publish",
             Self::Checkpoint => "checkpoint",
             Self::Tick(_) => "tick",
             Self::Map(_) => "map",
+            Self::Upgrade(_) => "upgrade",
         })
     }
 }
@@ -73,6 +113,16 @@ pub enum Outcome {
     Map(Result<Version, Refusal>),
 }
 
+/// The state that the first format lacks. Each field keeps its default until an entry of its format
+/// changes it. It is stored as JSON, so a field can be added, and must never be renamed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Added {
+    pub payments: PaymentsHash,
+}
+
+/// Its own encoding is that of the first format, and is frozen. Store and send it only inside an
+/// [`Applied`](crate::disk::Applied), which adds the rest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     pub deployment: DeploymentId,
@@ -90,6 +140,15 @@ pub struct State {
     pub frontier: Frontier,
     deposited: u128,
     pub map: Arc<ShardMap>,
+    /// The newest format of any entry so far.
+    #[serde(skip, default = "first_format")]
+    pub format: Format,
+    #[serde(skip)]
+    pub added: Added,
+}
+
+fn first_format() -> Format {
+    FIRST_FORMAT
 }
 
 impl State {
@@ -108,6 +167,8 @@ impl State {
             frontier,
             deposited: 0,
             map: Arc::new(map),
+            format: FIRST_FORMAT,
+            added: Added::default(),
         }
     }
 
@@ -174,9 +235,15 @@ impl State {
         change: &Change,
         leaves: &mut impl AppendLeaves,
     ) -> io::Result<Outcome> {
+        self.format = self.format.max(change.format());
         match change {
             Change::Deposit(offers) => {
-                let outcomes = offers.iter().map(|offer| self.deposit(offer, leaves));
+                let outcomes = offers.iter().map(|offer| self.deposit(offer, None, leaves));
+                return outcomes.collect::<io::Result<_>>().map(Outcome::Deposits);
+            }
+            Change::PaidDeposit(offers) => {
+                let outcomes =
+                    offers.iter().map(|(offer, paid)| self.deposit(offer, *paid, leaves));
                 return outcomes.collect::<io::Result<_>>().map(Outcome::Deposits);
             }
             Change::Map(command) => {
@@ -188,7 +255,7 @@ impl State {
                 self.admit(Head { checkpoint: self.head().height, ..self.head() })
             }
             Change::Tick(time) if *time == self.next_tick() => self.tick(*time),
-            Change::Tick(_) => {}
+            Change::Tick(_) | Change::Upgrade(_) => {}
         }
         Ok(Outcome::Done)
     }
@@ -196,9 +263,15 @@ impl State {
     fn deposit(
         &mut self,
         Offer { leaf, opened }: &Offer,
+        payment: Option<Payment>,
         leaves: &mut impl AppendLeaves,
     ) -> io::Result<Result<Receipt, DepositRefusal>> {
         Ok(match self.code_state(&leaf.commitment, *opened, leaves)? {
+            CodeState::Funded { index, .. }
+                if payment.zip(leaves.payment(index)?).is_some_and(|(new, old)| new != old) =>
+            {
+                Err(DepositRefusal::OtherPayment)
+            }
             CodeState::Funded { index, amount } if amount == leaf.amount => {
                 Ok(Receipt { index, repeated: true })
             }
@@ -207,7 +280,9 @@ impl State {
             CodeState::Usable { .. } if leaf.amount == Money::ZERO => Err(DepositRefusal::Zero),
             CodeState::Usable { .. } => {
                 self.deposited += u128::from(leaf.amount.nanos());
-                Ok(Receipt { index: leaves.append(&mut self.frontier, leaf)?, repeated: false })
+                let index =
+                    leaves.append(&mut self.frontier, &mut self.added.payments, leaf, payment)?;
+                Ok(Receipt { index, repeated: false })
             }
         })
     }

@@ -30,7 +30,7 @@ async fn start() -> Testbed {
 fn deposit(operator: &Operator, number: u64) -> Deposit {
     let code =
         DepositCode::new(&operator.cluster.deployment.id(), Commitment(Element::from(number)), 1);
-    Deposit { code, amount: Money::from_nanos(number + 1).unwrap() }
+    Deposit { code, amount: Money::from_nanos(number + 1000).unwrap() }
 }
 
 /// Restarts a store node, and returns the view that this makes.
@@ -89,7 +89,7 @@ async fn lost_and_old_disks_under_deposits_lose_none_and_reuse_no_view() -> Resu
     };
     let (count, ()) = tokio::try_join!(depositing, faults)?;
 
-    assert_eq!(ledger.totals().await?.deposited, (1..=u128::from(count)).sum());
+    assert_eq!(ledger.totals().await?.deposited, (1000..1000 + u128::from(count)).sum());
     for index in (0..count).step_by(97) {
         let Deposit { code, amount } = deposit(&operator, index);
         assert_eq!(ledger.check_code(code).await?, CodeState::Funded { index, amount });
@@ -132,7 +132,12 @@ async fn billing_deposits_over_https() -> Result<()> {
     assert_eq!(billing.post("/v1/codes/check", check.clone()).await?.1["status"], "usable");
 
     let item = |code: &str, amount: u64| json!({ "code": code, "nano_dollars": amount });
-    let items = [item(&code, 5), item("qm1oops", 5), item(&code.to_uppercase(), 5), item(&code, 6)];
+    let items = [
+        item(&code, 5000),
+        item("qm1oops", 5000),
+        item(&code.to_uppercase(), 5000),
+        item(&code, 6000),
+    ];
     let body = format!("\u{feff}{}\r\n", json!({ "deposits": items }));
     let results = billing.post("/v1/deposits", body).await?.1["results"].take();
     assert_eq!(results[0], json!({ "status": "funded", "index": 0 }));
@@ -140,7 +145,7 @@ async fn billing_deposits_over_https() -> Result<()> {
     assert_eq!(results[2], json!({ "status": "already_funded", "index": 0 }));
     assert_eq!(results[3]["reason"], "other_amount");
     assert_eq!(testbed.head().await?.size, 1, "the answer waits for the root");
-    assert_eq!(billing.post("/v1/codes/check", check).await?.1["nano_dollars"], 5);
+    assert_eq!(billing.post("/v1/codes/check", check).await?.1["nano_dollars"], 5000);
 
     let fresh = deposit(operator, 1);
     let with = |amount: &str| format!(r#"{{"deposits":[{{"code":"{}",{amount}}}]}}"#, fresh.code);
@@ -162,7 +167,33 @@ async fn billing_deposits_over_https() -> Result<()> {
     billing.credentials =
         quietmeter_transport::Authority::generate()?.credentials("billing", Role::Billing)?;
     assert!(billing.post("/v1/deposits", Billing::body(&[fresh])).await.is_err());
-    assert_eq!(operator.ledger.totals().await?.deposited, 5);
+    assert_eq!(operator.ledger.totals().await?.deposited, 5000);
+    Ok(())
+}
+
+#[tokio::test]
+async fn billing_s_slips_use_up_no_code_and_a_second_payment_is_refused() -> Result<()> {
+    let testbed = start().await;
+    let billing = Billing::at(&testbed.operator.cluster, "ledger-1")?;
+    let pay = async |number, nano_dollars: u64, payment: Option<&str>| {
+        let code = deposit(&testbed.operator, number).code.to_string();
+        let item = json!({ "code": code, "nano_dollars": nano_dollars, "payment": payment });
+        let body = json!({ "deposits": [item] }).to_string();
+        let result = billing.post("/v1/deposits", body).await.unwrap().1["results"][0].take();
+        result.get("reason").unwrap_or(&result["status"]).clone()
+    };
+    const TWENTY: u64 = 20_000_000_000;
+    assert_eq!(pay(0, 20, Some("a")).await, "amount_too_small");
+    assert_eq!(pay(0, Money::MAX.nanos(), Some("a")).await, "amount_too_large");
+    assert_eq!(pay(0, TWENTY, Some("a")).await, "funded");
+    assert_eq!(pay(0, TWENTY, Some("a")).await, "already_funded");
+    assert_eq!(pay(0, TWENTY, None).await, "already_funded");
+    assert_eq!(pay(0, TWENTY, Some("b")).await, "other_payment");
+    assert_eq!(pay(0, TWENTY + 1, Some("b")).await, "other_payment");
+    assert_eq!(pay(0, 20, Some("a")).await, "other_amount");
+    assert_eq!(pay(1, TWENTY, None).await, "funded");
+    assert_eq!(pay(1, TWENTY, Some("b")).await, "already_funded");
+    assert_eq!(testbed.operator.ledger.totals().await?.deposited, u128::from(2 * TWENTY));
     Ok(())
 }
 

@@ -69,6 +69,7 @@ struct DialState<Response> {
 }
 
 struct Session<Response> {
+    version: u16,
     sender: Sender,
     calls: Arc<Mutex<Calls<Response>>>,
 }
@@ -98,6 +99,23 @@ impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Client<Req
     /// Sends `request` at most once. For up to a second after a failed connect, it fails at once.
     pub async fn call(&self, request: &Request, limit: Duration) -> Result<Response, Error> {
         let call = async { self.dialer.session().await?.call(request).await };
+        tokio::time::timeout(limit, call).await.map_err(|_| Error::Timeout)?
+    }
+
+    /// As [`Self::call`], for a request that only protocol `version` and later can read. An older
+    /// node is not sent it, and the result is then `None`.
+    pub async fn call_since(
+        &self,
+        version: u16,
+        request: &Request,
+        limit: Duration,
+    ) -> Result<Option<Response>, Error> {
+        let call = async {
+            match self.dialer.session().await? {
+                session if session.version < version => Ok(None),
+                session => session.call(request).await.map(Some),
+            }
+        };
         tokio::time::timeout(limit, call).await.map_err(|_| Error::Timeout)?
     }
 }
@@ -148,7 +166,7 @@ impl<Response: DeserializeOwned + Send + 'static> Session<Response> {
     fn start(link: Link) -> Self {
         let calls = Arc::new(Mutex::new(Calls { last_number: 0, waiting: HashMap::new() }));
         tokio::spawn(Self::deliver(link.receiver, calls.clone()));
-        Self { sender: link.sender, calls }
+        Self { version: link.version, sender: link.sender, calls }
     }
 
     async fn deliver(mut receiver: Receiver, calls: Arc<Mutex<Calls<Response>>>) {

@@ -104,6 +104,8 @@ fn start_ledger(
             head_key: HeadKey::from_seed(&HEAD_SEED),
             root_interval: Duration::from_secs(1),
             replace_after: DAY,
+            deposits: Money::ZERO..=Money::MAX,
+            scrub_interval: Duration::from_hours(1),
             threads: 1,
         };
         let (ready, shutdown) = (watch::Sender::new(false), CancellationToken::new());

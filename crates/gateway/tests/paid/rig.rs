@@ -117,6 +117,8 @@ impl Rig {
             head_key,
             root_interval: Duration::from_millis(10),
             replace_after: Duration::from_hours(1),
+            deposits: Money::ZERO..=Money::MAX,
+            scrub_interval: Duration::from_hours(1),
             threads: 1,
         };
         let ledger_node =

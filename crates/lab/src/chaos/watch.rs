@@ -92,7 +92,8 @@ impl Watch {
             let (secret, epoch) = (WalletSecret::random(), self.client.newest().epoch);
             let commitment = secret.commitment(secret.deposit_ticket(epoch, 0));
             let code = DepositCode::new(&self.client.mint.deployment, commitment, epoch);
-            let amount = Money::from_nanos(rand::random_range(1..1 << 30)).expect("about a dollar");
+            let amount =
+                Money::from_nanos(rand::random_range(1000..1 << 30)).expect("about a dollar");
             let deposit = Deposit { code, amount };
             self.deposits.lock().push(deposit);
             while !self.fund(deposit).await {

@@ -6,7 +6,7 @@ use std::ops::{Bound, RangeBounds};
 use redb::{ReadableTable, TableDefinition};
 
 use super::{Applied, Purged, Reading, Writing, decode, encode, fault};
-use crate::raft::{Entry, LogId};
+use crate::raft::{Entry, LogId, format_of};
 
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 
@@ -38,6 +38,7 @@ impl Writing {
     pub fn append(&self, entries: &[Entry]) -> io::Result<()> {
         let mut table = self.0.open_table(LOG).map_err(fault)?;
         for entry in entries {
+            self.holds(format_of(entry))?;
             table.insert(entry.log_id.index, &*encode(entry)?).map_err(fault)?;
         }
         Ok(())

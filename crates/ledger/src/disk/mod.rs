@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context, bail};
+use quietmeter_ledger_client::message::{FIRST_FORMAT, FORMAT, Format};
 use redb::{
     Database, DatabaseError, Durability, ReadTransaction, ReadableDatabase, ReadableTable,
     StorageError, TableDefinition, WriteTransaction,
@@ -24,12 +25,11 @@ use crate::raft::{LogId, StoredMembership, Vote};
 use crate::state::State;
 
 pub const FILE_NAME: &str = "ledger.redb";
-const FORMAT: u32 = 1;
 
 const SINGLES: TableDefinition<&str, &[u8]> = TableDefinition::new("singles");
 
 /// The state as of one log entry. With the deposits up to its size, it is a whole snapshot.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Applied {
     pub last: Option<LogId>,
     pub membership: StoredMembership,
@@ -45,16 +45,22 @@ pub enum Purpose {
 /// A value of which the file holds at most one.
 pub trait Single: Serialize + DeserializeOwned {
     const KEY: &str;
+
+    /// The first format in which this value can be read.
+    fn format(&self) -> Format {
+        FIRST_FORMAT
+    }
 }
 
+/// The newest format of anything that the file has held, so that an older build refuses it by name.
 #[derive(Serialize, Deserialize)]
-struct Format(u32);
+struct FileFormat(Format);
 
 /// The last entry that was cut from the log.
 #[derive(Serialize, Deserialize)]
 pub struct Purged(pub Option<LogId>);
 
-impl Single for Format {
+impl Single for FileFormat {
     const KEY: &str = "format";
 }
 impl Single for Purpose {
@@ -68,6 +74,10 @@ impl Single for Purged {
 }
 impl Single for Applied {
     const KEY: &str = "applied";
+
+    fn format(&self) -> Format {
+        self.state.format
+    }
 }
 
 #[derive(Clone)]
@@ -107,8 +117,8 @@ impl Disk {
             builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
             let disk = Self { database: builder.create(path)?.into(), failure: Default::default() };
             let format = disk.write_now(true, |disk| disk.prepare(purpose))?;
-            if format != FORMAT {
-                bail!("it is in format {format}, and this version reads format {FORMAT}");
+            if format > FORMAT {
+                bail!("it is in format {format}, and this version reads up to format {FORMAT}");
             }
             sync_directory_of(path)?;
             Ok(disk)
@@ -186,6 +196,7 @@ impl Writing {
     }
 
     pub fn put<T: Single>(&self, value: &T) -> io::Result<()> {
+        self.holds(value.format())?;
         let mut table = self.0.open_table(SINGLES).map_err(fault)?;
         table.insert(T::KEY, &*encode(value)?).map(drop).map_err(fault)
     }
@@ -197,15 +208,27 @@ impl Writing {
         self.replace_log(applied, &[])
     }
 
-    fn prepare(&self, purpose: Purpose) -> io::Result<u32> {
-        if let Some(Format(format)) = self.get()? {
-            return Ok(format);
+    fn holds(&self, format: Format) -> io::Result<()> {
+        if format > FIRST_FORMAT && self.get()?.is_none_or(|FileFormat(held)| held < format) {
+            self.put(&FileFormat(format))?;
         }
-        self.put(&Format(FORMAT))?;
-        self.put(&purpose)?;
+        Ok(())
+    }
+
+    /// Makes whatever the file lacks, and returns its format. An older build ignores the new tables.
+    fn prepare(&self, purpose: Purpose) -> io::Result<Format> {
+        let format = match self.get()? {
+            Some(FileFormat(format)) if format > FORMAT => return Ok(format),
+            Some(FileFormat(format)) => format,
+            None => {
+                self.put(&FileFormat(FIRST_FORMAT))?;
+                self.put(&purpose)?;
+                FIRST_FORMAT
+            }
+        };
         self.append(&[])?;
         self.tree()?.finish()?;
-        Ok(FORMAT)
+        Ok(format)
     }
 }
 

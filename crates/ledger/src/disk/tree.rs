@@ -1,6 +1,6 @@
-//! The deposits: their tiles, and an index from commitment to position.
+//! The deposits: their tiles, an index from commitment to position, and their payments.
 //!
-//! Both only grow, and a position never changes its leaf. So they may run ahead of the state, as they
+//! All only grow, and a position never changes its leaf. So they may run ahead of the state, as they
 //! do while a snapshot is being fetched, and a snapshot need not contain them.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,8 @@ use quietmeter_credit::tree::{Frontier, Leaf, TILE_WIDTH, TileId};
 use quietmeter_protocol::{Commitment, Money};
 use redb::{ReadOnlyTable, ReadableTable, Table, TableDefinition};
 
-use super::{Reading, Writing, fault, seal, unseal};
+use super::{Reading, Writing, decode, encode, fault, seal, unseal};
+use crate::payment::{Payment, PaymentsHash};
 use crate::state::{AppendLeaves, Leaves};
 
 /// A level, and a tile's number in it.
@@ -22,22 +23,26 @@ type Key = &'static [u8; 32];
 
 const TILES: TableDefinition<Place, Bytes> = TableDefinition::new("tiles");
 const POSITIONS: TableDefinition<Key, u32> = TableDefinition::new("positions");
+const PAYMENTS: TableDefinition<u64, Bytes> = TableDefinition::new("payments");
 
-pub struct Tree<Tiles, Positions> {
+pub struct Tree<Tiles, Positions, Payments> {
     tiles: Tiles,
     positions: Positions,
+    payments: Payments,
     /// Tiles that have changed and are still to be written.
     changed: BTreeMap<Place, Vec<u8>>,
 }
 
-type ReadTree = Tree<ReadOnlyTable<Place, Bytes>, ReadOnlyTable<Key, u32>>;
-type WriteTree<'a> = Tree<Table<'a, Place, Bytes>, Table<'a, Key, u32>>;
+type ReadTree =
+    Tree<ReadOnlyTable<Place, Bytes>, ReadOnlyTable<Key, u32>, ReadOnlyTable<u64, Bytes>>;
+type WriteTree<'a> = Tree<Table<'a, Place, Bytes>, Table<'a, Key, u32>, Table<'a, u64, Bytes>>;
 
 impl Reading {
     pub fn tree(&self) -> io::Result<ReadTree> {
         let tiles = self.0.open_table(TILES).map_err(fault)?;
         let positions = self.0.open_table(POSITIONS).map_err(fault)?;
-        Ok(Tree { tiles, positions, changed: BTreeMap::new() })
+        let payments = self.0.open_table(PAYMENTS).map_err(fault)?;
+        Ok(Tree { tiles, positions, payments, changed: BTreeMap::new() })
     }
 }
 
@@ -46,7 +51,8 @@ impl Writing {
     pub fn tree(&self) -> io::Result<WriteTree<'_>> {
         let tiles = self.0.open_table(TILES).map_err(fault)?;
         let positions = self.0.open_table(POSITIONS).map_err(fault)?;
-        Ok(Tree { tiles, positions, changed: BTreeMap::new() })
+        let payments = self.0.open_table(PAYMENTS).map_err(fault)?;
+        Ok(Tree { tiles, positions, payments, changed: BTreeMap::new() })
     }
 }
 
@@ -61,7 +67,7 @@ fn stored(tiles: &impl ReadableTable<Place, Bytes>, place: Place) -> io::Result<
     tile.map_or(Ok(Vec::new()), |tile| unseal(tile.value()).map(<[u8]>::to_vec))
 }
 
-impl<Tiles: ReadableTable<Place, Bytes>, Positions> Tree<Tiles, Positions> {
+impl<Tiles: ReadableTable<Place, Bytes>, Positions, Payments> Tree<Tiles, Positions, Payments> {
     /// Part of one level's log. The caller has checked that the tree is large enough.
     pub fn bytes(&self, level: usize, range: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
@@ -83,10 +89,11 @@ impl<Tiles: ReadableTable<Place, Bytes>, Positions> Tree<Tiles, Positions> {
     }
 }
 
-impl<Tiles, Positions> Leaves for Tree<Tiles, Positions>
+impl<Tiles, Positions, Payments> Leaves for Tree<Tiles, Positions, Payments>
 where
     Tiles: ReadableTable<Place, Bytes>,
     Positions: ReadableTable<Key, u32>,
+    Payments: ReadableTable<u64, Bytes>,
 {
     fn find(&self, commitment: &Commitment, size: u64) -> io::Result<Option<(u64, Money)>> {
         let position = self.positions.get(commitment.0.as_bytes()).map_err(fault)?;
@@ -96,10 +103,31 @@ where
         let leaf = self.leaves(index..index + 1)?.first_chunk().and_then(Leaf::from_bytes);
         Ok(leaf.filter(|leaf| leaf.commitment == *commitment).map(|leaf| (index, leaf.amount)))
     }
+
+    fn payment(&self, index: u64) -> io::Result<Option<Payment>> {
+        self.payments.get(index).map_err(fault)?.map(|stored| decode(stored.value())).transpose()
+    }
+}
+
+impl ReadTree {
+    /// The payments that the deposits in `range` named, by index.
+    pub fn payments(&self, range: Range<u64>) -> io::Result<BTreeMap<u64, Payment>> {
+        let rows = self.payments.range(range).map_err(fault)?;
+        rows.map(|row| {
+            row.map_err(fault).and_then(|(at, it)| Ok((at.value(), decode(it.value())?)))
+        })
+        .collect()
+    }
 }
 
 impl AppendLeaves for WriteTree<'_> {
-    fn append(&mut self, frontier: &mut Frontier, leaf: &Leaf) -> io::Result<u64> {
+    fn append(
+        &mut self,
+        frontier: &mut Frontier,
+        payments: &mut PaymentsHash,
+        leaf: &Leaf,
+        payment: Option<Payment>,
+    ) -> io::Result<u64> {
         let (size, mut written) = (frontier.size(), Ok(()));
         let index = frontier.append(leaf, |level, bytes| {
             if written.is_ok() {
@@ -110,6 +138,14 @@ impl AppendLeaves for WriteTree<'_> {
         let index = index.map_err(io::Error::other)?;
         let position = u32::try_from(index).expect("the tree has 2^28 places");
         self.positions.insert(leaf.commitment.0.as_bytes(), position).map_err(fault)?;
+        match payment {
+            Some(payment) => {
+                payments.add(index, &payment);
+                self.payments.insert(index, &*encode(&payment)?).map_err(fault)?;
+            }
+            // A copy that failed its check may have left one here.
+            None => drop(self.payments.remove(index).map_err(fault)?),
+        }
         Ok(index)
     }
 }

@@ -6,9 +6,10 @@ mod network;
 
 use std::sync::Arc;
 
-use openraft::SnapshotPolicy;
 use openraft::type_config::alias;
+use openraft::{EntryPayload, SnapshotPolicy};
 use quietmeter_ledger_client::Peer;
+use quietmeter_ledger_client::message::{FIRST_FORMAT, Format};
 use tokio::sync::watch;
 
 pub use self::machine::Machine;
@@ -36,6 +37,14 @@ pub type MemberId = u64;
 pub fn member_id(name: &str) -> MemberId {
     let hash = blake3::hash(name.as_bytes());
     u64::from_le_bytes(std::array::from_fn(|i| hash.as_bytes()[i]))
+}
+
+/// The first format in which `entry` can be read.
+pub fn format_of(entry: &Entry) -> Format {
+    match &entry.payload {
+        EntryPayload::Normal(change) => change.format(),
+        EntryPayload::Blank | EntryPayload::Membership(_) => FIRST_FORMAT,
+    }
 }
 
 impl Applied {

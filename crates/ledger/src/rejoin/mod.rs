@@ -54,7 +54,7 @@ impl Holdings {
         })))
     }
 
-    pub fn history(&self) -> u64 {
+    fn history(&self) -> u64 {
         self.applied.state.history
     }
 

@@ -5,23 +5,25 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quietmeter_credit::tree::{Leaf, TileId};
-use quietmeter_ledger_client::limits::{BATCH, WATCH_HOLD};
-use quietmeter_ledger_client::message::{Answer, Failure, Request, Response};
-use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal, Phase, Receipt, Status};
-use quietmeter_protocol::{DepositCode, Head};
+use quietmeter_credit::tree::TileId;
+use quietmeter_ledger_client::limits::WATCH_HOLD;
+use quietmeter_ledger_client::message::{Answer, Failure, Format, Request, Response};
+use quietmeter_ledger_client::{Deposit, Phase, Status};
+use quietmeter_protocol::Head;
 use quietmeter_shardmap::limits::MAX_SHARDS;
 use quietmeter_shardmap::{Command, Version};
 use quietmeter_transport::{Identity, Role};
 
+use super::deposit::{check_code, deposit};
 use crate::controller::liveness;
-use crate::copy::serve_leaves;
+use crate::copy::{Part, serve_part};
 use crate::disk::{Applied, Reading};
 use crate::limits::TOUCH_LASTS;
 use crate::node::Node;
+use crate::payment::Order;
 use crate::peers::{mismatch, refused, unavailable};
 use crate::rejoin;
-use crate::state::{Change, Offer, Outcome, State};
+use crate::state::{Change, Outcome, State};
 
 fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
@@ -46,11 +48,18 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         | Request::RemoveMember(_)
         | Request::Vouch
         | Request::BackupState
-        | Request::BackupLeaves(_) => role == Role::Operator,
+        | Request::BackupLeaves(_)
+        | Request::BackupPayments(_) => role == Role::Operator,
     }
 }
 
-pub async fn answer(node: Arc<Node>, caller: Arc<Identity>, request: Request) -> Response {
+/// `format` is the newest that the caller reads.
+pub async fn answer(
+    node: Arc<Node>,
+    caller: Arc<Identity>,
+    format: Format,
+    request: Request,
+) -> Response {
     if !is_allowed(caller.role, &request) {
         return Err(refused(format!("a {} certificate gives no right to ask that", caller.role)));
     }
@@ -61,7 +70,7 @@ pub async fn answer(node: Arc<Node>, caller: Arc<Identity>, request: Request) ->
     match request {
         Request::Phase => Ok(Answer::Phase(node.phase())),
         Request::Found(topology) => rejoin::found(&node, &topology).await.map(done),
-        Request::Deposit(deposits) => deposit(&node, &deposits).await.map(Answer::Deposits),
+        Request::Deposit(deposits) => deposit_for(&node, format, deposits).await,
         Request::CheckCode(code) => check_code(&node, code).await.map(Answer::Code),
         Request::Totals => Ok(Answer::Totals(node.replica()?.current().await?.state.totals())),
         Request::Status => status(&node).await.map(|status| Answer::Status(status.into())),
@@ -74,49 +83,28 @@ pub async fn answer(node: Arc<Node>, caller: Arc<Identity>, request: Request) ->
         Request::Vouch => vouch(&node).await.map(done),
         Request::BackupState => {
             let current = node.replica()?.current().await?;
+            if current.state.format > format {
+                return Err(refused("the ledger has been upgraded: back up with the new release"));
+            }
             Ok(Answer::Backup(postcard::to_stdvec(&current).map_err(refused)?.into()))
         }
-        Request::BackupLeaves(range) => serve_leaves(&node.disk, range).await.map(Answer::Backup),
+        Request::BackupLeaves(range) => {
+            serve_part(&node.disk, Part::Leaves(range)).await.map(Answer::Backup)
+        }
+        Request::BackupPayments(range) => {
+            serve_part(&node.disk, Part::Payments(range)).await.map(Answer::Backup)
+        }
     }
 }
 
-/// Returns once the deposits are committed, which is before a root holds them.
-pub async fn deposit(
-    node: &Node,
-    deposits: &[Deposit],
-) -> Result<Vec<Result<Receipt, DepositRefusal>>, Failure> {
-    if deposits.len() > BATCH {
-        return Err(refused(format!("one message holds at most {BATCH} deposits")));
+/// An older tool cannot read the newer refusals, so it gets the first of them as text.
+async fn deposit_for(node: &Node, format: Format, deposits: Vec<Deposit>) -> Response {
+    let outcomes =
+        deposit(node, &deposits.into_iter().map(Order::from).collect::<Vec<_>>()).await?;
+    match outcomes.iter().filter_map(|outcome| outcome.err()).find(|it| it.format() > format) {
+        Some(refusal) => Err(refused(refusal)),
+        None => Ok(Answer::Deposits(outcomes)),
     }
-    let replica = node.replica()?;
-    let deployment = replica.applied().state.deployment;
-    let is_ours = |deposit: &Deposit| deposit.code.is_for(&deployment);
-    let offers =
-        deposits.iter().filter(|deposit| is_ours(deposit)).map(|Deposit { code, amount }| Offer {
-            leaf: Leaf { commitment: code.commitment, amount: *amount },
-            opened: code.opened,
-        });
-    let Outcome::Deposits(outcomes) = replica.propose(Change::Deposit(offers.collect())).await?
-    else {
-        return Err(mismatch());
-    };
-    let mut outcomes = outcomes.into_iter();
-    let outcome = |deposit| match is_ours(deposit) {
-        true => outcomes.next().ok_or_else(mismatch),
-        false => Ok(Err(DepositRefusal::OtherDeployment)),
-    };
-    deposits.iter().map(outcome).collect()
-}
-
-pub async fn check_code(node: &Node, code: DepositCode) -> Result<CodeState, Failure> {
-    let current = node.replica()?.current().await?;
-    if !code.is_for(&current.state.deployment) {
-        return Ok(CodeState::Unusable(DepositRefusal::OtherDeployment));
-    }
-    let read = move |disk: &Reading| {
-        current.state.code_state(&code.commitment, code.opened, &disk.tree()?)
-    };
-    node.disk.read(read).await.map_err(unavailable)
 }
 
 async fn status(node: &Node) -> Result<Status, Failure> {

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use openraft::raft::AppendError;
 
-use crate::copy::serve_leaves;
+use crate::copy::{Part, serve_part};
 use crate::node::Node;
 use crate::peers::{PeerAnswer, PeerCall, PeerRequest, PeerResponse, unavailable};
 use crate::rejoin::{Holdings, serve_entries};
@@ -24,7 +24,12 @@ pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerRespon
         PeerRequest::Entries { from, last } => {
             PeerAnswer::Entries(serve_entries(&node.disk, from, last).await?)
         }
-        PeerRequest::Leaves(range) => PeerAnswer::Leaves(serve_leaves(&node.disk, range).await?),
+        PeerRequest::Leaves(range) => {
+            PeerAnswer::Leaves(serve_part(&node.disk, Part::Leaves(range)).await?)
+        }
+        PeerRequest::Payments(range) => {
+            PeerAnswer::Leaves(serve_part(&node.disk, Part::Payments(range)).await?)
+        }
         PeerRequest::Append(request) => {
             match raft()?.append_entries(request).await.map_err(unavailable)? {
                 Ok(last) => PeerAnswer::Appended(last),

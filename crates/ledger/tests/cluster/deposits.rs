@@ -126,3 +126,24 @@ async fn epochs_turn_expire_codes_and_announce_the_horizon() {
     let lowest_floor = status.head.epoch - 1 - cluster.deployment.lifetime();
     assert_eq!(status.map.announced_horizon(), lowest_floor - 1);
 }
+
+#[tokio::test]
+async fn new_limits_on_amounts_leave_repeats_alone() {
+    let mut cluster = Cluster::founded(1).await;
+    cluster.fund(0..5).await;
+    cluster.stop(0).await;
+    let (min, max) = (cluster.deposit(6).amount, cluster.deposit(7).amount);
+    cluster.deposits = min..=max;
+    cluster.start(0);
+    let deposits = [4, 5, 6, 7, 8].map(|number| cluster.deposit(number));
+    assert_eq!(
+        cluster.operator().deposit_all(&deposits).await.unwrap(),
+        [
+            Ok(Receipt { index: 4, repeated: true }),
+            Err(DepositRefusal::TooSmall { amount: deposits[1].amount, min }),
+            Ok(Receipt { index: 5, repeated: false }),
+            Ok(Receipt { index: 6, repeated: false }),
+            Err(DepositRefusal::TooLarge { amount: deposits[4].amount, max }),
+        ]
+    );
+}

@@ -1,6 +1,7 @@
 //! Ledger nodes in this process, each with its own threads, port and disk.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ pub struct Cluster {
 
     pub root_interval: Duration,
     pub replace_after: Duration,
+    pub deposits: RangeInclusive<Money>,
+    pub scrub_interval: Duration,
     running: Vec<Option<Running>>,
     pub directory: TempDir,
 }
@@ -72,6 +75,8 @@ impl Cluster {
 
             root_interval: Duration::from_millis(5),
             replace_after: Config::REPLACE_AFTER,
+            deposits: Money::ZERO..=Money::MAX,
+            scrub_interval: Duration::from_millis(500),
             running: Vec::new(),
             directory: TempDir::new().unwrap(),
         };
@@ -114,6 +119,8 @@ impl Cluster {
             head_key: head_key(),
             root_interval: self.root_interval,
             replace_after: self.replace_after,
+            deposits: self.deposits.clone(),
+            scrub_interval: self.scrub_interval,
             threads: 1,
         }
     }

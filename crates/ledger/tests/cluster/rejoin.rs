@@ -189,3 +189,25 @@ async fn a_node_far_behind_catches_up_by_snapshot() {
     cluster.fund(0..20_010).await;
     cluster.check(1, 20_010).await;
 }
+
+#[tokio::test]
+async fn no_change_of_members_removes_the_living_majority() {
+    for (nodes, dead) in [(3, 2..3), (5, 3..5)] {
+        let mut cluster = Cluster::founded(nodes).await;
+        for node in dead.clone() {
+            cluster.stop(node).await;
+        }
+        for living in 0..dead.start {
+            let drained = cluster.operator().remove_member(&format!("ledger-{living}")).await;
+            let names_the_dead = |cause: &str| cause.contains(&format!("ledger-{}", dead.start));
+            assert!(matches!(drained, Err(Error::Refused(cause)) if names_the_dead(&cause)));
+        }
+        cluster.fund(0..5).await;
+        for node in dead {
+            cluster.operator().remove_member(&format!("ledger-{node}")).await.unwrap();
+        }
+        cluster.operator().remove_member("ledger-0").await.unwrap();
+        cluster.stop(0).await;
+        cluster.fund(5..10).await;
+    }
+}

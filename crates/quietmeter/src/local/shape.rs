@@ -104,6 +104,7 @@ impl Shape {
             },
             credit: self.credit.clone(),
             store: self.store.clone(),
+            deposits: Default::default(),
             nodes,
             round_trips: Vec::new(),
         };

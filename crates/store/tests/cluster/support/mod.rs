@@ -125,6 +125,8 @@ impl Cluster {
                 head_key: HeadKey::from_seed(&HEAD_SEED),
                 root_interval: Duration::from_millis(100),
                 replace_after: plan.replace_after,
+                deposits: Money::ZERO..=Money::MAX,
+                scrub_interval: Duration::from_hours(1),
                 threads: 1,
             };
             Running::spawn(|ready, shutdown| quietmeter_ledger::run(config, ready, shutdown))

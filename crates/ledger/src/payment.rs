@@ -1,0 +1,48 @@
+//! Payment ids, by which a repeated deposit is told from a second payment to the same code.
+
+use quietmeter_ledger_client::Deposit;
+use quietmeter_protocol::Commitment;
+use serde::{Deserialize, Serialize};
+
+/// What billing asks for: a deposit, and the payment that bought it if billing names one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Order {
+    pub deposit: Deposit,
+    pub payment: Option<Payment>,
+}
+
+impl From<Deposit> for Order {
+    fn from(deposit: Deposit) -> Self {
+        Self { deposit, payment: None }
+    }
+}
+
+/// All that the ledger keeps of a payment id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payment([u8; 16]);
+
+impl Payment {
+    /// The code goes into the hash, so one payment for two codes leaves no link between them.
+    pub fn new(code: &Commitment, id: &str) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("quietmeter ledger payment 1");
+        let hash = hasher.update(code.0.as_bytes()).update(id.as_bytes()).finalize();
+        Self(std::array::from_fn(|at| hash.as_bytes()[at]))
+    }
+}
+
+/// A hash of all payments, in order. A copy is checked against it, as the leaves are against the root.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaymentsHash([u8; 32]);
+
+impl PaymentsHash {
+    /// Takes in the payment of the deposit at `index`.
+    pub fn add(&mut self, index: u64, payment: &Payment) {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        self.0 = hasher.update(&index.to_le_bytes()).update(&payment.0).finalize().into();
+    }
+
+    /// No deposit has named a payment.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}

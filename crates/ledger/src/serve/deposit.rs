@@ -1,0 +1,81 @@
+//! Deposits and checks of codes, for billing and the operator alike.
+
+use quietmeter_credit::tree::Leaf;
+use quietmeter_ledger_client::limits::BATCH;
+use quietmeter_ledger_client::message::Failure;
+use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal, Receipt};
+use quietmeter_protocol::{DepositCode, Money};
+
+use crate::disk::Reading;
+use crate::node::Node;
+use crate::payment::Order;
+use crate::peers::{mismatch, refused, unavailable};
+use crate::state::{Change, Leaves, Offer, Outcome};
+
+/// Returns once the deposits are committed, which is before a root holds them.
+pub async fn deposit(
+    node: &Node,
+    orders: &[Order],
+) -> Result<Vec<Result<Receipt, DepositRefusal>>, Failure> {
+    if orders.len() > BATCH {
+        return Err(refused(format!("one message holds at most {BATCH} deposits")));
+    }
+    let refusals = screen(node, orders).await?;
+    let offer = |Order { deposit: Deposit { code, amount }, payment }: &Order| {
+        let leaf = Leaf { commitment: code.commitment, amount: *amount };
+        (Offer { leaf, opened: code.opened }, *payment)
+    };
+    let passed = orders.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_none());
+    let change = Change::deposit(passed.map(|(order, _)| offer(order)).collect());
+    let Outcome::Deposits(outcomes) = node.replica()?.propose(change).await? else {
+        return Err(mismatch());
+    };
+    let mut outcomes = outcomes.into_iter();
+    let outcome = |refusal: Option<_>| refusal.map(Err).or_else(|| outcomes.next());
+    refusals.into_iter().map(outcome).collect::<Option<_>>().ok_or_else(mismatch)
+}
+
+/// Why each order must stay out of the log, if it must. The limits on amounts are settings, in which
+/// nodes can differ, so the replicated rules cannot apply them.
+async fn screen(node: &Node, orders: &[Order]) -> Result<Vec<Option<DepositRefusal>>, Failure> {
+    let replica = node.replica()?;
+    let deployment = replica.applied().state.deployment;
+    let (min, max) = node.config.deposits.clone().into_inner();
+    let refusal = |&Order { deposit: Deposit { code, amount }, .. }| match amount {
+        _ if !code.is_for(&deployment) => Some(DepositRefusal::OtherDeployment),
+        Money::ZERO => None,
+        _ if amount < min => Some(DepositRefusal::TooSmall { amount, min }),
+        _ if amount > max => Some(DepositRefusal::TooLarge { amount, max }),
+        _ => None,
+    };
+    let mut refusals: Vec<_> = orders.iter().map(refusal).collect();
+    if refusals.iter().all(Option::is_none) {
+        return Ok(refusals);
+    }
+    // A repeat must get its first answer, though the limits have changed since.
+    let (size, orders) = (replica.current().await?.state.frontier.size(), orders.to_vec());
+    let read = move |disk: &Reading| {
+        let tree = disk.tree()?;
+        for (Order { deposit: Deposit { code, .. }, .. }, refusal) in
+            orders.iter().zip(&mut refusals)
+        {
+            if code.is_for(&deployment) && tree.find(&code.commitment, size)?.is_some() {
+                *refusal = None;
+            }
+        }
+        Ok(refusals)
+    };
+    node.disk.read(read).await.map_err(unavailable)
+}
+
+/// Whether `code` is funded, or could be.
+pub async fn check_code(node: &Node, code: DepositCode) -> Result<CodeState, Failure> {
+    let current = node.replica()?.current().await?;
+    if !code.is_for(&current.state.deployment) {
+        return Ok(CodeState::Unusable(DepositRefusal::OtherDeployment));
+    }
+    let read = move |disk: &Reading| {
+        current.state.code_state(&code.commitment, code.opened, &disk.tree()?)
+    };
+    node.disk.read(read).await.map_err(unavailable)
+}
