@@ -30,15 +30,15 @@ impl Payment {
     }
 }
 
-/// A hash of all payments, in order. A copy is checked against it, as the leaves are against the root.
+/// A hash of all payments. A copy is checked against it, as the leaves are against the root.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaymentsHash([u8; 32]);
 
 impl PaymentsHash {
-    /// Takes in the payment of the deposit at `index`.
+    /// Takes in the payment of the deposit at `index`. The order of the calls does not matter.
     pub fn add(&mut self, index: u64, payment: &Payment) {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        self.0 = hasher.update(&index.to_le_bytes()).update(&payment.0).finalize().into();
+        let hash = blake3::Hasher::new().update(&index.to_le_bytes()).update(&payment.0).finalize();
+        self.0.iter_mut().zip(hash.as_bytes()).for_each(|(sum, byte)| *sum ^= byte);
     }
 
     /// No deposit has named a payment.

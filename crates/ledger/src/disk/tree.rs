@@ -138,19 +138,25 @@ impl AppendLeaves for WriteTree<'_> {
         let index = index.map_err(io::Error::other)?;
         let position = u32::try_from(index).expect("the tree has 2^28 places");
         self.positions.insert(leaf.commitment.0.as_bytes(), position).map_err(fault)?;
-        match payment {
-            Some(payment) => {
-                payments.add(index, &payment);
-                self.payments.insert(index, &*encode(&payment)?).map_err(fault)?;
-            }
-            // A copy that failed its check may have left one here.
-            None => drop(self.payments.remove(index).map_err(fault)?),
-        }
+        // A copy that failed its check may have left one here.
+        self.payments.remove(index).map_err(fault)?;
+        payment.map_or(Ok(()), |payment| self.name_payment(payments, index, payment))?;
         Ok(index)
     }
 }
 
 impl WriteTree<'_> {
+    /// Records the payment of the deposit at `index`, which has none yet.
+    pub fn name_payment(
+        &mut self,
+        payments: &mut PaymentsHash,
+        index: u64,
+        payment: Payment,
+    ) -> io::Result<()> {
+        payments.add(index, &payment);
+        self.payments.insert(index, &*encode(&payment)?).map(drop).map_err(fault)
+    }
+
     /// Whatever lies beyond stays, since a snapshot on its way may already count on it.
     fn write(&mut self, level: usize, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (place, within) = locate(level, offset);
