@@ -25,6 +25,37 @@ instruction is then a constant-time look-up. That is why the table went back to 
 So the aim is met only in batches, and only with IFMA: 19 µs each for two, 10 for four, 5.6 for eight. Without IFMA it is about 37.
 [A later look](verifier-small-batches.md#signing) found little more to gain in small batches.
 
+## No signature leaves unchecked
+
+Nonces are deterministic and anyone can fetch a ticket again. So one miscomputed signature, set beside the right one, gives two
+equations in the key. No attack is needed: a flipped bit, a defective core or a rare carry bug in the IFMA code would do.
+
+| Option | Cost | Why not |
+|---|---|---|
+| Random nonces | None | Two tickets for one nullifier, against promise 4 |
+| Verify with the public key | Two scalar multiplications by the library and a hash, several times a signature | It is not even enough. A bit that flips in the nonce before `R` is computed gives a *valid* signature whose nonce differs by a known amount, which reveals the key. This was my first plan |
+| Check a batch with one random combination | The hash again | The same hole, and the hash is two thirds of the work anyway |
+| Sign twice and compare | Double | A lasting defect or a bug gives the same wrong answer twice, and another gateway gives the right one |
+| Check with the portable code | 38 µs | Five times the cost of a signature in a batch |
+| **Sign twice, on different numbers** | Double | Taken |
+
+The second pass has its own copy of the secret, the nonce's key, the tag and the round constants. It negates the nonce and the secret,
+so it reads other entries of the table and must find `-R`. For the hash it uses that `i^5 = i` where `i^2 = -1`: with the state and
+the round constants multiplied by `i`, Poseidon gives `i` times the hash, and no product has the operands that it had the first time.
+`-1` would have been simpler, but then `x^2 * x^2` is the same product in both passes. What the passes share is HMAC's code and the matrices.
+
+| µs for each signature, median, in turn on a shared Zen 5 | Before | Checked |
+|---|---|---|
+| Alone | 49 | 97 |
+| In a batch of 8 | 7.4 | 14.7 |
+| Without IFMA | 38 | 76 |
+
+That is about 3% of a busy call's 250 µs with IFMA, and 7% of its 550 without. A batch of four or fewer could do both passes in spare
+lanes, if round constants could differ by lane. That was not built, since batches are small only when the gateway has time to spare.
+
+The test gives the multiplier a lasting defect at each of the 2,900 products in turn, and no wrong signature comes out. On a
+difference the gateway stops. It keeps nothing, so a restart mends its memory, and a core that is defective should not hold the key.
+
 ## Constant time
 
 Under Valgrind's memcheck, with the seed left uninitialized so that all that depends on it is tracked, a release build of the

@@ -54,10 +54,12 @@ pub fn commitment<T: Linear>(sbox: &mut impl Sbox<T>, secret: T, ticket: T) -> T
     two(sbox, Tag::Commitment, secret, ticket)
 }
 
+#[inline(always)]
 pub fn leaf<T: Linear>(sbox: &mut impl Sbox<T>, commitment: T, amount: T) -> T {
     two(sbox, Tag::Leaf, commitment, amount)
 }
 
+#[inline(always)]
 pub fn node<T: Linear>(sbox: &mut impl Sbox<T>, children: [T; 4]) -> T {
     four(sbox, Tag::Node.word(), children)
 }

@@ -5,6 +5,7 @@
 
 mod field;
 pub mod hash;
+mod lanes;
 pub mod poseidon;
 pub mod schnorr;
 mod secret;

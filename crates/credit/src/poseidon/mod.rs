@@ -103,6 +103,27 @@ impl<const WIDTH: usize> Poseidon<WIDTH> {
         }
     }
 
+    /// The permutation that takes `turn * x` to `turn * self(x)`, for a fourth root of unity `turn`.
+    /// The matrices are linear and `turn^5 = turn`, so only the added constants change.
+    pub(crate) fn turned(&self, turn: Scalar) -> Self {
+        let turned = |constants: &[Scalar; WIDTH]| constants.map(|constant| constant * turn);
+        let full = |round: &FullRound<WIDTH>| FullRound {
+            constants: turned(&round.constants),
+            matrix: round.matrix,
+        };
+        let partial = |round: &PartialRound<WIDTH>| PartialRound {
+            constant: round.constant * turn,
+            ..*round
+        };
+        Self {
+            first_constants: turned(&self.first_constants),
+            opening: self.opening.each_ref().map(full),
+            partial: self.partial.iter().map(partial).collect(),
+            overdue: turned(&self.overdue),
+            closing: self.closing.each_ref().map(full),
+        }
+    }
+
     /// Written with plain loops and inlined, so that all of it takes on its caller's instruction set.
     #[inline(always)]
     pub fn permute<T: Linear>(&self, sbox: &mut impl Sbox<T>, mut state: [T; WIDTH]) -> [T; WIDTH] {

@@ -1,23 +1,21 @@
 //! The two costly steps of signing, done for as many signatures at once as the processor has lanes.
 
-use std::array::from_fn;
-
 use blstrs::Scalar;
-use ff::BatchInvert;
 use quietmeter_curve::Engine;
 use quietmeter_curve::scalar::{ScalarLanes, ScalarWork};
 
 use super::generator;
 use super::table::Table;
-use crate::hash;
-use crate::poseidon::Native;
+use crate::lanes::{for_lane, in_lanes};
+use crate::poseidon::{Native, Poseidon};
 
 /// Hides which kind of lanes is in use.
 pub trait Steps: Send + Sync {
-    /// The `u` coordinate of the generator times each nonce, with one inversion for all.
-    fn nonce_points(&self, nonces: &[[u8; 32]]) -> Vec<Scalar>;
+    /// The generator times each nonce, as the `(u, z)` whose quotient is its `u` coordinate.
+    fn nonce_points(&self, nonces: &[[u8; 32]]) -> (Vec<Scalar>, Vec<Scalar>);
 
-    fn hashes(&self, key_tag: Scalar, points: &[Scalar], messages: &[[Scalar; 3]]) -> Vec<Scalar>;
+    /// Word 1 of the permutation of each state.
+    fn hashes(&self, poseidon: &Poseidon<5>, states: &[[Scalar; 5]]) -> Vec<Scalar>;
 }
 
 pub fn steps(engine: Engine) -> Box<dyn Steps> {
@@ -34,13 +32,8 @@ pub fn steps(engine: Engine) -> Box<dyn Steps> {
     engine.on_scalar_lanes(Build)
 }
 
-/// Spare lanes repeat the last item, and their results are dropped.
-fn for_lane<T>(items: &[T], lane: usize) -> &T {
-    &items[lane.min(items.len() - 1)]
-}
-
 impl<L: ScalarLanes> Steps for Table<L> {
-    fn nonce_points(&self, nonces: &[[u8; 32]]) -> Vec<Scalar> {
+    fn nonce_points(&self, nonces: &[[u8; 32]]) -> (Vec<Scalar>, Vec<Scalar>) {
         let (mut points, mut scales) = (Vec::new(), Vec::new());
         for nonces in nonces.chunks(L::LANES) {
             let point = L::compiled(
@@ -50,32 +43,29 @@ impl<L: ScalarLanes> Steps for Table<L> {
             points.extend(point.u.lanes().take(nonces.len()));
             scales.extend(point.z.lanes().take(nonces.len()));
         }
-        scales.iter_mut().batch_invert();
-        points.iter().zip(scales).map(|(u, scale)| u * scale).collect()
+        (points, scales)
     }
 
-    fn hashes(&self, key_tag: Scalar, points: &[Scalar], messages: &[[Scalar; 3]]) -> Vec<Scalar> {
-        let mut hashes = Vec::new();
-        for (points, messages) in points.chunks(L::LANES).zip(messages.chunks(L::LANES)) {
-            let point = L::from_fn(|lane| *for_lane(points, lane));
-            let message = from_fn(|word| L::from_fn(|lane| for_lane(messages, lane)[word]));
-            let hash = L::compiled(
-                #[inline(always)]
-                || hash::challenge(&mut Native, key_tag, point, message),
-            );
-            hashes.extend(hash.lanes().take(points.len()));
-        }
-        hashes
+    fn hashes(&self, poseidon: &Poseidon<5>, states: &[[Scalar; 5]]) -> Vec<Scalar> {
+        in_lanes(
+            states,
+            #[inline(always)]
+            |state: [L; 5]| poseidon.permute(&mut Native, state)[1],
+        )
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::array::from_fn;
+
+    use ff::Field;
     use jubjub::{AffinePoint, Fr};
 
     use super::*;
-    use crate::random_scalar;
+    use crate::poseidon::WIDTH_5;
     use crate::schnorr::coordinate;
+    use crate::{hash, random_scalar};
 
     #[test]
     fn nonce_points_agree_with_the_librarys_multiplication() {
@@ -90,20 +80,21 @@ mod tests {
             .collect();
         let nonces: Vec<_> = scalars.iter().map(Fr::to_bytes).collect();
         for engine in Engine::available() {
-            assert_eq!(steps(engine).nonce_points(&nonces), expected, "{engine:?}");
+            let (points, scales) = steps(engine).nonce_points(&nonces);
+            let divided = points.iter().zip(scales).map(|(u, z)| u * z.invert().unwrap());
+            assert_eq!(divided.collect::<Vec<_>>(), expected, "{engine:?}");
         }
     }
 
     #[test]
     fn hashes_in_lanes_agree_with_single_ones() {
-        let tag = random_scalar();
-        let points: Vec<_> = (0..301).map(|_| random_scalar()).collect();
-        let messages: Vec<_> = points.iter().map(|_| from_fn(|_| random_scalar())).collect();
-        let single =
-            |(point, message): (&_, &_)| hash::challenge(&mut Native, tag, *point, *message);
-        let expected: Vec<_> = points.iter().zip(&messages).map(single).collect();
+        let states: Vec<[_; 5]> = (0..301).map(|_| from_fn(|_| random_scalar())).collect();
+        let single = |&[tag, point, nullifier, state, terms]: &[Scalar; 5]| {
+            hash::challenge(&mut Native, tag, point, [nullifier, state, terms])
+        };
+        let expected: Vec<_> = states.iter().map(single).collect();
         for engine in Engine::available() {
-            assert_eq!(steps(engine).hashes(tag, &points, &messages), expected, "{engine:?}");
+            assert_eq!(steps(engine).hashes(&WIDTH_5, &states), expected, "{engine:?}");
         }
     }
 }

@@ -5,11 +5,13 @@
 //! ever parsed from a signature, so none of small order can enter.
 
 mod batch;
+mod check;
 mod table;
 
 use std::sync::LazyLock;
 
 use blstrs::Scalar;
+use ff::BatchInvert;
 use group::Group;
 use hmac::{Hmac, KeyInit, Mac};
 use jubjub::{AffinePoint, ExtendedPoint, Fq, Fr, SubgroupPoint};
@@ -19,7 +21,8 @@ use sha2::Sha512;
 use zeroize::Zeroizing;
 
 use self::batch::Steps;
-use crate::poseidon::Native;
+use self::check::Check;
+use crate::poseidon::{Native, WIDTH_5};
 use crate::{hash, pack, to_scalar};
 
 pub const CHALLENGE_BITS: usize = 128;
@@ -40,8 +43,9 @@ pub fn coordinate(value: Fq) -> Scalar {
 #[derive(Clone)]
 pub struct RefundKey {
     secret: Zeroizing<Fr>,
-    nonce_mac: Hmac<Sha512>,
+    nonces: Nonces,
     public: RefundPublicKey,
+    check: Check,
 }
 
 impl RefundKey {
@@ -49,7 +53,8 @@ impl RefundKey {
         let seeded = Hmac::<Sha512>::new_from_slice(seed).expect("HMAC takes a key of any length");
         let secret = reduce(seeded.clone().chain_update(b"quietmeter refund key"));
         let public = RefundPublicKey::new((generator() * *secret).into());
-        Self { secret, nonce_mac: seeded.chain_update(b"quietmeter refund nonce"), public }
+        let nonces = Nonces(seeded.chain_update(b"quietmeter refund nonce"));
+        Self { check: Check::new(&secret, &nonces, &public), secret, nonces, public }
     }
 
     pub fn public(&self) -> [u8; 32] {
@@ -65,12 +70,39 @@ impl RefundKey {
     }
 
     /// The same tickets as [`Self::sign`] gives. With IFMA, eight cost little more than one.
+    ///
+    /// # Panics
+    /// If the machine has miscomputed a signature, which would reveal the key if it were returned.
     pub fn sign_batch(&self, deployment: &DeploymentId, refunds: &[Refund]) -> Vec<RefundTicket> {
-        let nonces: Vec<_> = refunds.iter().map(|refund| self.nonce(deployment, refund)).collect();
+        self.sign_checked(&**STEPS, deployment, refunds).expect(
+            "a refund signature came out wrong and was withheld: test this machine's memory and CPU",
+        )
+    }
+
+    fn sign_checked(
+        &self,
+        steps: &dyn Steps,
+        deployment: &DeploymentId,
+        refunds: &[Refund],
+    ) -> Option<Vec<RefundTicket>> {
+        let tickets = self.sign_unchecked(steps, deployment, refunds);
+        self.check.passes(steps, deployment, &tickets).then_some(tickets)
+    }
+
+    fn sign_unchecked(
+        &self,
+        steps: &dyn Steps,
+        deployment: &DeploymentId,
+        refunds: &[Refund],
+    ) -> Vec<RefundTicket> {
+        let nonces: Vec<_> = refunds.iter().map(|r| self.nonces.of(deployment, r)).collect();
         let digits = Zeroizing::new(nonces.iter().map(|k| k.to_bytes()).collect::<Vec<_>>());
-        let points = STEPS.nonce_points(&digits);
-        let messages: Vec<_> = refunds.iter().map(message).collect();
-        let hashes = STEPS.hashes(self.public.tag, &points, &messages);
+        let (mut points, mut scales) = steps.nonce_points(&digits);
+        scales.iter_mut().batch_invert();
+        points.iter_mut().zip(scales).for_each(|(u, scale)| *u *= scale);
+        let state = |(point, refund): (&Scalar, _)| hashed(self.public.tag, *point, refund);
+        let states: Vec<_> = points.iter().zip(refunds).map(state).collect();
+        let hashes = steps.hashes(&WIDTH_5, &states);
         let ticket = |i: usize| {
             let response = *nonces[i] + challenge(hashes[i]) * *self.secret;
             let mut signature = [0; 64];
@@ -80,11 +112,23 @@ impl RefundKey {
         };
         (0..refunds.len()).map(ticket).collect()
     }
+}
 
+/// Derives each signature's nonce from the key's seed.
+#[derive(Clone)]
+struct Nonces(Hmac<Sha512>);
+
+impl Nonces {
     /// Covers everything that the challenge does: one nonce under two challenges reveals the key.
-    fn nonce(&self, deployment: &DeploymentId, refund: &Refund) -> Zeroizing<Fr> {
-        reduce(self.nonce_mac.clone().chain_update(deployment.0).chain_update(refund.to_bytes()))
+    fn of(&self, deployment: &DeploymentId, refund: &Refund) -> Zeroizing<Fr> {
+        reduce(self.0.clone().chain_update(deployment.0).chain_update(refund.to_bytes()))
     }
+}
+
+/// The state that [`hash::challenge`] permutes.
+fn hashed(key_tag: Scalar, nonce_u: Scalar, refund: &Refund) -> [Scalar; 5] {
+    let [nullifier, state, terms] = message(refund);
+    [key_tag, nonce_u, nullifier, state, terms]
 }
 
 /// All 512 bits are reduced, since even a slight bias in nonces leaks the key.
