@@ -24,3 +24,23 @@ tile would then make a wallet pass its own deposit and never look back. So a sca
 Stopping at the wallet's own leaf would point it out, and never stopping is unbounded, so a scan stops at a multiple of 65,536.
 At first it stopped before checking what it had read, which [a later review](review-circuit-and-wallet.md) showed to leak.
 What a scan does reveal is when the code was made, which billing may also know. Only an anonymous connection hides that link.
+
+## A mirror at every gateway
+
+Gateways used to fetch a tile when a wallet asked for it. With the ledger down they still showed the newest head, and a wallet
+could not get the tiles to prove under it. A relay cannot fetch on demand at all, since a miss would mark the wallet that caused it.
+
+| Option | Why not |
+|---|---|
+| Keep only the edge tiles of the 64 roots | A wallet also reads the tiles that were unfinished when it last looked, which may be any |
+| Rebuild the tree from the left, as the ledger does | Nothing can be served until all is hashed, and memory has no bound |
+| **Check from the top down** | Taken |
+
+The edge tiles are checked together against the signed root, and each full tile against its entry in the tile above. So the newest come first,
+and the oldest can be left out. Only the widest copy of a tile is held, since every narrower name is a prefix of it. Two million
+deposits take 80 MB. Hashing tiles in lanes was added for this, and speeds up a wallet's scan too.
+
+A head is shown to wallets only once its tiles are held. Otherwise a ledger that died between the two would strand every wallet.
+
+A frozen ledger node cost a tile the whole of a 3 s attempt. Now the next node is asked too after 300 ms, and heads are watched on all
+nodes at once. The shard map is still watched on one, since hundreds of nodes follow it and nothing promises its speed.

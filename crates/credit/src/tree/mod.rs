@@ -2,11 +2,14 @@
 //!
 //! The ledger appends through a [`Frontier`] and stores what that emits in [`TILE_LEVELS`]
 //! append-only logs. Every tile is a byte range of one log ([`TileId::byte_range`]). A wallet follows
-//! the tree with a [`Tracker`], and gets a [`Path`] to any root that it has passed.
+//! the tree with a [`Tracker`], and gets a [`Path`] to any root that it has passed. Whoever serves tiles
+//! to wallets keeps them in a [`Mirror`].
 
 mod branch;
 mod frontier;
 mod memory;
+mod mirror;
+mod rows;
 mod tile;
 mod tracker;
 
@@ -17,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::branch::Path;
 pub use self::frontier::Frontier;
 pub use self::memory::MemoryTree;
+pub use self::mirror::{Checked, Errand, Mirror};
 pub use self::tile::{TILE_LEVELS, TILE_WIDTH, TileId, Tiles};
 pub use self::tracker::{Progress, Tracker, Update};
 use crate::poseidon::Native;

@@ -9,7 +9,7 @@ use blstrs::Scalar;
 use quietmeter_protocol::{Commitment, Element, Money};
 use serde::{Deserialize, Serialize};
 
-use super::{ARITY, CAPACITY, DEPTH, Leaf, TreeError, ancestor, parent};
+use super::{ARITY, CAPACITY, DEPTH, Leaf, TreeError, ancestor, rows};
 
 /// How many heights of the tree one tile spans.
 pub(super) const TILE_HEIGHT: usize = 4;
@@ -50,6 +50,16 @@ impl TileId {
 
     pub fn level(&self) -> usize {
         self.level
+    }
+
+    /// Its place among the tiles of its level.
+    pub(super) fn index(&self) -> u64 {
+        self.index
+    }
+
+    /// The tile at this place once it is full.
+    pub(super) fn full(level: usize, index: u64) -> Self {
+        Self { level, index, width: TILE_WIDTH }
     }
 
     /// The least number of leaves with which this tile exists.
@@ -96,7 +106,7 @@ impl TileId {
     /// Every finished node that the tile spans, in order of height and then of position.
     pub(super) fn nodes(self, tiles: &Tiles) -> Result<Vec<Node>, TreeError> {
         let mut row = match self.level {
-            0 => self.leaves(tiles)?.iter().map(Leaf::hash).collect(),
+            0 => rows::leaves(&self.leaves(tiles)?),
             _ => self.decode(tiles, |bytes| Scalar::from_bytes_le(bytes).into_option())?,
         };
         let mut nodes = Vec::new();
@@ -108,7 +118,7 @@ impl TileId {
                 position,
                 hash,
             }));
-            row = row.as_chunks().0.iter().copied().map(parent).collect();
+            row = rows::parents(&row);
         }
         Ok(nodes)
     }

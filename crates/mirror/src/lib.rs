@@ -1,0 +1,173 @@
+//! Keeps a checked copy of the deposit tree's tiles current, for gateways and relays.
+//!
+//! It fetches when a head arrives and never because somebody asked for a tile. It has no socket:
+//! its owner says how a tile is fetched. The rules are in [`Mirror`], and this is their runtime.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use parking_lot::RwLock;
+use quietmeter_credit::tree::{Errand, Mirror, TILE_WIDTH, TileId, TreeError};
+use quietmeter_protocol::Head;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+/// The newest deposits that are held, at 40 bytes each: 336 MB once the tree has as many.
+pub const KEPT_DEPOSITS: u64 = 1 << 23;
+/// A head is held back for at most this many of the tiles before its edge, so that a rush of
+/// deposits does not delay it. The rest follow with the older ones.
+const NEW_TILES: usize = 64;
+/// Older tiles that are fetched at once.
+const OLD_TILES: usize = 32;
+const RETRY: Duration = Duration::from_millis(100);
+
+/// Where tiles come from. Nothing that it returns is trusted.
+pub trait Source: Send + Sync + 'static {
+    /// Must give up within a few seconds, and should try elsewhere after a failure.
+    fn fetch(&self, id: TileId) -> impl Future<Output = Result<Bytes, String>> + Send;
+}
+
+/// The tiles, and the newest `Heads` that they are complete for. Dropping it ends the fetching.
+pub struct Following<Heads> {
+    mirror: Arc<RwLock<Mirror>>,
+    covered: watch::Receiver<Option<Heads>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl<Heads: Clone + Send + Sync + 'static> Following<Heads> {
+    /// Follows the `newest` of each value of `heads`, whose signatures the caller has checked.
+    pub fn start(
+        heads: watch::Receiver<Heads>,
+        newest: fn(&Heads) -> Head,
+        source: impl Source,
+    ) -> Self {
+        let mirror = Arc::new(RwLock::new(Mirror::new(KEPT_DEPOSITS)));
+        let (announce, covered) = watch::channel(None);
+        let (fetcher, moved) = (Fetcher { mirror: mirror.clone(), source }, covered.clone());
+        let task = tokio::spawn(async move {
+            tokio::join!(fetcher.follow(heads, newest, announce), fetcher.fill_in(moved));
+        });
+        Self { mirror, covered, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// The heads to show to wallets, or `None` before the first. They trail the newest by a fetch,
+    /// so that a source which dies leaves no wallet with a root whose tiles nobody has.
+    pub fn covered(&self) -> watch::Receiver<Option<Heads>> {
+        self.covered.clone()
+    }
+
+    /// `None` for a tile that no head so far has, that is not fetched yet, or that is too old.
+    pub fn tile(&self, id: TileId) -> Option<Bytes> {
+        self.mirror.read().tile(id)
+    }
+
+    /// Whether it holds every tile of the covered heads that it has room for.
+    pub fn is_complete(&self) -> bool {
+        self.covered.borrow().is_some() && self.mirror.read().gaps(0, 1).is_none()
+    }
+}
+
+struct Fetcher<S> {
+    mirror: Arc<RwLock<Mirror>>,
+    source: S,
+}
+
+enum Failure {
+    Fetch(String),
+    Check(TreeError),
+}
+
+impl<S: Source> Fetcher<S> {
+    async fn follow<Heads: Clone>(
+        &self,
+        mut heads: watch::Receiver<Heads>,
+        newest: fn(&Heads) -> Head,
+        announce: watch::Sender<Option<Heads>>,
+    ) {
+        let (mut trouble, mut covered_size) = (Trouble::default(), 0);
+        loop {
+            let latest = heads.borrow_and_update().clone();
+            let head = newest(&latest);
+            if trouble.outlast(self.cover(&head, covered_size).await).await {
+                covered_size = head.size;
+                announce.send_replace(Some(latest));
+                if heads.changed().await.is_err() {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Gets what takes a wallet from a tree of `known` deposits to `head`.
+    async fn cover(&self, head: &Head, known: u64) -> Result<(), Failure> {
+        let from = known.max(head.size.saturating_sub(NEW_TILES as u64 * TILE_WIDTH));
+        loop {
+            let edge = self.mirror.read().edge(head);
+            let Some(errand) = edge else {
+                let gaps = self.mirror.read().gaps(from, NEW_TILES);
+                let Some(errand) = gaps else { return Ok(()) };
+                self.run(errand).await?;
+                continue;
+            };
+            match self.run(errand).await {
+                Err(Failure::Check(_)) => {
+                    let errand = self.mirror.read().whole_edge(head);
+                    self.run(errand).await?;
+                }
+                outcome => outcome?,
+            }
+        }
+    }
+
+    /// Fetches the older tiles, beside [`Self::follow`] so that no head waits for them.
+    async fn fill_in<Heads>(&self, mut moved: watch::Receiver<Heads>) {
+        let mut trouble = Trouble::default();
+        while moved.changed().await.is_ok() {
+            while let Some(errand) = self.old_gaps() {
+                trouble.outlast(self.run(errand).await).await;
+            }
+        }
+    }
+
+    fn old_gaps(&self) -> Option<Errand> {
+        self.mirror.read().gaps(0, OLD_TILES)
+    }
+
+    async fn run(&self, errand: Errand) -> Result<(), Failure> {
+        let one = async |id: TileId| self.source.fetch(id).await.map(|tile| (id, tile.to_vec()));
+        let fetches: Vec<_> = errand.tiles().iter().copied().map(one).collect();
+        let tiles = try_join_all(fetches).await.map_err(Failure::Fetch)?.into_iter().collect();
+        let checked = tokio::task::spawn_blocking(|| errand.check(tiles)).await;
+        let checked = checked.map_err(|stopping| Failure::Fetch(stopping.to_string()))?;
+        self.mirror.write().keep(checked.map_err(Failure::Check)?);
+        Ok(())
+    }
+}
+
+/// Logs the first of a run of failures, and paces the tries that follow.
+#[derive(Default)]
+struct Trouble {
+    failures: u32,
+}
+
+impl Trouble {
+    /// Whether `outcome` is a success. If not, this returns when it is time to try again.
+    async fn outlast(&mut self, outcome: Result<(), Failure>) -> bool {
+        let cause = match outcome {
+            Ok(()) => {
+                self.failures = 0;
+                return true;
+            }
+            Err(Failure::Fetch(cause)) => cause,
+            Err(Failure::Check(flaw)) => flaw.to_string(),
+        };
+        if self.failures == 0 {
+            tracing::warn!(cause, "cannot copy the deposit tree's tiles");
+        }
+        self.failures = (self.failures + 1).min(10);
+        tokio::time::sleep(RETRY * self.failures).await;
+        false
+    }
+}
