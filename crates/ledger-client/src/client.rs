@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use quietmeter_protocol::{DepositCode, Head};
 use quietmeter_shardmap::{Command, Topology, Version};
 use quietmeter_transport::{Backoff, Client, Credentials, Endpoint, Role};
@@ -15,6 +15,9 @@ use tokio::time::Instant;
 use crate::limits::{ATTEMPT, BATCH, FIRST_RETRY, LAST_RETRY, MEMBERSHIP_ATTEMPT, PATIENCE};
 use crate::message::{Answer, Failure, PROTOCOL, Request, Response};
 use crate::{CodeState, Deposit, DepositRefusal, Phase, Receipt, Status, Totals};
+
+/// How long one node has to give a tile before the next is asked too.
+const HEAD_START: Duration = Duration::from_millis(300);
 
 /// A ledger node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -160,7 +163,8 @@ impl LedgerClient {
 
     /// The tile with this name, or `None` if no published root covers it. Tiles never change.
     pub async fn tile(&self, name: &str) -> Result<Option<Bytes>, Error> {
-        expect!(self.call(&Request::Tile(name.to_owned())).await?, Answer::Tile(tile) => tile)
+        let answer = self.call_any(&Request::Tile(name.to_owned()), ATTEMPT, HEAD_START).await?;
+        expect!(answer, Answer::Tile(tile) => tile)
     }
 
     /// Makes a running, caught-up node a voting member of the ledger. Operator only.
@@ -210,6 +214,25 @@ impl LedgerClient {
             }
             backoff.wait().await;
         }
+    }
+
+    /// The first answer of any node, for a read that must not wait for a frozen one. Each node is
+    /// asked `stagger` after the one before.
+    pub(crate) async fn call_any(
+        &self,
+        request: &Request,
+        limit: Duration,
+        stagger: Duration,
+    ) -> Result<Answer, Error> {
+        let turn = self.turn.load(Ordering::Relaxed);
+        let ask = |place: usize| async move {
+            let node = &self.nodes[(turn + place) % self.nodes.len()];
+            if place > 0 {
+                tokio::time::sleep(stagger * place as u32).await;
+            }
+            self.only(&node.endpoint().name)?.call_within(request, limit).await
+        };
+        Ok(select_ok((0..self.nodes.len()).map(|place| Box::pin(ask(place)))).await?.0)
     }
 
     fn only(&self, name: &str) -> Result<Self, Error> {

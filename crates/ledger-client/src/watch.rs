@@ -4,6 +4,7 @@
 //! a node that is cut off. After that a copy only moves forwards, and stays put during an outage.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quietmeter_protocol::{Deployment, Head, Height, ROOT_WINDOW, Root, SignedHead};
 use quietmeter_shardmap::ShardMap;
@@ -102,7 +103,14 @@ impl LedgerClient {
         let limit = if known.is_some() { WATCH_ATTEMPT } else { ATTEMPT };
         let mut warned = false;
         loop {
-            let news = match self.call_within(&ask(known), limit).await {
+            let answer = match ask(known) {
+                // Every node is watched at once, so one that freezes hides no root (promise 3).
+                heads @ Request::WatchHeads(Some(_)) => {
+                    self.call_any(&heads, limit, Duration::ZERO).await
+                }
+                request => self.call_within(&request, limit).await,
+            };
+            let news = match answer {
                 Ok(Answer::Done) => continue,
                 answer => answer.and_then(|answer| update(known, answer)),
             };
