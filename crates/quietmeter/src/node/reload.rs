@@ -1,7 +1,8 @@
 //! Following the files of a bundle that may change under a running node.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 
@@ -18,7 +19,7 @@ pub fn follow(
         let mut seen = None;
         loop {
             // Taken before the files are read, so a change in between is noticed next time.
-            let stamps: Vec<Option<(SystemTime, u64)>> = paths.iter().map(stamp).collect();
+            let stamps: Vec<_> = paths.iter().map(stamp).collect();
             if seen.as_ref() != Some(&stamps) {
                 let outcome = apply();
                 failed.set(u8::from(outcome.is_err()));
@@ -33,7 +34,37 @@ pub fn follow(
     });
 }
 
-fn stamp(path: &PathBuf) -> Option<(SystemTime, u64)> {
-    let metadata = std::fs::metadata(path).ok()?;
-    Some((metadata.modified().ok()?, metadata.len()))
+/// A hash of the contents. A date and a length say nothing, since images give all files one date.
+fn stamp(path: &PathBuf) -> Option<u64> {
+    let contents = std::fs::read(path).ok()?;
+    Some(BuildHasherDefault::<DefaultHasher>::default().hash_one(contents))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_file_with_the_same_length_and_date_is_loaded() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("prices.toml");
+        let write = |text| {
+            fs::write(&path, text)?;
+            File::open(&path)?.set_modified(std::time::UNIX_EPOCH)
+        };
+        write("fee = 1")?;
+        let (source, (loaded, loads)) = (path.clone(), std::sync::mpsc::channel());
+        follow(
+            "prices",
+            vec![path.clone()],
+            move || Ok(loaded.send(fs::read_to_string(&source)?)?),
+        );
+        tokio::time::sleep(3 * PERIOD).await;
+        write("fee = 2")?;
+        tokio::time::sleep(3 * PERIOD).await;
+        assert_eq!(loads.try_iter().collect::<Vec<_>>(), ["fee = 1", "fee = 2"]);
+        Ok(())
+    }
 }
