@@ -83,7 +83,10 @@ fn nginx_http(region: &str, gateways: &[&Node]) -> String {
          # The 25th character of a spend is its sector. A caller asks for a detour when that\n\
          # sector's gateway has let it down, which nginx cannot see if the gateway is frozen.\n\
          map \"$http_quietmeter_detour:$http_authorization\" $quietmeter_upstream {{\n\
-         {choices}    default quietmeter_any;\n}}\n{upstreams}"
+         {choices}    default quietmeter_any;\n}}\n\n\
+         # The spends that nginx would otherwise send a second time.\n\
+         map \"$request_method:$http_authorization\" $quietmeter_once {{\n    \
+         \"~^(POST|PATCH):\" 0;\n    \"~*^[^:]+:quietmeter \" 1;\n    default 0;\n}}\n{upstreams}"
     )
 }
 

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures_util::future::try_join_all;
 use quietmeter::local::{Shape, Signal};
 use quietmeter_protocol::Sector;
-use quietmeter_protocol::api::{Code, HEADS_PATH};
+use quietmeter_protocol::api::Code;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
@@ -102,7 +102,7 @@ impl Nginx {
             (command.kill_on_drop(true).spawn()?, format!("http://127.0.0.1:{port}"));
         eventually("nginx listens", async || {
             ensure!(process.try_wait()?.is_none(), "nginx has stopped");
-            Ok(fetch::get(&format!("{url}{HEADS_PATH}")).await.ok())
+            Ok(tokio::net::TcpStream::connect(("127.0.0.1", port)).await.ok())
         })
         .await?;
         // From here on, a request or an answer that nginx tries to put on disk fails.
@@ -172,6 +172,25 @@ async fn nginx_routes_by_sector_and_changes_nothing_but_who_is_calling() -> Resu
     assert!(heard.contains(&token) && !heard.contains("127.0.0") && !heard.contains("trailers"));
     assert_eq!(reply.status(), 502, "only the caller may repeat a spend that has been sent");
     nginx.assert_no_logs();
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs nginx: tests/outside/nginx/run"]
+async fn nginx_sends_no_spend_twice_whatever_its_method() -> Result<()> {
+    let mut testbed = one_region().await;
+    testbed.process("gateway-0").kill();
+    let dying = TcpListener::bind(testbed.process("gateway-0").node.address.to_string()).await?;
+    let dying = async || anyhow::Ok(dying.accept().await?.0.read(&mut [0; 4096]).await?);
+    for method in ["GET", "HEAD", "PUT", "DELETE", "OPTIONS", "PATCH", "POST"] {
+        // A new one, which has yet to mark the gateway as failed.
+        _ = fs::remove_dir_all(testbed.scratch("nginx"));
+        let nginx = Nginx::start(&testbed).await?;
+        let request = http::Request::builder().method(method).uri(format!("{}/echo", nginx.url));
+        let request = request.header("authorization", token(Sector::all().next().unwrap()));
+        let (reply, _) = tokio::try_join!(fetch::send(request.body(Bytes::new())?), dying())?;
+        assert_eq!(reply.status(), 502, "{method} reached a second gateway");
+    }
     Ok(())
 }
 
