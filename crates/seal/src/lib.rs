@@ -1,0 +1,35 @@
+//! Sealed calls: requests and replies that a relay can carry and cannot read.
+//!
+//! A message is binary HTTP (RFC 9292) inside chunked Oblivious HTTP (RFC 9458 and
+//! draft-ietf-ohai-chunked-ohttp), under HPKE with X-Wing, HKDF-SHA256 and AES-128-GCM. No clock or
+//! socket is involved here. `docs/protocol.md` has the formats.
+//!
+//! | Side | Sends with | Receives with |
+//! |---|---|---|
+//! | Wallet | [`SealingKey::seal`] | [`ReplyReader`] |
+//! | Gateway | [`ReplyWriter`] | [`OpeningKey::open`] |
+
+mod binary;
+mod chunks;
+mod hpke;
+mod key;
+mod padding;
+mod reply;
+mod request;
+mod xwing;
+
+pub use binary::Field;
+pub use key::{KeySecret, OpeningKey, SealingKey, key_period, verify_prices};
+pub use reply::{Part, ReplyReader, ReplyWriter};
+pub use request::{Request, key_id, sealed_limit};
+
+/// Why a sealed message cannot be read. It never quotes the message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("it was sealed to another key, or altered on the way")]
+    Altered,
+    #[error("it ends too soon")]
+    Truncated,
+    #[error("{0}")]
+    Malformed(&'static str),
+}
