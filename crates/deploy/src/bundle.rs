@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quietmeter_credit::RefundKey;
 use quietmeter_ledger_client::Peer;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, DeploymentId, HeadKey};
+use quietmeter_protocol::{Deployment, DeploymentId, HeadKey, RelayList};
 use quietmeter_transport::{Credentials, Role};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 use crate::cluster::with_spare;
 use crate::custody::{Estate, Survey};
 use crate::keys::{self, DEPLOYMENT, PROVING_KEY};
+use crate::relays::RELAYS;
 use crate::{CredentialFiles, Deposits, Node, NodeRole, Secret, Seed, Tls, Topology, field, files};
 
 const SETTINGS: &str = "node.toml";
@@ -31,7 +32,7 @@ const TLS_KEY: &str = "tls.key";
 /// Every file that some bundle holds, but for its settings.
 fn contents() -> impl Iterator<Item = &'static str> {
     let keys = [Secret::Refund.file(), Secret::Head.file(), BACKEND_KEY, TLS_KEY];
-    let public = [DEPLOYMENT, PROVING_KEY, PRICES, BACKEND_CA, TLS_CHAIN];
+    let public = [DEPLOYMENT, PROVING_KEY, PRICES, RELAYS, BACKEND_CA, TLS_CHAIN];
     keys.into_iter().chain(CredentialFiles::NAMES).chain(public)
 }
 
@@ -57,6 +58,7 @@ pub struct NodeSettings {
     pub ledger: Vec<Peer>,
 }
 
+#[derive(Clone)]
 pub struct Bundle {
     directory: PathBuf,
     pub settings: NodeSettings,
@@ -68,6 +70,7 @@ impl Bundle {
     pub(crate) fn write(
         survey: &Survey,
         estate: &Estate,
+        relays: &[u8],
         directory: &Path,
         topology: &Topology,
         node: &Node,
@@ -92,6 +95,9 @@ impl Bundle {
         if let Some(role) = certified(node.role) {
             CredentialFiles::at(directory).issue(estate, &node.name, role)?;
             put(&serde_json::to_vec_pretty(&estate.deployment)?, DEPLOYMENT)?;
+        }
+        if node.role == NodeRole::Gateway {
+            put(relays, RELAYS)?;
         }
         let mut copy = |from: &Path, name| put(&files::read(from)?, name);
 
@@ -204,6 +210,20 @@ impl Bundle {
 
     pub fn prices(&self) -> Result<PriceTable> {
         read_prices(&self.prices_path())
+    }
+
+    pub fn relays_path(&self) -> PathBuf {
+        self.directory.join(RELAYS)
+    }
+
+    /// The signed list of relays, checked. A bundle from 0.2.0 has none.
+    pub fn relays(&self) -> Result<Option<Vec<u8>>> {
+        if !self.relays_path().exists() {
+            return Ok(None);
+        }
+        let (list, deployment) = (files::read(&self.relays_path())?, self.deployment()?);
+        let is_right = RelayList::verify(&list, &deployment.id(), &deployment.head_key).is_ok();
+        self.own(RELAYS, is_right.then_some(Some(list)))
     }
 
     pub fn backend_key(&self) -> Result<Option<String>> {

@@ -12,7 +12,7 @@ use quietmeter_transport::{Credentials, Role};
 use crate::custody::{self, Estate, FOUNDED, OWNER, Survey};
 use crate::keys::{self, AUTHORITY, DEPLOYMENT, SECRETS};
 use crate::record::{self, Founding, Owner};
-use crate::{Bundle, CredentialFiles, NodeRole, Topology, bundle, files, routing};
+use crate::{Bundle, CredentialFiles, NodeRole, Topology, bundle, files, relays, routing};
 
 pub(crate) const NODES: &str = "nodes";
 const TOPOLOGY: &str = "topology.toml";
@@ -71,8 +71,9 @@ impl Cluster {
             let files = CredentialFiles::at(&directory.join(role.as_str()));
             files.issue(&estate, role.as_str(), role)?;
         }
+        let relays = relays::sign(directory, &topology, &estate.deployment, &estate.head_key)?;
         for node in &topology.nodes {
-            Bundle::write(&survey, &estate, &nodes.join(&*node.name), &topology, node)?;
+            Bundle::write(&survey, &estate, &relays, &nodes.join(&*node.name), &topology, node)?;
         }
         Bundle::remove_retired(&nodes, &topology)?;
         let mut cluster = Self::open(directory)?;

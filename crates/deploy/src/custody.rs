@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
-use quietmeter_protocol::{Deployment, api};
+use quietmeter_protocol::{Deployment, HeadKey, api};
 use quietmeter_transport::{Authority, Role};
 use zeroize::Zeroizing;
 
@@ -119,6 +119,7 @@ pub(crate) struct Survey {
 pub(crate) struct Estate {
     pub deployment: Deployment,
     pub authority: Authority,
+    pub head_key: HeadKey,
     pub founding: Option<Founding>,
 }
 
@@ -205,14 +206,16 @@ impl Survey {
             Founding::parse(mark.text().as_bytes()).unwrap_or(unread)
         });
         let founding = marks.max_by_key(|mark| mark.replicas);
-        Ok(Estate { authority: authority.expect("it is not lost"), deployment, founding })
+        let seed = self.all(Kind::Secret(Secret::Head)).find_map(|it| keys::parse_seed(it.text()));
+        let (authority, seed) = authority.zip(seed).expect("neither is lost");
+        Ok(Estate { authority, head_key: HeadKey::from_seed(&seed), deployment, founding })
     }
 
     /// Gives each kind's homes a copy. `estate` is what [`Self::judge`] returned.
     ///
     /// Returns why `secrets/` could not be written, since it may be mounted read-only.
     pub(crate) fn fill(&self, estate: &Estate) -> Result<Option<anyhow::Error>> {
-        let Estate { deployment, authority, founding } = estate;
+        let Estate { deployment, authority, founding, .. } = estate;
         let authority = authority.certificate_pem().to_owned();
         let mut unwritten = None;
         for kind in Kind::ALL {

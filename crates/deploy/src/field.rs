@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::time::Duration;
 
-use quietmeter_protocol::{Epoch, Money};
+use quietmeter_protocol::{Epoch, Money, Relay};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// The name of a node or a region. It goes into certificates and paths, so it is one DNS label.
@@ -177,6 +177,25 @@ pub(crate) fn http_url<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::
         is_http,
         "the backend's URL starts with http:// or https://",
     )
+}
+
+/// Wallets refuse a path or a user name, which could single one of them out.
+pub(crate) fn relay_url<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    let is_origin = |url: &String| {
+        let Ok(uri) = url.parse::<http::Uri>() else { return false };
+        let (Some(scheme @ ("http" | "https")), Some(host)) = (uri.scheme_str(), uri.host()) else {
+            return false;
+        };
+        let port = uri.port_u16().map_or(String::new(), |port| format!(":{port}"));
+        *url == format!("{scheme}://{host}{port}") && Relay::is_plain(url)
+    };
+    let typed = String::deserialize(from)?.trim_end_matches('/').to_owned();
+    require(typed, is_origin, "a relay's URL is https:// and a host, with no path")
+}
+
+pub(crate) fn operator<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    let rule = format!("name who runs it, in one line of up to {} bytes", Relay::TEXT_BYTES);
+    require(String::deserialize(from)?, |name| Relay::is_plain(name), &rule)
 }
 
 /// Reserve tiers, typed in dollars.

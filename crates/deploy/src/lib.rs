@@ -11,6 +11,7 @@ mod field;
 pub mod files;
 mod keys;
 mod record;
+mod relays;
 mod routing;
 mod topology;
 
@@ -21,4 +22,6 @@ pub use deposits::Deposits;
 pub use field::{Address, Name, parse_duration};
 use keys::Secret;
 pub use keys::Seed;
-pub use topology::{Backend, Credit, Node, NodeRole, RoundTrip, Store, Tls, Topology};
+pub use topology::{
+    Backend, Credit, Node, NodeRole, OutsideRelay, RoundTrip, Store, Tls, Topology,
+};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use quietmeter_ledger_client::Peer;
-use quietmeter_protocol::{Epoch, Money};
+use quietmeter_protocol::{Epoch, Money, Relay, RelayList};
 use quietmeter_shardmap::NodeSpec;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ pub struct Topology {
     pub nodes: Vec<Node>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub round_trips: Vec<RoundTrip>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<OutsideRelay>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -204,6 +206,19 @@ pub struct RoundTrip {
     pub time: Duration,
 }
 
+/// A relay that runs without a bundle, and that wallets are told of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OutsideRelay {
+    #[serde(deserialize_with = "field::relay_url")]
+    pub url: String,
+    /// Who runs it.
+    #[serde(deserialize_with = "field::operator")]
+    pub operator: String,
+    #[serde(default)]
+    pub run_by_provider: bool,
+}
+
 /// A setting that is wrong only beside the others.
 enum Conflict {
     Node(usize, String),
@@ -262,6 +277,17 @@ impl Topology {
         self.with_role(NodeRole::Ledger).map(Node::peer).collect()
     }
 
+    /// The relays that wallets are told of.
+    pub fn listed_relays(&self) -> Vec<Relay> {
+        let outside = self.relays.iter().cloned();
+        let outside = outside.map(|OutsideRelay { url, operator, run_by_provider }| Relay {
+            url,
+            operator,
+            run_by_provider,
+        });
+        outside.collect()
+    }
+
     /// What the ledger places shards by.
     pub fn placement(&self) -> quietmeter_shardmap::Topology {
         let round_trips = self.round_trips.iter().map(|trip| quietmeter_shardmap::RoundTrip {
@@ -302,7 +328,12 @@ impl Topology {
         }
         let count = |role| self.with_role(role).count();
         let (stores, replicas) = (count(NodeRole::Store), self.store.replicas);
-        let cause = if count(NodeRole::Gateway) == 0 {
+        let (relays, mut urls) = (self.listed_relays(), HashSet::new());
+        let cause = if let Some(twice) = relays.iter().find(|relay| !urls.insert(&relay.url)) {
+            format!("the relay {} is listed twice", twice.url)
+        } else if relays.len() > RelayList::MOST {
+            format!("a cluster names at most {} relays", RelayList::MOST)
+        } else if count(NodeRole::Gateway) == 0 {
             "a cluster needs a gateway".into()
         // One more is a node that is about to replace another.
         } else if !(3..=6).contains(&count(NodeRole::Ledger)) {

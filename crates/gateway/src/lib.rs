@@ -44,6 +44,8 @@ pub struct Config {
     pub refund_key: RefundKey,
     /// A call keeps the prices that it was quoted at.
     pub prices: watch::Receiver<Arc<PriceTable>>,
+    /// The signed list of relays. A bundle from before there were relays has none.
+    pub relays: watch::Receiver<Option<Bytes>>,
     pub backend: Backend,
     pub credentials: Credentials,
     pub ledger: LedgerClient,
@@ -55,6 +57,7 @@ struct Gateway {
     deployment: Deployment,
     id: DeploymentId,
     prices: watch::Receiver<Arc<PriceTable>>,
+    relays: watch::Receiver<Option<Bytes>>,
     window: watch::Receiver<Arc<Window>>,
     backend: Backend,
     verifiers: call::Verifiers,
@@ -105,6 +108,7 @@ pub async fn run(
         deployment,
         id,
         prices: config.prices,
+        relays: config.relays,
         window,
         backend: config.backend,
         public,

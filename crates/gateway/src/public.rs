@@ -74,6 +74,7 @@ impl Public {
             api::DEPLOYMENT_PATH => (FRESH_JSON, self.deployment.clone()),
             api::PROVING_KEY_PATH => (FRESH_BYTES, self.proving_key.clone()),
             api::PRICES_PATH => (FRESH_JSON, gateway.prices.borrow().to_json().into()),
+            api::RELAYS_PATH => (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(unknown)?),
             api::HEADS_PATH => {
                 let window = gateway.window.borrow();
                 (FRESH_BYTES, window.heads().iter().flat_map(SignedHead::to_bytes).collect())

@@ -30,6 +30,8 @@ pub const SEALING_KEYS_PATH: &str = "/quietmeter/v1/sealing-keys";
 pub const OHTTP_KEYS_PATH: &str = "/.well-known/ohttp-gateway";
 /// `GET`: the price table, signed.
 pub const SIGNED_PRICES_PATH: &str = "/quietmeter/v1/signed-prices";
+/// `GET`: the signed [`RelayList`](crate::RelayList).
+pub const RELAYS_PATH: &str = "/quietmeter/v1/relays";
 
 /// The media type of a sealed request.
 pub const SEALED_REQUEST_TYPE: &str = "message/ohttp-chunked-req";

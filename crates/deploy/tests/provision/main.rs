@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use quietmeter_deploy::{Bundle, Cluster, Topology};
+use quietmeter_protocol::RelayList;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
@@ -52,7 +53,9 @@ fn bundles_hold_only_their_roles_secrets_and_keys_are_made_once() {
     let gateway = cluster.bundle_path("gateway-east");
     assert_eq!(
         listing(&gateway),
-        format!("authority.pem backend.key {common} prices.toml proving.key refund.key")
+        format!(
+            "authority.pem backend.key {common} prices.toml proving.key refund.key relays.signed"
+        )
     );
     let bundle = Bundle::open(&gateway).unwrap();
     assert_eq!(bundle.backend_key().unwrap().as_deref(), Some("sk-secret"));
@@ -142,6 +145,24 @@ fn a_key_file_with_more_than_the_key_is_refused_without_quoting_it() {
 }
 
 #[test]
+fn the_list_of_relays_gets_a_higher_number_when_it_changes_and_only_then() {
+    let directory = directory(&sample());
+    let list = |relays: &str| {
+        fs::write(Cluster::topology_path(directory.path()), sample() + relays).unwrap();
+        let cluster = Cluster::provision(directory.path(), None).unwrap();
+        let bundle = Bundle::open(&cluster.bundle_path("gateway-west")).unwrap();
+        let (signed, deployment) = (bundle.relays().unwrap().unwrap(), cluster.deployment);
+        RelayList::verify(&signed, &deployment.id(), &deployment.head_key).unwrap()
+    };
+    let added = "[[relays]]\nurl = 'https://b.example/'\noperator = 'B'";
+    let (first, second) = (list(""), list(added));
+    let relay = second.relays.last().unwrap();
+    assert_eq!((&*relay.url, &*relay.operator), ("https://b.example", "B"));
+    assert!(second.number > first.number && list(added) == second);
+    assert!(list("").number > second.number);
+}
+
+#[test]
 fn what_founding_fixed_cannot_change() {
     let directory = directory(&sample());
     let provision = |store: &str| {
@@ -205,6 +226,7 @@ fn a_wrong_setting_is_refused_with_its_line() {
         ("\"25ms\"", "\"25m\"", 70, "milliseconds are written `ms`"),
         ("[backend]", "[store]\nreplace_after = '5M'\n[backend]", 6, "minutes or months"),
         ("[backend]", "[credit]\nroot_interval = '500m'\n[backend]", 6, "written `ms`"),
+        ("[backend]", "[[relays]]\nurl = 'https://a/u/7'\n[backend]", 6, "with no path"),
         ("key_file", "key_header = 'Authorization: Bearer'\nkey_file", 7, "name alone"),
     ] {
         let directory = directory(&sample().replacen(right, wrong, 1));

@@ -69,7 +69,9 @@ fn as_released(files: &Files) -> Files {
 /// The directory is whole, and each file that does not change with every run is as it was.
 fn assert_same_deployment(directory: &Path, case: &str) {
     let now = read(directory);
-    for (path, bytes) in OURS.iter().filter(|(path, _)| !path.ends_with("identity.pem")) {
+    let is_renewed =
+        |path: &Path| path.ends_with("identity.pem") || path.ends_with("relays.signed");
+    for (path, bytes) in OURS.iter().filter(|(path, _)| !is_renewed(path)) {
         let text =
             |bytes: &[u8]| String::from_utf8_lossy(bytes).replace('\r', "").trim().to_owned();
         let is_same = now.get(path).is_some_and(|now| now == bytes || text(now) == text(bytes));
@@ -80,7 +82,7 @@ fn assert_same_deployment(directory: &Path, case: &str) {
     cluster.credentials(Role::Operator).unwrap();
     let gateway = cluster.topology.with_role(NodeRole::Gateway).next().unwrap();
     let bundle = Bundle::open(&cluster.bundle_path(&gateway.name)).unwrap();
-    bundle.credentials().and(bundle.store_key()).unwrap();
+    bundle.credentials().and(bundle.store_key()).and(bundle.relays()).unwrap().unwrap();
 }
 
 #[test]

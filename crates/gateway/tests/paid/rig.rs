@@ -189,6 +189,7 @@ impl Rig {
             proving_key: PROVING_KEY.into(),
             refund_key: RefundKey::from_seed(&SEED),
             prices: self.prices.subscribe(),
+            relays: watch::channel(None).1,
             ledger: LedgerClient::new(credentials.clone(), self.peers.clone()),
             store_key: SEED,
             tls,

@@ -107,6 +107,7 @@ impl Shape {
             deposits: Default::default(),
             nodes,
             round_trips: Vec::new(),
+            relays: Vec::new(),
         };
         topology.write(&Cluster::topology_path(directory))
     }

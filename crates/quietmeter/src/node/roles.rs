@@ -47,6 +47,13 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         backend = backend.trusting(&files::read_filled(&bundle.path(file))?)?;
     }
     let (new_prices, prices) = watch::channel(Arc::new(bundle.prices()?));
+    let (new_relays, relays) = watch::channel(bundle.relays()?.map(Into::into));
+    let followed = bundle.clone();
+    reload::follow("relays", vec![bundle.relays_path()], move || {
+        let list = followed.relays()?;
+        new_relays.send_modify(|served| *served = list.map(Into::into).or(served.take()));
+        Ok(())
+    });
     let config = quietmeter_gateway::Config {
         listen: listen(&bundle),
         tls: node.tls.as_ref().map(|tls| public_tls(&bundle, tls)).transpose()?,
@@ -55,6 +62,7 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         proving_key: bundle.proving_key()?.into(),
         refund_key: bundle.refund_key()?,
         prices,
+        relays,
         backend,
         ledger: LedgerClient::new(credentials.clone(), bundle.settings.ledger.clone()),
         credentials,
