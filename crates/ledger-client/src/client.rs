@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join_all, select_ok};
 use quietmeter_protocol::{DepositCode, Head};
+use quietmeter_seal::KeyRing;
 use quietmeter_shardmap::{Command, Topology, Version};
 use quietmeter_transport::{Backoff, Client, Credentials, Endpoint, Role};
 use serde::{Deserialize, Serialize};
@@ -165,6 +166,14 @@ impl LedgerClient {
     pub async fn tile(&self, name: &str) -> Result<Option<Bytes>, Error> {
         let answer = self.call_any(&Request::Tile(name.to_owned()), ATTEMPT, HEAD_START).await?;
         expect!(answer, Answer::Tile(tile) => tile)
+    }
+
+    /// The keys that open sealed calls, unless they have the fingerprint `known`. Gateways only.
+    pub async fn sealing_keys(
+        &self,
+        known: Option<[u8; 32]>,
+    ) -> Result<Option<Box<KeyRing>>, Error> {
+        expect!(self.call(&Request::SealingKeys(known)).await?, Answer::SealingKeys(keys) => keys)
     }
 
     /// Makes a running, caught-up node a voting member of the ledger. Operator only.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quietmeter_protocol::{DepositCode, Head};
+use quietmeter_seal::KeyRing;
 use quietmeter_shardmap::{Command, Delta, ShardMap, Topology, Version};
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,8 @@ pub enum Request {
     BackupLeaves(Range<u64>),
     /// The payments that those deposits named.
     BackupPayments(Range<u64>),
+    /// With the fingerprint of those that the gateway has.
+    SealingKeys(Option<[u8; 32]>),
 }
 
 impl Request {
@@ -75,7 +78,7 @@ impl Request {
             | Self::Vouch
             | Self::BackupState
             | Self::BackupLeaves(_) => FIRST_FORMAT,
-            Self::BackupPayments(_) => 2,
+            Self::BackupPayments(_) | Self::SealingKeys(_) => 2,
         }
     }
 }
@@ -99,6 +102,7 @@ pub enum Answer {
     MapDelta(Delta),
     Tile(Option<Bytes>),
     Backup(Bytes),
+    SealingKeys(Option<Box<KeyRing>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

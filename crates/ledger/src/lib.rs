@@ -22,6 +22,7 @@ mod rejoin;
 mod replica;
 mod restore;
 mod run;
+mod sealing;
 mod serve;
 mod state;
 mod upgrade;

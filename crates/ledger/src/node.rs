@@ -15,6 +15,7 @@ use crate::limits::PEER_CALL;
 use crate::peers::{PeerAnswer, Peers, mismatch, unavailable};
 use crate::raft::{MemberId, member_id};
 use crate::replica::Replica;
+use crate::sealing::Keys;
 
 pub struct Node {
     pub config: Config,
@@ -22,6 +23,7 @@ pub struct Node {
     pub disk: Disk,
     pub peers: Arc<Peers>,
     pub heard: Heard,
+    pub keys: Keys,
     /// For this process only: the next start distrusts the disk again.
     pub vouched: AtomicBool,
     /// Held while a founding or a rejoin decides what to write.
@@ -39,6 +41,7 @@ impl Node {
             config,
             disk,
             heard: Heard::default(),
+            keys: Keys::default(),
             vouched: false.into(),
             joining: Default::default(),
             replica: OnceLock::new(),

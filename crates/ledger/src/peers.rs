@@ -15,6 +15,7 @@ use openraft::raft::{
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Peer;
 use quietmeter_ledger_client::message::{FIRST_FORMAT, Failure, Format, PROTOCOL};
+use quietmeter_seal::KeyRing;
 use quietmeter_transport::{Client, Credentials};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +53,8 @@ pub enum PeerRequest {
     Heard,
     /// As `Leaves`, for the payments that those deposits named. It is answered with `Leaves` too.
     Payments(Range<u64>),
+    /// With the fingerprint of the asker's own.
+    SealingKeys(Option<[u8; 32]>),
 }
 
 impl PeerRequest {
@@ -72,7 +75,7 @@ impl PeerRequest {
             | Self::ReadIndex
             | Self::Clock
             | Self::Heard => FIRST_FORMAT,
-            Self::Payments(_) => 2,
+            Self::Payments(_) | Self::SealingKeys(_) => 2,
         }
     }
 }
@@ -96,6 +99,8 @@ pub enum PeerAnswer {
     Clock(u64),
     /// Store nodes by name, and how long ago each last called.
     Heard(Vec<(String, Duration)>),
+    /// Other keys than the asker's, and how long ago they turned.
+    SealingKeys(Option<(Box<KeyRing>, Duration)>),
 }
 
 /// A request, with the history in which its sender votes, if it does.

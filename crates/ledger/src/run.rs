@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use crate::disk::{Applied, Disk, Reading};
 use crate::node::Node;
 use crate::replica::Replica;
-use crate::{Config, billing, controller, pace, rejoin, serve, upgrade};
+use crate::{Config, billing, controller, pace, rejoin, sealing, serve, upgrade};
 
 /// Runs a ledger node on threads of its own until `shutdown`, or until its disk fails. `ready` is true
 /// while the node is caught up and in touch with a majority.
@@ -90,6 +90,7 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             pace::mark_checkpoints(replica),
             pace::keep_time(node, replica),
             controller::control(node, replica),
+            sealing::keep_keys(node, replica),
             upgrade::upgrade_when_ready(replica),
         )
     };

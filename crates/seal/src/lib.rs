@@ -16,12 +16,14 @@ mod key;
 mod padding;
 mod reply;
 mod request;
+mod ring;
 mod xwing;
 
 pub use binary::Field;
 pub use key::{KeySecret, OpeningKey, SealingKey, key_period, verify_prices};
 pub use reply::{Part, ReplyReader, ReplyWriter};
 pub use request::{Request, key_id, sealed_limit};
+pub use ring::KeyRing;
 
 /// Why a sealed message cannot be read. It never quotes the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -22,12 +22,13 @@ use crate::limits::TOUCH_LASTS;
 use crate::node::Node;
 use crate::payment::Order;
 use crate::peers::{mismatch, refused, unavailable};
-use crate::rejoin;
 use crate::state::{Change, Outcome, State};
+use crate::{rejoin, sealing};
 
 fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) => true,
+        Request::SealingKeys(_) => role == Role::Gateway,
         Request::WatchMap(_) => role != Role::Billing,
         Request::Deposit(_) | Request::CheckCode(_) | Request::Totals => {
             matches!(role, Role::Operator | Role::Billing)
@@ -77,6 +78,7 @@ pub async fn answer(
         Request::Change(command) => change_map(&node, &caller, command).await.map(Answer::Changed),
         Request::WatchHeads(known) => watch_heads(&node, known).await,
         Request::WatchMap(known) => watch_map(&node, known).await,
+        Request::SealingKeys(known) => sealing::for_gateway(&node, known).map(Answer::SealingKeys),
         Request::Tile(name) => tile(&node, &name).await.map(Answer::Tile),
         Request::AddMember(peer) => node.replica()?.add_member(peer).await.map(done),
         Request::RemoveMember(name) => node.replica()?.remove_member(&name).await.map(done),
