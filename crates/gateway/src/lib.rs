@@ -7,6 +7,7 @@
 mod call;
 mod front;
 mod http;
+mod keys;
 mod limits;
 mod load;
 mod public;
@@ -59,6 +60,7 @@ struct Gateway {
     prices: watch::Receiver<Arc<PriceTable>>,
     relays: watch::Receiver<Option<Bytes>>,
     window: watch::Receiver<Arc<Window>>,
+    keys: keys::Keys,
     backend: Backend,
     verifiers: call::Verifiers,
     refunds: call::Refunds,
@@ -90,11 +92,15 @@ pub async fn run(
     let socket = front::bind(&config.listen).await?;
 
     let verifier = tokio::task::spawn_blocking(move || Verifier::new(&key));
+    let (keys, key_source) =
+        (keys::Keys::default(), ledger.clone().with_patience(limits::KEY_POLL));
     let join = async {
         let (window, maps) = tokio::join!(ledger.watch_heads(&deployment), ledger.watch_map());
         let store =
             StoreClient::start(quietmeter_store_client::Config { credentials, maps, store_key })?;
         store.ready().await;
+        // A ledger of an older release has no keys, and direct calls need none.
+        keys.refresh(&key_source, &deployment).await;
         anyhow::Ok((window, store))
     };
     let Some(joined) = shutdown.run_until_cancelled(join).await else { return Ok(()) };
@@ -110,6 +116,7 @@ pub async fn run(
         prices: config.prices,
         relays: config.relays,
         window,
+        keys,
         backend: config.backend,
         public,
         bodies: Quota::new(limits::BODIES_BYTES),
@@ -120,8 +127,11 @@ pub async fn run(
     ready.send_replace(true);
     tracing::info!(deployment = %id, "the gateway is ready");
 
-    let following =
-        future::join(gateway.stats.follow(gateway.window.clone()), listener.follow_load());
+    let following = future::join3(
+        gateway.stats.follow(gateway.window.clone()),
+        gateway.keys.follow(&key_source, &gateway.deployment),
+        listener.follow_load(),
+    );
     shutdown.run_until_cancelled(following).await;
     ready.send_replace(false);
     let drained = async {

@@ -11,6 +11,16 @@ pub const BODY_BYTES: usize = 32 << 20;
 pub const BODIES_BYTES: usize = 1 << 30;
 /// A larger body is hashed and priced off the I/O threads.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
+/// A larger sealed request is opened off the I/O threads.
+pub const SMALL_SEALED_BYTES: usize = 512 << 10;
+/// The most of one reply that waits, sealed, for its relay to take it.
+pub const SEALED_PIECE_BYTES: usize = 64 << 10;
+/// Requests at once on one HTTP/2 connection,
+pub const STREAMS: u32 = 16_384;
+/// how much of one's body may be on its way,
+pub const STREAM_WINDOW: u32 = 1 << 20;
+/// and how much of their replies one write carries.
+pub const GATHERED_FRAME_BYTES: usize = 256 << 10;
 /// A reply that has to be read whole to find its usage.
 pub const REPLY_BYTES: usize = 128 << 20;
 /// A reply with a fixed price passes through piece by piece unless it is known to be this short.
@@ -51,6 +61,8 @@ pub const SPARE_DESCRIPTORS: usize = 1024;
 /// Idle connections to the backend, on each thread.
 pub const POOLED_CONNECTIONS: usize = 1024;
 
+/// How often the ledger is asked whether the sealing keys have turned.
+pub const KEY_POLL: Duration = Duration::from_secs(1);
 /// How long a spend waits for a root or an epoch that this gateway is about to learn of.
 pub const NEWS_TIME: Duration = Duration::from_millis(500);
 /// How often the gateway looks whether fewer I/O threads could take its requests,

@@ -22,6 +22,7 @@ use crate::{Gateway, limits};
 const BYTES: Header = header("content-type", "application/octet-stream");
 const FRESH_JSON: &[Header] = &[JSON, NO_STORE];
 const FRESH_BYTES: &[Header] = &[BYTES, NO_STORE];
+const OHTTP_KEYS: &[Header] = &[header("content-type", api::OHTTP_KEYS_TYPE), NO_STORE];
 const LASTING_BYTES: &[Header] =
     &[BYTES, header("cache-control", "public, max-age=31536000, immutable")];
 /// A caller is better off trying another gateway than waiting longer for a tile.
@@ -75,6 +76,16 @@ impl Public {
             api::PROVING_KEY_PATH => (FRESH_BYTES, self.proving_key.clone()),
             api::PRICES_PATH => (FRESH_JSON, gateway.prices.borrow().to_json().into()),
             api::RELAYS_PATH => (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(unknown)?),
+            api::SIGNED_PRICES_PATH => {
+                let prices = gateway.prices.borrow().to_json();
+                (FRESH_BYTES, gateway.keys.current()?.sign_prices(prices.as_ref()).into())
+            }
+            api::SEALING_KEYS_PATH => {
+                (FRESH_BYTES, gateway.keys.current()?.public().document().to_vec().into())
+            }
+            api::OHTTP_KEYS_PATH => {
+                (OHTTP_KEYS, gateway.keys.current()?.public().to_ohttp_keys().into())
+            }
             api::HEADS_PATH => {
                 let window = gateway.window.borrow();
                 (FRESH_BYTES, window.heads().iter().flat_map(SignedHead::to_bytes).collect())

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::{Api, Kind, PriceTable, Quote, QuoteError};
-use quietmeter_protocol::api::{BUILT_IN_PATH, Code, OWN_PATHS};
+use quietmeter_protocol::api::{BUILT_IN_PATH, Code, OHTTP_KEYS_PATH, OWN_PATHS};
 use quietmeter_protocol::{DeploymentId, Element, Root, Spend, request_digest};
 use quietmeter_store_client::{ClaimOutcome, Claimed};
 use tokio::runtime::Handle;
@@ -73,7 +73,8 @@ async fn clear<'a>(
     caller: &mut impl Caller,
 ) -> Result<Option<Cleared<'a>>, Refusal> {
     let arrived = Instant::now();
-    if request.head.target.starts_with(OWN_PATHS) && request.head.target != BUILT_IN_PATH {
+    let target = &request.head.target;
+    if (target.starts_with(OWN_PATHS) && target != BUILT_IN_PATH) || target == OHTTP_KEYS_PATH {
         return gateway.public.answer(gateway, &request.head, caller).await.map(|()| None);
     }
     if request.head.spend.is_some() && pace::is_swamped().await {

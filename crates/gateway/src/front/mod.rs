@@ -4,12 +4,16 @@
 //! every front, and knows nothing of sockets or framing.
 
 mod http1;
+mod http2;
 mod idle;
 mod listen;
+mod sealed;
 mod tls;
 mod workers;
 
 use quietmeter_protocol::RefundTicket;
+use quietmeter_protocol::api::SEALED_PATH;
+use quietmeter_seal::sealed_limit;
 use tokio::time::Instant;
 
 pub use listen::{Listener, bind};
@@ -20,6 +24,8 @@ use crate::http::{Fault, Header, RequestHead};
 use crate::load::quota::Share;
 use crate::refusal::Refusal;
 use crate::{Gateway, limits};
+
+const TOO_LARGE: Fault = Fault::TooLarge { what: "the body, in bytes,", limit: limits::BODY_BYTES };
 
 /// A request that has arrived whole.
 pub struct Request<'a> {
@@ -89,7 +95,13 @@ trait Upload: Caller {
 /// Reads the rest of a request and answers it.
 async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
     let gateway = &context.gateway;
-    match read(gateway, head, caller).await {
+    let is_sealed = head.method == "POST" && head.target == SEALED_PATH;
+    let limit = match is_sealed {
+        true => sealed_limit(limits::HEAD_BYTES + limits::BODY_BYTES),
+        false => limits::BODY_BYTES,
+    };
+    match read(gateway, head, limit, caller).await {
+        Ok(request) if is_sealed => sealed::serve(context, request, caller).await,
         Ok(request) => call::serve(context, request, caller).await,
         Err(refusal) => refusal.send(gateway, caller).await,
     }
@@ -98,18 +110,17 @@ async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
 async fn read<'a>(
     gateway: &'a Gateway,
     head: RequestHead,
+    limit: usize,
     caller: &mut impl Upload,
 ) -> Result<Request<'a>, Refusal> {
-    const TOO_LARGE: Fault =
-        Fault::TooLarge { what: "the body, in bytes,", limit: limits::BODY_BYTES };
-    if caller.declared_length() > Some(limits::BODY_BYTES as u64) {
+    if caller.declared_length() > Some(limit as u64) {
         return Err(TOO_LARGE.into());
     }
     let (mut body, mut memory) = (Vec::new(), gateway.bodies.nothing());
     let deadline = Instant::now() + limits::BODY_TIME;
     while !caller.is_read() {
         caller.read(&mut body, deadline).await?;
-        if body.len() > limits::BODY_BYTES {
+        if body.len() > limit {
             return Err(TOO_LARGE.into());
         }
         if !memory.grow_to(body.len().saturating_sub(limits::SMALL_BODY_BYTES)) {

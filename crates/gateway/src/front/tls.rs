@@ -79,7 +79,8 @@ fn configure(chain_pem: &str, key_pem: &str, takes_p384: bool) -> anyhow::Result
         .with_single_cert(chain, key)
         .context("the public certificate and its key cannot be used together")?;
     config.ignore_client_order = true;
-    config.alpn_protocols = vec![b"http/1.1".into()];
+    // Only a client that asks for nothing else, as a relay does, gets a connection that calls share.
+    config.alpn_protocols = vec![b"http/1.1".into(), b"h2".into()];
     // A resumed session would link two calls (P2), even for a client that does not know better.
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;

@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::http1::Connection;
+use super::http2;
 use super::idle::Idle;
 use crate::http::{Socket, Wire};
 use crate::load::pace;
@@ -32,10 +33,12 @@ pub struct Workers {
     all: Vec<Worker>,
     spread: Spread,
     connections: AtomicUsize,
+    /// How many connections have spoken HTTP/2.
+    multiplexed: AtomicUsize,
 }
 
 struct Worker {
-    context: call::Context,
+    context: Arc<call::Context>,
     /// Turns to begin a handshake.
     handshakes: Semaphore,
     runtime: Handle,
@@ -62,7 +65,7 @@ impl Workers {
         let start_one = |_| {
             let runtime = pace::runtime()?;
             let worker = Worker {
-                context: call::Context::start(gateway, runtime.handle()),
+                context: call::Context::start(gateway, runtime.handle()).into(),
                 handshakes: Semaphore::new(limits::HANDSHAKES_IN_A_ROW),
                 runtime: runtime.handle().clone(),
                 idle: idle.for_another_thread(),
@@ -82,6 +85,7 @@ impl Workers {
             tasks: TaskTracker::new(),
             spread: Spread::new(threads),
             connections: 0.into(),
+            multiplexed: 0.into(),
         })
     }
 
@@ -161,6 +165,9 @@ impl Place {
     async fn converse(self, mut caller: Connection) {
         let (workers, worker) = (&self.workers, self.worker());
         while caller.keep_alive && worker.idle.wait(&mut caller.wire).await {
+            if http2::is_spoken(&mut caller.wire).await {
+                return self.multiplex(caller.wire);
+            }
             self.notice_strain();
             let thread = workers.spread.thread_of(self.number);
             if thread != self.thread && caller.wire.move_to(&workers.all[thread].runtime).is_ok() {
@@ -172,6 +179,21 @@ impl Place {
             worker.calls.fetch_sub(1, Relaxed);
         }
         caller.close().await;
+    }
+
+    /// Such a connection stays on its thread for good, so they are dealt out to all threads in turn.
+    fn multiplex(mut self, mut wire: Wire) {
+        let workers = self.workers.clone();
+        let thread = workers.multiplexed.fetch_add(1, Relaxed) % workers.all.len();
+        if wire.move_to(&workers.all[thread].runtime).is_ok() {
+            self.thread = thread;
+        }
+        let runtime = &workers.all[self.thread].runtime;
+        let serve = async move {
+            let (worker, tasks) = (self.worker(), &self.workers.tasks);
+            http2::serve(&worker.context, wire, tasks, &worker.idle.draining).await
+        };
+        workers.tasks.spawn_on(serve, runtime);
     }
 
     fn go_on_at(mut self, thread: usize, caller: Connection) {

@@ -97,7 +97,7 @@ impl RequestHead {
             body: headers.body(is_modern)?.unwrap_or(Body::Length(0)),
             keep_alive: is_modern && !headers.lists("connection", "close"),
             takes_chunks: is_modern,
-            takes_trailers: is_modern && headers.lists("te", "trailers"),
+            takes_trailers: is_modern && takes_trailers(headers.0),
             expects_continue: is_modern && headers.lists("expect", "100-continue"),
         };
         Ok(Some(((head, framing), length)))
@@ -140,6 +140,11 @@ impl BackendHead {
     pub fn is_success(&self) -> bool {
         (200..300).contains(&self.status)
     }
+}
+
+/// Whether a request's headers say that its caller reads trailers.
+pub fn takes_trailers(headers: &[httparse::Header]) -> bool {
+    Headers(headers).lists("te", "trailers")
 }
 
 fn fault(error: httparse::Error) -> Fault {

@@ -10,7 +10,7 @@ mod head;
 mod wire;
 
 pub use body::Body;
-pub use head::{BackendHead, Header, RequestHead, header};
+pub use head::{BackendHead, Header, RequestHead, header, takes_trailers};
 pub use wire::{Socket, Wire};
 
 /// Why a message could not be read or written. It never quotes the message.

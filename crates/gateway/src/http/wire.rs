@@ -49,6 +49,21 @@ impl Wire {
         Ok(())
     }
 
+    /// The socket, and what has been read from it and not consumed.
+    pub fn into_parts(self) -> (Socket, Vec<u8>) {
+        (self.socket, self.unread)
+    }
+
+    /// Reads just far enough to tell.
+    pub async fn begins_with(&mut self, prefix: &[u8], deadline: Instant) -> bool {
+        while self.unread.len() < prefix.len() && prefix.starts_with(&self.unread) {
+            if self.fill(deadline).await.is_err() {
+                break;
+            }
+        }
+        self.unread.starts_with(prefix)
+    }
+
     pub fn has_unread(&self) -> bool {
         !self.unread.is_empty()
     }

@@ -4,5 +4,6 @@ mod cheats;
 mod client;
 mod metering;
 mod rig;
+mod sealed;
 mod serving;
 mod threads;

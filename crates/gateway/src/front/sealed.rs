@@ -1,0 +1,147 @@
+//! Sealed calls (R1): a request inside another, whose reply goes back under the same seal.
+//!
+//! The outer request may have come by any front. Nothing of it but its body is looked at.
+
+use quietmeter_protocol::RefundTicket;
+use quietmeter_protocol::api::{Code, REFUND_HEADER, SEALED_REPLY_TYPE};
+use quietmeter_seal::{Error, ReplyWriter, key_id};
+
+use super::{Caller, Ending, ReplyHead, Request, TOO_LARGE};
+use crate::call::{self, Context};
+use crate::http::{Fault, Header, RequestHead, header, takes_trailers};
+use crate::load::pace;
+use crate::refusal::{NO_STORE, Refusal};
+use crate::{Gateway, limits};
+
+/// All that a relay sees of any reply, refusals included. The last two ask it not to buffer.
+const OUTER_HEADERS: [Header; 4] = [
+    header("content-type", SEALED_REPLY_TYPE),
+    NO_STORE,
+    header("incremental", "?1"),
+    header("x-accel-buffering", "no"),
+];
+const OUTER: ReplyHead = ReplyHead { status: 200, headers: &OUTER_HEADERS, ticket: None };
+
+/// Opens a request and answers it.
+pub async fn serve(context: &Context, outer: Request<'_>, caller: &mut impl Caller) {
+    let (gateway, Request { body, memory, .. }) = (&context.gateway, outer);
+    // Boxed, so that an open stream does not carry the state of this phase.
+    let (inner, writer) = match Box::pin(open(gateway, body)).await {
+        Ok(opened) => opened,
+        Err(refusal) => return refusal.send(gateway, caller).await,
+    };
+    let quietmeter_seal::Request { method, target, headers, body } = inner;
+    let (head, takes_trailers) = {
+        let headers = headers.iter().map(|(name, value)| httparse::Header { name, value });
+        let headers: Vec<_> = headers.collect();
+        (RequestHead::new(&method, &target, &headers), takes_trailers(&headers))
+    };
+    let takes_body = method != "HEAD";
+    drop((method, target, headers));
+    let mut sealed = Sealed { outer: caller, writer: Some(writer), takes_trailers, takes_body };
+    match head.and_then(|head| (body.len() <= limits::BODY_BYTES).then_some(head).ok_or(TOO_LARGE))
+    {
+        Ok(head) => call::serve(context, Request { head, body, memory }, &mut sealed).await,
+        Err(fault) => Refusal::from(fault).send(gateway, &mut sealed).await,
+    }
+}
+
+async fn open(
+    gateway: &Gateway,
+    sealed: Vec<u8>,
+) -> Result<(quietmeter_seal::Request, ReplyWriter), Refusal> {
+    if pace::is_swamped().await {
+        return Err(Refusal::overloaded());
+    }
+    let key = gateway.keys.with_id(key_id(&sealed)?).ok_or(Error::Altered)?;
+    Ok(match sealed.len() <= limits::SMALL_SEALED_BYTES {
+        true => key.open(sealed),
+        false => tokio::task::spawn_blocking(move || key.open(sealed)).await.expect("no panic"),
+    }?)
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        match error {
+            // Ids come round again, so a request that fails to open may well be an honest one.
+            Error::Altered => Self::new(
+                Code::UnknownKey,
+                "no key of this gateway opens the request; fetch the sealing key and seal it again",
+            ),
+            _ => Self::new(Code::InvalidRequest, format!("the seal cannot be read: {error}")),
+        }
+    }
+}
+
+/// Seals whatever is sent to it, and passes that on.
+struct Sealed<'a, C> {
+    outer: &'a mut C,
+    /// Until the reply has ended.
+    writer: Option<ReplyWriter>,
+    takes_trailers: bool,
+    takes_body: bool,
+}
+
+impl<C> Sealed<'_, C> {
+    fn writer(&mut self) -> &mut ReplyWriter {
+        self.writer.as_mut().expect("a request has one reply")
+    }
+
+    fn write_head(&mut self, head: ReplyHead) {
+        let ticket = head.ticket.map(|ticket| ticket.to_string());
+        let headers = head.headers.iter().map(|(name, value)| (&**name, &**value));
+        self.writer().head(head.status, headers.chain(ticket.as_deref().map(ticket_field)));
+    }
+
+    fn last_bytes(&mut self, piece: &[u8], trailer: Option<RefundTicket>) -> Vec<u8> {
+        let writer = self.writer.take().expect("a request has one reply");
+        writer.end(piece, trailer.map(|ticket| ticket.to_string()).as_deref().map(ticket_field))
+    }
+}
+
+fn ticket_field(ticket: &str) -> (&str, &[u8]) {
+    (REFUND_HEADER, ticket.as_bytes())
+}
+
+impl<C: Caller> Caller for Sealed<'_, C> {
+    fn takes_trailers(&self) -> bool {
+        self.takes_trailers
+    }
+
+    fn hung_up(&mut self) -> impl Future<Output = ()> + Send {
+        self.outer.hung_up()
+    }
+
+    async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {
+        let body = if self.takes_body { body } else { &[] };
+        // A long body is sealed as the caller takes it, so that there is no second copy.
+        let (early, last) = body.split_at(body.len().saturating_sub(limits::SEALED_PIECE_BYTES));
+        self.begin(head, Ending::Plain);
+        if early.is_empty() || self.send(early).await.is_ok() {
+            self.end(last, None).await;
+        }
+    }
+
+    fn begin(&mut self, head: ReplyHead<'_>, _: Ending) {
+        self.write_head(head);
+        self.outer.begin(OUTER, Ending::Plain);
+    }
+
+    async fn send(&mut self, mut piece: &[u8]) -> Result<(), Fault> {
+        // Once at least, since an empty piece sends the head.
+        loop {
+            let next;
+            (next, piece) = piece.split_at(piece.len().min(limits::SEALED_PIECE_BYTES));
+            let sealed = self.writer().piece(next);
+            self.outer.send(&sealed).await?;
+            if piece.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn end(&mut self, piece: &[u8], trailer: Option<RefundTicket>) {
+        let sealed = self.last_bytes(piece, trailer);
+        self.outer.end(&sealed, None).await;
+    }
+}

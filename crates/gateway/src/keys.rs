@@ -1,0 +1,130 @@
+//! The keys that open sealed calls (R4). They come from the ledger, and live in memory only.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use quietmeter_ledger_client::LedgerClient;
+use quietmeter_protocol::Deployment;
+use quietmeter_protocol::api::Code;
+use quietmeter_seal::{KeyRing, OpeningKey, key_period};
+use tokio::time::{Instant, sleep};
+
+use crate::limits::KEY_POLL;
+use crate::refusal::Refusal;
+
+#[derive(Default)]
+pub struct Keys {
+    /// The current key comes first.
+    held: ArcSwap<Vec<Held>>,
+    /// Of the ring that they came from.
+    fingerprint: Mutex<Option<[u8; 32]>>,
+}
+
+#[derive(Clone)]
+struct Held {
+    key: Arc<OpeningKey>,
+    /// For a key that the ledger has lost, and wallets may still be using.
+    erase_at: Option<Instant>,
+}
+
+impl Keys {
+    /// The key that wallets should use.
+    pub fn current(&self) -> Result<Arc<OpeningKey>, Refusal> {
+        let none = || Refusal::new(Code::UnknownKey, "the ledger has sent no sealing key yet");
+        self.held.load().first().map(|held| held.key.clone()).ok_or_else(none)
+    }
+
+    pub fn with_id(&self, id: u8) -> Option<Arc<OpeningKey>> {
+        self.held
+            .load()
+            .iter()
+            .find(|held| held.key.public().id() == id)
+            .map(|held| held.key.clone())
+    }
+
+    /// Asks the ledger once. If it cannot answer, the keys stay as they are, however old.
+    pub async fn refresh(&self, ledger: &LedgerClient, deployment: &Deployment) {
+        let known = *self.fingerprint.lock();
+        if let Ok(Some(ring)) = ledger.sealing_keys(known).await {
+            self.adopt(&ring, deployment, Instant::now());
+        }
+    }
+
+    /// It never returns.
+    pub async fn follow(&self, ledger: &LedgerClient, deployment: &Deployment) {
+        loop {
+            sleep(if self.current().is_ok() { KEY_POLL } else { KEY_POLL / 10 }).await;
+            self.refresh(ledger, deployment).await;
+            self.erase_expired(Instant::now());
+        }
+    }
+
+    fn adopt(&self, ring: &KeyRing, deployment: &Deployment, now: Instant) {
+        let id = deployment.id();
+        let keys = ring.keys().map(|secret| OpeningKey::new(secret, &id, &deployment.head_key));
+        let Ok(keys) = keys.collect::<Result<Vec<_>, _>>() else {
+            return tracing::error!("the ledger's sealing keys are not this deployment's");
+        };
+        let held = self.held.load();
+        // A ledger node can be a moment behind the one that answered before.
+        if held.first().is_some_and(|ours| ours.key.public() == keys[1].public()) {
+            return;
+        }
+        *self.fingerprint.lock() = Some(ring.fingerprint());
+        // When keys turn in order, the ring still has every key that a wallet may be using.
+        let is_break = held
+            .first()
+            .is_some_and(|was| !keys.iter().any(|key| key.public() == was.key.public()));
+        let grace = key_period(deployment);
+        let lost = held.iter().filter(|held| is_break || held.erase_at.is_some());
+        let lost =
+            lost.map(|held| Held { erase_at: held.erase_at.or(Some(now + grace)), ..held.clone() });
+        let keys = keys.into_iter().map(|key| Held { key: key.into(), erase_at: None });
+        self.held.store(Arc::new(keys.chain(lost).collect()));
+        metrics::gauge!("quietmeter_gateway_sealing_key").set(ring.current().number() as f64);
+    }
+
+    fn erase_expired(&self, now: Instant) {
+        let lasts = |held: &&Held| held.erase_at.is_none_or(|at| now < at);
+        self.held.store(Arc::new(self.held.load().iter().filter(lasts).cloned().collect()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use quietmeter_protocol::{HeadKey, Money};
+
+    use super::*;
+
+    #[test]
+    fn a_key_is_erased_one_period_after_the_ledger_has_replaced_or_lost_it() {
+        let head_key = HeadKey::from_seed(&[1; 32]);
+        let deployment = Deployment {
+            version: Deployment::VERSION,
+            refund_key: [0; 32],
+            head_key: head_key.public(),
+            verifying_key: Vec::new(),
+            proving_key_sha256: [0; 32],
+            reserve_tiers: vec![Money::MAX],
+            lookbacks: vec![1],
+            epoch_ms: 86_400_000,
+        };
+        let (keys, id, now) = (Keys::default(), deployment.id(), Instant::now());
+        let held = || (0..=u8::MAX).filter(|id| keys.with_id(*id).is_some()).collect::<Vec<_>>();
+        let mut ring = KeyRing::generate(1, &head_key, &id);
+        for expected in [&[1, 2][..], &[1, 2, 3], &[2, 3, 4]] {
+            keys.adopt(&ring, &deployment, now);
+            assert_eq!(held(), expected);
+            ring = ring.turned(&head_key, &id);
+        }
+        keys.adopt(&KeyRing::generate(50, &head_key, &id), &deployment, now);
+        assert_eq!(keys.current().ok().map(|key| key.public().number()), Some(50));
+        for (minutes, expected) in [(59, &[2, 3, 4, 50, 51][..]), (60, &[50, 51])] {
+            keys.erase_expired(now + Duration::from_mins(minutes));
+            assert_eq!(held(), expected);
+        }
+    }
+}
