@@ -4,6 +4,7 @@
 //! The gateway then meters the reply with the quote's [`Tariff`]. `docs/pricing.md` has the rules.
 
 mod content;
+pub mod dialect;
 mod events;
 mod json;
 pub mod limits;

@@ -33,7 +33,9 @@ impl Head {
         let tree_grew = if self.height == earlier.height {
             (self.root, self.size) == (earlier.root, earlier.size)
         } else {
-            self.height > earlier.height && self.size > earlier.size
+            // Each new root has at least one new leaf.
+            self.height > earlier.height
+                && self.size.saturating_sub(earlier.size) >= self.height - earlier.height
         };
         tree_grew && self.epoch >= earlier.epoch && self.checkpoint >= earlier.checkpoint
     }

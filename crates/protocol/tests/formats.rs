@@ -171,6 +171,8 @@ fn a_head_verifies_only_unchanged_and_at_home() {
     assert!(Head { epoch: 3, ..head }.may_follow(&head));
     assert!(!Head { root: Root(Element::from(7)), ..head }.may_follow(&head));
     assert!(!Head { height: 5, ..head }.may_follow(&head));
+    assert!(Head { height: 6, size: 11, ..head }.may_follow(&head));
+    assert!(!Head { height: 7, size: 11, ..head }.may_follow(&head));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -18,6 +18,7 @@ use crate::gateways::{Found, ticket_in};
 use crate::lanes::Settled;
 use crate::limits;
 use crate::net::describe;
+use crate::rpc::{Ids, Restorer};
 use crate::wallet::Wallet;
 
 /// A reply of which `start` has been read already.
@@ -49,6 +50,7 @@ pub struct Answer {
     start: Bytes,
     rest: Option<Incoming>,
     filter: Option<TicketFilter>,
+    restorer: Option<Restorer>,
     payment: Payment,
     /// Keeps the lane of a paid call until its refund is saved.
     lease: Option<Lease>,
@@ -73,6 +75,7 @@ impl Answer {
             wallet: wallet.clone(),
             start: reply.start,
             rest: reply.rest,
+            restorer: None,
             payment: sent.map_or(Payment::Free, Payment::Open),
             lease: None,
         };
@@ -84,8 +87,29 @@ impl Answer {
         Self { lease: matches!(self.payment, Payment::Open(_)).then_some(lease), ..self }
     }
 
+    /// For a `HEAD`, once the whole reply to its `GET` has been read.
+    pub(crate) fn without_body(self) -> Self {
+        Self { start: Bytes::new(), ..self }
+    }
+
+    pub(crate) fn restoring(mut self, ids: Ids) -> Self {
+        self.headers.remove(CONTENT_LENGTH);
+        Self { restorer: Some(Restorer::new(ids, is_event_stream(&self.headers))), ..self }
+    }
+
     /// The next piece of the body, as soon as it arrives.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            let piece = self.next_piece().await?;
+            let Some(restorer) = &mut self.restorer else { return Ok(piece) };
+            let restored = restorer.feed(piece.as_deref())?;
+            if !restored.is_empty() || piece.is_none() {
+                return Ok(Some(restored).filter(|restored| !restored.is_empty()));
+            }
+        }
+    }
+
+    async fn next_piece(&mut self) -> Result<Option<Bytes>> {
         while self.start.is_empty() {
             let Some(body) = &mut self.rest else { return Ok(None) };
             let frame = tokio::select! {

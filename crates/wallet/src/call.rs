@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use quietmeter_meter::{Kind, PriceTable};
+use http::Method;
+use quietmeter_meter::{Api, Kind, PriceTable};
 use quietmeter_protocol::{Money, Spend};
 use tokio::time::{sleep, timeout};
 
@@ -23,20 +24,40 @@ use crate::{heads, limits};
 impl Wallet {
     /// Sends `request` and pays for it, if it has a price. Returns when the answer begins.
     ///
-    /// A request to a model first loses the fields that could identify its sender (P2).
+    /// A request to a model first loses the fields that could identify its sender, and is refused
+    /// if it has one that the wallet does not know. JSON-RPC calls travel under other ids (P2).
     pub async fn call(&self, request: &Request) -> Result<Answer> {
-        let kind = self.with_key(self.up_to_date()).await?.quote_for(request)?.0;
+        let prices = self.with_key(self.up_to_date()).await?;
         let mut request = request.with_plain_headers();
+        if request.method == Method::HEAD {
+            request.method = Method::GET;
+            return match prices.quote_for(&request)?.0 {
+                Kind::Free => Ok(self.call_free(&request).await?.without_body()),
+                _ => Err(Error::Input("HEAD is only for free routes".into())),
+            };
+        }
+        let kind = prices.quote_for(&request)?.0;
         // The provider writes the price table, so it alone must not decide what is removed.
         if matches!(kind, Kind::Paid(api) if api.counts_tokens()) || request.is_for_a_model() {
             let dropped;
-            (request, dropped) = request.without_identifying_fields(&self.options.allow_fields)?;
-            self.mention_dropped(dropped);
+            (request, dropped) = request.without_identifying_fields(&self.options, |_| false)?;
+            for field in dropped {
+                self.mention(format!(
+                    "not sending the field {field}, which could identify you (--allow-field sends it)"
+                ));
+            }
         }
-        let request = &request;
-        if kind == Kind::Free {
-            return self.call_free(request).await;
+        match kind {
+            Kind::Free => self.call_free(&request).await,
+            Kind::Paid(Api::JsonRpc) => {
+                let (request, ids) = request.renumbered()?;
+                Ok(self.call_paid(&request).await?.restoring(ids))
+            }
+            _ => self.call_paid(&request).await,
         }
+    }
+
+    async fn call_paid(&self, request: &Request) -> Result<Answer> {
         let (mut patience, mut unanswered) = (Patience::default(), 0);
         loop {
             let (step, fee, lease) = self.lane_for(request, Purpose::Call, &mut patience).await?;
@@ -230,14 +251,11 @@ impl Wallet {
         Error::InsufficientFunds(Shortfall { price, balance, pending, expired, lifetime })
     }
 
-    fn mention_dropped(&self, fields: Vec<String>) {
+    /// Says `note` the first time only.
+    pub(crate) fn mention(&self, note: String) {
         let mut mentioned = self.mentioned.lock();
-        for field in fields {
-            if mentioned.len() < limits::MENTIONS && mentioned.insert(field.clone()) {
-                self.options.say(format_args!(
-                    "not sending the field {field:?}, which could identify you (--allow-field sends it)"
-                ));
-            }
+        if mentioned.len() < limits::MENTIONS && mentioned.insert(note.clone()) {
+            self.options.say(note);
         }
     }
 }

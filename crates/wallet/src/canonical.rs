@@ -12,7 +12,7 @@ const LISTS_DEEP: usize = 3;
 /// Above this, a number written out in full could overflow a backend's integers.
 const PLAIN_NUMBERS_BELOW: f64 = 1e15;
 
-type Object<'a> = BTreeMap<String, &'a RawValue>;
+pub(crate) type Object<'a> = BTreeMap<String, &'a RawValue>;
 
 pub(crate) fn body(fields: Object) -> String {
     object(fields, |name, value| match name {
@@ -21,7 +21,8 @@ pub(crate) fn body(fields: Object) -> String {
     })
 }
 
-fn object(fields: Object, write: impl Fn(&str, &str) -> String) -> String {
+/// With its keys sorted, and each value as `write` spells it.
+pub(crate) fn object(fields: Object, mut write: impl FnMut(&str, &str) -> String) -> String {
     let field = |(name, value): (String, &RawValue)| {
         format!("{}:{}", quoted(&name), write(&name, value.get()))
     };
@@ -55,7 +56,7 @@ fn with_sorted_keys(json: String, lists: usize) -> String {
 }
 
 /// Valid JSON with no white space between its tokens, and no escape that is not needed.
-fn compact(mut json: &str) -> String {
+pub(crate) fn compact(mut json: &str) -> String {
     let mut out = String::with_capacity(json.len());
     loop {
         let (between, rest) = json.split_at(json.find('"').unwrap_or(json.len()));

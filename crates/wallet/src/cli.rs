@@ -119,9 +119,12 @@ struct LimitArgs {
     /// Refuse calls that could take a day's charges (UTC) above this, in dollars
     #[arg(long, value_name = "AMOUNT")]
     max_day: Option<Money>,
-    /// Send this field of a model request, which would otherwise be removed
+    /// Send this field of a model request, which would otherwise be removed or refused
     #[arg(long, value_name = "NAME")]
     allow_field: Vec<String>,
+    /// Remove the fields that the wallet does not know, in place of refusing their request
+    #[arg(long)]
+    drop_unknown_fields: bool,
 }
 
 impl RouteArgs {
@@ -148,8 +151,8 @@ impl RequestArgs {
 
 impl LimitArgs {
     fn apply(self, options: Options) -> Options {
-        let Self { max_call, max_day, allow_field } = self;
-        Options { max_call, max_day, allow_fields: allow_field, ..options }
+        let Self { max_call, max_day, allow_field, drop_unknown_fields } = self;
+        Options { max_call, max_day, allow_fields: allow_field, drop_unknown_fields, ..options }
     }
 }
 
@@ -270,16 +273,32 @@ async fn serve(wallet: Wallet, listen: &str, origins: &[String]) -> anyhow::Resu
     );
     wallet.prover().await?;
     let proxy = Proxy::bind(wallet, listen, origins).await?;
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (first, second) = (nth_signal(1)?, nth_signal(2)?);
     let url = format!("http://{}", proxy.address());
     print(format_args!("ready {url}"))?;
     say(&format!("set OPENAI_BASE_URL={url}/v1 or ANTHROPIC_BASE_URL={url}, with any API key"));
+    let stop = async {
+        first.await;
+        say("stopping once the calls under way have ended. A second signal cuts them off");
+    };
     tokio::select! {
-        never = proxy.run() => match never {},
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        () = proxy.run_until(stop) => Ok(()),
+        () = second => Ok(()),
     }
+}
+
+/// Ends when SIGINT and SIGTERM have come `count` times between them.
+fn nth_signal(count: usize) -> io::Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        for _ in 0..count {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+        }
+    })
 }
 
 fn time(seconds: u64) -> String {

@@ -43,6 +43,7 @@ mod proofs;
 mod request;
 mod round;
 mod route;
+mod rpc;
 mod serve;
 mod setup;
 mod state;

@@ -1,48 +1,26 @@
 //! A request, cut down to what cannot tell one sender from another (P2).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::Read;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, TE};
+use flate2::read::{MultiGzDecoder, ZlibDecoder};
+use http::header::{AUTHORIZATION, CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, TE};
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method};
 use http_body_util::Full;
+use quietmeter_meter::dialect::fields::{Field, MODEL_PATHS};
 use quietmeter_protocol::api::BUILT_IN_PATH;
 use quietmeter_protocol::{DeploymentId, Element, FORWARDED_HEADERS, Spend, request_digest};
 use serde_json::value::RawValue;
 
 use crate::error::{Error, Result};
+use crate::rpc::{self, Ids};
+use crate::wallet::Options;
 use crate::{canonical, limits};
 
 const JSON: HeaderValue = HeaderValue::from_static("application/json");
-
-/// Where the vendors' SDKs send requests to a model.
-const MODEL_PATHS: [&str; 7] = [
-    "/v1/chat/completions",
-    "/v1/completions",
-    "/v1/embeddings",
-    "/v1/responses",
-    "/v1/responses/input_tokens",
-    "/v1/messages",
-    "/v1/messages/count_tokens",
-];
-
-/// The fields that shape a model's answer, in the APIs of OpenAI, Anthropic, vLLM and llama.cpp.
-/// Left out are those that name a user or a session, such as `user`, `metadata`,
-/// `safety_identifier` and `prompt_cache_key`.
-const MODEL_FIELDS: &str = "\
-    add_generation_prompt audio background best_of cache_control chat_template_kwargs container \
-    context_management continue_final_message conversation dimensions echo encoding_format \
-    frequency_penalty function_call functions grammar guided_choice guided_grammar guided_json \
-    guided_regex ignore_eos include inference_geo input instructions json_schema length_penalty \
-    logit_bias logprobs max_completion_tokens max_output_tokens max_tokens max_tool_calls \
-    mcp_servers messages min_p min_tokens modalities model n n_predict output_config output_format \
-    parallel_tool_calls prediction presence_penalty previous_response_id prompt reasoning \
-    reasoning_effort repeat_penalty repetition_penalty response_format seed service_tier stop \
-    stop_sequences stop_token_ids store stream stream_options structured_outputs suffix system \
-    temperature text thinking tool_choice tools top_k top_logprobs top_p truncation typical_p \
-    verbosity web_search_options";
 
 /// What to ask of a deployment. It can hold no header but those that reach the backend.
 #[derive(Clone, Debug)]
@@ -62,12 +40,14 @@ impl Request {
     }
 
     /// Takes from `headers` only `Content-Type`, `anthropic-version` and `anthropic-beta`.
+    /// A body that `Content-Encoding` calls `gzip` or `deflate` is decoded, and any other refused.
     pub fn new(method: Method, target: &str, headers: &HeaderMap, body: Bytes) -> Result<Self> {
         let parsed = target.parse::<PathAndQuery>().ok();
         if !target.starts_with('/') || parsed.is_none_or(|parsed| parsed != target) {
             let example = "/v1/chat/completions";
             return Err(Error::Input(format!("`{target}` is not a path, such as {example}")));
         }
+        let body = decoded(headers, body)?;
         if body.len() > limits::REQUEST_BYTES {
             return Err(Error::TooLarge);
         }
@@ -135,23 +115,77 @@ impl Request {
                 .is_ok_and(|fields| fields.contains_key("model"))
     }
 
-    /// A request to a model with only known and `allowed` fields, and the names of the others.
-    /// The rest is spelled in one way, since spelling tells one SDK from another.
+    /// A request to a model without the fields that identify, and the names of those. `is_sold`
+    /// says whether the route lists a field. The rest is spelled in one way, since spelling tells
+    /// one SDK from another.
     pub(crate) fn without_identifying_fields(
         &self,
-        allowed: &[String],
+        options: &Options,
+        is_sold: impl Fn(&str) -> bool,
     ) -> Result<(Self, Vec<String>)> {
-        let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(&self.body)
+        let mut fields: canonical::Object = serde_json::from_slice(&self.body)
             .map_err(|cause| Error::Input(format!("the body is not a JSON object: {cause}")))?;
-        let (kept, dropped): (BTreeMap<_, _>, BTreeMap<_, _>) =
-            fields.into_iter().partition(|(name, _)| {
-                allowed.contains(name) || MODEL_FIELDS.split(' ').any(|known| known == name)
-            });
-        let body = canonical::body(kept);
+        let (mut dropped, mut unknown) = (Vec::new(), Vec::new());
+        fields.retain(|name, value| {
+            // A switch has no room for a name, and dropping it could change the answer.
+            let is_a_switch = matches!(value.get(), "true" | "false" | "null");
+            let list = match Field::named(name) {
+                _ if options.allow_fields.contains(name) => return true,
+                Field::Harmless => return true,
+                Field::Unknown if is_a_switch || is_sold(name) => return true,
+                Field::Unknown if !options.drop_unknown_fields => &mut unknown,
+                Field::Unknown | Field::Identifying => &mut dropped,
+            };
+            list.push(format!("{name:?}"));
+            false
+        });
+        match unknown.len() {
+            0 => Ok((self.with_json(canonical::body(fields)), dropped)),
+            1 => Err(Error::UnknownFields(format!("the field {}", unknown[0]))),
+            _ => Err(Error::UnknownFields(format!("the fields {}", unknown.join(", ")))),
+        }
+    }
+
+    /// A JSON-RPC request with its calls numbered from 1, and the ids that they had.
+    pub(crate) fn renumbered(&self) -> Result<(Self, Ids)> {
+        rpc::renumbered(&self.body).map(|(body, ids)| (self.with_json(body), ids))
+    }
+
+    fn with_json(&self, body: String) -> Self {
         let mut request = Self { body: body.into(), digest: Arc::default(), ..self.clone() };
         request.headers[0] = Some(JSON);
-        Ok((request, dropped.into_keys().collect()))
+        request
     }
+}
+
+/// The gateway must read a body to price it, and a compressor's habits would tell apps apart.
+/// Decoding stops just past the limit on a request's size.
+fn decoded(headers: &HeaderMap, mut body: Bytes) -> Result<Bytes> {
+    let lists = headers.get_all(CONTENT_ENCODING).iter().map(HeaderValue::as_bytes);
+    let lists = String::from_utf8_lossy(&lists.collect::<Vec<_>>().join(&b',')).to_lowercase();
+    let mut codings = lists.split(',').map(str::trim).filter(|it| !matches!(*it, "" | "identity"));
+    if let Some(coding) = codings.next().filter(|_| !body.is_empty()) {
+        let decoder: Box<dyn Read> = match (coding, codings.next()) {
+            ("gzip" | "x-gzip", None) => Box::new(MultiGzDecoder::new(&body[..])),
+            ("deflate", None) => Box::new(ZlibDecoder::new(&body[..])),
+            _ => {
+                let advice = "Send the body as it is, or with gzip";
+                return Err(Error::Input(format!(
+                    "Content-Encoding {lists:?} is not read. {advice}"
+                )));
+            }
+        };
+        let mut plain = Vec::new();
+        decoder.take(limits::REQUEST_BYTES as u64 + 1).read_to_end(&mut plain).map_err(
+            |cause| {
+                Error::Input(format!(
+                    "the body is not {coding}, as its Content-Encoding says: {cause}"
+                ))
+            },
+        )?;
+        body = plain.into();
+    }
+    Ok(body)
 }
 
 #[cfg(test)]
@@ -170,8 +204,9 @@ mod tests {
                 &headers.iter().map(pair).collect(),
                 body.into(),
             );
+            let options = Options { allow_fields: vec!["mine".into()], ..Options::default() };
             let (request, dropped) =
-                request.unwrap().without_identifying_fields(&["mine".into()]).unwrap();
+                request.unwrap().without_identifying_fields(&options, |_| false).unwrap();
             (request.to_http(None).headers().clone(), request.body, dropped)
         };
         let one = scrub(
@@ -190,7 +225,7 @@ mod tests {
         assert_eq!((&one.0, &one.1), (&other.0, &other.1));
         assert_eq!(one.0.keys().collect::<Vec<_>>(), ["content-type", "anthropic-version"]);
         assert_eq!(one.1, r#"{"mine":1.1,"model":"m","tools":[{"z":"a  b","a":1}]}"#);
-        assert_eq!(one.2, ["metadata", "user"]);
+        assert_eq!(one.2, [r#""metadata""#, r#""user""#]);
     }
 
     #[test]

@@ -15,14 +15,14 @@ use quietmeter_protocol::{Claim, Element};
 use quietmeter_verifier::{Proof, ProofBytes};
 use zeroize::Zeroizing;
 
-use super::sums::RunningSum;
+use super::sums::{PathName, RunningSum};
 use super::{ProvingKey, domain};
 use crate::statement::{DIGEST, PUBLIC_VARIABLES, Statement};
 use crate::system::Evaluator;
 use crate::{ProveError, Witness};
 
 /// Proves on the current rayon pool. Keep one for as long as possible: it remembers its last proof's
-/// sums, and the next one pays only for the variables that differ.
+/// sums, and the next one under the same root pays only for the variables that differ.
 ///
 /// Its running time depends on secrets, as that of every fast Groth16 prover does.
 pub struct Prover {
@@ -51,6 +51,7 @@ pub struct Prepared {
 }
 
 struct Solution {
+    path: PathName,
     variables: Zeroizing<Vec<Scalar>>,
     quotient: Zeroizing<Vec<Scalar>>,
 }
@@ -93,7 +94,7 @@ impl Prover {
         let (claim, solution) = self.solve(witness, Element::default())?;
         let (sums, per_digest) = rayon::join(
             || self.sums(&solution),
-            || self.c_per_digest.vartime_sum(&[&solution.variables]),
+            || self.c_per_digest.vartime_sum(solution.path, &[&solution.variables]),
         );
         Ok(self.randomize(claim, sums, [self.a_per_digest.into(), per_digest]))
     }
@@ -109,15 +110,16 @@ impl Prover {
             return Err(ProveError::Unsatisfied(group.to_string()));
         }
         let quotient = domain::quotient(&evaluated.sides).into();
-        Ok((claim, Solution { variables: take(&mut evaluated.variables).into(), quotient }))
+        let path = (witness.path.leaf().commitment, witness.path.root());
+        Ok((claim, Solution { path, variables: take(&mut evaluated.variables).into(), quotient }))
     }
 
     /// A valid proof that is a function of the witness alone. It must never be shown.
     fn sums(&self, solution: &Solution) -> (G1Projective, G2Projective, G1Projective) {
-        let Solution { variables, quotient } = solution;
-        let a = || self.a.vartime_sum(&[variables]) + self.alpha;
-        let b = || self.b.vartime_sum(&[variables]) + self.beta;
-        let c = || self.c.vartime_sum(&[&variables[PUBLIC_VARIABLES..], quotient]);
+        let Solution { path, variables, quotient } = solution;
+        let a = || self.a.vartime_sum(*path, &[variables]) + self.alpha;
+        let b = || self.b.vartime_sum(*path, &[variables]) + self.beta;
+        let c = || self.c.vartime_sum(*path, &[&variables[PUBLIC_VARIABLES..], quotient]);
         let (c, (b, a)) = rayon::join(c, || rayon::join(b, a));
         (a, b, c)
     }

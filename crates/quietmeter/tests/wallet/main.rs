@@ -11,9 +11,11 @@ mod privacy;
 mod provider;
 mod proxy;
 mod relay;
+mod requests;
 mod roots;
 mod sectors;
 mod socks;
+mod surroundings;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;

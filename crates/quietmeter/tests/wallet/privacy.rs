@@ -105,8 +105,11 @@ async fn requests_carry_nothing_of_the_app_and_the_tree_costs_under_a_megabyte()
     testbed.lanes(5000).await?;
     until_gateways_are_current(&testbed).await?;
     let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
-    let body =
-        chat("hello").replacen('{', r#"{"user":"MARK","metadata":{"id":"MARK"},"x":"MARK","#, 1);
+    let body = chat("hello").replacen(
+        '{',
+        r#"{"user":"MARK","metadata":{"id":"MARK"},"session_id":"MARK","#,
+        1,
+    );
     let names =
         ["user-agent", "x-api-key", "openai-project", "x-stainless-os", "cookie", "authorization"];
     for _ in 0..3 {

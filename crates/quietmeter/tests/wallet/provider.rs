@@ -101,6 +101,36 @@ async fn a_checkpoint_that_the_newest_tree_does_not_extend_is_refused() -> Resul
     Ok(())
 }
 
+/// Whoever held a head that others were never shown would be known by each spend under it.
+#[tokio::test]
+async fn a_head_from_the_future_stops_the_spends_that_would_name_it() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let gateway = &testbed.gateways()[0];
+    let relay = Relay::to(gateway).await?;
+    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    pay(&wallet, "first").await?;
+    let (cli, public) = (Cli(testbed.scratch("w")), testbed.head().await?);
+    let (next, epoch) = (grow(&testbed, 1).await?, public.epoch + 1);
+    // Everyone else is held at `public`, while this wallet is shown something later just once.
+    for future in [Head { epoch, ..public }, next] {
+        relay.replace(HEADS_PATH, signed(&testbed, &[future])?);
+        wallet.balance().await?;
+        relay.replace(HEADS_PATH, signed(&testbed, &[public])?);
+        relay.take();
+        assert_fails_with(cli.call("marked").await, "until the provider catches up");
+        assert!(relay.take().iter().all(|seen| spend_in(&seen.request).is_none()));
+        cli.run(&["repair"]).await?;
+        cli.call("after").await?;
+        let spend = relay.take().iter().rev().find_map(|seen| spend_in(&seen.request)).unwrap();
+        assert_eq!((spend.height, spend.claim.epoch), (public.height, public.epoch));
+    }
+
+    // A root takes at least one deposit, so this one needs no second fetch to be found out.
+    relay.replace(HEADS_PATH, signed(&testbed, &[Head { height: 1_000_042, ..next }])?);
+    assert_fails_with(cli.call("far ahead").await, "contradict each other");
+    Ok(())
+}
+
 /// A wallet that took its own old spend for another copy's would look up all of its lanes in a row,
 /// and so link the next call of each.
 #[tokio::test]

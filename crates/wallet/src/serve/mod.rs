@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::stream;
-use http::header::{CONTENT_LENGTH, HeaderName};
+use http::header::CONTENT_LENGTH;
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited, StreamBody};
@@ -17,9 +17,10 @@ use hyper::body::{Body as _, Frame, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use quietmeter_protocol::api::REFUND_HEADER;
+use hyper_util::server::graceful::GracefulShutdown;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
 use self::guard::Guard;
 use self::refusal::Refusal;
@@ -27,28 +28,31 @@ use crate::answer::Answer;
 use crate::error::{Error, Result};
 use crate::limits;
 use crate::request::Request;
-use crate::wallet::Wallet;
+use crate::wallet::{Wallet, blocking};
 
 type Body = UnsyncBoxBody<Bytes, Error>;
 
-/// The answer's headers that do not go on to the app. A cookie or a redirect would have it identify
-/// itself, and the provider must not decide which web pages may read.
-const WITHHELD: [&str; 9] = [
-    "connection",
-    "keep-alive",
-    "transfer-encoding",
-    "trailer",
-    "content-length",
-    "set-cookie",
-    "location",
-    "alt-svc",
-    REFUND_HEADER,
+/// The only headers of an answer that go on to the app. Many others would have it identify itself or
+/// fetch from elsewhere, as a cookie, an `ETag`, a redirect, `Link` and `Refresh` do.
+const PASSED: [&str; 8] = [
+    "content-type",
+    "content-encoding",
+    "content-disposition",
+    "content-language",
+    "retry-after",
+    "retry-after-ms",
+    "server-timing",
+    "x-should-retry",
 ];
 
 /// A proxy that is listening, and serves once it is [run](Self::run).
 pub struct Proxy {
-    wallet: Wallet,
     listener: TcpListener,
+    handler: Arc<Handler>,
+}
+
+struct Handler {
+    wallet: Wallet,
     guard: Guard,
 }
 
@@ -66,7 +70,7 @@ impl Proxy {
         }
         found.sort_by_key(SocketAddr::is_ipv6);
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
-        Ok(Self { wallet, listener, guard })
+        Ok(Self { listener, handler: Arc::new(Handler { wallet, guard }) })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -75,33 +79,54 @@ impl Proxy {
 
     /// Serves, and keeps the wallet warm, until it is dropped.
     pub async fn run(self) -> Infallible {
-        let proxy = Arc::new(self);
-        tokio::select! {
-            never = proxy.wallet.keep_warm() => never,
-            never = proxy.accept() => never,
-        }
+        self.run_until(std::future::pending()).await;
+        unreachable!("it was never told to stop")
     }
 
-    async fn accept(self: &Arc<Self>) -> Infallible {
+    /// The same until `stop`. It then takes no new request, and gives those under way
+    /// [`limits::DRAIN_TIME`] to end, since a call that is cut off is still charged.
+    pub async fn run_until(self, stop: impl Future<Output = ()>) {
+        let (Self { listener, handler }, mut connections) = (self, JoinSet::new());
+        let serve = async {
+            let open = GracefulShutdown::new();
+            tokio::select! {
+                () = stop => drop(listener),
+                never = handler.accept(&listener, &open, &mut connections) => match never {},
+            }
+            let _ = tokio::time::timeout(limits::DRAIN_TIME, open.shutdown()).await;
+        };
+        tokio::select! {
+            never = handler.wallet.keep_warm() => match never {},
+            () = serve => {}
+        }
+    }
+}
+
+impl Handler {
+    async fn accept(
+        self: &Arc<Self>,
+        listener: &TcpListener,
+        open: &GracefulShutdown,
+        connections: &mut JoinSet<()>,
+    ) -> Infallible {
         let places = Arc::new(Semaphore::new(limits::CONNECTIONS));
-        let mut connections = tokio::task::JoinSet::new();
         loop {
             while connections.try_join_next().is_some() {}
             let place = places.clone().acquire_owned().await.expect("it is never closed");
-            let Ok((stream, _)) = self.listener.accept().await else {
+            let Ok((stream, _)) = listener.accept().await else {
                 // Out of file descriptors, until some call ends.
                 tokio::time::sleep(limits::POLL).await;
                 continue;
             };
             let _ = stream.set_nodelay(true);
-            let proxy = self.clone();
+            let (proxy, watcher) = (self.clone(), open.watcher());
             connections.spawn(async move {
                 let service = service_fn(|request| async {
                     Ok::<_, Infallible>(proxy.handle(request).await)
                 });
                 let mut server = http1::Builder::new();
                 server.timer(TokioTimer::new()).header_read_timeout(limits::KEEP_ALIVE);
-                let _ = server.serve_connection(TokioIo::new(stream), service).await;
+                let _ = watcher.watch(server.serve_connection(TokioIo::new(stream), service)).await;
                 drop(place);
             });
         }
@@ -118,7 +143,7 @@ impl Proxy {
             preflight
         } else {
             match self.forward(request).await {
-                Ok(answer) => relay(answer),
+                Ok(answer) => pass_on(answer),
                 Err(cause) => Refusal::from(cause).into_response().map(whole),
             }
         };
@@ -137,10 +162,11 @@ impl Proxy {
                 false => Error::Input(format!("the request's body cannot be read: {cause}")),
             }
         })?;
-        let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
-        self.wallet
-            .call(&Request::new(head.method.clone(), target, &head.headers, body.to_bytes())?)
-            .await
+        let read = move || {
+            let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
+            Request::new(head.method.clone(), target, &head.headers, body.to_bytes())
+        };
+        self.wallet.call(&blocking(read).await?).await
     }
 }
 
@@ -149,14 +175,11 @@ fn whole(bytes: Bytes) -> Body {
 }
 
 /// Passes each piece on as it arrives. If the app hangs up, dropping the answer hangs up too.
-fn relay(answer: Answer) -> Response<Body> {
-    let passed = |name: &HeaderName| {
-        !WITHHELD.contains(&name.as_str()) && !name.as_str().starts_with("access-control-")
-    };
+fn pass_on(answer: Answer) -> Response<Body> {
     let mut response = Response::new(());
     *response.status_mut() = answer.status;
     let headers = response.headers_mut();
-    for (name, value) in answer.headers.iter().filter(|(name, _)| passed(name)) {
+    for (name, value) in answer.headers.iter().filter(|(name, _)| PASSED.contains(&name.as_str())) {
         headers.append(name, value.clone());
     }
     if let Some(length) = answer.headers.get(CONTENT_LENGTH).filter(|_| answer.is_free()) {

@@ -1,0 +1,108 @@
+//! Which top-level fields of a model request could tell one sender from another.
+//!
+//! Servers that copy a vendor's API borrow fields from all the others, so one list serves every
+//! dialect. What a field may cost is another question, which the quote answers.
+
+/// What a wallet knows about a field, from its name alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Field {
+    /// It names a user, a session or an earlier request, and leaves the answer as it is.
+    Identifying,
+    /// It is a prompt or a setting, and so shapes the answer.
+    Harmless,
+    /// It could be either.
+    Unknown,
+}
+
+impl Field {
+    /// The class of the field with exactly this name.
+    pub fn named(name: &str) -> Self {
+        let is_in = |list: &str| list.split(' ').any(|listed| listed == name);
+        if is_in(IDENTIFYING) {
+            Self::Identifying
+        } else if [OPENAI, ANTHROPIC, OTHER_VENDORS, VLLM, SGLANG, LLAMA_CPP].into_iter().any(is_in)
+        {
+            Self::Harmless
+        } else {
+            Self::Unknown
+        }
+    }
+}
+
+/// Where the vendors' SDKs send requests to a model, whatever a price table says of these paths.
+pub const MODEL_PATHS: [&str; 8] = [
+    "/v1/chat/completions",
+    "/v1/completions",
+    "/v1/embeddings",
+    "/v1/responses",
+    "/v1/responses/compact",
+    "/v1/responses/input_tokens",
+    "/v1/messages",
+    "/v1/messages/count_tokens",
+];
+
+const IDENTIFYING: &str = "\
+    cache_salt client_metadata diagnostics litellm_metadata litellm_session_id litellm_trace_id \
+    metadata prompt_cache_key request_id rid safety_identifier session_id trace user user_id \
+    user_profile_id";
+
+const OPENAI: &str = "\
+    audio background background_options best_of context_management conversation dimensions echo \
+    encoding_format frequency_penalty function_call functions image include input instructions \
+    logit_bias logprobs max_completion_tokens max_output_tokens max_tokens max_tool_calls messages \
+    modalities model moderation n parallel_tool_calls personality prediction presence_penalty \
+    previous_response_id prompt prompt_cache_options prompt_cache_retention reasoning \
+    reasoning_effort response_format seed service_tier stop store stream stream_options suffix \
+    temperature text tool_choice tools top_logprobs top_p truncation verbosity web_search_options";
+
+const ANTHROPIC: &str = "\
+    anthropic_beta anthropic_version cache_control compaction container fallbacks inference_geo \
+    mcp_servers output_config output_format resumption server_timeout_minutes speed \
+    stop_sequences system thinking thread top_k";
+
+/// OpenRouter, Groq, Mistral, Together, xAI, Qwen, Ollama, and those that sell embeddings.
+const OTHER_VENDORS: &str = "\
+    context_length_exceeded_behavior disable_tool_validation embedding_type embedding_types \
+    enable_thinking include_reasoning input_type late_chunking models normalized output_dimension \
+    output_dtype plugins prompt_mode provider random_seed reasoning_format safe_prompt \
+    search_parameters task think thinking_budget top_a transforms truncate usage";
+
+const VLLM: &str = "\
+    add_generation_prompt add_special_tokens allowed_token_ids bad_words chat_template \
+    chat_template_kwargs continue_final_message documents embed_dtype endianness guided_choice \
+    guided_grammar guided_json guided_regex guided_whitespace_pattern ignore_eos \
+    include_stop_str_in_output length_penalty min_p min_tokens normalize prompt_logprobs \
+    repetition_penalty return_token_ids return_tokens_as_token_ids skip_special_tokens \
+    spaces_between_special_tokens stop_token_ids structural_tag structured_outputs \
+    thinking_token_budget truncate_prompt_tokens truncation_side use_beam_search";
+
+const SGLANG: &str = "\
+    ebnf max_new_tokens min_new_tokens no_stop_trim regex sampling_params separate_reasoning \
+    stop_regex stream_reasoning";
+
+const LLAMA_CPP: &str = "\
+    adaptive_decay adaptive_target cache_prompt dry_allowed_length dry_base dry_multiplier \
+    dry_penalty_last_n dry_sequence_breakers dynatemp_exponent dynatemp_range embd_normalize \
+    grammar grammar_lazy grammar_triggers json_schema min_keep mirostat mirostat_eta mirostat_tau \
+    n_cmpl n_discard n_indent n_keep n_predict n_probs post_sampling_probs preserved_tokens \
+    reasoning_budget repeat_last_n repeat_penalty return_progress samplers t_max_predict_ms \
+    thinking_budget_tokens timings_per_token top_n_sigma typical_p xtc_probability xtc_threshold";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Or `--drop-unknown-fields` could lose a cap.
+    #[test]
+    fn every_spelling_of_a_cap_is_harmless() {
+        assert!(crate::tokens::CAPS.iter().all(|cap| Field::named(cap) == Field::Harmless));
+    }
+
+    #[test]
+    fn no_name_is_listed_twice() {
+        let lists = [IDENTIFYING, OPENAI, ANTHROPIC, OTHER_VENDORS, VLLM, SGLANG, LLAMA_CPP];
+        let mut names: Vec<_> = lists.iter().flat_map(|list| list.split(' ')).collect();
+        names.sort();
+        assert_eq!(names.windows(2).find(|pair| pair[0] == pair[1] || pair[0].is_empty()), None);
+    }
+}

@@ -1,0 +1,3 @@
+//! What the wallet and the gateway both know about each API.
+
+pub mod fields;

@@ -1,0 +1,185 @@
+//! Nothing changes in silence between an app and its backend.
+
+use std::io::Write;
+
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use http::HeaderValue;
+use quietmeter::local::Shape;
+use quietmeter_protocol::api::{REFUND_COMMENT, REFUND_HEADER};
+use serde_json::json;
+
+use super::relay::{Act, Relay};
+use super::*;
+
+/// A proxy, with a stand-in between it and its gateway.
+struct Rig {
+    testbed: Testbed,
+    gateway: Relay,
+    cli: Cli,
+    url: String,
+    _proxy: Child,
+}
+
+impl Rig {
+    async fn start() -> Result<Self> {
+        let testbed = common::start(Shape::default()).await;
+        let gateway = Relay::to(&testbed.gateways()[0]).await?;
+        wallet_via(&testbed, "w", &[&gateway.url]).await?;
+        let cli = Cli(testbed.scratch("w"));
+        let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+        Ok(Self { testbed, gateway, cli, url, _proxy })
+    }
+
+    /// The last request for `path` that left the wallet, if one has since the last time.
+    fn sent(&self, path: &str) -> Option<http::Request<Bytes>> {
+        let mut requests = self.gateway.take().into_iter().map(|seen| seen.request);
+        requests.rfind(|request| request.uri() == path)
+    }
+
+    fn sent_json(&self, path: &str) -> Result<Value> {
+        Ok(serde_json::from_slice(self.sent(path).context("nothing was sent")?.body())?)
+    }
+
+    async fn post(&self, path: &str, coding: &str, body: Vec<u8>) -> Result<Response<Bytes>> {
+        let request = http::Request::post(format!("{}{path}", self.url));
+        fetch::send(request.header("content-encoding", coding).body(body.into())?).await
+    }
+}
+
+fn chat_with(fields: Value) -> Value {
+    let mut body = json!({"model": "sim", "messages": [{"role": "user", "content": "hello"}]});
+    body.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    body
+}
+
+fn text(reply: &Response<Bytes>) -> &str {
+    str::from_utf8(reply.body()).unwrap()
+}
+
+fn gzip(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+#[tokio::test]
+async fn a_field_is_kept_or_refused_by_name_unless_it_identifies() -> Result<()> {
+    let rig = Rig::start().await?;
+    let kept = chat_with(json!({
+        "dry_multiplier": 0.8, "mirostat": 2, "enable_thinking": false, "bad_words": ["a"],
+        "provider": {"sort": "price"}, "moderation": {"model": "m"}, "max_new_tokens": 20,
+        "prompt_cache_retention": "in_memory", "a_switch_of_next_year": true,
+    }));
+    let mut named = kept.clone();
+    (named["user"], named["client_metadata"]) = ("ann".into(), json!({"session": "7"}));
+    let reply = post(&rig.url, &named.to_string(), &[]).await?;
+    assert_eq!((reply.status().as_u16(), rig.sent_json(CHAT)?), (200, kept));
+
+    let embedding = json!({"model": "sim", "input": "a", "input_type": "query", "truncate": "END"});
+    rig.post("/v1/embeddings", "identity", embedding.to_string().into()).await?;
+    assert_eq!(rig.sent_json("/v1/embeddings")?, embedding);
+
+    let odd = chat_with(json!({"max_tokens": 9, "next_year": 3}));
+    let reply = post(&rig.url, &odd.to_string(), &[]).await?;
+    assert_eq!((reply.status().as_u16(), rig.sent(CHAT).is_none()), (400, true));
+    for words in ["next_year", "--allow-field", "--drop-unknown-fields"] {
+        assert!(text(&reply).contains(words), "{}", text(&reply));
+    }
+    let data = odd.to_string();
+    rig.cli.run(&["call", CHAT, "--data", &data, "--allow-field", "next_year"]).await?;
+    assert_eq!(rig.sent_json(CHAT)?, odd);
+    rig.cli.run(&["call", CHAT, "--data", &data, "--drop-unknown-fields"]).await?;
+    assert_eq!(rig.sent_json(CHAT)?, chat_with(json!({"max_tokens": 9})));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cap_is_neither_lost_nor_raised() -> Result<()> {
+    let rig = Rig::start().await?;
+    let mut body = chat_with(json!({"max_new_tokens": 20}));
+    body["messages"][0]["content"] = "[sim tokens=500]".into();
+    let reply: Value =
+        serde_json::from_slice(post(&rig.url, &body.to_string(), &[]).await?.body())?;
+    assert_eq!(reply["usage"]["completion_tokens"], 20);
+
+    let none = chat_with(json!({"max_tokens": 0}));
+    rig.post("/v1/messages", "identity", none.to_string().into()).await?;
+    assert_eq!(rig.sent_json("/v1/messages")?, none);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_compressed_request_is_decoded_or_refused_by_name() -> Result<()> {
+    let rig = Rig::start().await?;
+    let echo = rig.post("/echo", "GZIP", gzip(b"any bytes")).await?;
+    assert_eq!(text(&echo), "any bytes");
+    assert_eq!(rig.post(CHAT, "gzip", gzip(chat("hello").as_bytes())).await?.status(), 200);
+
+    rig.gateway.take();
+    for (coding, body, status, words) in [
+        ("zstd", b"any".to_vec(), 400, "zstd"),
+        ("gzip", b"not really".to_vec(), 400, "not gzip"),
+        ("gzip, gzip", gzip(&gzip(b"twice")), 400, "gzip, gzip"),
+        ("gzip", gzip(&vec![0; 1 << 20]).repeat(4096), 413, "32 MiB"),
+    ] {
+        let reply = rig.post("/echo", coding, body).await?;
+        assert!(reply.status() == status && text(&reply).contains(words), "{reply:?}");
+    }
+    assert!(rig.sent("/echo").is_none());
+    Ok(())
+}
+
+#[tokio::test]
+async fn json_rpc_ids_do_not_leave_the_machine() -> Result<()> {
+    let rig = Rig::start().await?;
+    let call = |id: Value| json!({"jsonrpc": "2.0", "id": id, "method": "sim_ping"});
+    let ids =
+        |batch: &Value| Vec::from_iter(batch.as_array().unwrap().iter().map(|it| it["id"].clone()));
+    let batch = json!([call(4711.into()), call("ann-12".into())]);
+    let reply = rig.post("/rpc", "identity", batch.to_string().into()).await?;
+    assert_eq!(ids(&rig.sent_json("/rpc")?), [1, 2]);
+    assert_eq!(ids(&text(&reply).parse()?), ids(&batch));
+
+    let printed = rig.cli.run(&["call", "/rpc", "--data", &call(4713.into()).to_string()]).await?;
+    assert_eq!(rig.sent_json("/rpc")?, call(1.into()));
+    assert_eq!(printed.parse::<Value>()?["id"], 4713);
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_listed_headers_and_no_ticket_reach_the_app() -> Result<()> {
+    let rig = Rig::start().await?;
+    rig.gateway.rule(|_| {
+        Act::Alter(|reply| {
+            for name in ["link", "refresh", "etag", "last-modified", "x-new", "retry-after"] {
+                reply.headers_mut().insert(name, HeaderValue::from_static("1"));
+            }
+            if reply.body().starts_with(b"data:") {
+                let shouted = HeaderValue::from_static("Text/Event-Stream ; charset=UTF-8");
+                reply.headers_mut().insert("content-type", shouted);
+            }
+        })
+    });
+    let stream = chat_with(json!({"stream": true, "max_tokens": 5})).to_string();
+    for body in [chat("whole"), stream] {
+        let reply = post(&rig.url, &body, &[]).await?;
+        let has = |name| reply.headers().contains_key(name);
+        assert!(reply.status() == 200 && has("content-type") && has("retry-after"));
+        let withheld = ["link", "refresh", "etag", "last-modified", "x-new", REFUND_HEADER];
+        assert!(!withheld.into_iter().any(has), "{:?}", reply.headers());
+        assert!(!text(&reply).contains(REFUND_COMMENT));
+    }
+    assert_books_balance(&rig.testbed, &Wallet::open(&rig.cli.0)?).await
+}
+
+#[tokio::test]
+async fn head_is_answered_as_a_free_get() -> Result<()> {
+    let rig = Rig::start().await?;
+    let url = format!("{}/v1/models", rig.url);
+    let head = fetch::send(http::Request::head(&url).body(Bytes::new())?).await?;
+    let length = fetch::get(&url).await?.body().len().to_string();
+    assert_eq!((head.status().as_u16(), head.body().len()), (200, 0));
+    assert_eq!(head.headers()["content-length"], length);
+    Ok(())
+}
