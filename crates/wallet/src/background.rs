@@ -8,10 +8,10 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::Element;
 use tokio::time::sleep;
 
+use crate::clock::wall;
 use crate::error::Result;
 use crate::lanes::{Demand, Millis, Plan, Purpose, Step};
 use crate::limits;
-use crate::state::now;
 use crate::wallet::Wallet;
 
 struct Scheduled<'a>(&'a Wallet);
@@ -36,6 +36,7 @@ impl Wallet {
         tokio::select! {
             never = self.follow_schedule() => never,
             never = self.keep_up() => never,
+            never = self.keep_reading() => never,
             never = self.keep_proofs_ready() => never,
         }
     }
@@ -50,7 +51,7 @@ impl Wallet {
                 self.prices(limits::PRICE_AGE)
             );
             self.complain(&mut complaint, fetched.map(drop));
-            sleep(until_next_fetch(now(), period)).await;
+            sleep(until_next_fetch(wall(), period)).await;
         }
     }
 
@@ -62,6 +63,20 @@ impl Wallet {
             if self.is_fresh() {
                 let chores = self.work_through(|lanes, scene| lanes.upkeep(true, scene)).await;
                 self.complain(&mut complaint, chores.map(drop));
+            }
+        }
+    }
+
+    /// Reads the leaves that following the tree has passed over, while calls go on.
+    async fn keep_reading(&self) -> Infallible {
+        let mut complaint = None;
+        loop {
+            sleep(self.head_period().min(limits::UPKEEP_PERIOD)).await;
+            if self.is_fresh() {
+                self.complain(&mut complaint, self.read_backlog().await.map(drop));
+            }
+            if complaint.is_some() {
+                sleep(self.head_period()).await;
             }
         }
     }

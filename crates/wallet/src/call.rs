@@ -1,6 +1,6 @@
 //! Paying for a request: pricing it, getting a lane for it, and spending.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use http::Method;
 use quietmeter_meter::{Api, Kind, PriceTable};
@@ -200,7 +200,7 @@ impl Wallet {
                     }
                     // A slow look tells only of the moment at which it began.
                     let may_yet_come = began.elapsed() < limits::DEPOSIT_DELAY;
-                    self.refresh(Duration::ZERO).await?;
+                    self.find_deposits().await?;
                     // Read before the next plan. After it, another call may have found the deposit,
                     // which is then neither expected nor in that plan.
                     let expected = self.snapshot().await?.deposits.expects_one();

@@ -75,8 +75,12 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Rebuild damaged files from the secret
-    Repair,
+    /// Rebuild damaged files from the copies that are left, or from the secret
+    Repair {
+        /// Count credit that is out of reach as expired, and stop warning of it
+        #[arg(long)]
+        accept_loss: bool,
+    },
     /// Run a local proxy that pays for whatever an SDK sends it
     Serve {
         /// A loopback address
@@ -209,10 +213,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 false => entries.iter().try_for_each(show_entry),
             }
         }
-        Command::Repair => {
+        Command::Repair { accept_loss } => {
             let done = Wallet::repair(dir, options.clone()).await?;
             print(if done.is_empty() { "nothing needed repair".into() } else { done.join("\n") })?;
             let wallet = open(options)?;
+            if accept_loss {
+                wallet.accept_loss().await?;
+            }
             show_balance(&wallet, wallet.balance().await?, false)
         }
         Command::Serve { listen, allow_origin, limits } => {
@@ -307,20 +314,32 @@ fn time(seconds: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
 }
 
+/// Fails, once the figures are printed, if they may leave money out.
 fn show_balance(wallet: &Wallet, balance: Balance, json: bool) -> anyhow::Result<()> {
-    if balance.expired > 0 {
-        say(&explain_expiry(balance.expired, wallet.identity.deployment.lifetime()));
+    if let expired @ 1.. = balance.expired.saturating_sub(balance.out_of_reach) {
+        say(&explain_expiry(expired, wallet.identity.deployment.lifetime()));
     }
+    print_balance(balance, json)?;
+    match balance.out_of_reach {
+        0 => Ok(()),
+        amount => Err(crate::Error::OutOfReach(amount).into()),
+    }
+}
+
+fn print_balance(balance: Balance, json: bool) -> anyhow::Result<()> {
     if json {
         return print(serde_json::to_string(&balance)?);
     }
-    if balance.current && !balance.exhaustive {
+    if balance.current && !balance.exhaustive && balance.out_of_reach == 0 {
         say(SPOT_CHECK);
     }
     print(format_args!("balance {}", Dollars(balance.balance.into())))?;
     print(format_args!("pending {}", Dollars(balance.pending.into())))?;
     if balance.expired > 0 {
         print(format_args!("expired {}", Dollars(balance.expired.into())))?;
+    }
+    if balance.unresolved > 0 {
+        print(format_args!("charged or expired {}", Dollars(balance.unresolved.into())))?;
     }
     balance.expires_at.map_or(Ok(()), |at| {
         print(format_args!(
@@ -336,6 +355,7 @@ fn show_entry(entry: &Entry) -> anyhow::Result<()> {
         Event::Call { path } => ('-', format!("call {path}")),
         Event::Fee { purpose } => ('-', format!("fee {purpose:?}").to_lowercase()),
         Event::Expired => ('-', "expired".to_owned()),
+        Event::Unresolved => ('-', "charged or expired".to_owned()),
         Event::OtherCopy => ('-', "spent by another copy of this wallet".to_owned()),
     };
     print(format_args!(

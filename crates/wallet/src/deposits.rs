@@ -1,10 +1,11 @@
 //! Deposit codes, and which of them to look for in the tree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use quietmeter_credit::TicketId;
 use quietmeter_credit::tree::{Frontier, Path, Tracker};
-use quietmeter_credit::{TicketId, WalletSecret};
 use quietmeter_protocol::{Commitment, Deployment, Epoch, Head, Height};
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -42,14 +43,20 @@ pub(crate) struct Deposits {
     /// The last epoch in which a code that another copy handed out may yet be funded.
     #[serde(default)]
     others_codes_until: Epoch,
+    /// The backlog: leaves from here on were passed over, though one may be this wallet's.
+    #[serde(default)]
+    pub unread: Option<Mark>,
 }
 
 /// One pass over the leaves.
 #[derive(Debug)]
 pub(crate) struct Pass {
-    /// Where to start, if that is before the tracker.
-    pub from: Option<Frontier>,
-    pub codes: Vec<Code>,
+    /// Where the leaves to read begin.
+    pub from: Mark,
+    /// This copy's own codes to look for.
+    pub offered: Vec<Code>,
+    /// For each epoch, the number below which every code is looked for.
+    pub windows: BTreeMap<Epoch, u32>,
     /// The pass covers every leaf that has not been searched for other copies' codes.
     complete: bool,
     rescan: Option<Rescan>,
@@ -67,6 +74,7 @@ impl Deposits {
             searched: created.clone(),
             rescan: None,
             others_codes_until: 0,
+            unread: None,
         }
     }
 
@@ -74,6 +82,15 @@ impl Deposits {
     pub fn start_over(&mut self, created: &Mark) {
         let Self { offered, funded, paths, others_codes_until, .. } = self.clone();
         *self = Self { offered, funded, paths, others_codes_until, ..Self::new(created) };
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.offered.is_empty() && self.funded.is_empty()
+    }
+
+    /// For how many epochs leaves have lain unread, if any have.
+    pub fn backlog_age(&self) -> Option<Epoch> {
+        self.unread.as_ref().map(|unread| self.epoch().saturating_sub(unread.epoch))
     }
 
     pub fn is_funded(&self, code: Code) -> bool {
@@ -102,74 +119,90 @@ impl Deposits {
         self.offered.iter().any(|(opened, _)| opened + 1 >= self.epoch())
     }
 
-    fn next_counter(codes: &[Code], epoch: Epoch) -> u32 {
-        let counters = codes.iter().filter(|code| code.0 == epoch).map(|code| code.1 + 1);
-        counters.max().unwrap_or(0)
+    fn funded_in(&self, epoch: Epoch) -> impl Iterator<Item = u32> {
+        self.funded.iter().filter(move |code| code.0 == epoch).map(|code| code.1)
     }
 
+    /// A code of `epoch` has a number below this. It grows only with deposits, which a search finds
+    /// too, so the secret alone leads to every code that was ever funded.
+    fn window(&self, epoch: Epoch) -> u32 {
+        limits::CODE_WINDOW + 2 * self.funded_in(epoch).count() as u32
+    }
+
+    /// Release 0.2.0 counted upwards, to at most [`limits::CODE_GAP`] past this.
+    fn after_funded(&self, epoch: Epoch) -> u32 {
+        self.funded_in(epoch).max().map_or(0, |last| last + 1)
+    }
+
+    /// Drawn at random, since a backup cannot know which codes were handed out after it was taken.
     pub fn offer(&mut self) -> Result<Code> {
         let epoch = self.epoch();
-        let after_funded = Self::next_counter(&self.funded, epoch);
-        let counter = Self::next_counter(&self.offered, epoch).max(after_funded);
-        if counter - after_funded >= limits::CODE_GAP {
+        if self.offered.iter().filter(|code| code.0 == epoch).count() >= limits::CODE_GAP as usize {
             return Err(Error::TooManyCodes);
         }
-        self.offered.push((epoch, counter));
-        Ok((epoch, counter))
+        let used: BTreeSet<_> = self.offered.iter().chain(&self.funded).collect();
+        let free = (0..self.window(epoch)).map(|number| (epoch, number));
+        let code = free.filter(|code| !used.contains(code)).choose(&mut rand::rng());
+        let code = code.expect("the window is wider than the codes in use");
+        self.offered.push(code);
+        Ok(code)
     }
 
     /// What to look for on the way to `head`.
     pub fn pass(&self, head: &Head, deployment: &Deployment, created: Epoch) -> Pass {
-        let position = self.tracker.frontier().size();
+        let here = || Mark { epoch: self.epoch(), frontier: self.tracker.frontier().clone() };
+        let unread = self.unread.clone().unwrap_or_else(here);
         let unsearched = head.size.saturating_sub(self.searched.frontier.size());
         let routine = unsearched <= limits::ROUTINE_LEAVES
             && head.epoch.saturating_sub(self.searched.epoch) <= limits::ROUTINE_EPOCHS;
-        let (gap, since, back) = match self.rescan {
-            Some(Rescan::Everything) => (2 * limits::CODE_GAP, self.searched.epoch, true),
-            Some(Rescan::SinceCopied) => (2 * limits::CODE_GAP, self.epoch(), false),
-            None if routine => (limits::ROUTINE_CODE_GAP, self.searched.epoch, true),
-            None if self.epoch() <= self.others_codes_until => {
-                (limits::ROUTINE_CODE_GAP, self.epoch(), false)
-            }
-            None => (0, head.epoch, false),
+        let (for_others, from) = match self.rescan {
+            Some(Rescan::Everything) => (true, self.searched.clone()),
+            Some(Rescan::SinceCopied) => (true, unread),
+            None if routine => (true, self.searched.clone()),
+            None => (unread.epoch <= self.others_codes_until, unread),
         };
-        let skipped = self.searched.frontier.size() < position;
-        let from = (back && skipped).then(|| self.searched.frontier.clone());
-        let mut codes = self.offered.clone();
-        if from.is_some() || position < head.size {
-            let oldest = since.max(head.epoch.saturating_sub(deployment.lifetime()));
-            let first = oldest.saturating_sub(deployment.code_lifetime() + 1).max(created);
-            for epoch in (first..=head.epoch).filter(|_| gap > 0) {
-                let counters = 0..Self::next_counter(&self.funded, epoch) + gap;
-                codes.extend(counters.map(|counter| (epoch, counter)));
-            }
+        let mut windows = BTreeMap::new();
+        if for_others && from.frontier.size() < head.size {
+            // Even deposits that have expired are looked for, since a newer state may hold their money.
+            let first = from.epoch.saturating_sub(deployment.code_lifetime() + 1).max(created);
+            // With room to spare, finding a deposit seldom calls for a second pass.
+            let wide = |epoch| self.window(epoch).max(self.after_funded(epoch)) + limits::CODE_GAP;
+            windows.extend((first..=head.epoch).map(|epoch| (epoch, wide(epoch))));
         }
-        codes.retain(|code| !self.funded.contains(code));
-        let complete = unsearched == 0 || gap > 0 && (back || !skipped);
-        Pass { from, codes, complete, rescan: self.rescan }
+        let complete = unsearched == 0 || for_others && from.frontier == self.searched.frontier;
+        Pass { from, offered: self.offered.clone(), windows, complete, rescan: self.rescan }
     }
 
-    /// Takes in a finished pass, and the codes that it `found` funded.
+    /// Takes in a pass that has read as far as `reached`, and the codes that it `found` funded.
     /// Returns whether another copy may have spent from any of them.
-    pub fn passed(&mut self, pass: &Pass, found: &[Code], deployment: &Deployment) -> bool {
+    pub fn passed(
+        &mut self,
+        pass: &Pass,
+        reached: Mark,
+        found: &[Code],
+        deployment: &Deployment,
+    ) -> bool {
         let foreign = found.iter().any(|code| !self.offered.contains(code));
-        let epoch = self.epoch();
+        let last_funded_in = |opened: Epoch| opened.saturating_add(deployment.code_lifetime() + 1);
         if pass.rescan.is_some() {
-            self.others_codes_until = epoch.saturating_add(deployment.code_lifetime() + 1);
+            self.others_codes_until = last_funded_in(reached.epoch);
         }
         self.funded.extend(found);
-        self.offered.retain(|code| {
-            !found.contains(code) && epoch <= code.0.saturating_add(deployment.code_lifetime() + 1)
-        });
-        // Each funded code allows a run of others after it, which this pass may not have covered.
-        let covered =
-            |&(epoch, counter): &Code| pass.codes.contains(&(epoch, counter + limits::CODE_GAP));
+        self.offered
+            .retain(|code| !found.contains(code) && reached.epoch <= last_funded_in(code.0));
+        let is_short = reached.frontier.size() < self.tracker.frontier().size();
+        self.unread = is_short.then(|| reached.clone());
+        // Each funded code allows others after it, which this pass may not have covered.
+        let covered = |&(epoch, _): &Code| {
+            let needed = self.window(epoch).max(self.after_funded(epoch) + limits::CODE_GAP);
+            pass.windows.get(&epoch) >= Some(&needed)
+        };
         if foreign && !found.iter().all(covered) {
             self.ask_for(Rescan::Everything);
             return true;
         }
         if pass.complete {
-            self.searched = Mark { epoch, frontier: self.tracker.frontier().clone() };
+            self.searched = reached;
         }
         if self.rescan == pass.rescan {
             self.rescan = None;
@@ -196,11 +229,44 @@ impl Deposits {
 }
 
 impl Pass {
-    pub fn commitments(&self, secret: &WalletSecret) -> BTreeMap<Commitment, Code> {
-        use rayon::prelude::*;
-        let named = |&(epoch, counter): &Code| {
-            (secret.commitment(secret.deposit_ticket(epoch, counter)), (epoch, counter))
-        };
-        self.codes.par_iter().with_min_len(64).map(named).collect()
+    /// Whether it reads more leaves on the way to `head` than a call should wait for. A wallet that
+    /// may be out of date has no choice.
+    pub fn can_wait(&self, head: &Head) -> bool {
+        let has_codes = !self.offered.is_empty() || !self.windows.is_empty();
+        let leaves = head.size.saturating_sub(self.from.frontier.size());
+        self.rescan.is_none() && has_codes && leaves > limits::ROUTINE_LEAVES
+    }
+
+    /// The pass that reads nothing, and so leaves this one's leaves for later.
+    pub fn put_off(self) -> Self {
+        Self { offered: Vec::new(), windows: BTreeMap::new(), complete: false, ..self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn blank() -> Deposits {
+        Deposits::new(&Mark { epoch: 7, frontier: Frontier::default() })
+    }
+
+    #[test]
+    fn two_copies_seldom_hand_out_the_same_code() {
+        // About 4 are expected, and over 40 has odds below one in 10^25.
+        let same = (0..4096).filter(|_| blank().offer().unwrap() == blank().offer().unwrap());
+        assert!(same.count() <= 40);
+    }
+
+    #[test]
+    fn no_code_is_handed_out_twice_however_many_are_funded() {
+        let (mut deposits, mut seen) = (blank(), BTreeSet::new());
+        for _ in 0..6 {
+            while let Ok(code) = deposits.offer() {
+                assert!(seen.insert(code) && code.1 < deposits.window(7));
+            }
+            deposits.funded.append(&mut deposits.offered);
+        }
+        assert_eq!(seen.len(), 6 * limits::CODE_GAP as usize);
     }
 }

@@ -18,7 +18,43 @@ pub enum Error {
     NoWallet(PathBuf),
     #[error("{0} already holds a wallet, which may hold money. Choose another directory")]
     AlreadyExists(PathBuf),
-    #[error("cannot {action} {path}: {cause}")]
+    #[error(
+        "{0} is not part of an unfinished wallet, and may be all that is left of one. Choose another \
+         directory, or put that wallet's `wallet` file back"
+    )]
+    Occupied(PathBuf),
+    #[error(
+        "{0} is missing. It holds the secret: put back a copy of it from a backup of any age. If \
+         `init` was cut short, run that again"
+    )]
+    NoSecret(PathBuf),
+    #[error(
+        "{0} belongs to another wallet than the file `wallet` does. If `wallet` was replaced by \
+         mistake, put the right one back. Otherwise run `quietmeter wallet repair`, which keeps the \
+         other wallet's files"
+    )]
+    Foreign(PathBuf),
+    #[error(
+        "{kept} is the state of another wallet, which held {}. Only that wallet's own `wallet` file \
+         can spend it: put that back from a backup, and run `quietmeter wallet repair` again",
+        Dollars((*.held).into())
+    )]
+    OthersMoney { kept: PathBuf, held: u64 },
+    #[error(
+        "up to {} may be out of reach. This state is from a backup or was rebuilt, and the provider \
+         no longer knows how that credit was spent. Put back a newer `state` or `state.spare` as \
+         `state`, and do not delete the files named `state.kept-*`. If there is none, or the credit \
+         just went unused, `quietmeter wallet repair --accept-loss` counts it as expired",
+        Dollars((*.0).into())
+    )]
+    OutOfReach(u64),
+    #[error(
+        "{holder} has held {path} for over {} s, and may be suspended. Resume it or end it, and try \
+         again. Ending it loses no money",
+        limits::LOCK_TIME.as_secs()
+    )]
+    Locked { path: PathBuf, holder: String },
+    #[error("cannot {action} {path}: {cause}{}", file_advice(.cause))]
     File { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("the wallet file {path} is damaged: {cause}. {remedy}")]
     Damaged { path: PathBuf, cause: String, remedy: &'static str },
@@ -83,7 +119,7 @@ pub enum Error {
     #[error("this call could cost {price}, and {} of today's cap of {cap} is spent. Wait for midnight UTC, or raise --max-day", Dollars((*.spent).into()))]
     DayCap { price: Money, spent: u64, cap: Money },
     #[error(
-        "{} codes in a row are unfunded in this epoch, and a backup could not find more. Fund one of them",
+        "{} codes of this epoch are unfunded. Fund one of them, or wait for the next epoch",
         limits::CODE_GAP
     )]
     TooManyCodes,
@@ -112,6 +148,15 @@ pub enum Error {
         limits::SPENDS_PER_CALL
     )]
     NoProgress,
+}
+
+fn file_advice(cause: &io::Error) -> &'static str {
+    match cause.kind() {
+        io::ErrorKind::PermissionDenied => {
+            ". Run this as the wallet's owner, or take its directory back with `sudo chown -R`"
+        }
+        _ => "",
+    }
 }
 
 fn advice(detail: &ErrorDetail) -> &'static str {

@@ -10,10 +10,12 @@ use quietmeter_meter::PriceTable;
 use quietmeter_protocol::{CHECKPOINT_ROOTS, Commitment, Head, Height};
 use tokio::time::sleep;
 
-use crate::deposits::{Code, Deposits, Rescan};
+use crate::codes::Codes;
+use crate::deposits::{Deposits, Pass, Rescan};
 use crate::error::{Error, Result};
 use crate::heads::{self, Lag, Window, frontier, tiles};
 use crate::history::Event;
+use crate::identity::Mark;
 use crate::limits;
 use crate::prices::Prices;
 use crate::state::{State, now};
@@ -27,6 +29,7 @@ pub(crate) struct Freshness {
     pub lag: Mutex<Option<Lag>>,
     pub prices: Prices,
     fetching_heads: tokio::sync::Mutex<()>,
+    reading_backlog: tokio::sync::Mutex<()>,
     /// Heads are being fetched on the fixed schedule.
     pub scheduled: AtomicBool,
 }
@@ -37,6 +40,14 @@ impl Freshness {
         *self.heads.lock() = None;
         self.prices.forget();
     }
+}
+
+fn mark(head: &Head, tracker: &Tracker) -> Mark {
+    Mark { epoch: head.epoch, frontier: tracker.frontier().clone() }
+}
+
+fn absorb(tracker: &mut Tracker, other: Tracker) -> Result<()> {
+    tracker.absorb(other).map_err(|cause| Error::Tree(cause.to_string()))
 }
 
 impl Wallet {
@@ -65,7 +76,8 @@ impl Wallet {
     }
 
     /// Fetches heads unless they are under `max_age`, and follows the tree to the newest.
-    /// Returns the number of deposits found.
+    /// Returns the number of deposits found. If that would mean reading many leaves, they are left
+    /// for [`Self::read_backlog`], since a slow link might never get to the end of them.
     pub(crate) async fn refresh(&self, max_age: Duration) -> Result<usize> {
         let asked = Instant::now();
         let fresh = || self.freshness.heads.lock().is_some_and(|at| at + max_age >= asked);
@@ -109,61 +121,104 @@ impl Wallet {
     async fn advance(&self, before: &Deposits, window: &Window) -> Result<Option<(usize, bool)>> {
         let (signed, head) = (heads::to_hex(window.newest()), *window.newest().head());
         let pass = before.pass(&head, &self.identity.deployment, self.identity.created.epoch);
-        let wallet = self.clone();
-        let (codes, pass) =
-            blocking(move || (pass.commitments(&wallet.identity.secret), pass)).await;
-        let mut awaited: Vec<_> = codes.keys().copied().collect();
+        let (reached, pass) = match pass.can_wait(&head) {
+            true => (Some(pass.from.clone()), pass.put_off()),
+            false => (None, pass),
+        };
+        let (codes, pass) = self.codes_for(pass, before).await;
+        let mut awaited = codes.commitments();
         // Paths that were given up with a contradicted tree.
         awaited.extend(before.paths.iter().map(|(commitment, _)| *commitment));
-        let tracker = match pass.from.clone() {
-            None => self.update(&before.tracker, &head, &awaited).await?,
-            Some(from) => {
-                let mut tracker = self.update(&before.tracker, &head, &[]).await?;
-                let rescanned = self.update(&Tracker::starting_at(from), &head, &awaited).await?;
-                tracker.absorb(rescanned).map_err(|cause| Error::Tree(cause.to_string()))?;
-                tracker
-            }
+        let tracker = if reached.is_some() || pass.from.frontier == *before.tracker.frontier() {
+            self.update(&before.tracker, &head, &awaited).await?
+        } else {
+            let mut tracker = self.update(&before.tracker, &head, &[]).await?;
+            let earlier = Tracker::starting_at(pass.from.frontier.clone());
+            absorb(&mut tracker, self.update(&earlier, &head, &codes.commitments()).await?)?;
+            tracker
         };
         let checkpoint = self.checkpoint(before, window, &tracker).await?;
+        let reached = reached.unwrap_or_else(|| mark(&head, &tracker));
 
         let before = before.clone();
         self.change(move |state, wallet| {
-            if (&state.deposits.tracker, state.deposits.head) != (&before.tracker, before.head) {
+            let Deposits { tracker: present, head: known, unread, .. } = &state.deposits;
+            if (present, known, unread) != (&before.tracker, &before.head, &before.unread) {
                 return Ok(None);
             }
-            let found: Vec<_> = (tracker.deposits())
-                .filter_map(|(_, leaf)| Some((*codes.get(&leaf.commitment)?, leaf)))
-                .filter(|(code, _)| !state.deposits.is_funded(*code))
-                .collect();
             state.head = Some(signed);
             state.deposits.head = Some(head);
             state.deposits.tracker = tracker;
             state.deposits.checkpoint = checkpoint;
-            for &(code, leaf) in &found {
-                wallet.credit(state, code, leaf.commitment, leaf.amount);
-            }
-            let codes: Vec<_> = found.iter().map(|(code, _)| *code).collect();
-            if state.deposits.passed(&pass, &codes, &wallet.identity.deployment) {
-                state.lanes.fall_behind();
-            }
-            state.deposits.keep_paths(&state.lanes.unspent_deposits().collect::<Vec<_>>());
-            state.reconcile();
-            Ok(Some((found.len(), state.deposits.needs_rescan())))
+            let found = wallet.take_in(state, &pass, reached, &codes);
+            Ok(Some((found, state.deposits.needs_rescan())))
         })
         .await
     }
 
-    fn credit(
-        &self,
-        state: &mut State,
-        (opened, counter): Code,
-        commitment: Commitment,
-        amount: quietmeter_protocol::Money,
-    ) {
-        let ticket = self.identity.secret.deposit_ticket(opened, counter);
-        state.deposits.paths.push((commitment, ticket));
-        state.lanes.deposit(ticket, amount, now());
-        state.history.record(Event::Deposit, amount.nanos(), now());
+    /// Looks at every leaf up to the newest head, and returns the number of deposits found.
+    pub(crate) async fn find_deposits(&self) -> Result<usize> {
+        Ok(self.refresh(Duration::ZERO).await? + self.read_backlog().await?)
+    }
+
+    /// Reads the leaves that were passed over, as far as the head that is known now. It holds up no
+    /// call. Returns the number of deposits found.
+    pub(crate) async fn read_backlog(&self) -> Result<usize> {
+        let _turn = self.freshness.reading_backlog.lock().await;
+        let state = self.snapshot().await?;
+        let before = &state.deposits;
+        let (Some(head), Some(_), false) = (before.head, &before.unread, before.needs_rescan())
+        else {
+            return Ok(0);
+        };
+        let pass = before.pass(&head, &self.identity.deployment, self.identity.created.epoch);
+        let (codes, pass) = self.codes_for(pass, before).await;
+        let earlier = Tracker::starting_at(pass.from.frontier.clone());
+        let mut read = self.update(&earlier, &head, &codes.commitments()).await?;
+        let (reached, work) = (mark(&head, &read), Arc::new((pass, codes)));
+        loop {
+            // The wallet's own tree has moved on meanwhile, and the paths found must join it.
+            let _still = self.freshness.fetching_heads.lock().await;
+            let Some(head) = self.snapshot().await?.deposits.head else { return Ok(0) };
+            read = self.update(&read, &head, &[]).await?;
+            let (unread, read) = (before.unread.clone(), read.clone());
+            let (reached, work) = (reached.clone(), work.clone());
+            let join = move |state: &mut State, wallet: &Wallet| {
+                if state.deposits.unread != unread {
+                    return Ok(Some(0));
+                }
+                if state.deposits.tracker.frontier() != read.frontier() {
+                    return Ok(None);
+                }
+                absorb(&mut state.deposits.tracker, read)?;
+                Ok(Some(wallet.take_in(state, &work.0, reached, &work.1)))
+            };
+            if let Some(found) = self.change(join).await? {
+                self.desk.notify();
+                return Ok(found);
+            }
+        }
+    }
+
+    /// Credits the deposits that a pass has put in the tracker, and returns how many there were.
+    fn take_in(&self, state: &mut State, pass: &Pass, reached: Mark, codes: &Codes) -> usize {
+        let found: Vec<_> = (state.deposits.tracker.deposits())
+            .filter_map(|(_, leaf)| Some((codes.get(leaf.commitment)?, leaf)))
+            .filter(|(code, _)| !state.deposits.is_funded(*code))
+            .collect();
+        for &((opened, number), leaf) in &found {
+            let ticket = self.identity.secret.deposit_ticket(opened, number);
+            state.deposits.paths.push((leaf.commitment, ticket));
+            state.lanes.deposit(ticket, leaf.amount, now());
+            state.history.record(Event::Deposit, leaf.amount.nanos(), now());
+        }
+        let found: Vec<_> = found.iter().map(|(code, _)| *code).collect();
+        if state.deposits.passed(pass, reached, &found, &self.identity.deployment) {
+            state.lanes.fall_behind();
+        }
+        state.deposits.keep_paths(&state.lanes.unspent_deposits().collect::<Vec<_>>());
+        state.reconcile();
+        found.len()
     }
 
     async fn update(

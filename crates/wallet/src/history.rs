@@ -3,12 +3,15 @@
 //! An entry is saved in the same write as the change that it describes, so a crash neither loses
 //! nor repeats one. From there, entries move to an append-only file that the state vouches for.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::clock::wall;
+use crate::envelope::{MAGIC, VERSION};
 use crate::error::Result;
 use crate::files::{Files, Name, failed, open_private};
 use crate::lanes::{Millis, Purpose};
@@ -38,6 +41,8 @@ pub enum Event {
         purpose: Purpose,
     },
     Expired,
+    /// The reserve of a spend whose lane expired before its refund was collected.
+    Unresolved,
     /// All that another copy of the wallet was charged, as found by catching up.
     OtherCopy,
 }
@@ -47,19 +52,47 @@ pub(crate) struct History {
     recent: Vec<Entry>,
     /// The length and CRC-32 of the history file. Bytes past that length are a crash's leftovers.
     filed: (u64, u32),
+    /// Where the entries that were filed last begin, and the CRC-32 of all before them.
+    #[serde(default)]
+    before_last: (u64, u32),
     /// Deposits less everything else, over all entries ever.
     net: i64,
-    /// A day in UTC, and what was charged on it.
-    today: (u64, u64),
+    /// When the day of the last charge ends on the steady clock, and what was charged on it. So
+    /// setting the date neither starts a new day nor brings back an old one.
+    today: (Millis, u64),
+}
+
+fn extended(sum: u32, bytes: &[u8]) -> u32 {
+    let mut sum = crc32fast::Hasher::new_with_initial(sum);
+    sum.update(bytes);
+    sum.finalize()
 }
 
 impl History {
     pub fn record(&mut self, event: Event, amount: u64, now: Millis) {
-        self.net += if event == Event::Deposit { amount as i64 } else { -(amount as i64) };
+        self.enter(Entry { at: wall(), event, amount }, now);
+    }
+
+    fn enter(&mut self, entry: Entry, now: Millis) {
+        let Entry { at, ref event, amount } = entry;
+        self.net += if *event == Event::Deposit { amount as i64 } else { -(amount as i64) };
         if matches!(event, Event::Call { .. } | Event::Fee { .. }) {
-            self.today = (now / DAY_MS, self.charged_today(now) + amount);
+            if now >= self.today.0 {
+                self.today = (now + DAY_MS - at % DAY_MS, 0);
+            }
+            self.today.1 += amount;
         }
-        self.recent.push(Entry { at: now, event, amount });
+        self.recent.push(entry);
+    }
+
+    /// Format 1 has the day's number, in place of the date at which it ends.
+    pub fn upgrade_from_format_1(&mut self) {
+        self.today.0 = (self.today.0 + 1).saturating_mul(DAY_MS);
+    }
+
+    /// Moves its time to another steady clock, which reads `now`.
+    pub fn retime(&mut self, carry: impl Fn(Millis) -> Millis, now: Millis) {
+        self.today.0 = carry(self.today.0).min(now + DAY_MS);
     }
 
     /// Accounts for any difference between the entries and the money that is `held`.
@@ -70,7 +103,7 @@ impl History {
     }
 
     pub fn charged_today(&self, now: Millis) -> u64 {
-        if self.today.0 == now / DAY_MS { self.today.1 } else { 0 }
+        if now < self.today.0 { self.today.1 } else { 0 }
     }
 
     /// Moves the recent entries to the file, if there are many. The state must be saved next.
@@ -78,26 +111,44 @@ impl History {
         if self.recent.len() < limits::RECENT_HISTORY {
             return Ok(());
         }
+        let path = files.path(Name::History);
+        if !self.ends_as_filed(&path) {
+            // It is deleted, damaged or somebody else's, which must not stop payments.
+            self.start_again(files)?;
+        }
         let mut lines = Vec::new();
+        if self.filed.0 == 0 {
+            lines.extend(format!("{MAGIC} {VERSION} history of {}\n", files.owner().0).bytes());
+        }
         for entry in &self.recent {
             serde_json::to_writer(&mut lines, entry).expect("it has no maps");
             lines.push(b'\n');
         }
-        let path = files.path(Name::History);
         let file = open_private(&path)?;
-        if file.metadata().map_err(failed("read", &path))?.len() < self.filed.0 {
-            // The owner deleted it, which must not stop payments.
-            self.filed = (0, 0);
-        }
         file.set_len(self.filed.0)
             .and_then(|()| file.write_all_at(&lines, self.filed.0))
             .and_then(|()| file.sync_data())
             .map_err(failed("write", &path))?;
-        let mut sum = crc32fast::Hasher::new_with_initial(self.filed.1);
-        sum.update(&lines);
-        self.filed = (self.filed.0 + lines.len() as u64, sum.finalize());
+        self.before_last = self.filed;
+        self.filed = (self.filed.0 + lines.len() as u64, extended(self.filed.1, &lines));
         self.recent.clear();
         Ok(())
+    }
+
+    /// Reads only the last entries, so that saving takes no longer as the history grows.
+    fn ends_as_filed(&self, path: &Path) -> bool {
+        let ((start, before), (end, sum)) = (self.before_last, self.filed);
+        let mut last = vec![0; (end - start) as usize];
+        let read = File::open(path).and_then(|file| file.read_exact_at(&mut last, start));
+        end > 0 && read.is_ok() && extended(before, &last) == sum
+    }
+
+    /// Empties the history file, and returns where its contents were kept. The state must be saved next.
+    pub fn start_again(&mut self, files: &Files) -> Result<Option<PathBuf>> {
+        let (kept, path) = (files.keep(Name::History)?, files.path(Name::History));
+        quietmeter_files::replace(&path, "").map_err(failed("write", &path))?;
+        (self.filed, self.before_last) = Default::default();
+        Ok(kept)
     }
 
     /// Oldest first.
@@ -105,7 +156,7 @@ impl History {
         let path = files.path(Name::History);
         let bytes = match fs::read(&path) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(self.recent.clone()),
-            other => other.map_err(failed("read", &path))?,
+            other => other.map_err(|cause| files.damaged(Name::History, cause))?,
         };
         let lines = bytes.get(..self.filed.0 as usize);
         let lines =
@@ -115,8 +166,29 @@ impl History {
                     "its checksum does not match, so it was cut short or altered",
                 )
             })?;
-        let filed = serde_json::Deserializer::from_slice(lines).into_iter();
+        let lines = lines.split_inclusive(|byte| *byte == b'\n');
+        let filed =
+            lines.filter(|line| !line.starts_with(MAGIC.as_bytes())).map(serde_json::from_slice);
         let all = filed.chain(self.recent.iter().cloned().map(Ok));
         all.collect::<Result<_, _>>().map_err(|cause| files.damaged(Name::History, cause))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_ends_at_its_midnight_whatever_the_date_is_set_to_meanwhile() {
+        let (mut history, evening) = (History::default(), 20_000 * DAY_MS - 1_000);
+        let mut charge = |at, now| {
+            history.enter(Entry { at, event: Event::Call { path: "/".into() }, amount: 1 }, now);
+            history.charged_today(now)
+        };
+        assert_eq!(charge(evening, 5_000), 1);
+        assert_eq!(charge(evening + 9 * DAY_MS, 5_100), 2);
+        assert_eq!(charge(0, 5_999), 3);
+        assert_eq!(charge(evening + 1_000, 6_000), 1);
+        assert_eq!([DAY_MS - 1, DAY_MS].map(|on| history.charged_today(6_000 + on)), [1, 0]);
     }
 }

@@ -4,11 +4,14 @@ use quietmeter_credit::tree::Frontier;
 use quietmeter_credit::{RefundPublicKey, State, TicketId, WalletSecret};
 use quietmeter_protocol::{Deployment, DeploymentId, Epoch, RefundTicket};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
+use crate::envelope::{Contents, Owner};
 use crate::error::{Error, Result};
 use crate::files::{Files, Name};
 use crate::route::Route;
+use crate::wallet::Options;
 
 /// Where the ledger stood when the wallet was made. None of its deposits can be older.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,13 +20,20 @@ pub(crate) struct Mark {
     pub frontier: Frontier,
 }
 
+/// All of the file `wallet` but the secret.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Public {
+    deployment: Deployment,
+    route: Route,
+    created: Mark,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Stored {
     #[serde(with = "hex")]
     secret: [u8; 32],
-    deployment: Deployment,
-    route: Route,
-    created: Mark,
+    #[serde(flatten)]
+    public: Public,
 }
 
 impl Drop for Stored {
@@ -43,31 +53,103 @@ pub(crate) struct Identity {
 
 impl Identity {
     pub fn load(files: &Files) -> Result<Self> {
-        let stored: Stored = files.read_json(Name::Wallet, &files.open(Name::Wallet)?)?;
+        Self::parse(files, &files.load(Name::Wallet)?)
+    }
+
+    pub fn parse(files: &Files, contents: &Contents) -> Result<Self> {
+        let stored: Stored = files.parse(Name::Wallet, contents)?;
+        let secret = WalletSecret::from_bytes(&stored.secret)
+            .ok_or_else(|| files.damaged(Name::Wallet, "its secret is out of range"))?;
+        Self::join(files, secret, &stored.public)
+    }
+
+    fn join(files: &Files, secret: WalletSecret, public: &Public) -> Result<Self> {
         let damaged = |cause: String| files.damaged(Name::Wallet, cause);
-        let deployment = stored.deployment.clone();
+        let deployment = public.deployment.clone();
         deployment.check().map_err(|cause| damaged(cause.to_string()))?;
         Ok(Self {
-            secret: WalletSecret::from_bytes(&stored.secret)
-                .ok_or_else(|| damaged("its secret is out of range".into()))?,
+            secret,
             id: deployment.id(),
             refund_key: RefundPublicKey::from_bytes(&deployment.refund_key)
                 .map_err(|cause| damaged(cause.to_string()))?,
             deployment,
-            route: stored.route.clone(),
-            created: stored.created.clone(),
+            route: public.route.clone(),
+            created: public.created.clone(),
         })
     }
 
-    pub fn save(&self, files: &Files) -> Result<()> {
-        let stored = Stored {
-            secret: *self.secret.to_bytes(),
-            deployment: self.deployment.clone(),
-            route: self.route.clone(),
-            created: self.created.clone(),
+    /// Finds the secret in what is left of a `wallet` file, by the owner that `wallet.public` names.
+    /// One of its digits may be wrong.
+    pub fn salvage(files: &Files, remains: &[u8]) -> Option<Self> {
+        let contents = files.load(Name::Public).ok()?;
+        let (public, owner) = (files.parse(Name::Public, &contents).ok()?, contents.owner?);
+        let fits = |digits: &[u8]| {
+            let secret = WalletSecret::from_bytes(&hex::FromHex::from_hex(digits).ok()?)?;
+            (Owner::of(&secret) == owner).then_some(secret)
         };
+        let wrong = |digits: &[u8]| digits.iter().filter(|it| !it.is_ascii_hexdigit()).count();
+        let mut places = remains.windows(64).filter(|digits| wrong(digits) <= 1);
+        let secret = places.find_map(|digits| {
+            (0..64).find_map(|at| {
+                let mut guess = Zeroizing::new(digits.to_vec());
+                b"0123456789abcdef".iter().find_map(|digit| {
+                    guess[at] = *digit;
+                    fits(&guess)
+                })
+            })
+        })?;
+        Self::join(files, secret, &public).ok()
+    }
+
+    pub fn owner(&self) -> Owner {
+        Owner::of(&self.secret)
+    }
+
+    fn public(&self) -> Public {
+        let (deployment, route) = (self.deployment.clone(), self.route.clone());
+        Public { deployment, route, created: self.created.clone() }
+    }
+
+    /// Call while the state is locked.
+    pub fn save(&self, files: &Files) -> Result<()> {
+        let files = files.of(self.owner());
+        let stored = Stored { secret: *self.secret.to_bytes(), public: self.public() };
         let json = Zeroizing::new(serde_json::to_vec(&stored).expect("it has no maps"));
-        files.write(Name::Wallet, |_| json).map(drop)
+        files.write(Name::Wallet, |_| json)?;
+        self.save_public(&files).map(drop)
+    }
+
+    /// Brings `wallet.public` up to date, and returns whether it held other settings of this wallet.
+    fn save_public(&self, files: &Files) -> Result<bool> {
+        let (public, name) = (self.public(), Name::Public);
+        let found = files.load(name).and_then(|contents| files.parse::<Public>(name, &contents));
+        match &found {
+            Ok(found) if *found == public => return Ok(false),
+            Err(Error::Foreign(_)) => drop(files.keep(name)?),
+            _ => {}
+        }
+        files.write(name, |_| serde_json::to_vec(&public).expect("it has no maps"))?;
+        Ok(found.is_ok())
+    }
+
+    /// Call while the state is locked, with an identity that was loaded under the same lock.
+    pub fn check_public(&self, files: &Files, options: &Options) -> Result<()> {
+        if self.save_public(files)? {
+            options.say(
+                "the file `wallet` has been put back from a backup, and with it the gateways and \
+                 the proxy of that time. `quietmeter wallet gateways` sets them again",
+            );
+        }
+        Ok(())
+    }
+
+    /// The proving key, if it is the one that the deployment names. It was checked when fetched (P3).
+    pub fn proving_key(&self, files: &Files) -> Result<Zeroizing<Vec<u8>>> {
+        let key = files.load(Name::ProvingKey)?.body;
+        match Sha256::digest(&*key)[..] == self.deployment.proving_key_sha256 {
+            true => Ok(key),
+            false => Err(files.damaged(Name::ProvingKey, "it is another deployment's")),
+        }
     }
 
     /// The state in the refund ticket of `spent`, once the ticket is known to be that (C11).

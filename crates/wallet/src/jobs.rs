@@ -206,7 +206,11 @@ impl Wallet {
                 self.change(move |state, wallet| {
                     let scene = Scene { now: now(), ..scene };
                     if let Some(lost) = state.lanes.not_spent(ticket, search, &scene) {
-                        state.history.record(Event::Expired, lost, now());
+                        let parts =
+                            [(Event::Expired, lost.expired), (Event::Unresolved, lost.unresolved)];
+                        for (event, amount) in parts.into_iter().filter(|part| part.1 > 0) {
+                            state.history.record(event, amount, now());
+                        }
                         wallet.desk.close(lane);
                     }
                     state.reconcile();

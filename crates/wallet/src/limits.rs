@@ -8,9 +8,9 @@ pub const LANES: usize = 512;
 pub const WORKING_SHARE: u64 = 256;
 /// Proofs of one ticket that are remembered in full.
 pub const ATTEMPTS: usize = 16;
-/// Salts kept of the earlier proofs of one request. An older one that is settled looks like another copy's.
+/// Earlier proofs of one request that are kept in short. An older one that is settled looks like another copy's.
 pub const EARLIER_SALTS: usize = 1024;
-/// How long a lane is passed over for each such salt, so that refusals take days to use them up.
+/// How long a lane is passed over for each such proof, so that refusals take days to use them up.
 pub const REST_PER_SALT: Duration = Duration::from_secs(1);
 /// A spend that has not arrived after this long is taken back.
 pub const ABANDONED: Duration = Duration::from_secs(600);
@@ -51,6 +51,14 @@ pub const SLOW_UPLOAD: u64 = 50_000;
 /// The mean pause between two look-ups while catching up.
 pub const CATCH_UP_PACE: Duration = Duration::from_millis(5);
 
+/// How long one process may hold the wallet's lock before the owner is told, and before others give up.
+pub const LOCK_NEWS: Duration = Duration::from_secs(2);
+pub const LOCK_TIME: Duration = Duration::from_secs(20);
+/// The least time between two tries for that lock.
+pub const LOCK_POLL: Duration = Duration::from_micros(250);
+/// The largest file in which `repair` looks for one bad byte.
+pub const MENDED_BYTES: usize = 64 << 10;
+
 /// For TCP, the proxy and TLS together. A new Tor circuit can take several seconds.
 pub const CONNECT_TIME: Duration = Duration::from_secs(15);
 /// How long the reply to a `GET` may stall.
@@ -80,11 +88,16 @@ pub const DEPOSIT_DELAY: Duration = Duration::from_secs(3);
 /// It usually takes much less than this.
 pub const DEPOSIT_MOMENT: Duration = Duration::from_millis(200);
 
-/// Unfunded deposit codes in a row, in one epoch. A restored backup searches past any such run.
+/// A deposit code's number is drawn from this many, and from two more for each one funded in its
+/// epoch. Two copies of a wallet hand out the same code once in so many times, and a search for
+/// deposits works out that many codes for each epoch.
+pub const CODE_WINDOW: u32 = 1024;
+/// Unfunded deposit codes of one epoch.
 pub const CODE_GAP: u32 = 256;
-/// How far ahead a wallet searches when it has no reason to think that it is a backup.
-pub const ROUTINE_CODE_GAP: u32 = 16;
-/// That routine search is made while at most this many deposits and epochs have gone by.
+/// Epochs whose codes are kept worked out.
+pub const CACHED_EPOCHS: usize = 64;
+/// Leaves that a call may have to wait for. While at most this many deposits and epochs have gone by,
+/// a wallet also looks for other copies' codes with no reason to think that there are any.
 pub const ROUTINE_LEAVES: u64 = 1024;
 pub const ROUTINE_EPOCHS: u32 = 32;
 /// Tiles fetched side by side.

@@ -89,10 +89,10 @@ impl Proofs {
 impl Wallet {
     /// Loads the proving key, the first time. It was checked when it was fetched (P3).
     pub(crate) async fn prover(&self) -> Result<Arc<Prover>> {
-        let files = self.files.clone();
+        let wallet = self.clone();
         let load = move || {
-            let bytes = files.read(Name::ProvingKey, &files.open(Name::ProvingKey)?)?;
-            let key = ProvingKey::from_bytes(&bytes);
+            let files = &wallet.files;
+            let key = ProvingKey::from_bytes(&wallet.identity.proving_key(files)?);
             Ok(Arc::new(Prover::new(key.map_err(|cause| files.damaged(Name::ProvingKey, cause))?)))
         };
         self.proofs.prover.get_or_try_init(|| blocking(load)).await.cloned()

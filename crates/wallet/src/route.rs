@@ -10,6 +10,7 @@ use crate::files::{Files, failed};
 use crate::gateways::Gateways;
 use crate::identity::Identity;
 use crate::introduce::agreed_deployment;
+use crate::lock::Lock;
 use crate::wallet::{Options, Wallet};
 
 /// How a new wallet reaches its deployment.
@@ -60,7 +61,7 @@ impl Wallet {
         }
         agreed_deployment(&Gateways::new(&route, &options)?, Some(identity.id), &options).await?;
         files.prepare()?;
-        let _lock = files.lock()?;
+        let _held = Lock::new(&files, &options).take()?;
         Identity { route, ..identity }.save(&files)
     }
 }

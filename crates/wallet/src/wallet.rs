@@ -12,6 +12,7 @@ use quietmeter_protocol::{DeploymentId, DepositCode, Epoch, Money};
 use serde::Serialize;
 use tokio::time::sleep;
 
+use crate::clock::{now, wall};
 use crate::deposits::Rescan;
 use crate::desk::Desk;
 use crate::error::{Error, Result};
@@ -23,7 +24,8 @@ use crate::identity::Identity;
 use crate::lanes::{Plan, Purpose};
 use crate::limits;
 use crate::proofs::Proofs;
-use crate::state::{State, StateFile, now};
+use crate::state::State;
+use crate::state_file::StateFile;
 
 type Progress = Arc<dyn Fn(&str) + Send + Sync>;
 
@@ -45,7 +47,7 @@ pub struct Options {
     pub progress: Option<Progress>,
 }
 
-/// Amounts are nano-dollars, and do not overlap.
+/// Amounts are nano-dollars. All but `out_of_reach` add up, with the charges, to the deposits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Balance {
     pub balance: u64,
@@ -53,6 +55,12 @@ pub struct Balance {
     pub pending: u64,
     /// Credit that went unused for longer than its lifetime.
     pub expired: u64,
+    /// The reserves of spends whose refunds were not collected before their lanes expired. Each was
+    /// either charged or has expired, and the provider no longer knows which.
+    pub unresolved: u64,
+    /// The part of those two that a newer state may still be able to spend. It is zero unless this
+    /// state is a backup older than the credit lifetime, or was rebuilt from the secret.
+    pub out_of_reach: u64,
     pub lanes: usize,
     /// The last epoch in which all of the balance can be spent, unless it is renewed.
     pub last_epoch: Option<Epoch>,
@@ -120,17 +128,22 @@ impl Wallet {
 
     pub fn open_with(dir: &Path, options: Options) -> Result<Self> {
         let wallet = Self::open_unchecked(dir, options)?;
-        wallet.state.read(|_| Ok(()))?;
+        let files = &wallet.files;
+        wallet.state.read(|_| {
+            files.sweep();
+            // Another process may have changed the gateways since they were read.
+            Identity::load(files)?.check_public(files, &wallet.options)
+        })?;
         Ok(wallet)
     }
 
     pub(crate) fn open_unchecked(dir: &Path, options: Options) -> Result<Self> {
-        let files = Files::at(dir);
-        let identity = Identity::load(&files)?;
+        let identity = Identity::load(&Files::at(dir))?;
+        let files = Files::at(dir).of(identity.owner());
         files.prepare()?;
         Ok(Self(Arc::new(Inner {
             gateways: Gateways::following(&files, &identity.route, &options)?,
-            state: StateFile::new(files.clone()),
+            state: StateFile::new(&files, &identity, &options),
             desk: Arc::new(Desk::new(files.clone())),
             proofs: Proofs::default(),
             freshness: Freshness::default(),
@@ -162,10 +175,8 @@ impl Wallet {
     /// A code that has never been funded, for the operator's billing.
     pub async fn deposit_code(&self) -> Result<DepositCode> {
         self.refresh(Duration::ZERO).await?;
-        let (opened, counter) = self.change(|state, _| state.deposits.offer()).await?;
-        let Identity { secret, id, .. } = &self.identity;
-        let commitment = secret.commitment(secret.deposit_ticket(opened, counter));
-        Ok(DepositCode::new(id, commitment, opened))
+        let code = self.change(|state, _| state.deposits.offer()).await?;
+        Ok(DepositCode::new(&self.identity.id, self.commitment(code), code.0))
     }
 
     /// Collects waiting deposits and refunds, and adds up. It spends nothing.
@@ -192,24 +203,27 @@ impl Wallet {
         let totals = state.lanes.totals(epoch, deployment.lifetime());
         let expires_at = totals.last_epoch.map(|last| {
             let epochs = u64::from(last.saturating_sub(epoch));
-            now().saturating_add(epochs.saturating_mul(deployment.epoch_ms)) / 1000
+            wall().saturating_add(epochs.saturating_mul(deployment.epoch_ms)) / 1000
         });
         Ok(Balance {
             balance: totals.balance,
             pending: totals.pending,
             expired: totals.expired,
+            unresolved: totals.unresolved,
+            out_of_reach: totals.out_of_reach,
             lanes: totals.lanes,
             last_epoch: totals.last_epoch,
             expires_at,
             current,
             exhaustive: current
+                && totals.out_of_reach == 0
                 && state.lanes.unconfirmed(since) == 0
                 && state.deposits.has_searched_all(),
         })
     }
 
     async fn collect(&self) -> Result<()> {
-        let found = self.refresh(Duration::ZERO).await?;
+        let found = self.find_deposits().await?;
         if found == 0 && self.snapshot().await?.deposits.expects_one() {
             // The deposit may have been confirmed a moment ago, with its root still on the way.
             sleep(limits::DEPOSIT_MOMENT).await;
@@ -240,13 +254,23 @@ impl Wallet {
     /// Collects lost refunds, takes back abandoned spends and renews ageing lanes. Call it now and
     /// then, or have [`Self::keep_warm`] do so. Returns the number of base fees paid.
     pub async fn upkeep(&self) -> Result<usize> {
+        self.up_to_date().await?;
+        if self.may_overlook_a_deposit(&*self.snapshot().await?) {
+            self.read_backlog().await?;
+        }
         Ok(self.work_through(|lanes, scene| lanes.upkeep(false, scene)).await?.len())
     }
 
     /// Whether [`Self::upkeep`] had work at the last heads. Once prices are known it asks no gateway.
     pub(crate) async fn needs_upkeep(&self) -> Result<bool> {
         let (fee, state) = (self.prices(Duration::MAX).await?.base_fee(), self.snapshot().await?);
-        Ok(state.lanes.upkeep(false, &self.scene(&state, fee)) != Plan::Nothing)
+        let has_chores = state.lanes.upkeep(false, &self.scene(&state, fee)) != Plan::Nothing;
+        Ok(has_chores || self.may_overlook_a_deposit(&state))
+    }
+
+    /// A deposit that nobody looks for is not renewed, so the search cannot be put off for good.
+    fn may_overlook_a_deposit(&self, state: &State) -> bool {
+        state.deposits.backlog_age() >= Some(self.identity.deployment.lifetime() / 4)
     }
 
     /// Every deposit, charge and fee, oldest first.

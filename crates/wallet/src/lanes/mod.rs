@@ -24,12 +24,11 @@ use crate::limits;
 
 pub(crate) type LaneId = u64;
 
-/// Milliseconds of Unix time. They set the pace of things, and never decide whose money is whose.
+/// Milliseconds on the steady clock. They set the pace of things, and never decide whose money is whose.
 pub(crate) type Millis = u64;
 
 fn elapsed(since: Millis, now: Millis) -> Duration {
-    // A clock that was set back must not postpone anything for as long as it was wrong.
-    Duration::from_millis(now.abs_diff(since))
+    Duration::from_millis(now.saturating_sub(since))
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,6 +41,18 @@ pub(crate) struct Lanes {
     news_in_pass: bool,
     /// Credit that outlived its lifetime, in nano-dollars.
     written_off: u64,
+    /// The reserves that were still out when their lanes were written off.
+    #[serde(default)]
+    unresolved: u64,
+    /// What lanes held that were too old to follow when catching up, until the owner gives it up.
+    #[serde(default)]
+    out_of_reach: u64,
+    /// Some credit has been out of reach, so a better copy of these lanes may exist.
+    #[serde(default)]
+    lost_track: bool,
+    /// The epoch of the newest spend known.
+    #[serde(default)]
+    last_spent: Epoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,6 +72,9 @@ struct Lane {
     look: Option<Look>,
     /// Another copy of the wallet may have spent `ticket`.
     unchecked: bool,
+    /// Its value has been counted as out of reach.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    untraceable: bool,
     /// When the lane was opened, or last paid for a call.
     used_at: Millis,
     /// When the shard of `ticket` could not be reached.
@@ -86,9 +100,22 @@ pub(crate) struct Attempt {
     at: Millis,
     /// Every gateway that it reached refused it, so it will not be charged.
     refused: bool,
-    /// The salts of earlier proofs for the same purpose and request.
+    /// It was not found when it could no longer arrive, and had not yet been pruned.
+    #[serde(default)]
+    never_arrived: bool,
+    /// Earlier proofs for the same purpose and request.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    earlier: Vec<Salt>,
+    earlier: Vec<Earlier>,
+}
+
+/// What is kept of an attempt that has since been repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Earlier {
+    /// Its salt, state, reserve and epoch, which are all that a refund ticket is checked against.
+    Claim(Salt, Element, Money, Epoch),
+    /// Format 1 kept no more.
+    Salt(Salt),
 }
 
 impl Attempt {
@@ -171,6 +198,7 @@ impl Lane {
             attempts: Vec::new(),
             look: None,
             unchecked: false,
+            untraceable: false,
             used_at,
             failed_at: None,
         }
@@ -194,6 +222,13 @@ impl Lane {
 
     fn pending(&self) -> u64 {
         self.live_attempts().map(|attempt| attempt.claim.reserve.nanos()).max().unwrap_or(0)
+    }
+
+    /// How its value divides once it has expired.
+    fn loss(&self) -> Loss {
+        let open = self.live_attempts().filter(|attempt| !attempt.never_arrived);
+        let unresolved = open.map(|attempt| attempt.claim.reserve.nanos()).max().unwrap_or(0);
+        Loss { expired: self.value() - unresolved, unresolved }
     }
 
     fn may_be_claimed(&self) -> bool {
@@ -232,12 +267,22 @@ impl Lane {
     }
 }
 
-/// A wallet's money in nano-dollars. The three amounts do not overlap.
+/// What a lane held when it expired, in nano-dollars.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Loss {
+    pub expired: u64,
+    /// The reserve of a spend that may have been charged, and whose record is gone.
+    pub unresolved: u64,
+}
+
+/// A wallet's money in nano-dollars. The first four amounts do not overlap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Totals {
     pub balance: u64,
     pub pending: u64,
     pub expired: u64,
+    pub unresolved: u64,
+    pub out_of_reach: u64,
     pub lanes: usize,
     /// The last epoch in which all of the balance can be spent.
     pub last_epoch: Option<Epoch>,
@@ -268,11 +313,39 @@ impl Lanes {
         self.lanes.values().any(|lane| lane.unchecked)
     }
 
+    pub fn has_lost_track(&self) -> bool {
+        self.lost_track
+    }
+
+    pub fn accept_loss(&mut self) {
+        self.out_of_reach = 0;
+    }
+
+    /// The epoch of the newest spend known. Of two copies, the one that is further on is the safer
+    /// start, since the store forgets spends by their epoch.
+    pub fn progress(&self) -> Epoch {
+        let spent_from = self.lanes.values().filter(|lane| lane.carried.is_some());
+        spent_from.map(|lane| lane.born).fold(self.last_spent, Epoch::max)
+    }
+
+    /// Moves every time to another steady clock, which reads `now`.
+    pub fn retime(&mut self, carry: impl Fn(Millis) -> Millis, now: Millis) {
+        for lane in self.lanes.values_mut() {
+            let attempts = lane.attempts.iter_mut().map(|attempt| &mut attempt.at);
+            let look = lane.look.as_mut().map(|look| &mut look.at);
+            for time in attempts.chain(look).chain(&mut lane.failed_at).chain([&mut lane.used_at]) {
+                *time = carry(*time).min(now);
+            }
+        }
+    }
+
     pub fn totals(&self, epoch: Epoch, lifetime: Epoch) -> Totals {
-        let mut totals = Totals { expired: self.written_off, ..Totals::default() };
+        let Self { written_off: expired, unresolved, out_of_reach, .. } = *self;
+        let mut totals = Totals { expired, unresolved, out_of_reach, ..Totals::default() };
         for lane in self.lanes.values() {
             if lane.is_expired(epoch, lifetime) {
-                totals.expired += lane.value();
+                totals.expired += lane.loss().expired;
+                totals.unresolved += lane.loss().unresolved;
                 continue;
             }
             totals.balance += lane.value() - lane.pending();

@@ -3,7 +3,7 @@
 use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::{Claim, Element, Epoch, Money, Refund, RefundTicket, Salt};
 
-use super::{Attempt, Lane, LaneId, Lanes, Look, Millis, Purpose, Scene, Transfer};
+use super::{Attempt, Earlier, Lane, LaneId, Lanes, Look, Loss, Millis, Purpose, Scene, Transfer};
 use crate::limits;
 
 /// The right to send to a held ticket (C12).
@@ -147,6 +147,7 @@ impl Lanes {
             then_hold,
             at: now,
             refused: false,
+            never_arrived: false,
             earlier: Vec::new(),
         });
         lane.look = None;
@@ -200,15 +201,27 @@ impl Lanes {
     }
 
     /// Takes in that a look-up in `scene` found nothing. Returns what expired with that.
-    pub fn not_spent(&mut self, ticket: TicketId, search: Search, scene: &Scene) -> Option<u64> {
+    pub fn not_spent(&mut self, ticket: TicketId, search: Search, scene: &Scene) -> Option<Loss> {
         let lane = self.at(ticket)?;
         let thorough = matches!(search, Search::Since(_));
         if lane.unchecked && !thorough {
             return None;
         }
         lane.look = Some(Look { at: scene.now, in_progress: false });
+        for attempt in &mut lane.attempts {
+            let age = scene.epoch.saturating_sub(attempt.claim.epoch);
+            attempt.never_arrived |= (2..=scene.lifetime).contains(&age);
+        }
+        // Another copy may have spent it in an epoch that the store has forgotten. Dust is never
+        // renewed, so it expires in every copy.
+        let untraceable = lane.unchecked
+            && lane.is_expired(scene.epoch, scene.lifetime)
+            && lane.is_worth_moving(scene);
+        // Catching up may pass over a lane more than once.
+        let is_news = untraceable && !std::mem::replace(&mut lane.untraceable, true);
+        let out_of_reach = if is_news { lane.value() } else { 0 };
         (lane.unchecked, lane.failed_at) = (false, None);
-        let lost = (thorough && lane.is_beyond_recall(scene)).then(|| lane.value());
+        let lost = (thorough && lane.is_beyond_recall(scene)).then(|| lane.loss());
         // An expired source can send nothing more, and its target may have only this epoch left.
         let may_yet_send = |attempt: &Attempt| {
             attempt.purpose == Purpose::Merge
@@ -222,10 +235,13 @@ impl Lanes {
                 target.held_for.take_if(|source| *source == ticket);
             }
         }
-        if let Some(value) = lost {
+        if let Some(lost) = lost {
             self.lanes.remove(&ticket.lane());
-            self.written_off += value;
+            self.written_off += lost.expired;
+            self.unresolved += lost.unresolved;
         }
+        self.out_of_reach += out_of_reach;
+        self.lost_track |= untraceable;
         self.tidy_up();
         lost
     }
@@ -243,10 +259,8 @@ impl Lanes {
         let own = match lane.attempts.iter().find(|attempt| attempt.claim.salt == refund.salt) {
             None => lane.folded_attempt(&refund, &state)?,
             Some(attempt) => {
-                let Claim { state, epoch, reserve, .. } = attempt.claim;
-                let charge = reserve.checked_sub(refund.amount).ok_or(Mismatch)?;
-                ((state, epoch) == (refund.state, refund.epoch)).then_some(()).ok_or(Mismatch)?;
-                Some((attempt.clone(), charge))
+                let Claim { state, reserve, epoch, .. } = attempt.claim;
+                Some((attempt.clone(), charge_in(&refund, state, reserve, epoch)?))
             }
         };
         let just_sent = sent == Some(refund.salt);
@@ -276,6 +290,7 @@ impl Lanes {
             }
             self.ahead.push((to, Transfer { from: spent, ticket, amount: state.sent }));
         }
+        self.last_spent = self.last_spent.max(refund.epoch);
         self.news_in_pass |= own.is_none();
         if fell_behind {
             self.fall_behind();
@@ -315,6 +330,18 @@ impl Lanes {
     }
 }
 
+/// The charge in a refund for a claim with this state, reserve and epoch. A provider can add to a
+/// sealed state without reading it, so only the very one that was sent is believed.
+fn charge_in(
+    refund: &Refund,
+    state: Element,
+    reserve: Money,
+    epoch: Epoch,
+) -> Result<Money, Mismatch> {
+    let matches = (state, epoch) == (refund.state, refund.epoch);
+    reserve.checked_sub(refund.amount).filter(|_| matches).ok_or(Mismatch)
+}
+
 /// The epochs in which a ticket's spend may be filed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Search {
@@ -325,7 +352,7 @@ pub(crate) enum Search {
 }
 
 impl Lane {
-    /// Makes room by keeping only the salt of an attempt that has since been repeated.
+    /// Makes room by keeping less of an attempt that has since been repeated.
     ///
     /// A provider can hold on to a spend that it refused, and accept it later. If the wallet had
     /// forgotten it, it would catch up, and those look-ups would link the next calls of all lanes.
@@ -333,29 +360,43 @@ impl Lane {
         let attempts = &mut self.attempts;
         let request = |at: usize| (attempts[at].purpose, attempts[at].digest);
         let repeat = |at| (at + 1..attempts.len()).find(|later| request(*later) == request(at));
-        let Some((at, later)) = (0..attempts.len()).find_map(|at| Some((at, repeat(at)?))) else {
-            attempts.remove(0);
-            return;
-        };
+        // With no repeat, the history may name the wrong request, and the money is still right.
+        let (at, later) =
+            (0..attempts.len()).find_map(|at| Some((at, repeat(at)?))).unwrap_or((0, 1));
         let Attempt { mut earlier, claim, .. } = attempts.remove(at);
         let kept = &mut attempts[later - 1].earlier;
-        earlier.push(claim.salt);
+        earlier.push(Earlier::Claim(claim.salt, claim.state, claim.reserve, claim.epoch));
         earlier.append(kept);
         *kept = earlier.split_off(earlier.len().saturating_sub(limits::EARLIER_SALTS));
     }
 
-    /// The attempt that stands for a folded one, and the charge, which is what is missing.
+    /// The attempt that stands for a folded one, and the charge.
     fn folded_attempt(
         &self,
         refund: &Refund,
         state: &State,
     ) -> Result<Option<(Attempt, Money)>, Mismatch> {
-        let knows = |attempt: &&Attempt| attempt.earlier.contains(&refund.salt);
-        let Some(attempt) = self.attempts.iter().find(knows) else { return Ok(None) };
-        let kept = state.left.nanos() + state.sent.nanos() + refund.amount.nanos();
-        let charge = self.value().checked_sub(kept).and_then(Money::from_nanos);
-        let in_time = (self.born..=attempt.claim.epoch).contains(&refund.epoch);
-        Ok(Some((attempt.clone(), charge.filter(|_| in_time).ok_or(Mismatch)?)))
+        let is_named = |earlier: &&Earlier| {
+            let (Earlier::Claim(salt, ..) | Earlier::Salt(salt)) = earlier;
+            *salt == refund.salt
+        };
+        let mut attempts = self.attempts.iter();
+        let found = attempts.find_map(|it| Some((it, it.earlier.iter().find(is_named)?)));
+        let Some((attempt, earlier)) = found else { return Ok(None) };
+        let charge = match *earlier {
+            Earlier::Claim(_, state, reserve, epoch) => charge_in(refund, state, reserve, epoch)?,
+            // The charge is what is missing, which no honest provider makes more than a reserve.
+            Earlier::Salt(_) => {
+                let kept = state.left.nanos() + state.sent.nanos() + refund.amount.nanos();
+                let plausible = (self.born..=attempt.claim.epoch).contains(&refund.epoch)
+                    && (state.sent == Money::ZERO
+                        || matches!(attempt.purpose, Purpose::Split | Purpose::Merge));
+                let charge = self.value().checked_sub(kept).and_then(Money::from_nanos);
+                let reserves = self.attempts.iter().map(|attempt| attempt.claim.reserve);
+                charge.filter(|_| plausible && charge <= reserves.max()).ok_or(Mismatch)?
+            }
+        };
+        Ok(Some((attempt.clone(), charge)))
     }
 
     /// Gateways take proofs of the previous epoch too, so a ticket's last chance lasts one more.

@@ -78,10 +78,10 @@ fn money_is_conserved_and_stays_spendable_through_any_faults() {
     let seeds = std::env::var("WALLET_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
     let run = |seed| {
         let mut world = run_with_faults(seed);
-        let Totals { balance, pending, expired, lanes, .. } = world.totals();
+        let Totals { balance, pending, expired, unresolved, lanes, .. } = world.totals();
         let store = &world.store;
         assert_eq!(
-            (balance + expired + store.charged, pending),
+            (balance + expired + unresolved + store.charged, pending),
             (store.deposited, 0),
             "seed {seed}"
         );
@@ -346,4 +346,55 @@ fn a_higher_fee_does_not_free_the_target_of_a_merge_that_may_have_happened() {
     let (_, search) = world.lanes.look_up(source, &scene).unwrap();
     world.lanes.not_spent(second_half.draft.ticket, search, &scene);
     assert!(world.lanes.draft(renew, &scene, TicketId::first(1, 0)).is_some());
+}
+
+/// Proves one call 17 times, and has the store settle the first proof, which is folded by then.
+fn settled_after_folding(world: &mut World) -> (TicketId, RefundTicket, quietmeter_credit::State) {
+    let lane = *world.lanes.lanes.keys().next().unwrap();
+    let step = Step::Pay { lane, reserve: money(CENT), purpose: Purpose::Call };
+    let proofs: Vec<_> =
+        (0..=limits::ATTEMPTS as u64).map(|salt| begun(world, step, salt)).collect();
+    assert!(world.store.claim(&proofs[0], 1));
+    world.store.settle(proofs[0].draft.ticket, FEE);
+    world.store.ticket(proofs[0].draft.ticket).unwrap()
+}
+
+#[test]
+fn a_changed_state_is_refused_however_often_its_request_was_proved() {
+    for format_1 in [false, true] {
+        let mut world = funded(DOLLAR);
+        let (id, ticket, state) = settled_after_folding(&mut world);
+        for attempt in world.lanes.lanes.values_mut().flat_map(|lane| &mut lane.attempts) {
+            if format_1 && !attempt.earlier.is_empty() {
+                attempt.earlier = serde_json::from_str("[0]").unwrap();
+            }
+        }
+        world.kill();
+        let refund = quietmeter_protocol::Refund { state: 99.into(), ..ticket.refund };
+        let robbed = quietmeter_credit::State { left: money(8 * CENT), ..state };
+        let diverted = quietmeter_credit::State { sent: money(91 * CENT), ..robbed };
+        for changed in [robbed, diverted] {
+            let news = (id, RefundTicket { refund, ..ticket }, changed);
+            assert!(world.lanes.settle(news, None, 0).is_err());
+        }
+        let (_, charge) = world.lanes.settle((id, ticket, state), None, 0).unwrap().own.unwrap();
+        assert_eq!((charge, world.totals().balance), (money(FEE), DOLLAR - FEE));
+    }
+}
+
+#[test]
+fn a_reserve_counts_as_expired_only_if_its_spend_is_known_not_to_have_arrived() {
+    for (looks_in_time, unresolved) in [(false, CENT), (true, 0)] {
+        let mut world = funded(DOLLAR);
+        let lane = *world.lanes.lanes.keys().next().unwrap();
+        begun(&mut world, Step::Pay { lane, reserve: money(CENT), purpose: Purpose::Signed }, 0);
+        for epoch in [if looks_in_time { 3 } else { 2 }, 400] {
+            (world.epoch, world.now) = (epoch, world.now + 1);
+            world.start(Goal::Check(world.now));
+            world.finish();
+        }
+        let totals = world.totals();
+        assert_eq!((totals.expired, totals.unresolved), (DOLLAR - unresolved, unresolved));
+        assert_eq!((totals.lanes, totals.out_of_reach), (0, 0));
+    }
 }

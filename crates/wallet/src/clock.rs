@@ -1,0 +1,81 @@
+//! The wallet's two clocks: a steady one for every timer and limit, and the date, which may jump.
+//!
+//! The steady clock is the time since the machine started, which all its processes share and nobody
+//! can set. The date only labels things, and bridges a restart.
+
+use std::sync::LazyLock;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use crate::lanes::Millis;
+
+/// The steady clock's reading when the machine starts, which leaves room for all that came before.
+const START: Millis = 1 << 42;
+
+/// The steady clock. It runs on while the machine sleeps.
+pub(crate) fn now() -> Millis {
+    #[cfg(target_os = "linux")]
+    let time = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let time = clock_gettime(ClockId::Monotonic);
+    START + time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000
+}
+
+/// The date, in milliseconds of Unix time.
+pub(crate) fn wall() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
+}
+
+/// Both clocks, read together and saved beside the times that were taken from the steady one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    /// Names this run of the machine, where the system does that.
+    boot: Option<String>,
+    steady: Millis,
+    wall: u64,
+}
+
+impl Reading {
+    pub fn take() -> Self {
+        static BOOT: LazyLock<Option<String>> = LazyLock::new(|| {
+            Some(std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
+        });
+        Self { boot: BOOT.clone(), steady: now(), wall: wall() }
+    }
+
+    /// Stands for the reading of a file in format 1, whose times are dates.
+    pub fn of_dates(&self) -> Self {
+        Self { boot: None, steady: self.wall, wall: self.wall }
+    }
+
+    /// Carries a time that was `saved` with another reading over to this one's steady clock.
+    pub fn carry(&self, saved: &Self, time: Millis) -> Millis {
+        if self.boot.is_some() && self.boot == saved.boot && self.steady >= saved.steady {
+            return time;
+        }
+        let away = self.wall.saturating_sub(saved.wall);
+        time.saturating_add(self.steady).saturating_sub(saved.steady.saturating_add(away))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const YEAR: u64 = 365 * 86_400_000;
+
+    #[test]
+    fn only_a_restart_lets_the_date_age_a_time_and_nothing_makes_it_younger() {
+        let at =
+            |boot: &str, up, wall| Reading { boot: Some(boot.into()), steady: START + up, wall };
+        let saved = at("first", 9_000, 50 * YEAR);
+        let age = |now: Reading| now.steady - now.carry(&saved, saved.steady - 100);
+        for wall in [0, 50 * YEAR, 51 * YEAR] {
+            assert_eq!(age(at("first", 10_000, wall)), 1_100);
+        }
+        assert_eq!(age(at("second", 5, 51 * YEAR)), YEAR + 100);
+        assert_eq!(age(at("second", 20_000, 0)), 100);
+    }
+}

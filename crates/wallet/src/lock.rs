@@ -1,0 +1,72 @@
+//! The lock that lets one process at a time read or change a wallet's files.
+
+use std::fs::{File, TryLockError};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use crate::clock::now;
+use crate::error::{Error, Result};
+use crate::files::{Files, failed, open_private};
+use crate::limits;
+use crate::wallet::Options;
+
+/// A process id and a time, each in 20 digits, which whoever takes the lock writes in its file.
+type Stamp = [u8; 41];
+
+pub(crate) struct Lock {
+    path: PathBuf,
+    options: Options,
+    /// Who was last seen holding it, since when, and whether the owner was told. It outlasts one
+    /// wait, so that calls in a queue do not each sit out the whole time.
+    holder: Option<(Stamp, Instant, bool)>,
+}
+
+/// Dropping it lets other processes go on.
+pub(crate) struct Held(File);
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        // Closing would not do: a child process forked meanwhile shares the open file.
+        let _ = self.0.unlock();
+    }
+}
+
+impl Lock {
+    pub fn new(files: &Files, options: &Options) -> Self {
+        Self { path: files.lock_path("state"), options: options.clone(), holder: None }
+    }
+
+    /// Waits for as long as the lock keeps changing hands.
+    pub fn take(&mut self) -> Result<Held> {
+        let file = open_private(&self.path)?;
+        loop {
+            match file.try_lock() {
+                Ok(()) => break,
+                Err(TryLockError::WouldBlock) => self.wait_a_moment(&file)?,
+                Err(TryLockError::Error(cause)) => return Err(failed("lock", &self.path)(cause)),
+            }
+        }
+        self.holder = None;
+        // A full disk must not stop a wallet from being read.
+        let _ = file.write_all_at(format!("{:20} {:20}", std::process::id(), now()).as_bytes(), 0);
+        Ok(Held(file))
+    }
+
+    fn wait_a_moment(&mut self, file: &File) -> Result<()> {
+        let mut stamp = [b' '; 41];
+        let _ = file.read_at(&mut stamp, 0);
+        self.holder.take_if(|(seen, ..)| *seen != stamp);
+        let (_, since, told) = self.holder.get_or_insert((stamp, Instant::now(), false));
+        let process = || str::from_utf8(&stamp[..20]).ok()?.trim().parse::<u32>().ok();
+        let holder = || process().map_or("another process".into(), |id| format!("process {id}"));
+        if since.elapsed() > limits::LOCK_TIME {
+            return Err(Error::Locked { path: self.path.clone(), holder: holder() });
+        }
+        if since.elapsed() > limits::LOCK_NEWS && !std::mem::replace(told, true) {
+            self.options.say(format_args!("waiting for {}, which has locked the wallet", holder()));
+        }
+        std::thread::sleep(since.elapsed().clamp(limits::LOCK_POLL, limits::POLL));
+        Ok(())
+    }
+}

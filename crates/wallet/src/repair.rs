@@ -1,0 +1,156 @@
+//! Rebuilding a wallet from whatever is left of it. Nothing that might hold money is destroyed.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::deposits::Rescan;
+use crate::envelope;
+use crate::error::{Error, Result};
+use crate::files::{Files, Name, failed};
+use crate::identity::Identity;
+use crate::introduce::checked_proving_key;
+use crate::lock::Lock;
+use crate::state::State;
+use crate::state_file::{self, Saved};
+use crate::wallet::{Options, Wallet, blocking};
+
+impl Wallet {
+    /// Rebuilds each damaged file, and goes on after contradictory heads or one from the future.
+    /// Returns what it did.
+    ///
+    /// Whether any money is out of reach shows only in the next [`Self::balance`].
+    pub async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> {
+        let (files, told) = (Files::at(dir), options.clone());
+        let mut done = Vec::from_iter(blocking(move || repair_secret(&files, &told)).await?);
+        let wallet = Self::open_unchecked(dir, options)?;
+        let own = wallet.clone();
+        done.extend(blocking(move || own.repair_state()).await?);
+
+        let (files, identity) = (&wallet.files, &wallet.identity);
+        if let Err(Error::Damaged { .. }) = identity.proving_key(files) {
+            let key = checked_proving_key(&wallet.gateways, &identity.deployment, &wallet.options);
+            let key = key.await?;
+            wallet.state.locked(|| files.write(Name::ProvingKey, |_| key))?;
+            done.push("fetched the proving key again".into());
+        }
+        if let Err(Error::Damaged { .. }) = wallet.history().await {
+            let start =
+                |state: &mut State, wallet: &Wallet| state.history.start_again(&wallet.files);
+            done.push(format!("started a new history{}", and_kept(wallet.change(start).await?)));
+        }
+        if wallet.snapshot().await?.fork.is_some() || wallet.holds_a_head_from_the_future().await {
+            let forget = |state: &mut State, wallet: &Wallet| {
+                (state.fork, state.head) = (None, None);
+                state.deposits.start_over(&wallet.identity.created);
+                Ok(())
+            };
+            wallet.change(forget).await?;
+            done.push("forgot the deposit tree seen so far".into());
+        }
+        Ok(done)
+    }
+
+    /// Counts the credit that is out of reach as expired. A newer state can still be put back later.
+    pub async fn accept_loss(&self) -> Result<()> {
+        self.balance().await?;
+        self.note(|lanes| lanes.accept_loss()).await
+    }
+
+    /// Goes on from the copy of the state that is furthest on, or failing that from the secret.
+    fn repair_state(&self) -> Result<Option<String>> {
+        let files = &self.files;
+        // The search can take a minute, so it is made without the lock.
+        let best = self.best_copy()?;
+        self.state.locked(|| {
+            let present = self.state.peek(Name::State);
+            let progress = best.as_ref().map(|(_, state)| state.lanes.progress());
+            match &present {
+                Ok(present) if Some(present.lanes.progress()) >= progress => return Ok(None),
+                Ok(_) | Err(Error::Damaged { .. } | Error::Foreign(_)) => {}
+                Err(_) => return present.map(|_| None),
+            }
+            let stranded = held_by_another(files, &present).filter(|_| best.is_none());
+            if self.state.peek(Name::Spare).is_err() {
+                files.keep(Name::Spare)?;
+            }
+            let kept = files.keep(Name::State)?;
+            let (source, mut state) = match best {
+                Some((path, state)) => (path.display().to_string(), state),
+                None => ("the secret".into(), State::new(&self.identity.created)),
+            };
+            state.fall_behind(if progress.is_some() {
+                Rescan::SinceCopied
+            } else {
+                Rescan::Everything
+            });
+            state_file::save(files, &mut state)?;
+            match stranded.zip(kept.clone()) {
+                Some((held, kept)) => Err(Error::OthersMoney { kept, held }),
+                None => Ok(Some(format!("rebuilt the state from {source}{}", and_kept(kept)))),
+            }
+        })
+    }
+
+    /// Of this wallet's states that can be read or mended, the one that knows the newest spend.
+    fn best_copy(&self) -> Result<Option<(PathBuf, State)>> {
+        let (files, kind) = (&self.files, Name::State.kind());
+        let own = |path: &PathBuf, read: &dyn Fn(&[u8]) -> Option<envelope::Contents>| {
+            let contents = read(&fs::read(path).ok()?)?;
+            Some((path.clone(), self.state.parse(Name::State, contents).ok()?.state))
+        };
+        let intact = |path: &PathBuf| own(path, &|bytes| envelope::unwrap(kind, bytes).ok());
+        let current = [Name::State, Name::Spare].map(|name| files.path(name));
+        let mut copies: Vec<_> = current.iter().filter_map(intact).collect();
+        if copies.iter().all(|(_, state)| state.lanes.progress() == 0) {
+            let mended = |bytes: &[u8]| {
+                envelope::unwrap(kind, bytes).err()?;
+                self.options.say("looking for a single bad byte in a damaged state");
+                envelope::mend(kind, bytes)
+            };
+            // Release 0.2.0 moved a damaged state to the last of these, and began again from nothing.
+            let damaged = [&current[..], &[files.beside(Name::State, "damaged")]].concat();
+            copies.extend(damaged.iter().filter_map(|path| own(path, &mended)));
+        }
+        copies.extend(kept_states(files)?.iter().filter_map(intact));
+        Ok(copies.into_iter().rev().max_by_key(|(_, state)| state.lanes.progress()))
+    }
+}
+
+fn kept_states(files: &Files) -> Result<Vec<PathBuf>> {
+    let pattern = files.beside(Name::State, "kept-");
+    let dir = pattern.parent().unwrap_or(files.dir());
+    let entries = fs::read_dir(dir).map_err(failed("list", dir))?;
+    let is_kept = |path: &PathBuf| {
+        path.as_os_str().as_encoded_bytes().starts_with(pattern.as_os_str().as_encoded_bytes())
+    };
+    Ok(entries.flatten().map(|entry| entry.path()).filter(is_kept).collect())
+}
+
+/// The money in the state file, if `present` shows it to be another wallet's.
+fn held_by_another(files: &Files, present: &Result<State>) -> Option<u64> {
+    let Err(Error::Foreign(_)) = present else { return None };
+    let anyones = Files::at(files.dir());
+    let saved = Saved::parse(&anyones, Name::State, &anyones.load(Name::State).ok()?).ok()?;
+    let totals = saved.state.lanes.totals(0, 0);
+    Some(totals.balance + totals.pending).filter(|held| *held > 0)
+}
+
+fn repair_secret(files: &Files, options: &Options) -> Result<Option<String>> {
+    let Err(Error::Damaged { path, cause, .. }) = Identity::load(files) else { return Ok(None) };
+    let remains = files.bytes(Name::Wallet, &files.open(Name::Wallet)?).unwrap_or_default();
+    let mended = || Identity::parse(files, &envelope::mend(Name::Wallet.kind(), &remains)?).ok();
+    let Some(identity) = Identity::salvage(files, &remains).or_else(mended) else {
+        let remedy = "The secret cannot be made out in it, so the money is out of reach until you \
+            put back a copy of this file, from a backup of any age. Keep the other files";
+        return Err(Error::Damaged { path, cause, remedy });
+    };
+    files.prepare()?;
+    let _held = Lock::new(files, options).take()?;
+    let kept = files.keep(Name::Wallet)?;
+    identity.save(files)?;
+    Ok(Some(format!("rebuilt the file that holds the secret{}", and_kept(kept))))
+}
+
+fn and_kept(kept: Option<PathBuf>) -> String {
+    kept.map(|path| format!(", and kept the old file as {}", path.display())).unwrap_or_default()
+}
