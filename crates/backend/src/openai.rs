@@ -9,7 +9,7 @@ use crate::script::{CREATED, Dialect, Part, Script};
 
 const DIMENSIONS: u64 = 8;
 /// Room for the event of one token, so that writing it never grows a string.
-const EVENT_BYTES: usize = 256;
+const EVENT_BYTES: usize = 384;
 
 pub(crate) fn whole(script: &Script) -> String {
     let choice = |index| {
@@ -22,7 +22,8 @@ pub(crate) fn whole(script: &Script) -> String {
         choice(index, answer, finish_reason(script)).to_string()
     };
     let choices: Vec<_> = (0..script.choices).map(choice).collect();
-    envelope(script, choices.join(","), &script.usage_member(usage(script))).to_string()
+    envelope(script, choices.join(","), &script.usage_member(usage(script, script.usage().output)))
+        .to_string()
 }
 
 pub(crate) fn events(script: &Script, part: Part) -> String {
@@ -57,11 +58,21 @@ pub(crate) fn events(script: &Script, part: Part) -> String {
             (Part::Closing, _) if is_chat => (r#""delta":{}"#.into(), finish_reason(script)),
             (Part::Closing, _) => (r#""text":"""#.into(), finish_reason(script)),
         };
-        chunk(&choice(index, answer, finish), if counts { r#","usage":null"# } else { "" });
+        let so_far = match part {
+            Part::Opening => 0,
+            Part::Token(position) => position + 1,
+            Part::Closing => script.tokens,
+        };
+        let usage = match (counts, script.continuous_usage) {
+            (false, _) => "",
+            (true, false) => r#","usage":null"#,
+            (true, true) => &script.usage_member(usage(script, so_far)),
+        };
+        chunk(&choice(index, answer, finish), usage);
     }
     if matches!(part, Part::Closing) {
         if counts {
-            chunk(&"", &script.usage_member(usage(script)));
+            chunk(&"", &script.usage_member(usage(script, script.usage().output)));
         }
         events += "data: [DONE]\n\n";
     }
@@ -124,9 +135,9 @@ fn finish_reason(script: &Script) -> &'static str {
     }
 }
 
-fn usage(script: &Script) -> String {
+fn usage(script: &Script, output: u64) -> String {
     let usage = script.usage();
-    let (cached, output) = (usage.cached_input, usage.output);
+    let cached = usage.cached_input;
     let (input, total) = (usage.input + cached, usage.input + cached + output);
     format!(
         r#"{{"prompt_tokens":{input},"completion_tokens":{output},"total_tokens":{total},"prompt_tokens_details":{{"cached_tokens":{cached}}}}}"#

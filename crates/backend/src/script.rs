@@ -45,6 +45,8 @@ pub(crate) struct Script {
     pub streams: bool,
     /// The caller asked for a usage chunk at the end of the stream.
     pub include_usage: bool,
+    /// It also asked for running counts in every chunk, as vLLM gives them.
+    pub continuous_usage: bool,
     /// Answers, or vectors for embeddings.
     pub choices: u64,
     /// Of each choice.
@@ -91,6 +93,7 @@ impl Script {
             }),
             streams: request["stream"] == true && dialect != Dialect::Embeddings,
             include_usage: request["stream_options"]["include_usage"] == true,
+            continuous_usage: request["stream_options"]["continuous_usage_stats"] == true,
             choices,
             tokens: tokens.min(cap),
             hit_cap: tokens > cap,
@@ -104,7 +107,7 @@ impl Script {
     pub fn usage(&self) -> Usage {
         let cached_input = self.behaviour.cached.min(self.input_tokens);
         let output = self.tokens * self.choices;
-        Usage { input: self.input_tokens - cached_input, cached_input, cache_write: 0, output }
+        Usage { input: self.input_tokens - cached_input, cached_input, output, ..Usage::default() }
     }
 
     pub fn random(&self, choice: u64, index: u64) -> u64 {
@@ -234,7 +237,7 @@ mod tests {
             let expected = crate::expected(path, &body, &defaults).unwrap();
             assert_eq!(
                 expected.usage,
-                Usage { input: 4, cached_input: 2, cache_write: 0, output: 5 }
+                Usage { input: 4, cached_input: 2, output: 5, ..Usage::default() }
             );
             let tariff = prices.quote("POST", path, &body).unwrap().tariff;
             let charge =

@@ -1,4 +1,4 @@
-//! Finds content whose tokens are not bounded by its bytes: links, stored items and media.
+//! Surveys a prompt: its text, its attachments, and whatever its bytes do not bound.
 //!
 //! Finding too much only raises the reserve, so keys match loosely and at any depth.
 
@@ -8,21 +8,28 @@ use serde::Deserializer;
 use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
+use crate::dialect::Dialect;
 use crate::json::{Object, Text, alike, is_plain};
-use crate::{Api, QuoteError};
+use crate::scan::{member, text};
+use crate::{QuoteError, limits};
 
-/// Top-level fields that bring in stored content or media.
-const REFERENCES: [&str; 4] =
-    ["previous_response_id", "conversation", "image_data", "prompt_embeds"];
+/// Top-level fields that bring in stored content or media, in any API.
+const REFERENCES: [&str; 6] = [
+    "previous_response_id",
+    "conversation",
+    "thread",
+    "cached_content",
+    "image_data",
+    "prompt_embeds",
+];
 
 /// Top-level fields that hold the prompt.
 const PROMPTS: [&str; 5] = ["messages", "input", "prompt", "system", "instructions"];
 
 /// Keys inside a prompt that hold a link, the id of a stored file, or encoded media.
-const MEDIA: [&str; 14] = [
+const MEDIA: [&str; 13] = [
     "audio",
     "audio_url",
-    "encrypted_content",
     "file",
     "file_data",
     "file_id",
@@ -36,89 +43,201 @@ const MEDIA: [&str; 14] = [
     "video_url",
 ];
 
-/// Types of item whose text the backend keeps and the request only names.
-const STORED_ITEMS: [&str; 2] = ["item_reference", "reasoning"];
+/// More such keys, which the reserve rule of `v1/prices` does not know.
+const MORE_MEDIA: [&str; 7] =
+    ["document_url", "file_ids", "file_uri", "images", "inline_data", "input_video", "video"];
 
-pub(crate) fn outweighs_its_bytes(request: &Object, api: Api) -> Result<bool, QuoteError> {
-    for (key, value) in request.members().filter(|(_, value)| value.get() != "null") {
-        let is_among = |names: &[&str]| names.iter().any(|name| alike(key, name));
-        if is_among(&REFERENCES) || (api == Api::OpenaiResponses && alike(key, "prompt")) {
-            return Ok(true);
+/// Keys whose strings are the prompt's text.
+const TEXTS: [&str; 4] = ["content", "text", "output", "arguments"];
+
+/// Six kbit/s in base64, at 62 tokens a second, is still no denser than this.
+const AUDIO_BYTES_PER_TOKEN: u64 = 16;
+/// Shorter encrypted reasoning cannot be what the backend will read.
+const LEAST_ENCRYPTED_BYTES: usize = 64;
+
+/// What a prompt holds.
+#[derive(Default)]
+pub(crate) struct Survey<'a> {
+    /// What one image can come to.
+    image_tokens: u64,
+    /// Of the text that the model is sure to read.
+    pub text_bytes: u64,
+    /// Of the images and sounds, and the most tokens that those come to.
+    pub media_bytes: u64,
+    pub media_tokens: u64,
+    pub has_audio: bool,
+    /// It has content that only the model's context bounds.
+    pub is_unbounded: bool,
+    /// By the rule of `v1/prices`, it is more than text.
+    pub is_mixed: bool,
+    /// Tools that it offers in the middle of the conversation.
+    pub tools: Vec<&'a RawValue>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn of(
+        request: &Object<'a>,
+        dialect: &Dialect,
+        image_tokens: u32,
+    ) -> Result<Self, QuoteError> {
+        let mut survey = Self { image_tokens: image_tokens.into(), ..Self::default() };
+        for (key, value) in request.members().filter(|(_, value)| value.get() != "null") {
+            let is_among = |names: &[&str]| names.iter().any(|name| alike(key, name));
+            if is_among(&REFERENCES) || is_among(dialect.stored) {
+                survey.found_unbounded();
+            } else if is_among(&PROMPTS) && value.get().starts_with(['[', '{']) {
+                let walk = Walk { survey: &mut survey, is_text: true };
+                walk.deserialize(&mut serde_json::Deserializer::from_str(value.get()))?;
+            } else if is_among(&PROMPTS) {
+                let bytes =
+                    serde_json::from_str::<Text>(value.get()).map_or(0, |text| text.0.len());
+                survey.text_bytes += bytes as u64;
+            }
         }
-        if is_among(&PROMPTS)
-            && value.get().starts_with(['[', '{'])
-            && Search.deserialize(&mut serde_json::Deserializer::from_str(value.get()))?
-        {
-            return Ok(true);
-        }
+        Ok(survey)
     }
-    Ok(false)
+
+    fn found_unbounded(&mut self) {
+        (self.is_unbounded, self.is_mixed) = (true, true);
+    }
+
+    /// Takes in the attachment under `key` in a part whose `type` is `kind`.
+    fn attach(&mut self, kind: &str, key: &str, value: &[u8]) {
+        self.is_mixed = true;
+        let bytes = value.len() as u64;
+        let inner = |name| member(value, name).and_then(text);
+        let tokens = match (kind, key) {
+            ("image", "source") => self.image(bytes, inner("type") == Some(b"base64")),
+            ("input_image", "file_id") => self.image(bytes, false),
+            ("image_url" | "input_image" | "computer_screenshot", "image_url") => {
+                match text(value).or(inner("url")).map(|url| url.strip_prefix(b"data:")) {
+                    Some(None) => self.image(bytes, false),
+                    Some(Some(data)) if data.starts_with(b"image") => self.image(bytes, true),
+                    // Some backends take a document or a film here too.
+                    _ => return self.found_unbounded(),
+                }
+            }
+            ("input_audio", "input_audio")
+                if inner("data").is_some_and(|data| !data.contains(&b':')) =>
+            {
+                self.has_audio = true;
+                bytes.div_ceil(AUDIO_BYTES_PER_TOKEN)
+            }
+            ("document", "source") if inner("type") == Some(b"text") => bytes,
+            ("search_result" | "search_result_location", "source") => bytes,
+            _ => return self.found_unbounded(),
+        };
+        self.media_bytes += bytes;
+        self.media_tokens += tokens;
+    }
+
+    /// An image's tokens go by its size in pixels, and one with many that show anything is large.
+    fn image(&self, bytes: u64, is_inline: bool) -> u64 {
+        let most = self.image_tokens;
+        if is_inline { bytes.clamp(most / 4, most) } else { most }
+    }
 }
 
 /// Walks a value without building it. The parser refuses nesting deeper than 128.
-#[derive(Clone, Copy)]
-struct Search;
+struct Walk<'s, 'a> {
+    survey: &'s mut Survey<'a>,
+    /// Whether a string here is text for the model.
+    is_text: bool,
+}
 
-impl<'de> DeserializeSeed<'de> for Search {
-    type Value = bool;
+impl<'de> DeserializeSeed<'de> for Walk<'_, 'de> {
+    type Value = ();
 
-    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<bool, D::Error> {
+    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<(), D::Error> {
         from.deserialize_any(self)
     }
 }
 
 macro_rules! holds_nothing {
     ($($visit:ident($($scalar:ty)?)),*) => {
-        $(fn $visit<E>(self $(, _: $scalar)?) -> Result<bool, E> { Ok(false) })*
+        $(fn $visit<E>(self $(, _: $scalar)?) -> Result<(), E> { Ok(()) })*
     };
 }
 
-impl<'de> Visitor<'de> for Search {
-    type Value = bool;
+impl<'de> Visitor<'de> for Walk<'_, 'de> {
+    type Value = ();
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("any JSON value")
     }
 
-    holds_nothing!(
-        visit_unit(),
-        visit_bool(bool),
-        visit_i64(i64),
-        visit_u64(u64),
-        visit_f64(f64),
-        visit_str(&str)
-    );
+    holds_nothing!(visit_unit(), visit_bool(bool), visit_i64(i64), visit_f64(f64));
 
-    fn visit_seq<S: SeqAccess<'de>>(self, mut items: S) -> Result<bool, S::Error> {
-        let mut found = false;
-        while let Some(inside) = items.next_element_seed(self)? {
-            found |= inside;
-        }
-        Ok(found)
+    /// A prompt may be given as a list of tokens, each worth four bytes of text or so.
+    fn visit_u64<E>(self, _: u64) -> Result<(), E> {
+        self.survey.text_bytes += if self.is_text { 4 } else { 0 };
+        Ok(())
     }
 
-    fn visit_map<M: MapAccess<'de>>(self, mut members: M) -> Result<bool, M::Error> {
-        let (mut found, mut has_id, mut has_kind) = (false, false, false);
+    fn visit_str<E>(self, text: &str) -> Result<(), E> {
+        self.survey.text_bytes += if self.is_text { text.len() as u64 } else { 0 };
+        Ok(())
+    }
+
+    fn visit_seq<S: SeqAccess<'de>>(self, mut items: S) -> Result<(), S::Error> {
+        let Self { survey, is_text } = self;
+        while items.next_element_seed(Walk { survey, is_text })?.is_some() {}
+        Ok(())
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut members: M) -> Result<(), M::Error> {
+        let survey = self.survey;
+        let (mut kind, mut attachment) = (None, None);
+        let (mut has_id, mut has_role, mut is_stored, mut is_encrypted) =
+            (false, false, false, false);
         while let Some(Text(key)) = members.next_key()? {
             let is_among = |names: &[&str]| names.iter().any(|name| alike(&key, name));
-            has_id |= alike(&key, "id");
-            if alike(&key, "input") {
-                // The arguments of an earlier tool call are plain text to the model.
-                members.next_value::<IgnoredAny>()?;
-            } else if alike(&key, "type") {
-                let kind = serde_json::from_str::<Text>(members.next_value::<&RawValue>()?.get());
-                found |= kind.as_ref().is_ok_and(|kind| STORED_ITEMS.contains(&&*kind.0));
-                has_kind |= key == "type" && kind.is_ok();
+            // The official SDKs send an earlier answer back with `"audio": null`.
+            let mut value = || members.next_value::<Option<&RawValue>>();
+            if TEXTS.contains(&&*key) {
+                members.next_value_seed(Walk { survey, is_text: true })?;
             } else if matches!(&*key, "role" | "function") {
-                has_kind |= members.next_value::<Option<IgnoredAny>>()?.is_some();
+                has_role |= members.next_value::<Option<IgnoredAny>>()?.is_some();
+            } else if alike(&key, "type") {
+                let name = value()?.and_then(|name| serde_json::from_str::<Text>(name.get()).ok());
+                let name = name.map(|name| name.0);
+                is_stored |= matches!(name.as_deref(), Some("item_reference" | "reasoning"));
+                // Parsers differ on which of two types counts.
+                survey.is_unbounded |= kind.is_some();
+                kind = name.filter(|_| key == "type");
+            } else if alike(&key, "input") {
+                // The arguments of an earlier tool call are plain text to the model.
+                value()?;
+            } else if key == "encrypted_content" {
+                let bytes = value()?.map_or(0, |sealed| sealed.get().len());
+                survey.is_mixed |= bytes > 0;
+                is_encrypted = bytes >= LEAST_ENCRYPTED_BYTES;
+            } else if is_among(&["tools", "definition"]) {
+                let room = survey.tools.len() <= limits::TOOLS;
+                let holds_tools = |tools: &&RawValue| room && tools.get().starts_with(['[', '{']);
+                survey.tools.extend(value()?.filter(holds_tools));
             } else if is_among(&MEDIA) || !is_plain(&key) {
-                // The official SDKs send an earlier answer back with `"audio": null`.
-                found |= members.next_value::<Option<IgnoredAny>>()?.is_some();
+                if let Some(value) = value()?
+                    && attachment.replace((key, value)).is_some()
+                {
+                    survey.found_unbounded();
+                }
+            } else if is_among(&MORE_MEDIA) {
+                survey.is_unbounded |= value()?.is_some();
             } else {
-                found |= members.next_value_seed(self)?;
+                has_id |= alike(&key, "id");
+                members.next_value_seed(Walk { survey, is_text: false })?;
             }
         }
-        // An id with nothing to say what it belongs to is short for an item reference.
-        Ok(found || (has_id && !has_kind))
+        if let Some((key, value)) = attachment {
+            survey.attach(kind.as_deref().unwrap_or_default(), &key, value.get().as_bytes());
+        }
+        // Encrypted reasoning brings its own text. An id with nothing to say what it belongs to is
+        // short for an item reference.
+        let brings_text = is_encrypted && kind.as_deref() == Some("reasoning");
+        if (is_stored && !brings_text) || (has_id && !has_role && kind.is_none()) {
+            survey.found_unbounded();
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
-//! Cuts a server-sent event stream into whole events, however its bytes arrive.
+//! Cuts a server-sent event stream into whole events, however its bytes arrive, and reads them.
 
-use std::ops::ControlFlow;
+use std::borrow::Cow;
+use std::ops::{ControlFlow, Range};
 
 use memchr::memchr2;
 
@@ -13,7 +14,8 @@ pub(crate) struct Splitter {
 }
 
 impl Splitter {
-    /// Hands each whole event, with its blank line, to `each` until that breaks.
+    /// Hands each whole event, with its blank line, to `each` until that breaks. What follows
+    /// that event is then left for [`Self::finish`].
     pub fn feed<B>(
         &mut self,
         bytes: &[u8],
@@ -28,7 +30,10 @@ impl Splitter {
         while let Some(end) = event_end(rest, std::mem::take(&mut self.searched)) {
             let event;
             (event, rest) = rest.split_at(end);
-            each(event)?;
+            if let ControlFlow::Break(reason) = each(event) {
+                self.partial = rest.to_vec();
+                return ControlFlow::Break(reason);
+            }
         }
         // The longest end of an event is CR LF CR LF, and its last byte may still be missing.
         self.searched = rest.len().saturating_sub(3);
@@ -61,14 +66,64 @@ fn event_end(bytes: &[u8], mut from: usize) -> Option<usize> {
     }
 }
 
-/// The values of an event's lines that start with `field`, which includes the colon.
-pub(crate) fn values<'a>(event: &'a [u8], field: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
-    let mut rest = event;
-    let lines = std::iter::from_fn(move || {
-        let (line, after) = rest.split_at(memchr2(b'\n', b'\r', rest).unwrap_or(rest.len()));
-        let more = !rest.is_empty();
-        rest = after.get(1..).unwrap_or_default();
-        more.then_some(line)
-    });
-    lines.filter_map(move |line| Some(line.strip_prefix(field)?.trim_ascii()))
+/// One event, read by the rules of the HTML standard.
+pub(crate) struct Event<'a> {
+    pub bytes: &'a [u8],
+    /// The last `event` field. Empty without one.
+    pub name: &'a [u8],
+    /// The `data` fields, joined by line feeds.
+    pub data: Cow<'a, [u8]>,
+    /// Where `data` starts in `bytes`, if it is on one line.
+    data_at: Option<usize>,
+}
+
+impl<'a> Event<'a> {
+    pub fn read(bytes: &'a [u8]) -> Self {
+        let mut event = Self { bytes, name: b"", data: Cow::default(), data_at: None };
+        let (mut rest, mut has_data) = (without_mark(bytes), false);
+        while !rest.is_empty() {
+            let (line, after) = rest.split_at(memchr2(b'\n', b'\r', rest).unwrap_or(rest.len()));
+            if let Some(value) = line.strip_prefix(b"data:").map(<[u8]>::trim_ascii_start) {
+                event.data_at = (!has_data).then_some(bytes.len() - after.len() - value.len());
+                match std::mem::replace(&mut has_data, true) {
+                    false => event.data = value.trim_ascii_end().into(),
+                    true => event.data.to_mut().extend(b"\n".iter().chain(value)),
+                }
+            } else if let Some(name) = line.strip_prefix(b"event:") {
+                event.name = name.trim_ascii();
+            }
+            rest = after.get(1..).unwrap_or_default();
+        }
+        event
+    }
+
+    /// Appends the event to `relay`, less the bytes of its data in `cut`.
+    pub fn write_without(&self, cut: Option<Range<usize>>, relay: &mut Vec<u8>) {
+        match (cut, self.data_at) {
+            (None, _) => relay.extend_from_slice(self.bytes),
+            (Some(cut), Some(at)) => {
+                relay.extend_from_slice(&self.bytes[..at + cut.start]);
+                relay.extend_from_slice(&self.bytes[at + cut.end..]);
+            }
+            (Some(cut), None) => {
+                self.write_with(&[&self.data[..cut.start], &self.data[cut.end..]].concat(), relay);
+            }
+        }
+    }
+
+    /// Appends the event to `relay`, with other JSON for its data.
+    pub fn write_with(&self, json: &[u8], relay: &mut Vec<u8>) {
+        for line in without_mark(self.bytes).split(|byte| matches!(byte, b'\n' | b'\r')) {
+            if !line.is_empty() && !line.starts_with(b"data:") {
+                relay.extend(line.iter().chain(b"\n"));
+            }
+        }
+        relay.extend(b"data: ".iter().chain(json.iter().filter(|byte| **byte != b'\n')));
+        relay.extend_from_slice(b"\n\n");
+    }
+}
+
+/// A stream or a whole reply may begin with a byte order mark.
+pub(crate) fn without_mark(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)
 }

@@ -18,6 +18,7 @@ use crate::{QuoteError, limits};
 pub(crate) struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 /// An object's members in order. No two keys are alike, and the values are still text.
+#[derive(Default)]
 pub(crate) struct Object<'a>(Vec<Member<'a>>);
 
 struct Member<'a> {

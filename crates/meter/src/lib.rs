@@ -6,20 +6,26 @@
 mod content;
 pub mod dialect;
 mod events;
+mod features;
+mod guess;
 mod json;
 pub mod limits;
 mod quote;
-mod rpc;
+mod rates;
+mod request;
+mod scan;
 mod stream;
 mod table;
 mod tariff;
-mod tokens;
 mod usage;
 
+pub use dialect::Api;
+pub use dialect::rpc::UnlistedCalls;
 pub use quote::{Kind, Quote, QuoteError};
 pub use stream::{Flow, StreamMeter};
-pub use table::{Api, PriceTable, TableError};
-pub use tariff::{Basis, Charge, Tariff, Usage};
+pub use table::{PriceTable, TableError};
+pub use tariff::{Basis, Charge, HangUp, Tariff};
+pub use usage::Usage;
 
 /// A price file for the simulated backend: every API, and the model `sim`.
 pub const SAMPLE_PRICES: &str = include_str!("../sample-prices.toml");

@@ -3,8 +3,13 @@
 use quietmeter_protocol::Money;
 use quietmeter_protocol::api::{BUILT_IN_PATH, Code};
 
+use crate::dialect::rpc;
+use crate::request::{self, Rule};
 use crate::table::Route;
-use crate::{Api, PriceTable, Tariff, rpc, tokens};
+use crate::{Api, PriceTable, Tariff, UnlistedCalls, rates};
+
+/// Codex CLI offers the backend's search tool unless it is told not to.
+const CODEX_ADVICE: &str = " (in Codex CLI, with -c web_search=disabled)";
 
 /// Why a request has no price. The text may quote the request, so it goes to the caller alone.
 #[derive(Debug, thiserror::Error)]
@@ -14,7 +19,7 @@ pub enum QuoteError {
     #[error("the price table does not list this model")]
     UnknownModel,
     #[error("the price table does not list this JSON-RPC method")]
-    UnknownMethod,
+    UnknownMethod(Vec<u8>),
     #[error("this route does not take that query parameter")]
     Query,
     #[error("a free route takes no body")]
@@ -25,7 +30,11 @@ pub enum QuoteError {
     Field { name: &'static str, expected: &'static str },
     #[error("a key could be read as `{0}` but is spelled otherwise")]
     Spelling(&'static str),
-    #[error("`{0}` has no price on this route")]
+    #[error(
+        "`{0}` has no price on this route: the backend could charge for it beyond the tokens. \
+         Turn it off in your app{advice}, or ask the provider to name it in the route's `allow`",
+        advice = if .0.starts_with("web_search") { CODEX_ADVICE } else { "" }
+    )]
     Unpriced(String),
     #[error("this model allows at most {0} choices in one request")]
     Choices(u32),
@@ -43,8 +52,17 @@ impl QuoteError {
             _ => Code::InvalidRequest,
         }
     }
+
+    /// The JSON-RPC answer, to send with status 200, if no method in the request is listed.
+    pub fn rpc_reply(&self) -> Option<&[u8]> {
+        match self {
+            Self::UnknownMethod(reply) => Some(reply),
+            _ => None,
+        }
+    }
 }
 
+/// How a request is paid for, and who answers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// Forwarded without payment.
@@ -55,48 +73,104 @@ pub enum Kind {
     Paid(Api),
 }
 
+/// A priced request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Quote {
     pub kind: Kind,
-    /// The least reserve that a gateway accepts, base fee included. Zero on a free route.
+    /// The least reserve, base fee included. Zero on a free route.
     pub price: Money,
+    /// The part of `price` that a lower output cap could save.
+    pub output_price: Money,
     pub tariff: Tariff,
     /// What the gateway sends to the backend in place of the body, if it has to differ.
     /// A wallet ignores this: it signs and sends the body that it asked about.
     pub edited_body: Option<Vec<u8>>,
+    /// The output cap that the gateway sets, if the request named none or a higher one.
+    pub added_cap: Option<u64>,
+    /// The calls of a JSON-RPC batch that `edited_body` leaves out, for the gateway to answer.
+    pub unlisted_calls: Option<UnlistedCalls>,
 }
 
 impl Quote {
-    fn fixed(kind: Kind, base_fee: Money, price: Money) -> Result<Self, QuoteError> {
-        let price = base_fee.checked_add(price).ok_or(QuoteError::TooDear)?;
-        Ok(Self { kind, price, tariff: Tariff::fixed(base_fee, price), edited_body: None })
+    fn new(kind: Kind, tariff: Option<Tariff>) -> Result<Self, QuoteError> {
+        let tariff = tariff.ok_or(QuoteError::TooDear)?;
+        Ok(Self {
+            kind,
+            price: tariff.price,
+            output_price: Money::ZERO,
+            tariff,
+            edited_body: None,
+            added_cap: None,
+            unlisted_calls: None,
+        })
+    }
+
+    /// Every amount that this call can be charged from. Under any table, one request gives the same
+    /// names in the same order. A token rate is the highest that a prompt of this length can meet.
+    pub fn rates(&self) -> Vec<(&'static str, Money)> {
+        let Tariff { base_fee, fixed, .. } = self.tariff;
+        let terms = self.tariff.terms();
+        let tokens = terms.map(|terms| terms.rates.highest(terms.input_bound)).unwrap_or_default();
+        let for_the_call = [("base_fee", base_fee), ("price", fixed.saturating_sub(base_fee))];
+        for_the_call.into_iter().chain(rates::NAMES.into_iter().zip(tokens.0)).collect()
     }
 }
 
 impl PriceTable {
     /// Prices a request. `target` is the path with its query.
     pub fn quote(&self, method: &str, target: &str, body: &[u8]) -> Result<Quote, QuoteError> {
+        self.quote_by(self.rule(), method, target, body)
+    }
+
+    /// Prices a request that comes with a reserve. A wallet that reads `v1/prices` works its reserve
+    /// out by an older rule, and that rule's quote is returned if only it is within `reserve`.
+    pub fn quote_paid(
+        &self,
+        method: &str,
+        target: &str,
+        body: &[u8],
+        reserve: Money,
+    ) -> Result<Quote, QuoteError> {
+        let quote = self.quote(method, target, body)?;
+        if quote.price <= reserve || !quote.tariff.counts_tokens() {
+            return Ok(quote);
+        }
+        let older = self.quote_by(Rule::V1, method, target, body).ok();
+        Ok(older.filter(|older| older.price <= reserve).unwrap_or(quote))
+    }
+
+    fn quote_by(
+        &self,
+        rule: Rule,
+        method: &str,
+        target: &str,
+        body: &[u8],
+    ) -> Result<Quote, QuoteError> {
         if (method, target) == ("POST", BUILT_IN_PATH) {
-            return Quote::fixed(Kind::BuiltIn, self.base_fee(), Money::ZERO);
+            return Quote::new(Kind::BuiltIn, Tariff::fixed(self.base_fee(), Money::ZERO));
         }
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         let route = self.route(method, path).ok_or(QuoteError::UnknownRoute)?;
-        let (kind, per_call) = (Kind::Paid(route.api), route.price.unwrap_or_default());
-        match route.api {
-            Api::Free if !body.is_empty() => Err(QuoteError::Body),
-            Api::Free => Quote::fixed(Kind::Free, Money::ZERO, Money::ZERO),
-            Api::PerCall => Quote::fixed(kind, self.base_fee(), per_call),
+        let kind = Kind::Paid(route.api);
+        let fixed = Tariff::fixed(self.base_fee(), route.price.unwrap_or_default());
+        match (route.api, route.api.dialect()) {
+            (Api::Free, _) if !body.is_empty() => Err(QuoteError::Body),
+            (Api::Free, _) => Quote::new(Kind::Free, Tariff::fixed(Money::ZERO, Money::ZERO)),
+            (Api::PerCall, _) => Quote::new(kind, fixed),
             _ if !is_allowed(route, query) => Err(QuoteError::Query),
-            Api::JsonRpc => {
-                let calls = rpc::price(route, body)?;
-                let price = per_call.checked_add(calls).ok_or(QuoteError::TooDear)?;
-                Quote::fixed(kind, self.base_fee(), price)
+            (_, None) => {
+                let rpc::Priced { calls, cost, unlisted } = rpc::price(route, body)?;
+                let quote =
+                    Quote::new(kind, fixed.and_then(|fixed| fixed.with_calls(calls, cost)))?;
+                let (unlisted_calls, edited_body) = unlisted.unzip();
+                Ok(Quote { edited_body, unlisted_calls, ..quote })
             }
-            _ => {
-                let fixed = Quote::fixed(kind, self.base_fee(), per_call)?.tariff;
-                let (terms, edited_body) = tokens::read(self, route, body)?;
-                let tariff = fixed.with_tokens(terms).ok_or(QuoteError::TooDear)?;
-                Ok(Quote { kind, price: tariff.price(), tariff, edited_body })
+            (_, Some(dialect)) => {
+                let request::Priced { terms, most, for_output, edited_body, added_cap } =
+                    request::price(self, route, dialect, body, rule)?;
+                let quote =
+                    Quote::new(kind, fixed.and_then(|fixed| fixed.with_tokens(terms, most)))?;
+                Ok(Quote { output_price: for_output, edited_body, added_cap, ..quote })
             }
         }
     }

@@ -1,23 +1,20 @@
-//! Meters an event stream as it passes. Only an event that carries usage is parsed as JSON.
+//! Meters an event stream as it passes. Only an event that carries counts is read in full.
 
 use std::ops::ControlFlow;
-use std::sync::LazyLock;
 
-use memchr::memmem::Finder;
-
-use crate::events::{Splitter, values};
+use crate::dialect::{End, Meaning, chat};
+use crate::events::{Event, Splitter, without_mark};
+use crate::guess::Span;
 use crate::tariff::Terms;
 use crate::usage::{Carrier, Report};
-use crate::{Api, Charge, Tariff, limits};
+use crate::{Basis, Charge, HangUp, Tariff, limits, scan};
 
-const USAGE_KEY: &[u8] = b"\"usage\"";
-static USAGE: LazyLock<Finder> = LazyLock::new(|| Finder::new(USAGE_KEY));
-
-/// What the relay does next.
+/// What the gateway does next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Flow {
     More,
-    /// The stream's last event, held back so that the refund ticket can go before it.
+    /// The stream's last event and any bytes that came after it, held back so that the refund
+    /// ticket can go first. What the backend still sends needs no metering.
     Ended(Vec<u8>),
     /// The backend has passed the output cap that was paid for.
     Overrun,
@@ -25,20 +22,26 @@ pub enum Flow {
     Oversized,
 }
 
+/// Follows one stream, and knows at every byte what it would cost to stop there.
 pub struct StreamMeter {
     splitter: Splitter,
+    tariff: Tariff,
     tally: Tally,
 }
 
+#[derive(Default)]
 struct Tally {
-    tariff: Tariff,
     report: Report,
+    /// The report is of the whole call, and is not a running count.
+    is_final: bool,
     /// The latest count of each choice, from a backend that keeps them apart.
     by_choice: Vec<u64>,
-    /// Events that carried output, each taken as one token.
+    /// Events that carried output.
     events: u64,
-    /// `events` when the backend last counted the output, if that count could be its final one.
-    counted_at: Option<u64>,
+    /// The tokens in those that came after the backend's last count.
+    uncounted: Span,
+    /// The stream has shown signs of work that its text does not show.
+    hides_work: bool,
     ending: Option<Ending>,
 }
 
@@ -47,33 +50,26 @@ enum Ending {
     Complete,
     Error,
     Overrun,
-}
-
-enum Event {
-    Output,
-    Error,
-    Last,
-    LastAndError,
-    Other,
+    /// The reply was one JSON object after all, which costs this much.
+    NoStream(Charge),
 }
 
 impl StreamMeter {
     /// `None` if the tariff does not count tokens.
     pub fn new(tariff: Tariff) -> Option<Self> {
-        let tally = Tally {
-            tariff,
-            report: Report::default(),
-            by_choice: Vec::new(),
-            events: 0,
-            counted_at: None,
-            ending: None,
-        };
-        tariff.counts_tokens().then(|| Self { splitter: Splitter::default(), tally })
+        let tally = Tally { hides_work: tariff.terms()?.hides_work, ..Tally::default() };
+        Some(Self { splitter: Splitter::default(), tariff, tally })
     }
 
     /// Takes the backend's next bytes, and appends to `relay` the whole events to pass on.
     pub fn feed(&mut self, bytes: &[u8], relay: &mut Vec<u8>) -> Flow {
-        match self.splitter.feed(bytes, |event| self.tally.take(event, relay)) {
+        let terms = terms(&self.tariff);
+        match self.splitter.feed(bytes, |event| self.tally.take(terms, &Event::read(event), relay))
+        {
+            ControlFlow::Break(Flow::Ended(mut last)) => {
+                last.append(&mut self.splitter.finish());
+                Flow::Ended(last)
+            }
             ControlFlow::Break(flow) => flow,
             _ if self.splitter.pending() > limits::EVENT_BYTES => Flow::Oversized,
             _ => Flow::More,
@@ -82,35 +78,87 @@ impl StreamMeter {
 
     /// The backend ended its reply in good order. Returns what goes after the refund ticket.
     pub fn finish(&mut self) -> Vec<u8> {
-        let mut rest = Vec::new();
-        match self.tally.take(&self.splitter.finish(), &mut rest) {
-            ControlFlow::Break(Flow::Ended(last)) => rest = last,
-            _ => _ = self.tally.ending.get_or_insert(Ending::Complete),
+        let rest = self.splitter.finish();
+        let event = Event::read(&rest);
+        if self.tally.events == 0 && without_mark(&rest).trim_ascii_start().starts_with(b"{") {
+            self.tally.ending = Some(Ending::NoStream(self.tariff.whole(&rest)));
+            return rest;
         }
-        rest
+        if !event.data.is_empty() && scan::value_len(&event.data).is_none() {
+            self.broken();
+            return rest;
+        }
+        let mut relay = Vec::new();
+        let flow = self.tally.take(terms(&self.tariff), &event, &mut relay);
+        self.tally.ending.get_or_insert(Ending::Complete);
+        if let ControlFlow::Break(Flow::Ended(last)) = flow { last } else { relay }
     }
 
     /// The charge if the stream stops here, for whatever reason.
     pub fn charge(&self) -> Charge {
-        let Tally { tariff, report, events, counted_at, ending, .. } = self.tally;
-        let is_counted =
-            counted_at.is_some_and(|counted| counted == events || ending == Some(Ending::Complete));
-        match (tariff.reported(report).filter(|_| is_counted), ending) {
-            (_, Some(Ending::Overrun)) => tariff.overrun(report),
-            (Some(charge), _) => charge,
-            (None, Some(Ending::Error)) if events == 0 => tariff.failed(),
-            (None, _) => tariff.estimate(report, events - counted_at.unwrap_or(0)),
+        let (tariff, Tally { report, events, uncounted, ending, .. }) = (&self.tariff, &self.tally);
+        let reported = tariff.reported(*report).filter(|_| self.is_counted());
+        match (*ending, reported) {
+            (Some(Ending::NoStream(charge)), _) => charge,
+            (Some(Ending::Overrun), _) => {
+                Charge { basis: Basis::Overrun, ..tariff.estimate(*report, u64::MAX) }
+            }
+            (Some(Ending::Error), _) if *events == 0 => tariff.failed(),
+            (_, Some(charge)) => charge,
+            (Some(Ending::Complete), _) if *events == 0 && report.output.is_none() => {
+                tariff.failed()
+            }
+            _ => tariff.estimate(*report, uncounted.least),
         }
     }
 
-    /// Whether the first token has passed. OpenAI's first chunk only names the role.
+    /// Whether the backend's report covers all its output, and leaves no rate in doubt.
+    fn is_counted(&self) -> bool {
+        let Tally { report, events, uncounted, is_final, .. } = self.tally;
+        if self.has_ended() {
+            return uncounted.least == 0 || report.output >= Some(events);
+        }
+        let (least, most) = self.tariff.range(report, 0);
+        uncounted.least == 0 && (is_final || least == most)
+    }
+
+    /// What to do now that the caller has left. After [`HangUp::ReadOn`], ask again after each
+    /// [`Self::feed`]: the answer changes as soon as the work is known.
+    pub fn on_hang_up(&self) -> HangUp {
+        match self.is_work_known() {
+            true => HangUp::Cancel,
+            false => self.tariff.on_hang_up(),
+        }
+    }
+
+    /// Whether stopping here charges at least four fifths of the most that the work can have cost.
+    fn is_work_known(&self) -> bool {
+        let Tally { report, is_final, events, uncounted, hides_work, ending, .. } = self.tally;
+        let terms = terms(&self.tariff);
+        if (is_final && uncounted.least == 0) || ending == Some(Ending::Complete) {
+            return self.tariff.reported(report).is_some() || ending.is_some();
+        }
+        // Until its first text a model may be reasoning in silence, whatever it has counted so far.
+        if events == 0 || report.input.is_none() || hides_work {
+            return false;
+        }
+        let keeps_count = report.output.is_some() && uncounted.least == 0;
+        if !keeps_count && !terms.dialect().shows_hidden_output {
+            return false;
+        }
+        let (least, _) = self.tariff.range(report, uncounted.least);
+        let (_, most) = self.tariff.range(report, uncounted.most);
+        least.nanos() * 5 >= most.nanos() * 4
+    }
+
+    /// Whether the first token has passed.
     pub fn is_past_first_token(&self) -> bool {
-        self.tally.events >= 2
+        self.tally.events > 0
     }
 
     /// Whether the backend has sent its whole answer.
     pub fn has_ended(&self) -> bool {
-        self.tally.ending == Some(Ending::Complete)
+        matches!(self.tally.ending, Some(Ending::Complete | Ending::NoStream(_)))
     }
 
     /// The backend broke off. That costs only the base fee if no output had come.
@@ -119,119 +167,64 @@ impl StreamMeter {
     }
 }
 
+fn terms(tariff: &Tariff) -> &Terms {
+    tariff.terms().expect("a stream meter has a tariff that counts tokens")
+}
+
 impl Tally {
-    fn terms(&self) -> &Terms {
-        self.tariff.terms.as_ref().expect("a stream meter has a tariff that counts tokens")
-    }
-
-    fn take(&mut self, event: &[u8], relay: &mut Vec<u8>) -> ControlFlow<Flow> {
-        let Terms { api, hide_usage, output_bound, choices, .. } = *self.terms();
-        let kind = classify(api, event);
-        let usage = find_usage(event);
-        let carrier = matches!(usage, Mention::Counts).then(|| parse(event)).flatten();
-        let report = carrier.as_ref().and_then(|carrier| carrier.report(api));
-        let choice = carrier.and_then(|carrier| carrier.choice());
-        let only_usage = report.is_some() && choice.is_none();
-
-        if matches!(kind, Event::Output) && !only_usage {
+    fn take(&mut self, terms: &Terms, event: &Event, relay: &mut Vec<u8>) -> ControlFlow<Flow> {
+        let dialect = terms.dialect();
+        let meaning = (dialect.event)(event);
+        self.hides_work |= meaning.hides_work;
+        if let Some(tokens) = meaning.output {
             self.events += 1;
-            if self.events > output_bound + output_bound / 8 + choices * limits::FRAMING_EVENTS {
+            self.uncounted.least += tokens.least;
+            self.uncounted.most += tokens.most;
+            let slack = terms.output_bound / 8 + terms.choices * limits::SPARE_EVENTS;
+            if self.events > terms.output_bound + slack {
                 self.ending = Some(Ending::Overrun);
                 return ControlFlow::Break(Flow::Overrun);
             }
         }
-        if let Some(report) = report {
-            // `message_start` counts a token or two of an answer that has not begun.
-            let opens = api == Api::AnthropicMessages && name(event) == b"message_start";
-            self.record(if opens { report.without_output() } else { report }, choice);
+        let carrier = meaning.has_counts.then(|| Carrier::read(&event.data, dialect.usage));
+        if let Some(carrier) = &carrier {
+            self.record(terms, carrier, &meaning);
         }
-        if matches!(kind, Event::Error | Event::LastAndError) {
+        if matches!(meaning.end, Some(End::Error | End::LastAndError)) {
             self.ending = Some(Ending::Error);
         }
-        match (kind, usage) {
-            (Event::Last | Event::LastAndError, _) => {
-                self.ending.get_or_insert(Ending::Complete);
-                return ControlFlow::Break(Flow::Ended(event.to_vec()));
-            }
-            _ if hide_usage && only_usage => {}
-            (_, Mention::Null(member)) if hide_usage => {
-                relay.extend_from_slice(&event[..member.start]);
-                relay.extend_from_slice(&event[member.end..]);
-            }
-            _ => relay.extend_from_slice(event),
+        if matches!(meaning.end, Some(End::Last | End::LastAndError)) {
+            self.ending.get_or_insert(Ending::Complete);
+            return ControlFlow::Break(Flow::Ended(event.bytes.to_vec()));
         }
+        let is_of_whole_call = carrier.is_some_and(|carrier| carrier.choice.is_none());
+        chat::write_as_asked(event, &meaning, is_of_whole_call, terms, relay);
         ControlFlow::Continue(())
     }
 
-    fn record(&mut self, mut report: Report, choice: Option<usize>) {
-        let choices = self.terms().choices as usize;
-        if let (Some(choice), Some(output)) = (choice, report.output)
+    fn record(&mut self, terms: &Terms, carrier: &Carrier, meaning: &Meaning) {
+        let (mut report, choices) = (carrier.report, terms.choices as usize);
+        if meaning.is_opening {
+            report.output = None;
+        }
+        if let (Some(choice), Some(output)) = (carrier.choice, report.output)
             && choices > 1
         {
             self.by_choice.resize(choices, 0);
             self.by_choice[choice.min(choices - 1)] = output;
             report.output = Some(self.by_choice.iter().fold(0, |sum, n| n.saturating_add(sum)));
         }
-        if report.output.is_some() {
-            self.counted_at = Some(self.events);
-        }
+        let before = self.report.output.unwrap_or(0);
         self.report = self.report.then(report);
-    }
-}
-
-/// An event's name: its `event:` line, or else the `type` that opens its data.
-fn name(event: &[u8]) -> &[u8] {
-    let from_data = || {
-        let data = values(event, b"data:").next()?.strip_prefix(b"{\"type\":")?;
-        data.split(|&byte| byte == b'"').nth(1)
-    };
-    values(event, b"event:").next().or_else(from_data).unwrap_or_default()
-}
-
-fn classify(api: Api, event: &[u8]) -> Event {
-    if matches!(api, Api::AnthropicMessages | Api::OpenaiResponses) {
-        return match name(event) {
-            b"message_stop" | b"response.completed" | b"response.incomplete" => Event::Last,
-            b"response.failed" => Event::LastAndError,
-            b"error" => Event::Error,
-            b"content_block_delta" => Event::Output,
-            name if name.ends_with(b".delta") => Event::Output,
-            _ => Event::Other,
-        };
-    }
-    match values(event, b"data:").next() {
-        Some(b"[DONE]") => Event::Last,
-        Some(data) if data.starts_with(b"{\"error\"") => Event::Error,
-        Some(_) => Event::Output,
-        None => Event::Other,
-    }
-}
-
-enum Mention {
-    Nowhere,
-    /// Where `,"usage":null` stands, which OpenAI puts in every chunk once usage is asked for.
-    Null(std::ops::Range<usize>),
-    Counts,
-}
-
-/// Quotes inside a JSON string are escaped, so the model's text can never look like this key.
-fn find_usage(event: &[u8]) -> Mention {
-    let (mut found, mut from) = (Mention::Nowhere, 0);
-    while let Some(key) = USAGE.find(&event[from..]).map(|offset| from + offset) {
-        from = key + USAGE_KEY.len();
-        let Some(value) = event[from..].trim_ascii_start().strip_prefix(b":") else { continue };
-        let value = value.trim_ascii_start();
-        if let Some(after) = value.strip_prefix(b"null") {
-            if let Some(before) = event[..key].trim_ascii_end().strip_suffix(b",") {
-                found = Mention::Null(before.len()..event.len() - after.len());
-            }
-        } else if value.starts_with(b"{") || value.starts_with(b"data:") {
-            return Mention::Counts;
+        // A count that stands still while output flows is a placeholder, and counts nothing.
+        let has_moved = report.output > Some(before);
+        if has_moved {
+            self.uncounted = Span::default();
+        }
+        let closes = carrier.choice.is_none() && meaning.output.is_none() && !meaning.is_opening;
+        self.is_final = closes && report.output > Some(0) && self.report.input.is_some();
+        if self.is_final {
+            self.uncounted = Span::default();
         }
     }
-    found
-}
-
-fn parse(event: &[u8]) -> Option<Carrier> {
-    Carrier::parse(&values(event, b"data:").collect::<Vec<_>>().join(&b'\n'))
 }

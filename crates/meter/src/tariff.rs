@@ -2,22 +2,12 @@
 
 use quietmeter_protocol::Money;
 
-use crate::Api;
-use crate::table::{Model, Unreported};
-use crate::usage::Report;
-
-const TOKENS_PER_RATE: u128 = 1_000_000;
-/// About what English text and code come to.
-const BYTES_PER_TOKEN: u64 = 4;
-
-/// Token counts that do not overlap: `input` leaves out what was read from or written to a cache.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
-    pub input: u64,
-    pub cached_input: u64,
-    pub cache_write: u64,
-    pub output: u64,
-}
+use crate::dialect::{Dialect, rpc};
+use crate::events::without_mark;
+use crate::rates::Schedule;
+use crate::table::{OnHangUp, Unreported};
+use crate::usage::{Carrier, Report};
+use crate::{Api, Flow, StreamMeter, Usage, guess};
 
 /// Which rule gave a charge. A closed list, so it also serves as a metric label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,21 +16,30 @@ pub enum Basis {
     Fixed,
     /// The backend's own count.
     Reported,
-    /// The backend's final count never came.
+    /// The backend did not count all of its work.
     Estimated,
     /// The backend failed, so only the base fee is due.
     Failed,
     /// The backend passed the output cap and was cut off.
     Overrun,
+    /// The request reached no backend, so nothing is due.
+    Undelivered,
 }
 
 impl Basis {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 5] =
-        [Self::Fixed, Self::Reported, Self::Estimated, Self::Failed, Self::Overrun];
+    pub const ALL: [Self; 6] = [
+        Self::Fixed,
+        Self::Reported,
+        Self::Estimated,
+        Self::Failed,
+        Self::Overrun,
+        Self::Undelivered,
+    ];
 
+    /// Its name in metrics.
     pub fn name(self) -> &'static str {
-        ["fixed", "reported", "estimated", "failed", "overrun"][self as usize]
+        ["fixed", "reported", "estimated", "failed", "overrun", "undelivered"][self as usize]
     }
 }
 
@@ -51,128 +50,212 @@ pub struct Charge {
     pub basis: Basis,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Rates {
-    input: Money,
-    cached_input: Money,
-    cache_write: Money,
-    output: Money,
+impl Charge {
+    /// Whether it rests on counts that the backend did not give. The caller should be told so.
+    pub fn is_estimate(&self) -> bool {
+        matches!(self.basis, Basis::Estimated | Basis::Overrun)
+    }
 }
 
-impl Rates {
-    pub fn of(model: &Model) -> Self {
-        Self {
-            input: model.input,
-            cached_input: model.cached_input.unwrap_or(model.input),
-            cache_write: model.cache_write.unwrap_or(model.input),
-            output: model.output,
-        }
-    }
-
-    /// Rounded up once, to a whole nano-dollar. `None` if that is more than any amount.
-    fn cost(&self, usage: Usage) -> Option<Money> {
-        let times = |tokens: u64, rate: Money| u128::from(tokens) * u128::from(rate.nanos());
-        let total = times(usage.input, self.input)
-            + times(usage.cached_input, self.cached_input)
-            + times(usage.cache_write, self.cache_write)
-            + times(usage.output, self.output);
-        Money::from_nanos(total.div_ceil(TOKENS_PER_RATE).try_into().ok()?)
-    }
+/// What to do with a running call whose caller has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HangUp {
+    /// Close the connection to the backend, and charge for the work so far.
+    Cancel,
+    /// The work so far is not known, so go on reading the reply.
+    ReadOn,
 }
 
 /// What metering needs to remember of a request to a model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Terms {
     pub api: Api,
-    pub rates: Rates,
+    pub rates: Schedule,
     pub unreported: Unreported,
-    pub request_bytes: u64,
+    pub on_hang_up: OnHangUp,
+    /// What the prompt's text comes to at least. Attachments count for nothing.
+    pub input_guess: u64,
     pub input_bound: u64,
     /// Of all choices together.
     pub output_bound: u64,
     pub choices: u64,
-    /// The gateway asked for usage in the stream, and the caller did not.
-    pub hide_usage: bool,
+    pub streams: bool,
+    /// The request asks for work that a stream's text does not show, such as thinking.
+    pub hides_work: bool,
+    pub added: Added,
+}
+
+/// What the gateway asked of a stream and the caller did not. It is taken out again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Added {
+    pub final_usage: bool,
+    pub running_usage: bool,
+    pub running_timings: bool,
+}
+
+impl Terms {
+    pub fn dialect(&self) -> &'static Dialect {
+        self.api.dialect().expect("only an API that counts tokens has terms")
+    }
+}
+
+/// What a reply is read for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "most calls count tokens, and a box would allocate")]
+enum Metering {
+    Nothing,
+    Calls(rpc::Calls),
+    Tokens(Terms),
 }
 
 /// The prices of one call, as they stood when it was quoted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tariff {
-    base_fee: Money,
+    pub(crate) base_fee: Money,
     /// Due on success whatever the tokens, base fee included.
-    fixed: Money,
-    price: Money,
-    pub(crate) terms: Option<Terms>,
+    pub(crate) fixed: Money,
+    pub(crate) price: Money,
+    metering: Metering,
 }
 
 impl Tariff {
-    pub(crate) fn fixed(base_fee: Money, price: Money) -> Self {
-        Self { base_fee, fixed: price, price, terms: None }
+    /// `None` here and below means more than any amount.
+    pub(crate) fn fixed(base_fee: Money, per_call: Money) -> Option<Self> {
+        let price = base_fee.checked_add(per_call)?;
+        Some(Self { base_fee, fixed: price, price, metering: Metering::Nothing })
     }
 
-    pub(crate) fn with_tokens(self, terms: Terms) -> Option<Self> {
-        let rates = terms.rates;
-        let dearest = rates.input.max(rates.cached_input).max(rates.cache_write);
-        let most =
-            Usage { input: terms.input_bound, output: terms.output_bound, ..Usage::default() };
-        let price = self.fixed.checked_add(Rates { input: dearest, ..rates }.cost(most)?)?;
-        Some(Self { price, terms: Some(terms), ..self })
+    pub(crate) fn with_calls(self, calls: rpc::Calls, cost: Money) -> Option<Self> {
+        let price = self.fixed.checked_add(cost)?;
+        Some(Self { fixed: price, price, metering: Metering::Calls(calls), ..self })
     }
 
-    pub(crate) fn price(&self) -> Money {
-        self.price
+    pub(crate) fn with_tokens(self, terms: Terms, most: Money) -> Option<Self> {
+        let price = self.fixed.checked_add(most)?;
+        Some(Self { price, metering: Metering::Tokens(terms), ..self })
     }
 
-    /// Whether the charge depends on the body of the reply, and not only on its status.
+    pub(crate) fn terms(&self) -> Option<&Terms> {
+        match &self.metering {
+            Metering::Tokens(terms) => Some(terms),
+            _ => None,
+        }
+    }
+
+    /// Whether the charge depends on the counts in the reply.
     pub fn counts_tokens(&self) -> bool {
-        self.terms.is_some()
+        self.terms().is_some()
+    }
+
+    /// Whether a successful reply with this `Content-Type` is an event stream. Servers mislabel
+    /// streams, so a request for one is believed unless the reply says that it is JSON.
+    pub fn is_stream(&self, content_type: &[u8]) -> bool {
+        let media = content_type.split(|&byte| byte == b';').next().unwrap_or_default();
+        let is = |name: &[u8]| media.trim_ascii().eq_ignore_ascii_case(name);
+        let is_asked_for = self.terms().is_some_and(|terms| terms.streams);
+        is(b"text/event-stream") || (is_asked_for && !is(b"application/json"))
     }
 
     /// The charge for a successful call that used this much.
     pub fn for_usage(&self, usage: Usage) -> Money {
-        let tokens = self.terms.map_or(Some(Money::ZERO), |terms| terms.rates.cost(usage));
+        let cost = |terms: &Terms| terms.rates.at(usage.prompt()).cost(usage);
+        let tokens = self.terms().map_or(Some(Money::ZERO), cost);
         tokens.and_then(|tokens| self.fixed.checked_add(tokens)).unwrap_or(Money::MAX)
     }
 
-    /// The backend could not be reached, answered with an error, or broke off a whole reply.
+    /// The provider could not get the request to a backend.
+    pub fn undelivered(&self) -> Charge {
+        Charge { amount: Money::ZERO, basis: Basis::Undelivered }
+    }
+
+    /// The backend failed before any output, or the caller left before it was called.
     pub fn failed(&self) -> Charge {
         Charge { amount: self.base_fee, basis: Basis::Failed }
     }
 
-    /// The caller hung up while the backend was working, before any output.
+    /// What to do if the caller leaves before a stream begins, or during a whole reply.
+    pub fn on_hang_up(&self) -> HangUp {
+        match self.terms() {
+            Some(terms) if terms.on_hang_up == OnHangUp::ReadOn => HangUp::ReadOn,
+            _ => HangUp::Cancel,
+        }
+    }
+
+    /// The call was cancelled for a caller who had left, before the backend said anything.
     pub fn abandoned(&self) -> Charge {
         self.estimate(Report::default(), 0)
     }
 
-    /// The backend succeeded with this body. A route with one price ignores the body.
+    /// The backend answered 2xx with this body. A route with one price ignores the body.
     pub fn whole(&self, body: &[u8]) -> Charge {
-        let report = self.terms.map(|terms| Report::of_whole(terms.api, body)).unwrap_or_default();
-        self.reported(report)
-            .unwrap_or_else(|| self.estimate(report, (body.len() as u64).div_ceil(BYTES_PER_TOKEN)))
+        let json = without_mark(body).trim_ascii_start();
+        match &self.metering {
+            Metering::Nothing => self.abandoned(),
+            Metering::Calls(calls) => match calls.not_served(json) {
+                rpc::NotServed::All => self.failed(),
+                rpc::NotServed::Worth(cost) => {
+                    Charge { amount: self.price.saturating_sub(cost), basis: Basis::Fixed }
+                }
+            },
+            Metering::Tokens(terms) if json.starts_with(b"{") => self.for_reply(terms, json),
+            Metering::Tokens(_) => {
+                let mut meter = StreamMeter::new(*self).expect("this tariff counts tokens");
+                if meter.feed(body, &mut Vec::new()) == Flow::More {
+                    meter.finish();
+                }
+                meter.charge()
+            }
+        }
     }
 
-    pub(crate) fn overrun(&self, report: Report) -> Charge {
-        Charge { basis: Basis::Overrun, ..self.estimate(report, u64::MAX) }
+    fn for_reply(&self, terms: &Terms, json: &[u8]) -> Charge {
+        let reply = Carrier::read(json, terms.dialect().usage);
+        let output = || guess::reply_tokens(json);
+        if reply.has_error && (!reply.has_answer || output() == 0) {
+            return self.failed();
+        }
+        // Every answer with text in it has tokens, so a count of zero is no count.
+        let is_blank = reply.report.output == Some(0) && terms.output_bound > 0 && output() > 0;
+        match self.reported(reply.report).filter(|_| !is_blank) {
+            Some(charge) => charge,
+            None if !reply.has_answer && reply.report == Report::default() => self.failed(),
+            None if reply.report.output > Some(0) => self.estimate(reply.report, 0),
+            None => self.estimate(reply.report, output()),
+        }
     }
 
-    /// `None` unless the report has every count that this API needs.
+    /// `None` unless the report has every count that this call needs.
     pub(crate) fn reported(&self, report: Report) -> Option<Charge> {
-        let output = report.output.or((self.terms?.output_bound == 0).then_some(0))?;
-        let amount = self.for_usage(report.usage(report.input?, output));
-        Some(Charge { amount, basis: Basis::Reported })
+        let output = report.output.or((self.terms()?.output_bound == 0).then_some(0))?;
+        let input = report.input.or_else(|| report.total?.checked_sub(output))?;
+        Some(Charge { amount: self.for_usage(report.usage(input, output)), basis: Basis::Reported })
     }
 
-    /// Fills in what the report lacks. `uncounted` output came after the last count, if any.
+    /// Fills in what the report lacks, in the caller's favour. `uncounted` output came after the
+    /// last count, if any.
     pub(crate) fn estimate(&self, report: Report, uncounted: u64) -> Charge {
-        let Some(terms) = self.terms else {
-            return Charge { amount: self.price, basis: Basis::Fixed };
-        };
-        let input = report.input.unwrap_or(terms.request_bytes.div_ceil(BYTES_PER_TOKEN));
-        let output = report.output.unwrap_or(0).saturating_add(uncounted).min(terms.output_bound);
-        let amount = match terms.unreported {
-            Unreported::Estimate => self.for_usage(report.usage(input, output)).min(self.price),
-            Unreported::FullPrice => self.price,
+        let amount = match self.terms() {
+            None => return Charge { amount: self.price, basis: Basis::Fixed },
+            Some(terms) if terms.unreported == Unreported::FullPrice => self.price,
+            Some(_) => self.range(report, uncounted).0.min(self.price),
         };
         Charge { amount, basis: Basis::Estimated }
+    }
+
+    /// The least and the most that such a call costs, over every use of a cache that `report`
+    /// leaves open.
+    pub(crate) fn range(&self, report: Report, uncounted: u64) -> (Money, Money) {
+        let Some(terms) = self.terms() else { return (self.price, self.price) };
+        let output = report.output.unwrap_or(0).saturating_add(uncounted).min(terms.output_bound);
+        let input = report.input.or(report.total.map(|total| total.saturating_sub(output)));
+        let input = input.unwrap_or(terms.input_guess);
+        let cost = |report: Report| self.for_usage(report.usage(input, output));
+        let plain = cost(report);
+        if report.tells_of_cache() {
+            return (plain, plain);
+        }
+        let read = cost(Report { cached: Some(input), ..report });
+        let written = cost(Report { written: input, ..report });
+        (plain.min(read), plain.max(written))
     }
 }

@@ -1,118 +1,157 @@
-//! Where each API reports its token counts.
+//! Token counts: what a backend reports, and the kinds that are billed.
 
-use serde::Deserialize;
+use crate::scan::{count, items, member, members};
 
-use crate::{Api, Usage};
+/// Token counts that do not overlap: `input` and `output` leave out every other kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub input: u64,
+    /// Read from the backend's prompt cache.
+    pub cached_input: u64,
+    /// Written to that cache for its usual time.
+    pub cache_write: u64,
+    /// Written to that cache for an hour.
+    pub long_cache_write: u64,
+    pub audio_input: u64,
+    pub output: u64,
+    pub audio_output: u64,
+}
 
-/// The counts seen so far. A count that is absent or null is unknown, never zero.
+impl Usage {
+    /// In the order of [`crate::rates::NAMES`].
+    pub(crate) fn counts(self) -> [u64; 7] {
+        let Self { input, cached_input, cache_write, long_cache_write, .. } = self;
+        let Self { audio_input, output, audio_output, .. } = self;
+        [input, cached_input, cache_write, long_cache_write, audio_input, output, audio_output]
+    }
+
+    /// The length of the prompt.
+    pub(crate) fn prompt(self) -> u64 {
+        self.counts()[..5].iter().fold(0, |sum, count| count.saturating_add(sum))
+    }
+}
+
+/// The counts seen so far, in the backend's own terms. An absent count is unknown, never zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Report {
     pub input: Option<u64>,
-    cached_input: Option<u64>,
-    cache_write: Option<u64>,
+    /// The cache counts come on top of `input`, as Anthropic's do. OpenAI's are a part of it.
+    pub cache_is_apart: bool,
+    pub cached: Option<u64>,
+    /// For any length of time.
+    pub written: u64,
+    pub written_for_long: u64,
+    pub audio_input: u64,
+    /// Hidden reasoning and audio included.
     pub output: Option<u64>,
+    pub audio_output: u64,
+    /// Of input and output, which some servers report alone.
+    pub total: Option<u64>,
 }
 
-/// A reply or an event, as far as usage goes. Reading it by structure keeps a `usage` key in a
+/// Reads one usage object, in a dialect's own way.
+pub(crate) type Reader = fn(&[u8]) -> Report;
+
+/// A reply or an event, as far as its bill goes. Reading it by structure keeps a `usage` key in a
 /// tool call's arguments, which the caller controls, from passing for the backend's count.
-#[derive(Deserialize)]
+#[derive(Default)]
 pub(crate) struct Carrier {
-    usage: Option<Counts>,
-    /// Anthropic's `message_start`.
-    message: Option<Nested>,
-    /// The last event of the responses API.
-    response: Option<Nested>,
-    choices: Option<Vec<Choice>>,
-}
-
-#[derive(Deserialize)]
-struct Nested {
-    usage: Option<Counts>,
-}
-
-#[derive(Deserialize)]
-struct Choice {
-    index: Option<usize>,
-}
-
-#[derive(Clone, Copy, Deserialize)]
-struct Counts {
-    prompt_tokens: Option<u64>,
-    completion_tokens: Option<u64>,
-    input_tokens: Option<u64>,
-    output_tokens: Option<u64>,
-    prompt_tokens_details: Option<Details>,
-    input_tokens_details: Option<Details>,
-    cache_read_input_tokens: Option<u64>,
-    cache_creation_input_tokens: Option<u64>,
-}
-
-#[derive(Clone, Copy, Deserialize)]
-struct Details {
-    cached_tokens: Option<u64>,
+    pub report: Report,
+    /// The choice that a chunk is about. A chunk without one reports on the whole call.
+    pub choice: Option<usize>,
+    /// It has a member in which some API puts its answer.
+    pub has_answer: bool,
+    pub has_error: bool,
 }
 
 impl Carrier {
-    pub fn parse(json: &[u8]) -> Option<Self> {
-        serde_json::from_slice(json).ok()
-    }
-
-    /// The choice that a chunk is about. A chunk without one reports on the whole call.
-    pub fn choice(&self) -> Option<usize> {
-        Some(self.choices.as_ref()?.first()?.index.unwrap_or(0))
-    }
-
-    pub fn report(&self, api: Api) -> Option<Report> {
-        let nested = || self.message.as_ref().or(self.response.as_ref())?.usage;
-        let counts = self.usage.or_else(nested)?;
-        let output = counts.completion_tokens.or(counts.output_tokens);
-        if api == Api::AnthropicMessages {
-            // Anthropic's cache counts come on top of its input count.
-            return Some(Report {
-                input: counts.input_tokens,
-                cached_input: counts.cache_read_input_tokens,
-                cache_write: counts.cache_creation_input_tokens,
-                output,
-            });
+    pub fn read(json: &[u8], reader: Reader) -> Self {
+        let (mut carrier, mut elsewhere) = (Self::default(), Report::default());
+        let inside = |value| member(value, "usage").map(reader).unwrap_or_default();
+        for (key, value) in members(json) {
+            match key {
+                b"usage" => carrier.report = carrier.report.then(reader(value)),
+                // Anthropic's first event, the last of the responses API, and Groq's last chunk.
+                b"message" | b"response" | b"x_groq" => elsewhere = elsewhere.then(inside(value)),
+                b"usageMetadata" | b"usage_metadata" => elsewhere = elsewhere.then(reader(value)),
+                b"timings" => elsewhere = timings(value).then(elsewhere),
+                b"choices" => {
+                    let Some(first) = items(value).next() else { continue };
+                    let index = member(first, "index").and_then(count).unwrap_or(0);
+                    (carrier.choice, carrier.has_answer) = (Some(index as usize), true);
+                    // Moonshot's place.
+                    elsewhere = elsewhere.then(inside(first));
+                }
+                b"output" | b"content" | b"data" => carrier.has_answer = true,
+                b"error" => carrier.has_error |= !matches!(value, b"false" | b"\"\"" | b"{}"),
+                b"object" | b"type" => carrier.has_error |= value == b"\"error\"",
+                _ => {}
+            }
         }
-        // OpenAI's cached count is a part of its input count.
-        let total = counts.prompt_tokens.or(counts.input_tokens);
-        let details = counts.prompt_tokens_details.or(counts.input_tokens_details);
-        let cached = details.and_then(|details| details.cached_tokens).unwrap_or(0);
-        Some(Report {
-            input: total.map(|total| total.saturating_sub(cached)),
-            cached_input: total.map(|total| total.min(cached)),
-            cache_write: None,
-            output,
-        })
+        Self { report: elsewhere.then(carrier.report), ..carrier }
     }
 }
 
+/// llama.cpp's own counts. `prompt_n` leaves out what its cache held.
+fn timings(json: &[u8]) -> Report {
+    let [fresh, cached, output] =
+        ["prompt_n", "cache_n", "predicted_n"].map(|name| member(json, name).and_then(count));
+    let input = fresh.map(|fresh| fresh.saturating_add(cached.unwrap_or(0)));
+    Report { input, cached, output, ..Report::default() }
+}
+
 impl Report {
-    pub fn of_whole(api: Api, body: &[u8]) -> Self {
-        Carrier::parse(body).and_then(|reply| reply.report(api)).unwrap_or_default()
-    }
-
-    /// Counts are running totals, so adding a later one to an earlier one would bill twice.
+    /// Counts are running totals, so a later one replaces an earlier one. Servers write zeros where
+    /// they have not counted, so a zero replaces nothing, and a report of only zeros says nothing.
     pub fn then(self, later: Self) -> Self {
-        Self {
-            input: later.input.or(self.input),
-            cached_input: later.cached_input.or(self.cached_input),
-            cache_write: later.cache_write.or(self.cache_write),
-            output: later.output.or(self.output),
+        let newer = |old: u64, new: u64| if new > 0 { new } else { old };
+        let merge = |old: Option<u64>, new: Option<u64>| new.filter(|n| *n > 0).or(old).or(new);
+        let counts_input = later.input > Some(0) || later.cached > Some(0) || later.written > 0;
+        let mut merged = self;
+        if counts_input {
+            if later.input.is_some() {
+                (merged.input, merged.cache_is_apart) = (later.input, later.cache_is_apart);
+            }
+            merged.cached = merge(self.cached, later.cached);
+            merged.written = newer(self.written, later.written);
+            merged.written_for_long = newer(self.written_for_long, later.written_for_long);
+            merged.audio_input = newer(self.audio_input, later.audio_input);
         }
+        if counts_input || self.input.is_some() || later.output > Some(0) {
+            merged.output = merge(self.output, later.output);
+            merged.audio_output = newer(self.audio_output, later.audio_output);
+        }
+        Self { total: later.total.filter(|total| *total > 0).or(self.total), ..merged }
     }
 
-    pub fn without_output(self) -> Self {
-        Self { output: None, ..self }
+    /// Whether it says how much of the input came from a cache.
+    pub fn tells_of_cache(&self) -> bool {
+        self.cache_is_apart || self.cached.is_some()
     }
 
-    pub fn usage(&self, input: u64, output: u64) -> Usage {
+    /// The kinds of token in a call with this `input` and `output`.
+    pub fn usage(&self, mut input: u64, mut output: u64) -> Usage {
+        let part = |whole: &mut u64, count: u64| {
+            let count = count.min(*whole);
+            *whole -= count;
+            count
+        };
+        let (mut cached_input, mut cache_write) = (self.cached.unwrap_or(0), self.written);
+        if !self.cache_is_apart {
+            cached_input = part(&mut input, cached_input);
+            cache_write = part(&mut input, cache_write);
+        }
+        let long_cache_write = part(&mut cache_write, self.written_for_long);
+        let audio_input = part(&mut input, self.audio_input);
+        let audio_output = part(&mut output, self.audio_output);
         Usage {
             input,
-            cached_input: self.cached_input.unwrap_or(0),
-            cache_write: self.cache_write.unwrap_or(0),
+            cached_input,
+            cache_write,
+            long_cache_write,
+            audio_input,
             output,
+            audio_output,
         }
     }
 }

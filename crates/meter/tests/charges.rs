@@ -10,8 +10,9 @@ use quietmeter_meter::{
 const CHAT: &str = "/v1/chat/completions";
 const MESSAGES: &str = "/v1/messages";
 const RESPONSES: &str = "/v1/responses";
-/// 46 bytes, which the estimate takes as 12 tokens.
-const PLAIN: &str = r#"{"model":"sim","stream":true,"max_tokens":100}"#;
+/// 20 bytes of text, which the estimate takes as 4 tokens read from the cache.
+const PLAIN: &str =
+    r#"{"model":"sim","stream":true,"max_tokens":100,"input":"twenty bytes of text"}"#;
 const WITH_USAGE: &str = r#"{"model":"sim","stream":true,"max_tokens":100,"n":2,"stream_options":{"include_usage":true}}"#;
 
 const DELTA: &str =
@@ -103,14 +104,16 @@ fn whole_replies_are_billed_as_reported() {
 
 #[test]
 fn a_reply_without_usage_is_estimated_within_the_cap() {
-    let estimated = |output| cost(Basis::Estimated, 12, 0, 0, output);
-    assert_eq!(tariff(RESPONSES, PLAIN).whole(br#"{"usage":null}"#), estimated(4));
-    assert_eq!(tariff(CHAT, PLAIN).whole(&[b'x'; 9000]), estimated(100));
+    let estimated = |output| cost(Basis::Estimated, 0, 4, 0, output);
+    let short = br#"{"instructions":"Be brief","output":[{"text":"ten bytes."}],"usage":null}"#;
+    assert_eq!(tariff(RESPONSES, PLAIN).whole(short), estimated(2));
+    let long = format!(r#"{{"choices":[{{"text":"{}"}}]}}"#, "x".repeat(9000));
+    assert_eq!(tariff(CHAT, PLAIN).whole(long.as_bytes()), estimated(100));
     assert_eq!(tariff(CHAT, PLAIN).abandoned(), estimated(0));
     check(tariff(CHAT, PLAIN), &[DELTA, DELTA, DONE], &[DELTA, DELTA], Some(DONE), estimated(2));
 
     let strict = tariff_under("unreported = 'full-price'", CHAT, PLAIN);
-    assert_eq!(strict.abandoned(), cost(Basis::Estimated, 0, 0, 46, 100));
+    assert_eq!(strict.abandoned(), cost(Basis::Estimated, 0, 0, PLAIN.len() as u64, 100));
 }
 
 #[test]
@@ -147,7 +150,7 @@ fn usage_that_shares_a_chunk_with_content_is_kept() {
 
 #[test]
 fn hanging_up_before_the_usage_chunk_is_not_free() {
-    check(tariff(CHAT, PLAIN), &[DELTA; 3], &[DELTA; 3], None, cost(Basis::Estimated, 12, 0, 0, 3));
+    check(tariff(CHAT, PLAIN), &[DELTA; 3], &[DELTA; 3], None, cost(Basis::Estimated, 0, 4, 0, 3));
     let events = [MESSAGE_START, BLOCK_DELTA, BLOCK_DELTA];
     check(tariff(MESSAGES, PLAIN), &events, &events, None, cost(Basis::Estimated, 25, 40, 3, 2));
 }
@@ -162,7 +165,8 @@ fn anthropics_counts_are_not_added_up() {
 #[test]
 fn running_counts_are_kept_for_each_choice() {
     let running = |choice, tokens| {
-        let usage = format!(r#"{{"prompt_tokens":9,"completion_tokens":{tokens}}}"#);
+        let usage =
+            format!(r#"{{"prompt_tokens":9,"cached_tokens":0,"completion_tokens":{tokens}}}"#);
         format!("data: {{\"choices\":[{{\"index\":{choice}}}],\"usage\":{usage}}}\n\n")
     };
     let (a, b, c) = (running(0, 1), running(1, 2), running(0, 2));
@@ -179,7 +183,7 @@ fn the_responses_api_reports_in_whichever_event_ends_it() {
     for ending in ["completed", "incomplete", "failed"] {
         for (usage, charge) in [
             (r#"{"input_tokens":6,"output_tokens":70}"#, cost(Basis::Reported, 6, 0, 0, 70)),
-            ("null", cost(Basis::Estimated, 12, 0, 0, 1)),
+            ("null", cost(Basis::Estimated, 0, 4, 0, 1)),
         ] {
             let last = &format!(
                 "event: response.{ending}\ndata: {{\"response\":{{\"usage\":{usage}}}}}\n\n"
@@ -199,7 +203,7 @@ fn the_responses_api_reports_in_whichever_event_ends_it() {
 fn a_backend_that_ignores_the_cap_is_cut_off() {
     let (sent, flow, charge) = relay(tariff(CHAT, PLAIN), DELTA.repeat(1000).as_bytes(), &[4096]);
     assert_eq!((sent.len() / DELTA.len(), flow), (100 + 12 + 16, Flow::Overrun));
-    assert_eq!(charge, cost(Basis::Overrun, 12, 0, 0, 100));
+    assert_eq!(charge, cost(Basis::Overrun, 0, 4, 0, 100));
 }
 
 #[test]

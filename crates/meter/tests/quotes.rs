@@ -32,11 +32,11 @@ fn forwarded(path: &str, body: &str) -> Value {
 
 #[test]
 fn the_published_table_is_the_operators() {
-    assert_eq!(PriceTable::from_json(&table().to_json()).unwrap(), table());
-    let published: Value = serde_json::from_slice(&table().to_json()).unwrap();
+    assert_eq!(PriceTable::from_json(&table().to_json_v2()).unwrap(), table());
+    let published: Value = serde_json::from_slice(&table().to_json_v2()).unwrap();
     assert_eq!(published["models"]["sim"]["output"], 4_000_000_000u64);
-    let newer = PriceTable::from_json(br#"{"version":2,"other":1}"#).unwrap_err();
-    assert!(newer.to_string().contains("version 2"), "{newer}");
+    let newer = PriceTable::from_json(br#"{"version":3,"other":1}"#).unwrap_err();
+    assert!(newer.to_string().contains("version 3"), "{newer}");
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn a_wrong_setting_is_named() {
     for (text, cause) in [
         (SAMPLE_PRICES.replace("\"$4\"", "\"-4\""), "cannot be negative"),
         (SAMPLE_PRICES.replace("\"$4\"", "\"4,50\""), "line 58"),
-        (SAMPLE_PRICES.replace("max_choices", "max_choice"), "unknown field `max_choice`"),
+        (SAMPLE_PRICES.replace("max_choices", "max_choice"), "no setting `models.sim.max_choice`"),
         (SAMPLE_PRICES.replace("200_000", "0"), "model sim"),
         (route("path = '/v1/*'\napi = 'per-call'\nprice = 1"), "overlaps"),
         (route("path = '/x'\napi = 'per-call'"), "needs a `price`"),
@@ -114,7 +114,6 @@ fn the_price_covers_every_byte_and_every_choice() {
 fn the_cap_is_written_in_the_one_field_that_the_backend_reads() {
     let sent = forwarded(CHAT, &with(r#""max_completion_tokens":50,"n_predict":-1,"seed":7"#));
     assert_eq!(sent, json!({"model": "sim", "max_tokens": 50, "seed": 7}));
-    assert_eq!(forwarded(CHAT, &with(r#""max_tokens":0"#))["max_tokens"], 1);
     assert_eq!(forwarded("/v1/responses", &with(r#""input":"""#))["max_output_tokens"], 4096);
     assert_eq!(quote(CHAT, &with(r#""max_tokens":50"#)).unwrap().edited_body, None);
 
@@ -181,7 +180,14 @@ fn a_near_miss_of_a_listed_model_does_not_get_the_price_of_any_other() {
 fn content_that_its_bytes_do_not_bound_reserves_the_whole_context() {
     let content = |part: &str| format!(r#""messages":[{{"role":"user","content":[{part}]}}]"#);
     for (path, members) in [
-        (CHAT, content(r#"{"type":"image_url","image_url":{"url":"https://example.com/a.png"}}"#)),
+        (CHAT, content(r#"{"type":"video_url","video_url":{"url":"https://example.com/a.mp4"}}"#)),
+        (CHAT, content(r#"{"type":"document_url","document_url":"https://example.com/a.pdf"}"#)),
+        (CHAT, content(r#"{"type":"image_url","image_url":"data:application/pdf;base64,AAAA"}"#)),
+        ("/v1/messages", r#""thread":{"type":"continue","previous_message_id":"msg_1"}"#.into()),
+        (
+            "/v1/responses",
+            r#""input":[{"type":"reasoning","id":"r","encrypted_content":""}]"#.into(),
+        ),
         (CHAT, content(r#"{"type":"file","fil\u0065":{"file_id":"file-1"}}"#)),
         ("/v1/messages", content(r#"{"type":"document","source":{"type":"url","url":"x"}}"#)),
         ("/v1/responses", r#""previous_response_id":"resp_1""#.into()),
@@ -268,7 +274,7 @@ proptest! {
         let mut file = SAMPLE_PRICES.to_owned();
         file.replace_range(at..=at, &text);
         if let Ok(table) = PriceTable::from_toml(&file) {
-            let published = PriceTable::from_json(&table.to_json()).unwrap();
+            let published = PriceTable::from_json(&table.to_json_v2()).unwrap();
             let quote = |table: &PriceTable| table.quote("POST", CHAT, with(r#""z":0"#).as_bytes()).ok();
             prop_assert_eq!(quote(&published), quote(&table));
         }

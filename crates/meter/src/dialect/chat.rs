@@ -1,0 +1,233 @@
+//! OpenAI's chat completions, as the many servers that copy it really speak it.
+
+use super::{Cap, Dialect, End, Feature, Meaning, is_one_of};
+use crate::Api;
+use crate::events::Event;
+use crate::guess::Span;
+use crate::scan::{self, count, member, members};
+use crate::tariff::{Added, Terms};
+use crate::usage::Report;
+
+pub(super) const DIALECT: Dialect = Dialect {
+    batch: None,
+    stored: &[],
+    cap: Some(Cap { field: "max_tokens", default: None, may_be_zero: false, is_required: false }),
+    has_stream_options: true,
+    asks_for_hidden_work: |_| false,
+    shows_hidden_output: false,
+    usage,
+    event,
+};
+
+/// The tiers that cost no more than the usual one, at OpenAI, Anthropic and Groq.
+const USUAL_TIERS: [&str; 8] =
+    ["", "auto", "batch", "default", "flex", "on_demand", "standard", "standard_only"];
+
+pub(super) const FEATURES: &[Feature] = &[
+    // OpenAI.
+    Feature::named("audio"),
+    Feature::unless("modalities", |kinds| {
+        scan::items(kinds.get().as_bytes()).eq([&b"\"text\""[..]])
+    }),
+    Feature::named("prediction"),
+    Feature::unless("service_tier", |tier| is_one_of(tier, &USUAL_TIERS)),
+    Feature::named("web_search_options").adding_input(),
+    // OpenRouter and LiteLLM can try other models.
+    Feature::named("models"),
+    Feature::named("plugins").adding_input(),
+    Feature::named("preset"),
+    Feature::named("context_window_fallbacks"),
+    Feature::named("content_policy_fallbacks"),
+    // Searches at xAI, Alibaba, Groq and Azure.
+    Feature::unless("search_parameters", |search| {
+        member(search.get().as_bytes(), "mode") == Some(b"\"off\"")
+            && members(search.get().as_bytes()).count() == 1
+    })
+    .adding_input(),
+    Feature::named("enable_search").adding_input(),
+    Feature::named("compound_custom").adding_input(),
+    Feature::named("data_sources").adding_input(),
+    // vLLM and SGLang.
+    Feature::named("chat_template"),
+    Feature::named("sampling_params"),
+    Feature::named("use_beam_search"),
+];
+
+/// The members of every chunk, which say nothing of their own.
+const ENVELOPE: [&[u8]; 10] = [
+    b"choices",
+    b"created",
+    b"id",
+    b"model",
+    b"obfuscation",
+    b"object",
+    b"provider",
+    b"service_tier",
+    b"system_fingerprint",
+    b"usage",
+];
+
+/// Reads a usage object whose input count includes the cached tokens.
+pub(super) fn usage(json: &[u8]) -> Report {
+    let mut report = Report::default();
+    let (mut total, mut reasoning, mut anthropic_style) = (None, 0, false);
+    for (key, value) in members(json) {
+        let number = count(value);
+        match key {
+            b"prompt_tokens" | b"input_tokens" | b"promptTokenCount" | b"prompt_token_count" => {
+                report.input = report.input.max(number);
+            }
+            b"completion_tokens"
+            | b"output_tokens"
+            | b"candidatesTokenCount"
+            | b"candidates_token_count" => report.output = report.output.max(number),
+            b"total_tokens" | b"totalTokenCount" | b"total_token_count" => total = number,
+            b"reasoning_tokens" => reasoning = number.unwrap_or(0),
+            b"prompt_tokens_details" | b"prompt_token_details" | b"input_tokens_details" => {
+                members(value).for_each(|(key, value)| detail(&mut report, key, value));
+            }
+            b"completion_tokens_details" | b"output_tokens_details" => {
+                let part = |name| member(value, name).and_then(count).unwrap_or(0);
+                (reasoning, report.audio_output) = (part("reasoning_tokens"), part("audio_tokens"));
+            }
+            _ => {
+                anthropic_style |= key.starts_with(b"cache_") && key.ends_with(b"_input_tokens");
+                detail(&mut report, key, value);
+            }
+        }
+    }
+    report.total = total.filter(|total| *total > 0);
+    let Some(mut prompt) = report.input.filter(|input| *input > 0 || anthropic_style) else {
+        return report;
+    };
+    // Proxies of Anthropic's API differ in whether they add its cache counts to the prompt's.
+    let cache = report.cached.unwrap_or(0).saturating_add(report.written);
+    let sum = prompt.saturating_add(cache).saturating_add(report.output.unwrap_or(0));
+    if anthropic_style && cache > 0 && (cache > prompt || report.total == Some(sum)) {
+        report.cache_is_apart = true;
+        prompt = if report.total >= Some(sum) { prompt.saturating_add(cache) } else { prompt };
+    }
+    // xAI and Gemini leave reasoning out of the completion, and have it only in the total.
+    report.output = match report.total {
+        Some(total) => report.output.max(total.checked_sub(prompt)),
+        None => report.output.map(|n| if reasoning > n { n.saturating_add(reasoning) } else { n }),
+    };
+    report
+}
+
+/// Takes in a count of one kind of input, in any vendor's spelling.
+pub(super) fn detail(report: &mut Report, key: &[u8], value: &[u8]) {
+    match key {
+        b"cached_tokens"
+        | b"num_cached_tokens"
+        | b"prompt_cache_hit_tokens"
+        | b"cached_prompt_tokens"
+        | b"cache_read_tokens"
+        | b"cache_read_input_tokens"
+        | b"cachedContentTokenCount"
+        | b"cached_content_token_count" => report.cached = report.cached.max(count(value)),
+        b"cache_write_tokens" | b"cache_creation_tokens" | b"cache_creation_input_tokens" => {
+            report.written = report.written.max(count(value).unwrap_or(0));
+        }
+        b"cache_creation" | b"cache_creation_token_details" => {
+            let part = |name| member(value, name).and_then(count).unwrap_or(0);
+            report.written_for_long = part("ephemeral_1h_input_tokens");
+            let all = report.written_for_long.saturating_add(part("ephemeral_5m_input_tokens"));
+            report.written = report.written.max(all);
+        }
+        b"audio_tokens" => report.audio_input = count(value).unwrap_or(0),
+        _ => {}
+    }
+}
+
+/// Whether a string under this key, in an answer of any API, is text that the model wrote.
+pub(crate) fn is_output_key(key: &[u8]) -> bool {
+    matches!(
+        key,
+        b"content"
+            | b"text"
+            | b"arguments"
+            | b"input"
+            | b"name"
+            | b"reasoning"
+            | b"reasoning_content"
+            | b"reasoning_text"
+            | b"refusal"
+            | b"thinking"
+            | b"transcript"
+    )
+}
+
+/// A chunk's role, finish reason, filter results and keep-alives carry no token.
+pub(super) fn event<'a>(event: &'a Event) -> Meaning<'a> {
+    let mut meaning = Meaning::default();
+    if event.data.starts_with(b"[DONE]") {
+        return Meaning { end: Some(End::Last), ..meaning };
+    }
+    let (mut has_error, mut has_choices) = (event.name == b"error", false);
+    for member in scan::mentions(&event.data) {
+        let is_object = matches!(member.onward, [b'{', next, ..] if *next != b'}');
+        match member.key {
+            b"choices" => has_choices = true,
+            b"usage" => meaning.usage = Some(member),
+            b"timings" => meaning.timings = Some(member),
+            b"usageMetadata" | b"usage_metadata" => {}
+            b"error" => has_error |= is_object || member.has_text(),
+            b"object" | b"type" | b"finish_reason" => {
+                has_error |= member.onward.starts_with(b"\"error\"");
+                meaning.is_finish |= member.key == b"finish_reason" && member.has_text();
+            }
+            key if has_choices && is_output_key(key) && member.has_text() => {
+                meaning.output = Some(Span::ONE);
+            }
+            _ => {}
+        }
+        meaning.has_counts |=
+            is_object && (member.key.starts_with(b"usage") || member.key == b"timings");
+    }
+    match has_error {
+        true => Meaning { end: Some(End::Error), output: None, ..meaning },
+        false => meaning,
+    }
+}
+
+/// Appends an event to `relay`, less what only the gateway asked for.
+pub(crate) fn write_as_asked(
+    event: &Event,
+    meaning: &Meaning,
+    is_of_whole_call: bool,
+    terms: &Terms,
+    relay: &mut Vec<u8>,
+) {
+    let Added { final_usage, running_usage, running_timings } = terms.added;
+    let is_null = |usage: &scan::Mention| usage.onward.starts_with(b"null");
+    let cut = match meaning.usage {
+        Some(usage) if is_of_whole_call && !is_null(&usage) && meaning.end.is_none() => {
+            if final_usage {
+                return write_beyond_usage(event, terms.api, relay);
+            }
+            None
+        }
+        Some(usage) if running_usage || (final_usage && is_null(&usage)) => Some(usage),
+        _ => meaning.timings.filter(|_| running_timings && !meaning.is_finish && !is_of_whole_call),
+    };
+    event.write_without(cut.and_then(|member| member.extent()), relay);
+}
+
+/// Servers move other things to the usage chunk, as llama.cpp does its `timings`. Those still go
+/// to the caller, in a chunk with an empty choice, since its code may expect every chunk to have one.
+fn write_beyond_usage(event: &Event, api: Api, relay: &mut Vec<u8>) {
+    if members(&event.data).all(|(key, _)| ENVELOPE.contains(&key)) {
+        return;
+    }
+    let nothing = if api == Api::OpenaiChat { r#""delta":{}"# } else { r#""text":"""# };
+    let mut json =
+        format!(r#"{{"choices":[{{"index":0,{nothing},"finish_reason":null}}]"#).into_bytes();
+    for (key, value) in
+        members(&event.data).filter(|(key, _)| !matches!(*key, b"choices" | b"usage"))
+    {
+        json.extend([b",\"", key, b"\":", value].concat());
+    }
+    json.push(b'}');
+    event.write_with(&json, relay);
+}

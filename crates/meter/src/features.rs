@@ -1,0 +1,120 @@
+//! Refuses what a request asks for, if it can cost more than the price table can bill.
+
+use serde_json::value::RawValue;
+
+use crate::dialect::{self, CAPS, CHOICES, Tool};
+use crate::json::{Object, alike};
+use crate::table::{Model, OnHangUp, Route};
+use crate::{QuoteError, limits, scan};
+
+/// Fields whose members some servers read as if they stood at the top of the request.
+const WRAPPERS: [&str; 2] = ["extra_body", "chat_template_kwargs"];
+
+/// Checks one request, and notes what its allowed features do to its bounds.
+pub(crate) struct Features<'a> {
+    route: &'a Route,
+    model: &'a Model,
+    tools: usize,
+    /// The backend may read far more than the request holds.
+    pub adds_input: bool,
+    /// The backend searches the tools on offer, and reads the prompt again after each search.
+    pub searches: bool,
+    /// The answer may be audio.
+    pub speaks: bool,
+}
+
+impl<'a> Features<'a> {
+    pub fn new(route: &'a Route, model: &'a Model) -> Self {
+        Self { route, model, tools: 0, adds_input: false, searches: false, speaks: false }
+    }
+
+    fn unless_allowed(&self, name: &str) -> Result<(), QuoteError> {
+        match self.route.allows(name) {
+            true => Ok(()),
+            false => Err(QuoteError::Unpriced(name.chars().take(limits::KEY_BYTES).collect())),
+        }
+    }
+
+    /// Checks a request's fields, and the tools that it offers.
+    pub fn check(&mut self, request: &Object, streams: bool) -> Result<(), QuoteError> {
+        self.check_fields(request, streams)?;
+        for name in WRAPPERS {
+            let Some(inner) = request.get::<Object>(name, "an object")? else { continue };
+            let priced = CAPS.iter().chain(&CHOICES).chain(&WRAPPERS).chain(&["model", "messages"]);
+            if priced.into_iter().any(|priced| inner.members().any(|(key, _)| alike(key, priced))) {
+                let expected = "without a model, messages, a cap or a number of choices";
+                return Err(QuoteError::Field { name, expected });
+            }
+            self.check_fields(&inner, streams)?;
+        }
+        Ok(())
+    }
+
+    fn check_fields(&mut self, fields: &Object, streams: bool) -> Result<(), QuoteError> {
+        for (key, value) in fields.members().filter(|(_, value)| !is_off(value)) {
+            let Some(feature) = dialect::features().find(|feature| alike(key, feature.name)) else {
+                continue;
+            };
+            if (feature.is_free)(value) {
+                continue;
+            }
+            self.adds_input |= feature.adds_input;
+            self.speaks |= feature.name == "audio";
+            let is_billed = match feature.name {
+                "audio" => self.model.audio_output.is_some(),
+                "modalities" => {
+                    let mut kinds = scan::items(value.get().as_bytes()).peekable();
+                    self.speaks = true;
+                    (self.model.audio_output.is_some() || self.route.allows("audio"))
+                        && kinds.peek().is_some()
+                        && kinds.all(|kind| matches!(kind, b"\"text\"" | b"\"audio\""))
+                }
+                // It runs on when its connection closes, and only a stream ever has its usage.
+                "background" => streams && self.model.on_hang_up == OnHangUp::ReadOn,
+                _ => false,
+            };
+            if !is_billed {
+                self.unless_allowed(feature.name)?;
+            }
+        }
+        fields.raw("tools")?.map_or(Ok(()), |tools| self.check_tools(tools, 0))
+    }
+
+    /// Checks a list of tools, or one tool, that stands inside `depth` others.
+    pub fn check_tools(&mut self, tools: &RawValue, depth: usize) -> Result<(), QuoteError> {
+        let list = tools.get().as_bytes();
+        let alone = (!list.starts_with(b"[")).then_some(list);
+        for tool in scan::items(list).chain(alone) {
+            self.tools += 1;
+            if self.tools > limits::TOOLS || depth == limits::TOOL_DEPTH {
+                let expected = "a list of at most 4096, nested at most 4 deep";
+                return Err(QuoteError::Field { name: "tools", expected });
+            }
+            self.check_tool(&Object::parse(tool)?, depth)?;
+        }
+        Ok(())
+    }
+
+    fn check_tool(&mut self, tool: &Object, depth: usize) -> Result<(), QuoteError> {
+        let kind = match tool.text("type")? {
+            Some(kind) => kind,
+            None if tool.raw("name")?.or(tool.raw("function")?).is_some() => "function".into(),
+            // Gemini's tools have no type, and are named by their only key.
+            None => tool.members().next().map_or("function", |(key, _)| key).to_owned().into(),
+        };
+        match dialect::tool(&kind, tool)? {
+            Tool::Client => {}
+            Tool::Search if !self.route.allows(&kind) => self.searches = true,
+            Tool::Search | Tool::Server => {
+                self.unless_allowed(&kind)?;
+                self.adds_input = true;
+            }
+        }
+        tool.raw("tools")?.map_or(Ok(()), |inner| self.check_tools(inner, depth + 1))
+    }
+}
+
+fn is_off(value: &RawValue) -> bool {
+    let is_empty = |inside: &str| inside.trim_start() == "]";
+    matches!(value.get(), "null" | "false") || value.get().strip_prefix('[').is_some_and(is_empty)
+}

@@ -1,0 +1,71 @@
+//! How many tokens some text comes to, when nobody has counted them.
+
+use crate::dialect::chat::is_output_key;
+use crate::scan;
+
+/// Prose and code come to about four bytes a token, so five errs in the caller's favour.
+const BYTES_PER_TOKEN: u64 = 5;
+/// A word of up to this many letters is nearly always one token.
+const SHORT_WORD: usize = 8;
+
+/// The tokens that `bytes` of text are billed as.
+pub(crate) fn tokens(bytes: u64) -> u64 {
+    bytes.div_ceil(BYTES_PER_TOKEN)
+}
+
+/// The tokens that a whole reply's text is billed as. The JSON around it counts for nothing, and
+/// neither does the part of the request that the responses API repeats.
+pub(crate) fn reply_tokens(json: &[u8]) -> u64 {
+    let answers = scan::members(json)
+        .filter(|(key, _)| matches!(*key, b"choices" | b"output" | b"content"))
+        .flat_map(|(_, answer)| scan::mentions(answer));
+    let texts = answers.filter(|member| is_output_key(member.key));
+    let characters = |text: &[u8]| unescaped(text).count() as u64;
+    tokens(texts.filter_map(|member| scan::text(member.onward)).map(characters).sum())
+}
+
+/// The bytes of a JSON string, where an escape is one byte: a space, a quote or one beyond ASCII.
+fn unescaped(mut text: &[u8]) -> impl Iterator<Item = u8> {
+    std::iter::from_fn(move || {
+        let byte;
+        (byte, text) = match text {
+            [b'\\', b'u', _, _, _, _, rest @ ..] => (0xe0, rest),
+            [b'\\', b'n' | b'r' | b't', rest @ ..] => (b' ', rest),
+            [b'\\', byte, rest @ ..] | [byte, rest @ ..] => (*byte, rest),
+            [] => return None,
+        };
+        Some(byte)
+    })
+}
+
+/// The fewest tokens that a stream's text can have been, and the most that it is likely to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Span {
+    pub least: u64,
+    pub most: u64,
+}
+
+impl Span {
+    /// An event that is taken for one token.
+    pub const ONE: Self = Self { least: 1, most: 1 };
+
+    /// Of one event's text, still escaped. An event holds whole tokens, and no token holds two
+    /// words, or a word and the comma after it.
+    pub fn of(text: &[u8]) -> Self {
+        let (mut span, mut letters, mut in_word) = (Self::default(), 0, false);
+        for byte in unescaped(text).chain([b' ']) {
+            if byte.is_ascii_alphanumeric() {
+                letters += 1;
+            } else {
+                let long = if letters > SHORT_WORD { letters.div_ceil(5) } else { letters.min(1) };
+                // Each sign, and each character beyond ASCII, may well be a token of its own.
+                span.most += long as u64 + u64::from(byte.is_ascii_punctuation() || byte >= 0xc0);
+                span.least += u64::from(letters > 0 && b",.;:!?".contains(&byte));
+                letters = 0;
+            }
+            span.least += u64::from(!in_word && byte != b' ');
+            in_word = byte != b' ';
+        }
+        Self { least: span.least.max(1), most: span.most.max(span.least).max(1) }
+    }
+}

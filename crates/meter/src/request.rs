@@ -1,0 +1,268 @@
+//! Bounds the tokens of a model request, and edits it so that the backend keeps to that bound.
+
+use quietmeter_protocol::Money;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+
+use crate::content::Survey;
+use crate::dialect::{CAPS, CHOICES, Cap, Dialect};
+use crate::features::Features;
+use crate::json::Object;
+use crate::table::{Model, Route, StreamUsage};
+use crate::tariff::{Added, Terms};
+use crate::{PriceTable, QuoteError, Usage, guess};
+
+/// What a tokenizer puts around a prompt that has no chat template.
+const MARKER_TOKENS: u64 = 2;
+/// How often a prompt's bytes are reserved for when the backend searches its tools.
+const SEARCH_PASSES: u64 = 3;
+
+/// The rule by which a reserve is worked out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rule {
+    Current,
+    /// The coarser one that goes with `v1/prices`: all that is more than text fills the context.
+    V1,
+}
+
+/// A request to a model, priced.
+pub(crate) struct Priced {
+    pub terms: Terms,
+    /// The most that its tokens cost, and the part of that which a lower cap could save.
+    pub most: Money,
+    pub for_output: Money,
+    pub edited_body: Option<Vec<u8>>,
+    pub added_cap: Option<u64>,
+}
+
+/// The tokens that a request's prompts come to at most.
+struct Input {
+    /// Of all prompts together.
+    bound: u64,
+    /// Of one prompt, not counting content that the request only names.
+    longest: u64,
+}
+
+pub(crate) fn price(
+    table: &PriceTable,
+    route: &Route,
+    dialect: &Dialect,
+    body: &[u8],
+    rule: Rule,
+) -> Result<Priced, QuoteError> {
+    let request = Object::parse(body)?;
+    let missing = QuoteError::Field { name: "model", expected: "given" };
+    let model = table.model(&request.text("model")?.ok_or(missing)?)?;
+    let streams = dialect.cap.is_some() && request.get("stream", "true or false")? == Some(true);
+    let survey = Survey::of(&request, dialect, model.image_tokens)?;
+    let mut features = Features::new(route, model);
+    features.check(&request, streams)?;
+    survey.tools.iter().try_for_each(|tools| features.check_tools(tools, 0))?;
+
+    let prompts = prompts(&request, dialect)?;
+    let input = input(body.len() as u64, prompts, &survey, &features, model, dialect, rule);
+    let mut edits = Vec::new();
+    let (choices, output, added_cap) = match &dialect.cap {
+        None => (0, Output::default(), None),
+        Some(cap) => {
+            let asked = asked_cap(&request, cap)?;
+            let output = output(asked, input.longest, model, cap, rule);
+            let field = route.cap_field.as_deref().unwrap_or(cap.field);
+            edits.extend(output.cap.map(|tokens| (field, tokens.to_string())));
+            let expected = asked.or(cap.default.map(u64::from));
+            (
+                choices(&request, model, prompts)?,
+                output,
+                output.cap.filter(|_| output.cap != expected),
+            )
+        }
+    };
+    let caps = request.members().filter(|(key, _)| CAPS.contains(key));
+    let has_right_cap = dialect.cap.is_none()
+        || caps
+            .map(|(key, cap)| (key, cap.get()))
+            .eq(edits.iter().map(|(key, cap)| (*key, &**cap)));
+    let added = match streams && dialect.has_stream_options {
+        true => ask_for_counts(&request, model.stream_usage, &mut edits)?,
+        false => Added::default(),
+    };
+    let is_edited = !has_right_cap || added != Added::default();
+
+    let schedule = model.schedule();
+    let rates = match rule {
+        Rule::Current => {
+            let may_hear = survey.has_audio || survey.is_unbounded;
+            schedule.highest(input.bound).dearest(may_hear, features.speaks)
+        }
+        Rule::V1 => schedule.highest(u64::MAX).dearest(true, true),
+    };
+    let cost = |input, output| {
+        rates.cost(Usage { input, output, ..Usage::default() }).ok_or(QuoteError::TooDear)
+    };
+    let mut most = cost(input.bound, output.beside_input * choices)?;
+    if output.bound > output.beside_input {
+        // Only the context bounds the output, so the shorter the prompt, the longer the answer.
+        let rest = u64::from(model.context_tokens).saturating_sub(output.bound) * prompts;
+        most = most.max(cost(rest.min(input.bound), output.bound * choices)?);
+    }
+    let terms = Terms {
+        api: route.api,
+        rates: schedule,
+        unreported: model.unreported,
+        on_hang_up: model.on_hang_up,
+        input_guess: guess::tokens(survey.text_bytes),
+        input_bound: input.bound,
+        output_bound: output.bound * choices,
+        choices,
+        streams,
+        // Running counts are of one prompt each, so those of a batch tell too little.
+        hides_work: (dialect.asks_for_hidden_work)(&request)
+            || features.adds_input
+            || features.searches
+            || prompts > 1,
+        added,
+    };
+    Ok(Priced {
+        terms,
+        most,
+        for_output: most.saturating_sub(cost(input.bound, 0)?),
+        edited_body: is_edited.then(|| request.edited(&CAPS, &edits).into_bytes()),
+        added_cap,
+    })
+}
+
+/// No tokenizer makes more than one token of a byte.
+fn input(
+    bytes: u64,
+    prompts: u64,
+    survey: &Survey,
+    features: &Features,
+    model: &Model,
+    dialect: &Dialect,
+    rule: Rule,
+) -> Input {
+    let (context, template) = (u64::from(model.context_tokens), u64::from(model.template_tokens));
+    let framing = match dialect.batch {
+        Some(_) => template.min(MARKER_TOKENS) * prompts,
+        None => template,
+    };
+    let seen = bytes - survey.media_bytes + survey.media_tokens + framing;
+    let bound = match rule {
+        Rule::V1 if survey.is_mixed => context * prompts,
+        Rule::V1 => bytes + template * prompts,
+        Rule::Current if survey.is_unbounded => context * prompts,
+        Rule::Current if features.adds_input => seen.max(context * prompts),
+        Rule::Current if survey.is_mixed => seen.min(context * prompts),
+        Rule::Current => seen,
+    };
+    // The bytes of an attached file say nothing of its tokens.
+    let longest =
+        if survey.is_unbounded { survey.text_bytes + survey.media_tokens + framing } else { seen };
+    Input { bound: bound * if features.searches { SEARCH_PASSES } else { 1 }, longest }
+}
+
+/// How many separate prompts the request holds. A list of numbers is one prompt, given as tokens.
+fn prompts(request: &Object, dialect: &Dialect) -> Result<u64, QuoteError> {
+    let list = dialect.batch.map(|name| request.raw(name)).transpose()?.flatten();
+    let Some(list) = list.map(RawValue::get).filter(|text| text.starts_with('[')) else {
+        return Ok(1);
+    };
+    if list.bytes().all(|byte| b"0123456789,] \t\r\n".contains(&byte) || byte == b'[')
+        && !list[1..].contains('[')
+    {
+        return Ok(1);
+    }
+    Ok(serde_json::from_str::<Vec<IgnoredAny>>(list)?.len() as u64)
+}
+
+/// How many answers the backend will generate.
+fn choices(request: &Object, model: &Model, prompts: u64) -> Result<u64, QuoteError> {
+    let mut each = 1;
+    for name in CHOICES {
+        let asked = request.get::<std::num::NonZeroU32>(name, "a whole number above 0")?;
+        each = each.max(asked.map_or(1, |asked| u64::from(asked.get())));
+    }
+    let within = |total: &u64| *total <= u64::from(model.max_choices);
+    each.checked_mul(prompts).filter(within).ok_or(QuoteError::Choices(model.max_choices))
+}
+
+/// The lowest cap that the request names.
+fn asked_cap(request: &Object, cap: &Cap) -> Result<Option<u64>, QuoteError> {
+    let expected = match cap.may_be_zero {
+        true => "a whole number, or -1 for the default",
+        false => "a whole number above 0, or -1 for the default",
+    };
+    let mut lowest = None;
+    for name in CAPS {
+        match request.get::<i64>(name, expected)? {
+            None | Some(-1) => {}
+            Some(tokens) if tokens >= i64::from(!cap.may_be_zero) => {
+                lowest = Some(tokens.unsigned_abs().min(lowest.unwrap_or(u64::MAX)));
+            }
+            Some(_) => return Err(QuoteError::Field { name, expected }),
+        }
+    }
+    Ok(lowest)
+}
+
+/// The output of each choice.
+#[derive(Clone, Copy, Default)]
+struct Output {
+    /// What the backend is told.
+    cap: Option<u64>,
+    bound: u64,
+    /// What is reserved for beside the longest input.
+    beside_input: u64,
+}
+
+/// A backend such as vLLM refuses a cap that does not fit its context beside the prompt. So the
+/// gateway adds only one that is sure to fit, and otherwise lets the context be the cap.
+fn output(asked: Option<u64>, prompt: u64, model: &Model, cap: &Cap, rule: Rule) -> Output {
+    let context = u64::from(model.context_tokens);
+    let most = model.max_output_tokens.map_or(context, u64::from);
+    let capped = |tokens: u64| Output { cap: Some(tokens), bound: tokens, beside_input: tokens };
+    if let Some(tokens) = asked.or(cap.default.map(u64::from)) {
+        return capped(tokens.min(most));
+    }
+    let (usual, room) =
+        (most.min(model.default_output_tokens.into()), context.saturating_sub(prompt));
+    let bound = most.min(context);
+    let output = if room >= usual.min(context.div_ceil(2)) {
+        capped(usual.min(room))
+    } else if cap.is_required || (rule == Rule::V1 && bound > usual) {
+        capped(usual.min(room.max(context.div_ceil(4))))
+    } else {
+        Output { cap: None, bound, beside_input: usual.min(bound) }
+    };
+    // The rule of `v1/prices` reserves for the usual cap, no more and no less.
+    if rule == Rule::V1 { Output { beside_input: usual, ..output } } else { output }
+}
+
+/// Adds to `edits` what makes this model's backend count the tokens of a stream.
+fn ask_for_counts(
+    request: &Object,
+    how: StreamUsage,
+    edits: &mut Vec<(&str, String)>,
+) -> Result<Added, QuoteError> {
+    let options = request.get::<Object>("stream_options", "an object")?.unwrap_or_default();
+    let is_on = |fields: &Object, name| {
+        Ok::<_, QuoteError>(fields.get(name, "true or false")? == Some(true))
+    };
+    let (has_final, has_running) =
+        (is_on(&options, "include_usage")?, is_on(&options, "continuous_usage_stats")?);
+    let added = Added {
+        final_usage: how != StreamUsage::Unasked && !has_final,
+        // Running counts only apply once usage is on, so a caller that left it off expects none.
+        running_usage: how == StreamUsage::Continuous && !(has_final && has_running),
+        running_timings: how == StreamUsage::Timings && !is_on(request, "timings_per_token")?,
+    };
+    if added.final_usage || added.running_usage {
+        let on = [("include_usage", "true".into()), ("continuous_usage_stats", "true".into())];
+        let wanted = &on[..1 + usize::from(added.running_usage)];
+        edits.push(("stream_options", options.edited(&["continuous_usage_stats"], wanted)));
+    }
+    if added.running_timings {
+        edits.push(("timings_per_token", "true".into()));
+    }
+    Ok(added)
+}

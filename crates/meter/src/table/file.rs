@@ -1,0 +1,95 @@
+//! The operator's price file, and the slips that people make in it.
+
+use quietmeter_protocol::Money;
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+use super::{ANY, PriceTable, Table, TableError};
+use crate::request::Rule;
+
+/// No vendor sells a million tokens for under $0.001, or one token for as much.
+const LEAST_RATE_NANOS: u64 = 1_000_000;
+
+/// An amount in the price file, where a bare `1` means a dollar and never a nano-dollar.
+#[derive(Serialize)]
+struct Typed(Money);
+
+impl<'de> Deserialize<'de> for Typed {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let text = match toml::Value::deserialize(from)? {
+            toml::Value::String(text) => text,
+            toml::Value::Float(dollars) => dollars.to_string(),
+            other => other.to_string(),
+        };
+        text.parse().map(Self).map_err(de::Error::custom)
+    }
+}
+
+impl PriceTable {
+    /// Reads the operator's price file.
+    pub fn from_toml(text: &str) -> Result<Self, TableError> {
+        let text = text.trim_start_matches('\u{feff}');
+        check_outline(&text.parse()?)?;
+        let mut unknown = None;
+        let typed: Table<Typed> =
+            serde_ignored::deserialize(toml::Deserializer::parse(text)?, |path| {
+                unknown.get_or_insert(path.to_string());
+            })?;
+        if let Some(path) = unknown {
+            return Err(TableError::Unknown(path));
+        }
+        let table =
+            Self::checked(serde_json::from_value(serde_json::to_value(typed)?)?, Rule::Current)?;
+        table.check_slips()?;
+        Ok(table)
+    }
+
+    /// What would be a sound table, but is not what its author meant.
+    fn check_slips(&self) -> Result<(), TableError> {
+        let is_pattern = |name: &String| name.contains('*') && name != ANY;
+        if let Some(route) =
+            self.table.routes.iter().find(|route| route.methods.keys().any(is_pattern))
+        {
+            let problem =
+                "`methods` takes no patterns: list each method, or use \"*\" for all others";
+            return Err(TableError::Route { path: route.path.clone(), problem });
+        }
+        for (name, model) in &self.table.models {
+            let is_tiny =
+                |(_, rate): (String, Money)| (1..LEAST_RATE_NANOS).contains(&rate.nanos());
+            let problem = if is_pattern(name) {
+                "names take no patterns: list each model, or use \"*\" for all others"
+            } else if model.stated().any(is_tiny) {
+                "a rate below $0.001 looks like the price of one token, but rates are for a million"
+            } else {
+                continue;
+            };
+            return Err(TableError::Model { name: name.clone(), problem });
+        }
+        Ok(())
+    }
+}
+
+/// What has to be right before the settings can be read.
+fn check_outline(file: &toml::Table) -> Result<(), TableError> {
+    match file.get("version").and_then(toml::Value::as_integer) {
+        None | Some(1 | 2) => {}
+        Some(version) => return Err(TableError::Version(version)),
+    }
+    // TOML reads `[models.gpt-4.1]` as a table `1` inside the model `gpt-4`.
+    for (name, model) in file.get("models").and_then(toml::Value::as_table).into_iter().flatten() {
+        let (mut full, mut inside) = (name.clone(), model);
+        while let Some((key, table)) =
+            inside.as_table().into_iter().flatten().find(|(_, value)| value.is_table())
+        {
+            if key == "long_context" {
+                let problem = "write [[models.NAME.long_context]], with two brackets";
+                return Err(TableError::Model { name: full, problem });
+            }
+            (full, inside) = (format!("{full}.{key}"), table);
+        }
+        if full != *name {
+            return Err(TableError::Dotted(full));
+        }
+    }
+    Ok(())
+}

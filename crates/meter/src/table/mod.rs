@@ -1,0 +1,134 @@
+//! The price table: its routes and models, the operator's file, and the JSON that gateways publish.
+
+mod file;
+mod model;
+mod published;
+mod route;
+
+use std::collections::BTreeMap;
+
+use quietmeter_protocol::Money;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::model::{Model, OnHangUp, StreamUsage, Unreported};
+pub(crate) use self::route::Route;
+use crate::request::Rule;
+use crate::{Api, QuoteError};
+
+/// Stands for every model or JSON-RPC method that has no entry of its own.
+const ANY: &str = "*";
+/// After a model's name, these make OpenRouter search the web or pick a dearer host.
+const DEARER_VARIANTS: [&str; 2] = [":online", ":nitro"];
+
+/// Why a price file or a published table cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum TableError {
+    #[error("{0}")]
+    Toml(#[from] toml::de::Error),
+    #[error("{0}")]
+    Json(#[from] serde_json::Error),
+    #[error("the price table has version {0}, which this release does not read")]
+    Version(i64),
+    #[error("there is no setting `{0}`. docs/pricing.md lists them all")]
+    Unknown(String),
+    #[error("a model's name with a dot in it needs quotes: write [models.\"{0}\"]")]
+    Dotted(String),
+    #[error("route {path}: {problem}")]
+    Route { path: String, problem: &'static str },
+    #[error("model {name}: {problem}")]
+    Model { name: String, problem: &'static str },
+}
+
+/// A checked price table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PriceTable {
+    table: Table<Money>,
+    /// A table from `v1/prices` may be that of a gateway which knows only the older rule.
+    rule: Rule,
+}
+
+/// `A` is how amounts are spelled: typed dollars in the file, and nano-dollars everywhere else.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(bound(deserialize = "A: Deserialize<'de>"))]
+struct Table<A> {
+    #[serde(default)]
+    version: u32,
+    base_fee: A,
+    routes: Vec<Route<A>>,
+    #[serde(default)]
+    models: BTreeMap<String, Model<A>>,
+}
+
+impl PriceTable {
+    fn checked(table: Table<Money>, rule: Rule) -> Result<Self, TableError> {
+        for (index, route) in table.routes.iter().enumerate() {
+            route
+                .check(&table.routes[..index], !table.models.is_empty())
+                .map_err(|problem| TableError::Route { path: route.path.clone(), problem })?;
+        }
+        for (name, model) in &table.models {
+            model.check().map_err(|problem| TableError::Model { name: name.clone(), problem })?;
+        }
+        Ok(Self { table: Table { version: published::VERSION, ..table }, rule })
+    }
+
+    /// What every call costs that reaches a backend, whatever becomes of it.
+    pub fn base_fee(&self) -> Money {
+        self.table.base_fee
+    }
+
+    /// Every amount that the table states, under a name for people to read.
+    pub fn rates(&self) -> Vec<(String, Money)> {
+        let mut rates = vec![("base fee".to_owned(), self.base_fee())];
+        for route in &self.table.routes {
+            let name = format!("{} {}", route.method, route.path);
+            rates.extend(route.price.map(|price| (format!("{name}, each call"), price)));
+            let methods = route.methods.iter();
+            rates.extend(
+                methods.map(|(method, price)| (format!("{name}, method {method}"), *price)),
+            );
+        }
+        for (name, model) in &self.table.models {
+            let named = |(kind, rate)| (format!("model {name}, a million tokens of {kind}"), rate);
+            rates.extend(model.stated().map(named));
+        }
+        rates
+    }
+
+    /// Whether the route of this request names `field` in its `allow`.
+    pub fn allows(&self, method: &str, target: &str, field: &str) -> bool {
+        let path = target.split_once('?').map_or(target, |(path, _)| path);
+        self.route(method, path).is_some_and(|route| route.allows(field))
+    }
+
+    pub(crate) fn rule(&self) -> Rule {
+        self.rule
+    }
+
+    /// A free route also answers `HEAD`.
+    pub(crate) fn route(&self, method: &str, path: &str) -> Option<&Route> {
+        let takes =
+            |route: &Route| route.method == method || (method, route.api) == ("HEAD", Api::Free);
+        self.table.routes.iter().find(|route| takes(route) && route.matches(path))
+    }
+
+    pub(crate) fn model(&self, name: &str) -> Result<&Model, QuoteError> {
+        let models = &self.table.models;
+        let is_dearer = || {
+            let name = name.to_ascii_lowercase();
+            DEARER_VARIANTS.iter().any(|variant| name.contains(variant))
+        };
+        let model =
+            models.get(name).or_else(|| named_or_any(models, name).filter(|_| !is_dearer()));
+        model.ok_or(QuoteError::UnknownModel)
+    }
+}
+
+/// A backend may read `GPT-4` or `gpt-4 ` as `gpt-4`, so a near miss never gets the `*` price.
+pub(crate) fn named_or_any<'a, T>(entries: &'a BTreeMap<String, T>, name: &str) -> Option<&'a T> {
+    entries.get(name).or_else(|| {
+        let plain = name.bytes().all(|byte| byte.is_ascii_graphic());
+        let near_miss = entries.keys().any(|listed| listed.eq_ignore_ascii_case(name));
+        entries.get(ANY).filter(|_| plain && !near_miss)
+    })
+}
