@@ -75,9 +75,10 @@ impl Public {
             api::DEPLOYMENT_PATH => (FRESH_JSON, self.deployment.clone()),
             api::PROVING_KEY_PATH => (FRESH_BYTES, self.proving_key.clone()),
             api::PRICES_PATH => (FRESH_JSON, gateway.prices.borrow().to_json().into()),
+            api::PRICES_V2_PATH => (FRESH_JSON, gateway.prices.borrow().to_json_v2().into()),
             api::RELAYS_PATH => (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(unknown)?),
             api::SIGNED_PRICES_PATH => {
-                let prices = gateway.prices.borrow().to_json();
+                let prices = gateway.prices.borrow().to_json_v2();
                 (FRESH_BYTES, gateway.keys.current()?.sign_prices(prices.as_ref()).into())
             }
             api::SEALING_KEYS_PATH => {

@@ -70,12 +70,17 @@ impl<'a> Object<'a> {
         name: &'static str,
         expected: &'static str,
     ) -> Result<Option<T>, QuoteError> {
-        let value = self.raw(name)?.map(|value| serde_json::from_str(value.get()));
-        value.transpose().map_err(|_| QuoteError::Field { name, expected })
+        let read = |value: &'a RawValue| {
+            // The parser's error would quote the whole string, at up to seven times its size.
+            let is_long = value.get().starts_with('"') && value.get().len() > limits::NAME_BYTES;
+            let value = (!is_long).then(|| serde_json::from_str(value.get()).ok()).flatten();
+            value.ok_or(QuoteError::Field { name, expected })
+        };
+        self.raw(name)?.map(read).transpose()
     }
 
     pub fn text(&self, name: &'static str) -> Result<Option<Cow<'a, str>>, QuoteError> {
-        Ok(self.get::<Text>(name, "a string")?.map(|text| text.0))
+        Ok(self.get::<Text>(name, "a string of at most 1 KiB")?.map(|text| text.0))
     }
 
     pub fn members(&self) -> impl Iterator<Item = (&str, &'a RawValue)> {
@@ -100,7 +105,7 @@ impl<'a> Object<'a> {
 
 impl<'de> Deserialize<'de> for Object<'de> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_map(ObjectVisitor)
+        from.deserialize_any(ObjectVisitor)
     }
 }
 
@@ -111,6 +116,11 @@ impl<'de> Visitor<'de> for ObjectVisitor {
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("a JSON object")
+    }
+
+    /// The usual error would quote the string, however long it is.
+    fn visit_str<E: de::Error>(self, _: &str) -> Result<Object<'de>, E> {
+        Err(E::invalid_type(de::Unexpected::Other("a string"), &self))
     }
 
     fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Object<'de>, M::Error> {

@@ -12,6 +12,8 @@ pub const CHOICES: u32 = 1024;
 pub const SPARE_EVENTS: u64 = 16;
 /// One key of a request's top-level object.
 pub const KEY_BYTES: usize = 64;
+/// A string that decides the price, such as the name of a model, a method or a type of tool.
+pub const NAME_BYTES: usize = 1024;
 /// Tools on offer in one request.
 pub const TOOLS: usize = 4096;
 /// Lists of tools inside one another, as a `namespace` holds one.

@@ -77,6 +77,8 @@ pub enum Kind {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Quote {
     pub kind: Kind,
+    /// The model, as the request names it, on a route that counts tokens.
+    pub model: Option<Box<str>>,
     /// The least reserve, base fee included. Zero on a free route.
     pub price: Money,
     /// The part of `price` that a lower output cap could save.
@@ -96,6 +98,7 @@ impl Quote {
         let tariff = tariff.ok_or(QuoteError::TooDear)?;
         Ok(Self {
             kind,
+            model: None,
             price: tariff.price,
             output_price: Money::ZERO,
             tariff,
@@ -166,11 +169,17 @@ impl PriceTable {
                 Ok(Quote { edited_body, unlisted_calls, ..quote })
             }
             (_, Some(dialect)) => {
-                let request::Priced { terms, most, for_output, edited_body, added_cap } =
+                let request::Priced { model, terms, most, for_output, edited_body, added_cap } =
                     request::price(self, route, dialect, body, rule)?;
                 let quote =
                     Quote::new(kind, fixed.and_then(|fixed| fixed.with_tokens(terms, most)))?;
-                Ok(Quote { output_price: for_output, edited_body, added_cap, ..quote })
+                Ok(Quote {
+                    model: Some(model),
+                    output_price: for_output,
+                    edited_body,
+                    added_cap,
+                    ..quote
+                })
             }
         }
     }

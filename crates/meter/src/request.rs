@@ -27,6 +27,7 @@ pub(crate) enum Rule {
 
 /// A request to a model, priced.
 pub(crate) struct Priced {
+    pub model: Box<str>,
     pub terms: Terms,
     /// The most that its tokens cost, and the part of that which a lower cap could save.
     pub most: Money,
@@ -52,7 +53,8 @@ pub(crate) fn price(
 ) -> Result<Priced, QuoteError> {
     let request = Object::parse(body)?;
     let missing = QuoteError::Field { name: "model", expected: "given" };
-    let model = table.model(&request.text("model")?.ok_or(missing)?)?;
+    let name = request.text("model")?.ok_or(missing)?;
+    let model = table.model(&name)?;
     let streams = dialect.cap.is_some() && request.get("stream", "true or false")? == Some(true);
     let survey = Survey::of(&request, dialect, model.image_tokens)?;
     let mut features = Features::new(route, model);
@@ -86,6 +88,7 @@ pub(crate) fn price(
         true => ask_for_counts(&request, model.stream_usage, &mut edits)?,
         false => Added::default(),
     };
+    edits.reverse();
     let is_edited = !has_right_cap || added != Added::default();
 
     let schedule = model.schedule();
@@ -123,6 +126,7 @@ pub(crate) fn price(
         added,
     };
     Ok(Priced {
+        model: name.into(),
         terms,
         most,
         for_output: most.saturating_sub(cost(input.bound, 0)?),

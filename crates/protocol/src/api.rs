@@ -10,8 +10,10 @@ pub const OWN_PATHS: &str = "/quietmeter/";
 pub const DEPLOYMENT_PATH: &str = "/quietmeter/v1/deployment";
 /// `GET`: the bytes whose hash the deployment names.
 pub const PROVING_KEY_PATH: &str = "/quietmeter/v1/proving-key";
-/// `GET`: the price table as JSON.
+/// `GET`: the price table as JSON, cut down to what a wallet of 0.2.0 reads.
 pub const PRICES_PATH: &str = "/quietmeter/v1/prices";
+/// `GET`: the whole price table as JSON.
+pub const PRICES_V2_PATH: &str = "/quietmeter/v2/prices";
 /// `GET`: the newest signed head of each height in the root window, oldest first, end to end.
 pub const HEADS_PATH: &str = "/quietmeter/v1/heads";
 /// `GET` with a tile's name appended: that tile of the deposit tree, which never changes.
@@ -42,6 +44,8 @@ pub const OHTTP_KEYS_TYPE: &str = "application/ohttp-keys";
 
 /// The header or trailer that carries a refund ticket.
 pub const REFUND_HEADER: &str = "quietmeter-refund";
+/// The reply header that gives the output cap, if the gateway added it or lowered the caller's.
+pub const CAP_HEADER: &str = "quietmeter-output-cap";
 /// With the value 1, asks a balancer for any gateway but that of the spend's sector.
 pub const DETOUR_HEADER: &str = "quietmeter-detour";
 /// How the comment line that carries a refund ticket in an event stream begins.

@@ -18,7 +18,8 @@ fn reported(call: &Call) -> u64 {
 }
 
 fn estimated(call: &Call, output: u64) -> u64 {
-    cost(call.body.len().div_ceil(4) as u64, output)
+    let body: serde_json::Value = serde_json::from_str(&call.body).unwrap();
+    cost(body["input"].as_str().unwrap().len().div_ceil(5) as u64, output)
 }
 
 async fn direct(rig: &Rig, call: &Call) -> Reply {
@@ -131,11 +132,10 @@ async fn a_backend_error_arrives_intact_and_costs_the_base_fee() {
 #[tokio::test]
 async fn a_stream_that_breaks_overruns_or_reports_nothing_follows_its_rule() {
     let (rig, gateway) = Rig::start().await;
-    // The chunks that give the role and the finish reason count as a token each.
     for (directive, output, last_event) in [
-        ("[sim break=5]", 1 + 5, "event: error"),
+        ("[sim break=5]", 5, "event: error"),
         ("[sim cap=off tokens=1000000 pace=1ms]", 100, "event: error"),
-        ("[sim usage=off tokens=7]", 1 + 7 + 1, "data: [DONE]"),
+        ("[sim usage=off tokens=7]", 7, "data: [DONE]"),
     ] {
         let call = rig.pay(Call::model(CHAT, directive, true));
         let reply = call.to(&gateway).await;
@@ -150,7 +150,7 @@ async fn a_stream_that_breaks_overruns_or_reports_nothing_follows_its_rule() {
 async fn hanging_up_stops_the_backend_and_is_billed_at_any_gateway() {
     let (rig, gateway) = Rig::start().await;
     let other = rig.gateway().await;
-    for (directive, stream, output) in [("[sim pace=1h]", true, 1), ("[sim delay=1h]", false, 0)] {
+    for (directive, stream, output) in [("[sim pace=1h]", true, 0), ("[sim delay=1h]", false, 0)] {
         let call = rig.pay(Call::model(CHAT, directive, stream));
         let mut socket = send_raw(&gateway, &call.bytes()).await;
         if stream {

@@ -84,7 +84,8 @@ const LLAMA_CPP: &str = "\
     adaptive_decay adaptive_target cache_prompt dry_allowed_length dry_base dry_multiplier \
     dry_penalty_last_n dry_sequence_breakers dynatemp_exponent dynatemp_range embd_normalize \
     grammar grammar_lazy grammar_triggers json_schema min_keep mirostat mirostat_eta mirostat_tau \
-    n_cmpl n_discard n_indent n_keep n_predict n_probs post_sampling_probs preserved_tokens \
+    n_cmpl n_discard n_indent n_keep n_predict n_probs \
+    num_predict max_gen_len max_tokens_to_sample post_sampling_probs preserved_tokens \
     reasoning_budget repeat_last_n repeat_penalty return_progress samplers t_max_predict_ms \
     thinking_budget_tokens timings_per_token top_n_sigma typical_p xtc_probability xtc_threshold";
 
@@ -95,7 +96,7 @@ mod tests {
     /// Or `--drop-unknown-fields` could lose a cap.
     #[test]
     fn every_spelling_of_a_cap_is_harmless() {
-        assert!(crate::tokens::CAPS.iter().all(|cap| Field::named(cap) == Field::Harmless));
+        assert!(crate::dialect::CAPS.iter().all(|cap| Field::named(cap) == Field::Harmless));
     }
 
     #[test]

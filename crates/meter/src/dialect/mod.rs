@@ -4,6 +4,7 @@ mod anthropic;
 pub(crate) mod chat;
 mod completions;
 mod embeddings;
+pub mod fields;
 mod responses;
 pub(crate) mod rpc;
 

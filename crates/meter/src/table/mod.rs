@@ -101,6 +101,16 @@ impl PriceTable {
         self.route(method, path).is_some_and(|route| route.allows(field))
     }
 
+    /// Whether a request may name this model.
+    pub fn sells(&self, model: &str) -> bool {
+        self.model(model).is_ok()
+    }
+
+    /// The models that have an entry of their own.
+    pub fn model_names(&self) -> impl Iterator<Item = &str> {
+        self.table.models.keys().map(String::as_str).filter(|name| *name != ANY)
+    }
+
     pub(crate) fn rule(&self) -> Rule {
         self.rule
     }
