@@ -11,6 +11,10 @@ pub struct Config {
     /// When the log has grown by this much, its settlements move to a table. Memory for fresh
     /// settlements, and the work of a restart, are proportional to it.
     pub log_bytes: u64,
+    /// O1: a log is replaced this long after its first change, since it shows the order of arrival.
+    pub log_age: Duration,
+    /// O2: a batch closes at a random size from this many records to twice as many.
+    pub batch_records: u64,
     /// The limit on the writing of merges and sealing together.
     pub background_bytes_per_second: u64,
     pub scrub_bytes_per_second: u64,
@@ -24,6 +28,8 @@ impl Config {
             dir: dir.into(),
             commit_interval: Duration::from_millis(2),
             log_bytes: 64 << 20,
+            log_age: Duration::from_secs(20),
+            batch_records: 65_536,
             background_bytes_per_second: 64 << 20,
             scrub_bytes_per_second: 16 << 20,
             scrub_interval: Duration::from_secs(24 * 60 * 60),

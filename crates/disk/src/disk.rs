@@ -3,32 +3,34 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Instant;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_register::{
-    Damaged, Filed, Key, Notes, Page, Progress, Pruned, Record, Saved, Settlement, Slot, Storage,
-    Topic, Totals,
+    Batches, Damaged, Filed, Key, Notes, Page, Progress, Pruned, Record, Saved, Settlement, Slot,
+    Storage, Topic, Totals,
 };
 use quietmeter_shardmap::ShardId;
 
 use crate::aside::Aside;
+use crate::careful::Careful;
 use crate::error::Damage;
-use crate::files::{Directory, FileKind, LockedDirectory};
+use crate::files::{Directory, FileKind, LockedDirectory, Space};
 use crate::import::Import;
 use crate::journal::Journal;
 use crate::limits::{MAX_UNSYNCED_BYTES, PAGE_BYTES};
 use crate::pages::Label;
-use crate::recover::{Recovered, recover};
+use crate::recover::{Recovered, recover, start_afresh};
 use crate::sealed::Sealed;
 use crate::search::{Findings, Hits, Search};
 use crate::shelf::Shelf;
 use crate::state::Change;
 use crate::syncer::Syncer;
 use crate::upkeep::Upkeep;
-use crate::{Config, Fatal, OpenError, Seq, Wake};
+use crate::{Config, Fatal, OpenError, Room, Seq, Wake};
 
 /// One node's storage. Only [`commit_here`](Self::commit_here) and [`discard`](Storage::discard) wait
-/// for a sync. So does dropping it, which ends its threads.
+/// for a sync. So do [`stop`](Self::stop) and dropping it, which end its threads.
 pub struct Disk {
     journal: Journal,
     // Dropped before `aside`, whose thread it tells to stop.
@@ -54,6 +56,11 @@ pub struct Usage {
     pub most_tables: u64,
     /// Files that are kept until a repair has finished.
     pub files_aside: u64,
+    /// Of the file system, as measured by a recent poll.
+    pub space: Space,
+    pub room: Room,
+    /// See [`Disk::keep_order`].
+    pub keeps_order: bool,
 }
 
 impl Disk {
@@ -69,8 +76,9 @@ impl Disk {
         config: Config,
         wake: Wake,
     ) -> Result<Self, OpenError> {
+        let directory: Arc<dyn Directory> = Careful::new(directory);
         let Recovered { site, state, log, log_name, salvaged, damage, kept } =
-            recover(directory.clone())?;
+            recover(directory.clone(), &config)?;
         if let Some(why) = &salvaged {
             tracing::error!(
                 "{why}; kept what came before, and will catch up from peers as an old disk"
@@ -78,12 +86,33 @@ impl Disk {
         }
         let syncer = Syncer::start(directory, log, config.commit_interval, wake.clone())?;
         let journal = Journal::new(state, syncer, log_name);
-        let mut upkeep = Upkeep::start(config, site, &wake)?;
+        let mut upkeep = Upkeep::start(config, site, &journal, &wake)?;
         let aside = Aside::start(kept, &upkeep, wake)?;
         damage.into_iter().for_each(|damage| upkeep.report(&journal, damage));
         upkeep.compact_next(journal.state());
         let (imports, findings, hits) = Default::default();
         Ok(Self { journal, upkeep, aside, imports, salvaged, findings, hits })
+    }
+
+    /// O1: makes all writes durable, and leaves no log that shows their order. If this fails, the
+    /// directory is as after a crash.
+    pub fn stop(mut self) -> Result<(), Fatal> {
+        self.upkeep.close();
+        let mut state = self.journal.close()?;
+        let site = &self.upkeep.site;
+        start_afresh(site, &mut state, &self.upkeep.config)
+            .and_then(|(mut log, _)| log.vouch())
+            .and_then(|()| site.directory.sync())
+            .map_err(|error| Fatal::new("stopping", error))
+    }
+
+    /// While set, each flush closes its batches and gives every record its own arrival number, as
+    /// version 0.2.0 did. A peer on that version cannot read batches. It lasts across restarts, and a
+    /// directory of that version begins with it set.
+    pub fn keep_order(&mut self, keeps: bool) {
+        if keeps != self.journal.state().keeps_order {
+            self.journal.record(Change::KeepOrder(keeps));
+        }
     }
 
     /// Why this start may have lost synced writes. Every shard's [`Progress`] was then reset, so the
@@ -119,6 +148,16 @@ impl Disk {
         Ok(durable)
     }
 
+    /// When to [`poll`](Self::poll) at the latest, even if no wake has come.
+    pub fn next_poll(&self) -> Option<Instant> {
+        self.upkeep.next_poll(&self.journal)
+    }
+
+    /// What the node must do without, for lack of free space.
+    pub fn room(&self) -> Room {
+        self.upkeep.room()
+    }
+
     /// What starting, merging or scrubbing has found since the last call. Ask after each poll.
     pub fn take_damage(&mut self) -> Vec<Damaged> {
         std::mem::take(&mut self.upkeep.unreported)
@@ -130,9 +169,10 @@ impl Disk {
         self.aside.release_all(|| self.journal.commit());
     }
 
-    /// The device is not keeping up. Memory stays bounded only if new claims are refused meanwhile.
+    /// The device is not keeping up, or is nearly full. New claims must be refused meanwhile.
     pub fn is_backlogged(&self) -> bool {
         self.upkeep.flush_is_late(&self.journal)
+            || self.room() >= Room::Short
             || self.journal.syncer.queued_bytes() > MAX_UNSYNCED_BYTES
     }
 
@@ -167,7 +207,13 @@ impl Disk {
     }
 
     pub fn usage(&self) -> Usage {
-        let mut usage = Usage { files_aside: self.aside.files() as u64, ..Usage::default() };
+        let mut usage = Usage {
+            files_aside: self.aside.files() as u64,
+            space: self.upkeep.space(),
+            room: self.room(),
+            keeps_order: self.journal.state().keeps_order,
+            ..Usage::default()
+        };
         let bytes = |pages: Range<u64>| (pages.end - pages.start) * PAGE_BYTES as u64;
         for shard in self.journal.state().shards.values() {
             usage.open_records += shard.open.len() as u64;
@@ -272,7 +318,7 @@ impl Disk {
             import.push(offset, bytes)?;
             self.upkeep.sync_import(import.file.clone());
         }
-        Ok(())
+        self.upkeep.measure(&self.journal)
     }
 }
 
@@ -374,6 +420,10 @@ impl Storage for Disk {
         let shelves =
             self.journal.state().shards.get(&shard).into_iter().flat_map(|shard| &shard.shelves);
         shelves.map(|(&epoch, shelf)| (epoch, shelf.filed())).collect()
+    }
+
+    fn batches(&self, shard: ShardId, epoch: Epoch) -> Batches {
+        self.shelf(shard, epoch).map(Shelf::batches).unwrap_or_default()
     }
 
     fn read(

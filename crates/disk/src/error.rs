@@ -2,6 +2,7 @@ use std::{fmt, io};
 
 use quietmeter_register::Damaged;
 
+use crate::careful::is_unreadable;
 use crate::files::FileName;
 use crate::pages::Label;
 
@@ -64,7 +65,8 @@ impl From<io::Error> for Flaw {
     fn from(error: io::Error) -> Self {
         use rustix::io::Errno;
         match Errno::from_io_error(&error) {
-            None | Some(Errno::NOENT | Errno::IO | Errno::BADMSG) => Self::Lost,
+            _ if is_unreadable(&error) => Self::Lost,
+            None | Some(Errno::NOENT) => Self::Lost,
             Some(other) => Self::NotTheFile(other.raw_os_error()),
         }
     }

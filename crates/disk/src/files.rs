@@ -1,6 +1,6 @@
 //! The few file operations that the engine uses, as traits so that tests can cut the power.
 
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs, io};
@@ -84,6 +84,13 @@ impl fmt::Display for FileName {
     }
 }
 
+/// The bytes of a file system that this process may still fill, and all that it has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    pub free: u64,
+    pub total: u64,
+}
+
 /// A power cut may undo any creation, link, renaming or removal since the last [`Directory::sync`].
 pub trait Directory: Send + Sync {
     fn list(&self) -> io::Result<Vec<FileName>>;
@@ -95,6 +102,7 @@ pub trait Directory: Send + Sync {
     /// Handles that are already open keep working.
     fn remove(&self, name: FileName) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    fn space(&self) -> io::Result<Space>;
 }
 
 /// A power cut may undo any part of any write since the last [`File::sync`].
@@ -106,7 +114,8 @@ pub trait File: Send + Sync {
     fn write_zeros(&self, offset: u64, bytes: u64) -> io::Result<()> {
         self.write(offset, &vec![0; bytes as usize])
     }
-    /// Hints that the next read of this range should come from the device, not from a cache.
+    /// Hints that the next read of this range should come from the device, not from a cache. A
+    /// length of zero reaches to the end of the file.
     fn uncache(&self, _offset: u64, _bytes: u64) {}
 }
 
@@ -119,12 +128,7 @@ pub struct LockedDirectory {
 impl LockedDirectory {
     pub fn open(path: &Path) -> Result<Self, OpenError> {
         let path = std::path::absolute(path)?;
-        let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        // A synced file is still lost with a directory whose own entry was never synced.
-        for parent in path.ancestors().skip(1).take(missing) {
-            fs::File::open(parent)?.sync_all()?;
-        }
+        quietmeter_files::make_private_dir(&path)?;
         let handle = fs::File::open(&path)?;
         match handle.try_lock() {
             Ok(()) => Ok(Self { path, handle }),
@@ -169,6 +173,12 @@ impl Directory for LockedDirectory {
 
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let counts = rustix::fs::fstatvfs(&self.handle)?;
+        let [free, total] = [counts.f_bavail, counts.f_blocks].map(|n| n * counts.f_frsize);
+        Ok(Space { free, total })
     }
 }
 

@@ -7,14 +7,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use quietmeter_protocol::Epoch;
 use quietmeter_register::Settlement;
 use quietmeter_shardmap::ShardId;
 
+use crate::batch::{Batch, Fate};
 use crate::error::{Damage, Halt};
 use crate::files::{Directory, FileKind, FileName};
-use crate::limits::{PAGE_BYTES, PAGES_PER_CHUNK};
-use crate::memtable::Memtable;
+use crate::limits::{OPEN_LEVEL, PAGE_BYTES, PAGES_PER_CHUNK};
+use crate::memtable::Entry;
 use crate::merge::{Stream, Union};
 use crate::pace::Pace;
 use crate::pages::{self, Label, PageWriter};
@@ -34,21 +34,25 @@ impl Site {
     }
 }
 
-/// Writes one table for each epoch.
-pub(crate) fn flush(
-    site: &Site,
-    pace: &Pace,
-    mut frozen: Vec<(ShardId, Epoch, Arc<Memtable>)>,
-) -> Result<Vec<Section>, Halt> {
-    frozen.sort_by_key(|&(shard, epoch, _)| (epoch, shard));
+/// Writes one table for each batch, in key order.
+pub(crate) fn flush(site: &Site, pace: &Pace, batches: &[Batch]) -> Result<Vec<Section>, Halt> {
     let mut sections = Vec::new();
-    for one_epoch in frozen.chunk_by(|a, b| a.1 == b.1) {
+    for &Batch { epoch, fate, ref shards } in batches {
         let mut writer =
             PageWriter::create(&*site.directory, site.new_name(FileKind::Table), pace)?;
-        for &(shard, epoch, ref memtable) in one_epoch {
+        let level = if fate == Fate::StaysOpen { OPEN_LEVEL } else { 0 };
+        for &(shard, ref memtables) in shards {
+            let entries = memtables.iter().flat_map(|memtable| memtable.entries());
+            let mut sorted: Vec<_> = entries.map(|(key, entry)| (*key, entry)).collect();
+            let (first, count) = (sorted[0].1.arrival, sorted.len() as u64);
+            sorted.sort_unstable_by_key(|(key, _)| *key);
+            let numbered = sorted.into_iter().map(|(key, entry)| {
+                let arrival = if fate == Fate::KeepsOrder { entry.arrival } else { first };
+                Ok((key, Entry { arrival, ..*entry }))
+            });
+            let entries = Union::of([Box::new(numbered) as Stream<Entry>])?;
             let label = Label { shard, epoch, file: writer.name };
-            let entries = Union::of([memtable.stream(&(0..u64::MAX), None, usize::MAX)])?;
-            sections.push(Section::write(&mut writer, label, 0, memtable.len(), entries)?);
+            sections.push(Section::write(&mut writer, label, level, count, entries)?);
         }
         writer.finish()?;
     }
@@ -61,12 +65,13 @@ pub(crate) fn merge(
     pace: &Pace,
     file: FileName,
     inputs: &[Section],
+    kept_free: u64,
 ) -> Result<Vec<Section>, Halt> {
     let mut by_shard = BTreeMap::<ShardId, Vec<&Section>>::new();
     for section in inputs {
         by_shard.entry(section.label.shard).or_default().push(section);
     }
-    let mut writer = PageWriter::create(&*site.directory, file, pace)?;
+    let mut writer = PageWriter::create(&*site.directory, file, pace)?.leaving_free(kept_free);
     let mut outputs = Vec::new();
     for sections in by_shard.into_values() {
         let (label, level) = (Label { file, ..sections[0].label }, sections[0].level + 1);
@@ -79,13 +84,14 @@ pub(crate) fn merge(
     Ok(outputs)
 }
 
-/// Joins all the sections of one shard and epoch, and its earlier sealed file if it has one.
+/// Joins all the closed sections of one shard and epoch, and its earlier sealed file if it has one.
 pub(crate) fn seal(
     site: &Site,
     pace: &Pace,
     label: Label,
     sections: &[Section],
     earlier: Option<Sealed>,
+    kept_free: u64,
 ) -> Result<Sealed, Halt> {
     let records = || -> Result<Union<Settlement>, Damage> {
         let mut streams: Vec<Stream<Settlement>> = Vec::new();
@@ -103,7 +109,8 @@ pub(crate) fn seal(
         Union::of(streams)
     };
     let homes = Sealed::count_homes(records()?, pace)?;
-    Sealed::write(PageWriter::create(&*site.directory, label.file, pace)?, label, homes, records()?)
+    let writer = PageWriter::create(&*site.directory, label.file, pace)?.leaving_free(kept_free);
+    Sealed::write(writer, label, homes, records()?)
 }
 
 /// Checks every page, as the device has it.

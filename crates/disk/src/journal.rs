@@ -1,12 +1,15 @@
 //! The state together with its log: every change goes to both, and files go only once that is durable.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Instant;
 
-use crate::Seq;
+use quietmeter_protocol::Epoch;
+
 use crate::files::FileName;
 use crate::limits::MAX_UNCOMMITTED_BYTES;
 use crate::state::{Change, Garbage, State};
 use crate::syncer::Syncer;
+use crate::{Fatal, Seq};
 
 pub(crate) struct Journal {
     state: State,
@@ -14,6 +17,10 @@ pub(crate) struct Journal {
     log: FileName,
     /// Not counting the snapshot.
     log_bytes: u64,
+    /// When the log first held something that the next one need not.
+    changed_at: Option<Instant>,
+    /// [`State::unbatched`], kept up to date without walking the shelves.
+    unbatched: BTreeMap<Epoch, u64>,
     uncommitted: Vec<u8>,
     committed: Seq,
     garbage: Garbage,
@@ -22,8 +29,20 @@ pub(crate) struct Journal {
 
 impl Journal {
     pub fn new(state: State, syncer: Syncer, log: FileName) -> Self {
-        let (uncommitted, garbage, doomed) = Default::default();
-        Self { state, syncer, log, log_bytes: 0, uncommitted, committed: 0, garbage, doomed }
+        let (log_bytes, changed_at, uncommitted, committed, garbage, doomed) = Default::default();
+        let unbatched = state.unbatched();
+        Self {
+            state,
+            syncer,
+            log,
+            log_bytes,
+            changed_at,
+            unbatched,
+            uncommitted,
+            committed,
+            garbage,
+            doomed,
+        }
     }
 
     pub fn state(&self) -> &State {
@@ -34,9 +53,28 @@ impl Journal {
         self.log_bytes
     }
 
+    pub fn changed_at(&self) -> Option<Instant> {
+        self.changed_at
+    }
+
+    pub fn unbatched(&self) -> &BTreeMap<Epoch, u64> {
+        &self.unbatched
+    }
+
     pub fn record(&mut self, change: Change) {
+        // A flush counts, since beside the snapshot it tells how many records the last log had.
+        if !matches!(&change, Change::Flushed(sections) if sections.is_empty()) {
+            self.changed_at.get_or_insert_with(Instant::now);
+        }
+        if let Change::Settle(_, settlement) = &change {
+            *self.unbatched.entry(settlement.epoch).or_default() += 1;
+        }
+        let recounts = matches!(change, Change::Flushed(_));
         postcard::to_io(&change, &mut self.uncommitted).expect("a vector takes any write");
         self.state.apply(change, &mut self.garbage);
+        if recounts {
+            self.unbatched = self.state.unbatched();
+        }
         if self.uncommitted.len() > MAX_UNCOMMITTED_BYTES {
             self.commit();
         }
@@ -74,8 +112,15 @@ impl Journal {
         self.commit();
         self.committed += 1;
         self.syncer.rotate(next.number, self.state.snapshot(), self.committed);
-        self.log_bytes = 0;
+        (self.log_bytes, self.changed_at) = (0, None);
         std::mem::replace(&mut self.log, next)
+    }
+
+    /// Waits until all is durable, and gives up the state. Nothing more is written.
+    pub fn close(&mut self) -> Result<State, Fatal> {
+        self.commit();
+        self.syncer.close();
+        self.syncer.durable().map(|_| std::mem::take(&mut self.state))
     }
 
     pub fn take_garbage(&mut self, durable: Seq) -> Option<Garbage> {

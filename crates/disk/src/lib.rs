@@ -1,14 +1,16 @@
 //! A store node's storage: one log for all its shards, live tables and sealed files.
 //!
-//! A settlement is written to the log, and kept in memory until the log is full. It then moves to a
-//! live table, which is merged with others a few times, and when its epoch is old, to a sealed file.
+//! A settlement is written to the log, which is replaced within seconds. It then moves to the table
+//! of its batch, which is merged with others a few times, and when its epoch is old, to a sealed file.
 //! Open records and each shard's progress stay in memory, and are copied to the start of each log.
 //!
 //! One thread owns the [`Disk`], and takes no lock to read or write it. Other threads sync the log,
 //! write new files and scrub old ones. `docs/storage.md` describes the files and what damage does.
 
 mod aside;
+mod batch;
 mod bits;
+mod careful;
 mod config;
 mod disk;
 mod error;
@@ -22,10 +24,12 @@ mod limits;
 mod log;
 mod memtable;
 mod merge;
+mod orphans;
 mod pace;
 mod pages;
 mod plan;
 mod recover;
+mod room;
 mod sealed;
 mod sealed_page;
 mod search;
@@ -39,7 +43,8 @@ mod worker;
 pub use config::Config;
 pub use disk::{Disk, Usage};
 pub use error::{Fatal, OpenError};
-pub use files::{Directory, File, FileKind, FileName, LockedDirectory};
+pub use files::{Directory, File, FileKind, FileName, LockedDirectory, Space};
+pub use room::Room;
 pub use search::{Findings, Search};
 
 /// Numbers the commits of one [`Disk`], from 1. Zero is durable from the start.

@@ -1,7 +1,41 @@
 //! Sizes that the formats and the background work are built around.
 
-/// The version of every file that this build writes, and the only one that it reads.
-pub(crate) const FORMAT: u8 = 1;
+use std::time::Duration;
+
+/// The version of tables and sealed files. Their checksums cover it, and replicas compare them.
+pub(crate) const PAGE_FORMAT: u8 = 1;
+
+/// The version of the logs that this build writes. It reads every earlier one too.
+pub(crate) const LOG_FORMAT: u8 = 2;
+
+/// The level of the one table of an epoch that each flush rewrites (O2).
+pub(crate) const OPEN_LEVEL: u8 = u8::MAX;
+
+/// What a live record takes on disk, with its share of the index, rounded up.
+pub(crate) const TABLE_BYTES_PER_RECORD: u64 = 78;
+
+/// The free space between one level of [`Room`](crate::Room) and the next. On a disk of under 2 GiB
+/// it is a 32nd of the disk.
+pub(crate) const MAX_MARGIN_BYTES: u64 = 64 << 20;
+
+/// Free space is measured again after this long, or this much log.
+pub(crate) const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const MEASURE_BYTES: u64 = 64 << 10;
+
+/// A job that ran out of room though it seemed to fit, as under a quota, waits this many times as
+/// long as it had run, so that trying again takes little of the device's time.
+pub(crate) const FULL_BACKOFF: u32 = 10;
+
+/// The waits before a read that the device failed is tried again.
+pub(crate) const READ_PAUSES: [Duration; 4] = [
+    Duration::ZERO,
+    Duration::from_millis(10),
+    Duration::from_millis(50),
+    Duration::from_millis(250),
+];
+
+/// How often bytes that fail their checksum are fetched again from the device.
+pub(crate) const REREADS: usize = 2;
 
 /// The unit of reading and of checksums in tables and sealed files.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -44,8 +78,8 @@ pub(crate) const PAGES_PER_SCAN: u64 = 8;
 pub(crate) const MAX_UNCOMMITTED_BYTES: usize = 256 << 10;
 
 /// The first scrub starts no later than this, or a node that restarts daily would never be scrubbed.
-pub(crate) const FIRST_SCRUB_DELAY: std::time::Duration = std::time::Duration::from_secs(60);
+pub(crate) const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(60);
 
-/// Each start, and each 64 MiB of log, can add one log to what is set aside. With this many there,
+/// Each start, and each damaged epoch, can add a log to what is set aside. With this many there,
 /// a repair keeps failing, and what is damaged next is mostly copies from peers. It is not kept.
 pub(crate) const MAX_LOGS_ASIDE: usize = 32;

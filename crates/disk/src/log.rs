@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::OpenError;
 use crate::files::{Directory, File, FileKind, FileName};
-use crate::limits::{FORMAT, LOG_GROWTH_BYTES};
+use crate::limits::{LOG_FORMAT, LOG_GROWTH_BYTES};
 
 const MAGIC: [u8; 7] = *b"QMSTORE";
 
@@ -18,6 +18,8 @@ const FILE_HEADER_BYTES: usize = 20;
 
 /// The payload's length and checksum, the file's synced size, and a checksum of those.
 const FRAME_HEADER_BYTES: usize = 20;
+
+const SECTOR_BYTES: u64 = 512;
 
 /// Users choose some bytes of every record. The salt keeps them from planting a frame in one.
 fn header_checksum(salt: u64, offset: u64, header: &[u8]) -> [u8; 4] {
@@ -41,7 +43,7 @@ impl LogWriter {
         let temporary = FileName { number, kind: FileKind::Temporary };
         let file = directory.create(temporary)?;
         let salt = getrandom::u64().map_err(io::Error::other)?;
-        let mut header = [&MAGIC[..], &[FORMAT], &salt.to_le_bytes()].concat();
+        let mut header = [&MAGIC[..], &[LOG_FORMAT], &salt.to_le_bytes()].concat();
         header.extend(crc32fast::hash(&header).to_le_bytes());
         file.write(0, &header)?;
         let mut log =
@@ -75,6 +77,15 @@ impl LogWriter {
         Ok(())
     }
 
+    /// Ends the log with an empty frame that lies within one sector, so that the loss of any earlier
+    /// sector is known for damage.
+    pub fn vouch(&mut self) -> io::Result<()> {
+        if self.end % SECTOR_BYTES + FRAME_HEADER_BYTES as u64 > SECTOR_BYTES {
+            self.append(&[])?;
+        }
+        self.append(&[])
+    }
+
     /// Whether an append will soon have to grow the file, which makes its sync several times longer.
     pub fn is_running_short(&self) -> bool {
         self.end + LOG_GROWTH_BYTES * 3 / 4 > self.synced_size
@@ -90,10 +101,13 @@ impl LogWriter {
 }
 
 pub(crate) struct Frames<'a> {
+    pub format: u8,
     /// All up to the first bad one. The first is the snapshot.
     pub payloads: Vec<&'a [u8]>,
     /// Why frames that were synced may be missing from `payloads`.
     pub damage: Option<&'static str>,
+    /// There is no damage, and no torn frame either.
+    pub is_whole: bool,
 }
 
 pub(crate) fn parse(file: FileName, bytes: &[u8]) -> Result<Frames<'_>, OpenError> {
@@ -103,17 +117,21 @@ pub(crate) fn parse(file: FileName, bytes: &[u8]) -> Result<Frames<'_>, OpenErro
     let Some((fields, _)) = header.filter(|(fields, sum)| {
         fields.starts_with(&MAGIC) && crc32fast::hash(fields).to_le_bytes() == *sum
     }) else {
-        return Ok(Frames { payloads: Vec::new(), damage: Some("its header is wrong") });
+        let damage = Some("its header is wrong");
+        return Ok(Frames { format: LOG_FORMAT, payloads: Vec::new(), damage, is_whole: false });
     };
-    if fields[MAGIC.len()] != FORMAT {
-        return Err(OpenError::Format { file, found: fields[MAGIC.len()] });
+    let format = fields[MAGIC.len()];
+    if !(1..=LOG_FORMAT).contains(&format) {
+        return Err(OpenError::Format { file, found: format });
     }
     let salt = u64::from_le_bytes(fields.as_chunks().0[1]);
 
     let (mut payloads, mut offset, mut synced_size) = (Vec::new(), FILE_HEADER_BYTES, 0);
     while let Some(header) = FrameHeader::at(bytes, salt, offset) {
-        synced_size = header.synced_size;
         let start = offset + FRAME_HEADER_BYTES;
+        // The snapshot's frame names no size, but the log had grown past it before it got its name.
+        let grown = (start + header.length) as u64 + LOG_GROWTH_BYTES;
+        synced_size = if payloads.is_empty() { grown } else { header.synced_size };
         match bytes.get(start..start + header.length) {
             Some(payload) if crc32fast::hash(payload) == header.checksum => payloads.push(payload),
             _ => break,
@@ -130,7 +148,7 @@ pub(crate) fn parse(file: FileName, bytes: &[u8]) -> Result<Frames<'_>, OpenErro
     } else {
         None
     };
-    Ok(Frames { payloads, damage })
+    Ok(Frames { format, payloads, damage, is_whole: damage.is_none() && used <= offset })
 }
 
 struct FrameHeader {

@@ -1,4 +1,4 @@
-//! The newest settlements of one shard and epoch, which only the log and memory hold.
+//! The newest settlements of one shard and epoch, in the order of their arrival (O3).
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::merge::Stream;
 
-/// A live settlement, with its number in the order of arrival.
+/// A live settlement, with its number in the order of arrival. In a table that is its batch's first.
 #[derive(Clone, Copy)]
 pub(crate) struct Entry {
     pub settlement: Settlement,
@@ -24,6 +24,11 @@ pub(crate) struct Memtable {
 impl Memtable {
     pub fn len(&self) -> u64 {
         self.entries.len() as u64
+    }
+
+    /// Oldest first.
+    pub fn entries(&self) -> &[(Key, Entry)] {
+        &self.entries
     }
 
     pub fn push(&mut self, key: Key, entry: Entry) {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Damage, Flaw};
 use crate::files::{Directory, File, FileKind, FileName};
-use crate::limits::{BACKGROUND_SYNC_BYTES, FORMAT, PAGE_BYTES, PAGES_PER_CHUNK};
+use crate::limits::{BACKGROUND_SYNC_BYTES, PAGE_BYTES, PAGE_FORMAT, PAGES_PER_CHUNK, REREADS};
 use crate::pace::Pace;
 
 pub(crate) const BODY_BYTES: usize = PAGE_BYTES - size_of::<u32>();
@@ -34,7 +34,7 @@ impl Label {
     /// file's number is left out for sealed files, which have another one on each node.
     fn checksum(self, page: u64, body: &[u8]) -> [u8; 4] {
         let number = if self.file.kind == FileKind::Table { self.file.number } else { 0 };
-        let place = [FORMAT.into(), self.shard.0.into(), self.epoch.into(), number, page];
+        let place = [PAGE_FORMAT.into(), self.shard.0.into(), self.epoch.into(), number, page];
         let mut sum = crc32fast::Hasher::new();
         sum.update(place.map(u64::to_le_bytes).as_flattened());
         sum.update(body);
@@ -42,11 +42,20 @@ impl Label {
     }
 }
 
-/// Reads `pages` at once and checks them all.
+/// Reads `pages` at once and checks them all. A bit may have flipped in the cache or on the way, so
+/// only the device's repeated answer counts as damage.
 pub(crate) fn read(file: &dyn File, label: Label, pages: Range<u64>) -> Result<Pages, Damage> {
-    let mut bytes = vec![0; (pages.end - pages.start) as usize * PAGE_BYTES];
-    file.read(pages.start * PAGE_BYTES as u64, &mut bytes).map_err(|error| label.damage(error))?;
-    check(bytes, label, pages.start)
+    let [offset, length] = [pages.start, pages.end - pages.start].map(|n| n * PAGE_BYTES as u64);
+    let mut rereads = 0..REREADS;
+    loop {
+        let mut bytes = vec![0; length as usize];
+        file.read(offset, &mut bytes).map_err(|error| label.damage(error))?;
+        match check(bytes, label, pages.start) {
+            // The cache drops a run of pages only if all of it is asked for.
+            Err(_) if rereads.next().is_some() => file.uncache(0, 0),
+            checked => return checked,
+        }
+    }
 }
 
 /// `bytes` must be whole pages.
@@ -87,6 +96,7 @@ pub(crate) struct PageWriter<'a> {
     buffer: Vec<u8>,
     written: u64,
     finished: bool,
+    kept_free: Option<u64>,
 }
 
 impl<'a> PageWriter<'a> {
@@ -96,7 +106,14 @@ impl<'a> PageWriter<'a> {
         pace: &'a Pace,
     ) -> io::Result<Self> {
         let file = directory.create(name)?;
-        Ok(Self { directory, pace, name, file, buffer: Vec::new(), written: 0, finished: false })
+        let (buffer, written, finished, kept_free) = Default::default();
+        Ok(Self { directory, pace, name, file, buffer, written, finished, kept_free })
+    }
+
+    /// Gives up, as on a full disk, rather than leave fewer than `bytes` free.
+    pub fn leaving_free(mut self, bytes: u64) -> Self {
+        self.kept_free = Some(bytes);
+        self
     }
 
     /// The number of the next page.
@@ -122,6 +139,11 @@ impl<'a> PageWriter<'a> {
 
     fn write_buffer(&mut self) -> io::Result<()> {
         self.pace.spend(self.buffer.len() as u64)?;
+        if let Some(kept) = self.kept_free
+            && self.directory.space()?.free < kept + self.buffer.len() as u64
+        {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.file.write(self.written, &self.buffer)?;
         self.written += self.buffer.len() as u64;
         self.buffer.clear();

@@ -9,7 +9,7 @@ use crate::table::Section;
 /// The oldest few tables of the lowest level that has enough. Empty if there is nothing to do.
 pub(crate) fn next_merge<'a>(sections: impl Iterator<Item = &'a Section>) -> Vec<Section> {
     let mut levels = BTreeMap::<_, BTreeMap<FileName, Vec<&Section>>>::new();
-    for section in sections {
+    for section in sections.filter(|section| !section.is_open()) {
         let tables = levels.entry((section.level, section.label.epoch)).or_default();
         tables.entry(section.label.file).or_default().push(section);
     }

@@ -1,18 +1,22 @@
 //! Opening a directory: replay the log, load the filters, and start afresh from a new log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use quietmeter_register::Progress;
 
-use crate::OpenError;
 use crate::aside::Kept;
+use crate::batch::Sizes;
 use crate::error::{Damage, Flaw};
 use crate::files::{Directory, FileKind, FileName};
 use crate::jobs::{self, Site};
+use crate::limits::REREADS;
 use crate::log::{self, LogWriter};
 use crate::pace::Pace;
+use crate::shelf::Shelf;
 use crate::state::{Change, Garbage, State};
+use crate::{Config, OpenError, orphans};
 
 /// Filters are loaded by this many threads, since a cold disk is faster with several reads waiting.
 const LOADERS: usize = 4;
@@ -43,10 +47,22 @@ struct Replay {
 }
 
 impl Log {
+    /// What looks damaged or torn is read again from the device, in case only the reading was.
     fn read(directory: &dyn Directory, name: FileName) -> Result<Self, OpenError> {
         let file = directory.open(name)?;
         let mut bytes = vec![0; file.size()? as usize];
         file.read(0, &mut bytes)?;
+        for _ in 0..REREADS {
+            if log::parse(name, &bytes)?.is_whole {
+                break;
+            }
+            let mut again = vec![0; bytes.len()];
+            file.uncache(0, 0);
+            file.read(0, &mut again)?;
+            if std::mem::replace(&mut bytes, again) == bytes {
+                break;
+            }
+        }
         Ok(Self { name, bytes })
     }
 
@@ -58,17 +74,11 @@ impl Log {
             return Ok(Err(damage.unwrap_or_default()));
         };
         let unintelligible = |_| OpenError::Unintelligible { file: self.name };
-        let mut state =
-            before.map_or_else(|| State::from_snapshot(snapshot).map_err(unintelligible), Ok)?;
+        let from_snapshot = || State::from_snapshot(frames.format, snapshot);
+        let mut state = before.map_or_else(from_snapshot, Ok).map_err(unintelligible)?;
         let (mut reached_end, mut garbage) = (false, Garbage::default());
-        for &(mut rest) in payloads {
-            while !rest.is_empty() {
-                let change;
-                (change, rest) = postcard::take_from_bytes(rest).map_err(unintelligible)?;
-                reached_end = matches!(change, Change::Freeze);
-                state.apply(change, &mut garbage);
-                garbage.memory.clear();
-            }
+        for changes in payloads.iter().filter(|changes| !changes.is_empty()) {
+            reached_end = state.replay(changes, &mut garbage).map_err(unintelligible)?;
         }
         Ok(Ok(Replay { state, reached_end, released: garbage.files, damage }))
     }
@@ -119,8 +129,7 @@ fn load_indexes(directory: &dyn Directory, state: &mut State) -> Result<Vec<Dama
     let names: BTreeSet<_> = state.sections().map(|section| section.label.file).collect();
     let files: BTreeMap<_, _> =
         names.into_iter().map(|name| (name, directory.open(name).map_err(Flaw::from))).collect();
-    let shelves = state.shards.values_mut().flat_map(|shard| shard.shelves.values_mut());
-    let waiting = parking_lot::Mutex::new(shelves.flat_map(|shelf| &mut shelf.sections));
+    let waiting = parking_lot::Mutex::new(state.shelves_mut().flat_map(|it| &mut it.sections));
     let damage = parking_lot::Mutex::new(Vec::new());
     std::thread::scope(|scope| {
         for _ in 0..LOADERS.min(files.len()) {
@@ -136,14 +145,19 @@ fn load_indexes(directory: &dyn Directory, state: &mut State) -> Result<Vec<Dama
             });
         }
     });
-    let damage = damage.into_inner();
+    drop(waiting);
+    let mut damage = damage.into_inner();
+    damage.extend(state.shelves_mut().filter_map(|shelf| shelf.load_open().err()));
     match damage.iter().find(|damage| matches!(damage.flaw, Flaw::NotTheFile(_))) {
-        Some(refusal) => Err(std::io::Error::other(*refusal).into()),
+        Some(refusal) => Err(io::Error::other(*refusal).into()),
         None => Ok(damage),
     }
 }
 
-pub(crate) fn recover(directory: Arc<dyn Directory>) -> Result<Recovered, OpenError> {
+pub(crate) fn recover(
+    directory: Arc<dyn Directory>,
+    config: &Config,
+) -> Result<Recovered, OpenError> {
     let mut names = directory.list()?;
     names.sort();
     let Replay { mut state, released, damage: salvaged, .. } = replay(&*directory, &names)?;
@@ -153,21 +167,32 @@ pub(crate) fn recover(directory: Arc<dyn Directory>) -> Result<Recovered, OpenEr
         distrust(&mut state);
     }
     let mut damage = load_indexes(&*directory, &mut state)?;
-    let in_use: Vec<_> =
-        state.shelves().flat_map(|(_, _, shelf)| shelf.extents()).map(|(label, _)| label).collect();
-    let missing = in_use.iter().filter(|label| names.binary_search(&label.file).is_err());
-    damage.extend(missing.map(|label| label.damage(Flaw::Lost)));
-    let in_use: BTreeSet<_> = in_use.into_iter().map(|label| label.file).collect();
+    orphans::adopt_sealed(&*directory, &mut state, &names)?;
+    let (missing, in_use) = (orphans::missing(&state, &names), state.files());
+    damage.extend(missing.iter().map(|label| label.damage(Flaw::Lost)));
 
     let last_number = names.iter().chain(&in_use).map(|name| name.number).max().unwrap_or(0);
     let site = Site { directory, next_number: (last_number + 1).into() };
 
-    // A half-written file may be what filled the disk, so it must go before anything is written.
     // Any file that the log names stays for now, since the change that let it go may be unsynced.
-    let orphans = names.iter().filter(|name| !in_use.contains(name) && !name.kind.is_aside());
-    let (superseded, unfinished): (Vec<_>, Vec<_>) = orphans.partition(|name| {
-        salvaged.is_some() || name.kind == FileKind::Log || released.contains(name)
-    });
+    let is_named = |name: &FileName| {
+        name.kind == FileKind::Log || in_use.contains(name) || released.contains(name)
+    };
+    let unnamed =
+        names.iter().filter(|it| salvaged.is_none() && !it.kind.is_aside() && !is_named(it));
+    let (mut doubtful, mut unfinished) = (Vec::new(), Vec::new());
+    for &name in unnamed {
+        let may_be_last_copy = match name.kind {
+            FileKind::Sealed => !orphans::is_half_written(&*site.directory, name).unwrap_or(false),
+            FileKind::Table => !missing.is_empty(),
+            _ => false,
+        };
+        if may_be_last_copy { &mut doubtful } else { &mut unfinished }.push(name);
+    }
+    if !doubtful.is_empty() {
+        kept.add(&*site.directory, doubtful)?;
+    }
+    // A half-written file may be what filled the disk, so it must go before anything is written.
     if !unfinished.is_empty() {
         // An older log may name these, so a crash must not be able to undo the newest one.
         site.directory.sync()?;
@@ -175,17 +200,32 @@ pub(crate) fn recover(directory: Arc<dyn Directory>) -> Result<Recovered, OpenEr
     }
 
     // After a failed sync, a file can read back what the device never got. So nothing is appended
-    // to an old log: all that it held is written again, the frozen part and then the fresh.
+    // to an old log: all that it held is written again.
+    let (log, log_name) = start_afresh(&site, &mut state, config)?;
+    Ok(Recovered { site, state, log, log_name, salvaged, damage, kept })
+}
+
+/// Moves every settlement that only logs hold into its batch's table, starts a log that has nothing
+/// but a snapshot, and deletes all that this log does not name. No job may be running.
+pub(crate) fn start_afresh(
+    site: &Site,
+    state: &mut State,
+    config: &Config,
+) -> io::Result<(LogWriter, FileName)> {
+    state.shelves_mut().for_each(Shelf::freeze_all);
+    let batches = Sizes::from(config.batch_records).take_due(state, 0);
     let pace = Pace::new(Arc::default(), Pace::UNLIMITED);
-    for _ in 0..2 {
-        let sections = jobs::flush(&site, &pace, state.frozen()).map_err(std::io::Error::other)?;
-        state.apply(Change::Flushed(sections), &mut Garbage::default());
-        state.apply(Change::Freeze, &mut Garbage::default());
-    }
-    let log_name = site.new_name(FileKind::Log);
-    let log = LogWriter::create(&*site.directory, log_name.number, &state.snapshot())?;
+    let sections = jobs::flush(site, &pace, &batches).map_err(io::Error::other)?;
+    state.apply(Change::Flushed(sections), &mut Garbage::default());
+    let name = site.new_name(FileKind::Log);
+    let log = LogWriter::create(&*site.directory, name.number, &state.snapshot())?;
 
     // Only now is it certain that no crash brings back a log that needs these.
-    superseded.into_iter().try_for_each(|orphan| site.directory.remove(orphan))?;
-    Ok(Recovered { site, state, log, log_name, salvaged, damage, kept })
+    let in_use = state.files();
+    let is_needed =
+        |file: &FileName| *file == name || in_use.contains(file) || file.kind.is_aside();
+    for file in site.directory.list()?.into_iter().filter(|file| !is_needed(file)) {
+        site.directory.remove(file)?;
+    }
+    Ok((log, name))
 }

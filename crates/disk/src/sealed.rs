@@ -76,6 +76,20 @@ impl Sealed {
         Ok(sealed)
     }
 
+    /// Reads a whole file as the device has it, to learn what the log would have said of it.
+    pub fn inspect(directory: &dyn Directory, label: Label) -> Result<Self, Damage> {
+        let (mut sealed, mut last) = (Self::empty(label), None);
+        let file = sealed.open(directory)?;
+        let size = file.sync().and_then(|()| file.size()).map_err(|error| label.damage(error))?;
+        file.uncache(0, 0);
+        for chunk in pages::chunks(0..size / PAGE_BYTES as u64, PAGES_PER_CHUNK) {
+            for body in pages::read(&*file, label, chunk)?.bodies() {
+                sealed.admit(body, &mut last).ok_or(label.damage(Flaw::Malformed))?;
+            }
+        }
+        Ok(sealed)
+    }
+
     /// Accounts for the next page of a peer's file. `None` if look-ups could miss a record on it.
     pub fn admit(&mut self, body: &Body, last: &mut Option<Key>) -> Option<()> {
         let page = Page::open(body)?;

@@ -3,19 +3,19 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use quietmeter_register::{Filed, Key, Settlement, Totals};
+use quietmeter_register::{Batches, Filed, Key, Settlement, Totals};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Damage;
 use crate::files::Directory;
-use crate::limits::{MAX_RECORDS_SCANNED, PAGES_PER_SCAN};
+use crate::limits::{MAX_RECORDS_SCANNED, PAGES_PER_CHUNK, PAGES_PER_SCAN};
 use crate::memtable::{Entry, Memtable};
 use crate::merge::Union;
 use crate::pages::Label;
 use crate::sealed::Sealed;
 use crate::table::Section;
 
-/// Each settlement is in exactly one of the four places, which go from newest to oldest.
+/// Each settlement is in exactly one of `fresh`, `frozen`, `sections` and `sealed`.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Shelf {
     pub all: Totals,
@@ -27,6 +27,14 @@ pub(crate) struct Shelf {
     pub frozen: Option<Arc<Memtable>>,
     pub sections: Vec<Section>,
     pub sealed: Option<Sealed>,
+    /// O3: the open section's settlements again, in their exact order, and those of the batch before.
+    #[serde(skip)]
+    pub open: Vec<Arc<Memtable>>,
+    #[serde(skip)]
+    pub last: Vec<Arc<Memtable>>,
+    /// Those that are sealed or in closed batches.
+    #[serde(skip)]
+    pub closed: Totals,
 }
 
 /// Records in key order, and where to go on if there may be more.
@@ -40,6 +48,50 @@ impl Shelf {
 
     pub fn filed(&self) -> Filed {
         Filed { all: self.all, sealed: self.sealed.map(|sealed| sealed.totals).unwrap_or_default() }
+    }
+
+    pub fn batches(&self) -> Batches {
+        let first = self.last.first().map(|oldest| oldest.entries()[0].1.arrival);
+        Batches { closed: self.closed, ordered_from: first.unwrap_or(self.closed.count) }
+    }
+
+    pub fn closed_sections(&self) -> impl Iterator<Item = &Section> {
+        self.sections.iter().filter(|section| !section.is_open())
+    }
+
+    /// Works out `closed`, which is all but the open batch and what is newer.
+    pub fn count_closed(&mut self) {
+        let mut newer = Totals::default();
+        for memtable in self.memtables().chain(self.open.iter().map(Arc::as_ref)) {
+            memtable.entries().iter().for_each(|(key, entry)| newer.add(*key, &entry.settlement));
+        }
+        self.closed = self.all.without(newer);
+    }
+
+    /// After a start, numbers the open batch afresh, in key order. One that cannot be read is
+    /// closed, so that no flush replaces its table before the node has set that aside.
+    pub fn load_open(&mut self) -> Result<(), Damage> {
+        let numbered = |section: &Section| {
+            let mut memtable = Memtable::default();
+            let records = section.stream(None, PAGES_PER_CHUNK)?;
+            for (arrival, record) in (section.arrivals.start..).zip(records) {
+                let (key, entry) = record?;
+                memtable.push(key, Entry { arrival, ..entry });
+            }
+            Ok(Arc::new(memtable))
+        };
+        let open = self.sections.iter_mut().find(|it| it.is_open() && it.count > 0);
+        let loaded = open.map(|open| numbered(open).inspect_err(|_| open.level = 0)).transpose();
+        (self.open, self.last) = (loaded.iter().flatten().cloned().collect(), Vec::new());
+        self.count_closed();
+        loaded.map(drop)
+    }
+
+    /// Freezes all that only logs hold, for a flush that leaves no log behind.
+    pub fn freeze_all(&mut self) {
+        if self.fresh.len() > 0 {
+            self.open.extend(self.frozen.replace(Arc::new(std::mem::take(&mut self.fresh))));
+        }
     }
 
     fn memtables(&self) -> impl Iterator<Item = &Memtable> {
@@ -83,11 +135,18 @@ impl Shelf {
         after: Option<Key>,
         limit: usize,
     ) -> Result<Scan, Damage> {
+        let ordered = self.last.iter().chain(&self.open).map(Arc::as_ref).chain(self.memtables());
         let mut streams: Vec<_> =
-            self.memtables().map(|memtable| memtable.stream(&arrivals, after, limit)).collect();
-        for section in &self.sections {
-            if section.arrivals.start < arrivals.end && arrivals.start < section.arrivals.end {
-                streams.push(section.stream(after, PAGES_PER_SCAN)?);
+            ordered.map(|memtable| memtable.stream(&arrivals, after, limit)).collect();
+        // Tables repeat what memory has just answered for.
+        let ordered_from = self.batches().ordered_from;
+        for section in self.closed_sections() {
+            let Range { start, end } = section.arrivals;
+            if start < arrivals.end.min(ordered_from) && arrivals.start < end {
+                let records = section.stream(after, PAGES_PER_SCAN)?;
+                streams.push(Box::new(records.filter(move |record| {
+                    !matches!(record, Ok((_, entry)) if entry.arrival >= ordered_from)
+                })));
             }
         }
         if let Some(sealed) = self.sealed.filter(|_| arrivals.contains(&0)) {

@@ -3,7 +3,7 @@
 //! The log is also the list of files. Serving and replay both go through [`State::apply`], so what
 //! comes back after a crash is what was there before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
@@ -13,7 +13,6 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::files::FileName;
-use crate::memtable::Memtable;
 use crate::pages::Label;
 use crate::sealed::Sealed;
 use crate::shelf::Shelf;
@@ -31,7 +30,8 @@ pub(crate) enum Change {
     DropShard(ShardId),
     /// Ends a log. Its settlements are frozen, to be written to tables.
     Freeze,
-    /// The frozen settlements are in these sections now, so the log before this one can go.
+    /// The frozen settlements and the open batch are in these sections now, so the log before this
+    /// one can go.
     Flushed(Vec<Section>),
     Merged {
         inputs: Vec<FileName>,
@@ -44,6 +44,8 @@ pub(crate) enum Change {
     },
     Imported(Sealed),
     PutNote(Topic, Option<Vec<u8>>),
+    /// Sets [`State::keeps_order`].
+    KeepOrder(bool),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -80,25 +82,41 @@ impl Garbage {
     }
 }
 
-/// Serialized, it is the snapshot that starts each log.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {
     pub shards: BTreeMap<ShardId, Shard>,
-    /// They follow the rest in a snapshot, so that one from before there were notes reads as having none.
     #[serde(skip)]
     pub notes: Notes,
+    /// Whether tables give each record its own arrival number, for a peer that knows no batches.
+    #[serde(skip)]
+    pub keeps_order: bool,
 }
 
 impl State {
+    /// What starts each log: this value as format 1 had it, and then the fields that it lacked.
     pub fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self, &self.notes)).expect("every field has a known length")
+        postcard::to_stdvec(&(self, &self.notes, self.keeps_order))
+            .expect("every field has a known length")
     }
 
-    pub fn from_snapshot(snapshot: &[u8]) -> postcard::Result<Self> {
-        Ok(match postcard::take_from_bytes(snapshot)? {
-            (state, []) => state,
-            (state, notes) => Self { notes: postcard::from_bytes(notes)?, ..state },
-        })
+    pub fn from_snapshot(format: u8, snapshot: &[u8]) -> postcard::Result<Self> {
+        let (state, rest) = postcard::take_from_bytes(snapshot)?;
+        let (notes, keeps_order) =
+            if format == 1 { (Notes::new(), true) } else { postcard::from_bytes(rest)? };
+        Ok(Self { notes, keeps_order, ..state })
+    }
+
+    /// Applies a run of changes, and returns whether the last one ended a log.
+    pub fn replay(&mut self, mut changes: &[u8], garbage: &mut Garbage) -> postcard::Result<bool> {
+        let mut ends_log = false;
+        while !changes.is_empty() {
+            let change;
+            (change, changes) = postcard::take_from_bytes(changes)?;
+            ends_log = matches!(change, Change::Freeze);
+            self.apply(change, garbage);
+            garbage.memory.clear();
+        }
+        Ok(ends_log)
     }
 
     pub fn shelf(&self, shard: ShardId, epoch: Epoch) -> Option<&Shelf> {
@@ -109,6 +127,25 @@ impl State {
         self.shards.iter().flat_map(|(&id, shard)| {
             shard.shelves.iter().map(move |(&epoch, shelf)| (id, epoch, shelf))
         })
+    }
+
+    pub fn shelves_mut(&mut self) -> impl Iterator<Item = &mut Shelf> {
+        self.shards.values_mut().flat_map(|shard| shard.shelves.values_mut())
+    }
+
+    /// The tables and sealed files in use.
+    pub fn files(&self) -> BTreeSet<FileName> {
+        let extents = self.shelves().flat_map(|(_, _, shelf)| shelf.extents());
+        extents.map(|(label, _)| label.file).collect()
+    }
+
+    /// For each epoch, the settlements that are in no closed batch yet.
+    pub fn unbatched(&self) -> BTreeMap<Epoch, u64> {
+        let mut counts = BTreeMap::new();
+        for (_, epoch, shelf) in self.shelves().filter(|(.., it)| it.all != it.closed) {
+            *counts.entry(epoch).or_default() += shelf.all.count - shelf.closed.count;
+        }
+        counts
     }
 
     pub fn sections(&self) -> impl Iterator<Item = &Section> {
@@ -165,7 +202,14 @@ impl State {
             Change::Flushed(sections) => {
                 for section in sections {
                     let shelf = self.shelf_mut(section.label.shard, section.label.epoch);
-                    garbage.memory.push(Box::new(shelf.frozen.take()));
+                    let replaced = shelf.sections.iter().find(|section| section.is_open());
+                    garbage.take_sections(shelf, replaced.map(|it| it.label.file).as_slice());
+                    shelf.open.extend(shelf.frozen.take());
+                    if !section.is_open() {
+                        let closed = std::mem::take(&mut shelf.open);
+                        garbage.memory.push(Box::new(std::mem::replace(&mut shelf.last, closed)));
+                        shelf.count_closed();
+                    }
                     shelf.sections.push(section);
                 }
             }
@@ -179,29 +223,26 @@ impl State {
             Change::Sealed { inputs, output } => {
                 let shelf = self.shelf_mut(output.label.shard, output.label.epoch);
                 garbage.take_sections(shelf, &inputs);
+                garbage.memory.push(Box::new(std::mem::take(&mut shelf.last)));
                 garbage
                     .files
                     .extend(shelf.sealed.replace(output).map(|earlier| earlier.label.file));
             }
             Change::Imported(sealed) => {
                 let shelf = self.shelf_mut(sealed.label.shard, sealed.label.epoch);
-                (shelf.all, shelf.sealed) = (sealed.totals, Some(sealed));
+                (shelf.all, shelf.closed) = (sealed.totals, sealed.totals);
+                shelf.sealed = Some(sealed);
             }
+            Change::KeepOrder(keeps) => self.keeps_order = keeps,
         }
     }
 
     fn freeze(&mut self) {
-        for shelf in self.shards.values_mut().flat_map(|shard| shard.shelves.values_mut()) {
+        for shelf in self.shelves_mut() {
             if shelf.fresh.len() > 0 {
                 let earlier = shelf.frozen.replace(Arc::new(std::mem::take(&mut shelf.fresh)));
                 assert!(earlier.is_none(), "a log ends only after the one before it was flushed");
             }
         }
-    }
-
-    pub fn frozen(&self) -> Vec<(ShardId, Epoch, Arc<Memtable>)> {
-        self.shelves()
-            .filter_map(|(shard, epoch, shelf)| Some((shard, epoch, shelf.frozen.clone()?)))
-            .collect()
     }
 }

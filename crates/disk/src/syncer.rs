@@ -181,13 +181,18 @@ impl Syncer {
     pub fn queued_bytes(&self) -> usize {
         self.shared.queue.lock().batch.bytes.len()
     }
+
+    /// Waits until all that was appended has been written, or has failed.
+    pub fn close(&mut self) {
+        self.shared.queue.lock().closing = true;
+        self.shared.filled.notify_one();
+        let _ended = self.thread.take().map(JoinHandle::join);
+    }
 }
 
 impl Drop for Syncer {
     fn drop(&mut self) {
-        self.shared.queue.lock().closing = true;
-        self.shared.filled.notify_one();
-        let _ended = self.thread.take().map(JoinHandle::join);
+        self.close();
     }
 }
 
@@ -224,7 +229,7 @@ fn run(shared: &Shared, directory: &dyn Directory, interval: Duration) -> io::Re
         match chore {
             Chore::Write => batch.write(directory, &mut log)?,
             Chore::Grow => log.grow()?,
-            Chore::Vouch => log.append(&[])?,
+            Chore::Vouch => log.vouch()?,
         }
         let mut queue = shared.queue.lock();
         queue.log = Some(log);

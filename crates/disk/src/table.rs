@@ -1,4 +1,4 @@
-//! Live tables: immutable, sorted, with arrival numbers on disk and a filter in memory.
+//! Live tables: immutable, sorted, with batch numbers on disk and a filter in memory.
 //!
 //! A table file holds one epoch, as one section for each shard, so a flush costs the same few syncs
 //! however many shards a node has. A section is pages of records, then pages of its index.
@@ -14,7 +14,7 @@ use crate::error::{Damage, Flaw, Halt};
 use crate::files::File;
 use crate::filter::Filter;
 use crate::key::top_bits;
-use crate::limits::PAGES_PER_CHUNK;
+use crate::limits::{OPEN_LEVEL, PAGES_PER_CHUNK};
 use crate::memtable::Entry;
 use crate::merge::{Stream, Union, flatten};
 use crate::pages::{self, BODY_BYTES, Label, PageWriter, Pages};
@@ -54,7 +54,7 @@ fn decode(bytes: &[u8; ENTRY_BYTES], epoch: Epoch) -> Option<(Key, Entry)> {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Section {
     pub label: Label,
-    /// How many merges its records have been through.
+    /// How many merges its records have been through, or [`OPEN_LEVEL`].
     pub level: u8,
     pub count: u64,
     /// Covers the arrival numbers of all its records.
@@ -109,6 +109,11 @@ impl Section {
         writer.push(label, &body)?;
         let index = Some(Arc::new(Index { file: writer.file.clone(), filter, fences }));
         Ok(Self { label, level, count, arrivals: oldest..newest + 1, first_page, index })
+    }
+
+    /// Whether it holds the open batch, and so is replaced by the next flush.
+    pub fn is_open(&self) -> bool {
+        self.level == OPEN_LEVEL
     }
 
     fn record_pages(&self) -> u64 {

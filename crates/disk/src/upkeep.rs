@@ -13,13 +13,17 @@ use quietmeter_protocol::Epoch;
 use quietmeter_register::Damaged;
 use quietmeter_shardmap::ShardId;
 
+use crate::batch::Sizes;
 use crate::error::{Damage, Flaw, Halt};
-use crate::files::{File, FileKind, FileName};
+use crate::files::{File, FileKind, FileName, Space};
 use crate::jobs::{self, Site};
 use crate::journal::Journal;
-use crate::limits::FIRST_SCRUB_DELAY;
+use crate::limits::{
+    FIRST_SCRUB_DELAY, FULL_BACKOFF, MEASURE_BYTES, MEASURE_INTERVAL, TABLE_BYTES_PER_RECORD,
+};
 use crate::pace::{Closing, Pace};
 use crate::pages::Label;
+use crate::room::{Budget, Room, is_lack_of_room};
 use crate::sealed::Sealed;
 use crate::state::{Change, State};
 use crate::table::Section;
@@ -37,7 +41,7 @@ enum Done {
 }
 
 pub(crate) struct Upkeep {
-    config: Config,
+    pub config: Config,
     pub site: Arc<Site>,
     closing: Arc<Closing>,
     results: mpsc::Receiver<Done>,
@@ -46,8 +50,15 @@ pub(crate) struct Upkeep {
     compactor: Worker<Done>,
     scrubber: Worker<Done>,
 
+    sizes: Sizes,
+    budget: Budget,
+    /// When `budget` was measured, and how long the log then was.
+    measured: (Instant, u64),
+    /// A merge or a seal waits for room, and none starts before this.
+    put_off: Option<Instant>,
     flushing: bool,
-    compacting: bool,
+    /// When the merge or seal that is running began.
+    compacting: Option<Instant>,
     syncing_import: bool,
     removals: usize,
     sealed_last: bool,
@@ -64,7 +75,7 @@ pub(crate) struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn start(config: Config, site: Site, wake: &Wake) -> io::Result<Self> {
+    pub fn start(config: Config, site: Site, journal: &Journal, wake: &Wake) -> io::Result<Self> {
         let (site, closing) = (Arc::new(site), Arc::<Closing>::default());
         let (sender, results) = mpsc::channel();
         let worker = |name, rate| {
@@ -81,12 +92,16 @@ impl Upkeep {
             compactor: worker("disk-compact", config.background_bytes_per_second)?,
             scrubber: worker("disk-scrub", config.scrub_bytes_per_second)?,
             next_scrub: Instant::now() + config.scrub_interval.min(FIRST_SCRUB_DELAY),
+            sizes: Sizes::from(config.batch_records),
+            budget: budget(&site, journal)?,
+            measured: (Instant::now(), 0),
+            put_off: None,
             config,
             site,
             closing,
             results,
             flushing: false,
-            compacting: false,
+            compacting: None,
             syncing_import: false,
             removals: 0,
             sealed_last: false,
@@ -108,7 +123,7 @@ impl Upkeep {
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.flushing && !self.compacting && self.removals == 0
+        !self.flushing && self.compacting.is_none() && self.removals == 0
     }
 
     pub fn flush_is_late(&self, journal: &Journal) -> bool {
@@ -119,18 +134,58 @@ impl Upkeep {
         self.seal_asked = self.seal_asked.max(epoch);
     }
 
-    /// Sealing starts from a new log too, because the old one shows the order of arrival (P1).
+    pub fn room(&self) -> Room {
+        self.budget.room(self.put_off.is_some())
+    }
+
+    pub fn space(&self) -> Space {
+        self.budget.space
+    }
+
+    pub fn measure(&mut self, journal: &Journal) -> io::Result<()> {
+        let before = self.room();
+        self.budget = budget(&self.site, journal)?;
+        self.measured = (Instant::now(), journal.log_bytes());
+        if self.put_off.is_some() {
+            self.compact_next(journal.state());
+        }
+        if self.room() != before {
+            tracing::warn!(free = self.space().free, room = ?self.room(), "the disk's room changed");
+        }
+        Ok(())
+    }
+
+    /// When a poll has work to do, even if no thread has asked for one.
+    pub fn next_poll(&self, journal: &Journal) -> Option<Instant> {
+        let measure = (self.room() > Room::Ample).then_some(self.measured.0 + MEASURE_INTERVAL);
+        measure.into_iter().chain(self.log_expiry(journal)).min()
+    }
+
+    fn log_expiry(&self, journal: &Journal) -> Option<Instant> {
+        journal.changed_at().filter(|_| !self.flushing).map(|at| at + self.config.log_age)
+    }
+
+    /// A log ends when it is old (O1) or long, or a batch is full (O2), or a round of sealing begins.
     pub fn rotate_if_due(&mut self, journal: &mut Journal) {
-        let due =
-            journal.log_bytes() >= self.config.log_bytes || self.seal_asked > self.seal_started;
-        if due && !self.flushing {
+        if self.flushing {
+            return;
+        }
+        let begins_sealing = self.seal_asked > self.seal_started;
+        let due = begins_sealing
+            || journal.log_bytes() >= self.config.log_bytes
+            || self.log_expiry(journal).is_some_and(|expiry| Instant::now() >= expiry)
+            || journal.unbatched().iter().any(|(&epoch, &count)| self.sizes.is_full(epoch, count));
+        if due {
             (self.flushing, self.seal_started) = (true, self.seal_asked);
             let log = journal.rotate(self.site.new_name(FileKind::Log));
-            let (frozen, seal_below) = (journal.state().frozen(), self.seal_started);
+            let seal_below = self.seal_started;
+            // Settlements that come too late for one round share a batch until the next.
+            let closing = if begins_sealing { seal_below } else { 0 };
+            let batches = self.sizes.take_due(journal.state(), closing);
             self.flusher.run(move |site, pace| Done::Flush {
                 log,
                 seal_below,
-                result: jobs::flush(site, pace, frozen),
+                result: jobs::flush(site, pace, &batches),
             });
         }
     }
@@ -143,8 +198,12 @@ impl Upkeep {
     }
 
     pub fn poll(&mut self, journal: &mut Journal, durable: Seq) {
+        let mut is_stale = self.measured.0.elapsed() >= MEASURE_INTERVAL
+            || journal.log_bytes().abs_diff(self.measured.1) >= MEASURE_BYTES;
+        let mut changed_files = false;
         while let Ok(done) = self.results.try_recv() {
-            let changes_files =
+            is_stale = true;
+            changed_files |=
                 matches!(done, Done::Flush { .. } | Done::Merge { .. } | Done::Seal { .. });
             match self.take_in(journal, done) {
                 Ok(()) => {}
@@ -153,10 +212,13 @@ impl Upkeep {
                     return journal.syncer.fail(Fatal::new("writing in the background", error));
                 }
             }
-            if changes_files {
-                journal.commit();
-                self.compact_next(journal.state());
-            }
+        }
+        if is_stale && let Err(error) = self.measure(journal) {
+            return journal.syncer.fail(Fatal::new("measuring free space", error));
+        }
+        if changed_files {
+            journal.commit();
+            self.compact_next(journal.state());
         }
         self.rotate_if_due(journal);
         while let Some(garbage) = journal.take_garbage(durable) {
@@ -175,20 +237,29 @@ impl Upkeep {
                 sections.retain(|Section { label, .. }| {
                     state
                         .shelf(label.shard, label.epoch)
-                        .is_some_and(|shelf| shelf.frozen.is_some())
+                        .is_some_and(|shelf| shelf.frozen.is_some() || !shelf.open.is_empty())
                 });
                 journal.record(Change::Flushed(sections));
                 files.into_iter().chain([log]).for_each(|file| journal.release(file));
                 if seal_below > self.seal_queued {
                     let due = journal.state().shelves().filter(|&(_, epoch, shelf)| {
-                        epoch < seal_below && !shelf.sections.is_empty()
+                        epoch < seal_below && shelf.closed_sections().next().is_some()
                     });
                     self.to_seal = due.map(|(shard, epoch, _)| (shard, epoch)).collect();
                     self.seal_queued = seal_below;
                 }
             }
+            Done::Merge { file, result: Err(Halt::Io(error)), .. } if is_lack_of_room(&error) => {
+                self.back_off(journal, file);
+            }
+            Done::Seal { inputs, file, result: Err(Halt::Io(error)) }
+                if is_lack_of_room(&error) =>
+            {
+                self.to_seal.push((inputs[0].label.shard, inputs[0].label.epoch));
+                self.back_off(journal, file);
+            }
             Done::Merge { inputs, file, result } => {
-                self.compacting = false;
+                self.compacting = None;
                 let gone = inputs.iter().filter(|input| !journal.state().holds(input.label));
                 let gone: BTreeSet<_> = gone.map(|input| input.label.shard).collect();
                 let recorded = result.map(|mut outputs| {
@@ -199,7 +270,7 @@ impl Upkeep {
                 recorded?;
             }
             Done::Seal { inputs, file, result } => {
-                self.compacting = false;
+                self.compacting = None;
                 match result {
                     Ok(output) if inputs.iter().all(|input| journal.state().holds(input.label)) => {
                         journal.record(Change::Sealed { inputs: plan::files_of(&inputs), output });
@@ -236,15 +307,33 @@ impl Upkeep {
         Ok(())
     }
 
+    /// Its inputs are untouched, so a job that ran out of room has cost only time.
+    fn back_off(&mut self, journal: &mut Journal, unfinished: FileName) {
+        let ran = self.compacting.take().expect("the job was running").elapsed();
+        tracing::warn!("a merge or a seal ran out of room, and is put off");
+        self.put_off = Some(Instant::now() + MEASURE_INTERVAL.max(FULL_BACKOFF * ran));
+        journal.release(unfinished);
+    }
+
     /// Merging and sealing take turns, so that neither starves the other.
     pub fn compact_next(&mut self, state: &State) {
-        if self.compacting {
+        if self.compacting.is_some() || self.put_off.is_some_and(|until| Instant::now() < until) {
             return;
         }
+        self.put_off = None;
         self.damaged.retain(|&label| state.holds(label));
         let mut turns = [Self::start_seal, Self::start_merge];
         turns.rotate_left(self.sealed_last.into());
-        self.compacting = turns.into_iter().any(|start| start(self, state));
+        self.compacting = turns.into_iter().any(|start| start(self, state)).then(Instant::now);
+    }
+
+    /// Whether a job may write so many records again. If not, it is put off.
+    fn has_room_for(&mut self, records: u64) -> bool {
+        let fits = self.budget.fits_job(records * TABLE_BYTES_PER_RECORD);
+        if !fits {
+            self.put_off = Some(Instant::now());
+        }
+        fits
     }
 
     fn start_merge(&mut self, state: &State) -> bool {
@@ -254,12 +343,12 @@ impl Upkeep {
             !damaged.contains(&label.file)
                 && (self.to_seal.is_empty() || label.epoch >= self.seal_queued)
         }));
-        if inputs.is_empty() {
+        if inputs.is_empty() || !self.has_room_for(inputs.iter().map(|it| it.count).sum()) {
             return false;
         }
-        let file = self.site.new_name(FileKind::Table);
+        let (file, kept_free) = (self.site.new_name(FileKind::Table), self.budget.kept_from_jobs());
         self.compactor.run(move |site, pace| Done::Merge {
-            result: jobs::merge(site, pace, file, &inputs),
+            result: jobs::merge(site, pace, file, &inputs, kept_free),
             inputs,
             file,
         });
@@ -270,16 +359,20 @@ impl Upkeep {
     fn start_seal(&mut self, state: &State) -> bool {
         while let Some((shard, epoch)) = self.to_seal.pop() {
             let Some(shelf) = state.shelf(shard, epoch) else { continue };
-            if shelf.sections.is_empty()
-                || shelf.extents().any(|(label, _)| self.damaged.contains(&label))
+            let inputs: Vec<_> = shelf.closed_sections().cloned().collect();
+            if inputs.is_empty() || shelf.extents().any(|(label, _)| self.damaged.contains(&label))
             {
                 continue;
             }
-            let (inputs, earlier) = (shelf.sections.clone(), shelf.sealed);
+            if !self.has_room_for(shelf.closed.count) {
+                self.to_seal.push((shard, epoch));
+                return false;
+            }
+            let (earlier, kept_free) = (shelf.sealed, self.budget.kept_from_jobs());
             let file = self.site.new_name(FileKind::Sealed);
             let label = Label { shard, epoch, file };
             self.compactor.run(move |site, pace| Done::Seal {
-                result: jobs::seal(site, pace, label, &inputs, earlier),
+                result: jobs::seal(site, pace, label, &inputs, earlier, kept_free),
                 inputs,
                 file,
             });
@@ -323,10 +416,22 @@ impl Upkeep {
         }
         damage.into()
     }
+
+    /// Cuts every job short, and waits for its thread. Their results are dropped.
+    pub fn close(&mut self) {
+        self.closing.close();
+        [&mut self.flusher, &mut self.compactor, &mut self.scrubber]
+            .into_iter()
+            .for_each(Worker::finish);
+    }
+}
+
+fn budget(site: &Site, journal: &Journal) -> io::Result<Budget> {
+    Ok(Budget::new(site.directory.space()?, journal.unbatched().values().sum()))
 }
 
 impl Drop for Upkeep {
     fn drop(&mut self) {
-        self.closing.close();
+        self.close();
     }
 }

@@ -41,9 +41,16 @@ impl<T: Send + 'static> Worker<T> {
     }
 }
 
-impl<T> Drop for Worker<T> {
-    fn drop(&mut self) {
+impl<T> Worker<T> {
+    /// Waits for the jobs that it has been given.
+    pub fn finish(&mut self) {
         self.jobs = None;
         let _ended = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl<T> Drop for Worker<T> {
+    fn drop(&mut self) {
+        self.finish();
     }
 }

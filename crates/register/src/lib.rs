@@ -19,13 +19,13 @@ mod totals;
 pub use coordinator::{Coordinator, Effect, Job, Outcome, Permit, Unavailable};
 pub use key::{Key, Locator, Slot};
 pub use message::{
-    Answer, Fetch, Fetched, PROTOCOL_VERSION, PeerMessage, Question, Reply, Request, ShardAudit,
-    Summary, Tag, Trust,
+    Answer, BATCHES_SINCE, Fetch, Fetched, OLDEST_PROTOCOL_VERSION, Order, PROTOCOL_VERSION,
+    PeerMessage, Question, Reply, Request, ShardAudit, Summary, Tag, Trust,
 };
 pub use node::{Barrier, Caller, Node, Output, room_for};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Record, Settlement, Terms};
-pub use storage::{Damaged, Filed, Notes, Page, Progress, Pruned, Saved, Storage, Topic};
+pub use storage::{Batches, Damaged, Filed, Notes, Page, Progress, Pruned, Saved, Storage, Topic};
 pub use totals::Totals;
 
 /// Milliseconds on a clock that never runs backwards. Safety depends on nothing else about it.

@@ -54,6 +54,7 @@ pub const PAGE_RECORDS: usize = 2_048;
 pub const PAGE_SETTLEMENTS: usize = 4_096;
 pub const PAGE_BYTES: usize = 768 << 10;
 pub const MAX_SHARED_CURSORS: usize = 256;
+pub const MAX_SHARED_BATCHES: usize = 256;
 /// A summary lists every epoch that has settlements, so this bounds the credit lifetime.
 pub const MAX_LIFETIME: u32 = 5_000;
 /// Pruned epochs that keep totals of their own. Older ones are added to the oldest of these.

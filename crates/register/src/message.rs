@@ -8,11 +8,16 @@ use quietmeter_shardmap::{NodeId, Shard, ShardId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Accepted, Attempt, Ballot, Filed, Key, Page, Pruned, Record, Settlement, Slot, Terms, Totals,
+    Accepted, Attempt, Ballot, Batches, Filed, Key, Page, Pruned, Record, Settlement, Slot, Terms,
+    Totals,
 };
 
 /// Raised whenever a message changes its meaning or encoding.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
+/// That of the last release, so that a cluster can be upgraded node by node.
+pub const OLDEST_PROTOCOL_VERSION: u16 = 1;
+/// A peer that speaks only an earlier version needs every settlement to keep its arrival number.
+pub const BATCHES_SINCE: u16 = 2;
 
 /// Drawn at random for one question, so that no answer meant for another can be counted for it.
 pub type Tag = u64;
@@ -131,6 +136,21 @@ pub enum PeerMessage {
     },
 }
 
+impl PeerMessage {
+    /// This message as a peer that speaks `version` understands it.
+    pub fn for_version(self, version: u16) -> Self {
+        match self {
+            Self::Fetched { tag, shard, fetched: Fetched::Summary(mut summary, order) }
+                if version < BATCHES_SINCE =>
+            {
+                summary.cursors = order.cursors;
+                Self::Fetched { tag, shard, fetched: Fetched::UnbatchedSummary(summary) }
+            }
+            message => message,
+        }
+    }
+}
+
 /// One step of reading a peer's copy of a shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fetch {
@@ -165,10 +185,37 @@ pub enum Fetched {
         records: Vec<(Key, Record)>,
         more: bool,
     },
-    Summary(Box<Summary>),
+    /// Version 1's summary, from a source in which every settlement keeps its number for good.
+    UnbatchedSummary(Box<Summary>),
     Settled(Page),
     /// Empty at the end of the file.
     Sealed(Vec<u8>),
+    Summary(Box<Summary>, Box<Order>),
+}
+
+/// What a source knows of the order of arrival, its own and its peers'.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    /// For the newest epochs that are not wholly sealed.
+    pub batches: BTreeMap<Epoch, Batches>,
+    /// Like [`Summary::cursors`], but exact, and so never stored (O3).
+    pub cursors: Vec<(NodeId, Epoch, Totals)>,
+}
+
+impl Order {
+    /// What a [`Fetched::UnbatchedSummary`] implies: each arrival ends a batch.
+    pub fn unbatched(summary: &Summary) -> Self {
+        let batches = summary.filed.iter().map(|&(epoch, Filed { all, sealed })| {
+            (epoch, Batches { closed: all, ordered_from: sealed.count })
+        });
+        Self { batches: batches.collect(), cursors: summary.cursors.clone() }
+    }
+
+    /// An epoch that is left out has one closed batch, its sealed file.
+    pub fn batches_of(&self, epoch: Epoch, Filed { sealed, .. }: Filed) -> Batches {
+        let only_sealed = Batches { closed: sealed, ordered_from: sealed.count };
+        self.batches.get(&epoch).copied().unwrap_or(only_sealed)
+    }
 }
 
 /// How far a source can be believed (S9).
@@ -189,7 +236,7 @@ pub struct Summary {
     pub filed: Vec<(Epoch, Filed)>,
     /// Only if the source has pruned further than the reader.
     pub pruned: Option<Pruned>,
-    /// The source's own cursors, which the reader inherits once it holds all that the source does.
+    /// The source's stored cursors, which the reader inherits once it holds all that the source does.
     pub cursors: Vec<(NodeId, Epoch, Totals)>,
     /// How far the source's undecided records would let the horizon rise.
     pub closable: Epoch,

@@ -5,7 +5,9 @@ use std::ops::RangeInclusive;
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::majority;
 
-use crate::{Accepted, Answer, Filed, Question, Record, Settlement, Tag, Terms, Totals, Trust};
+use crate::{
+    Accepted, Answer, Batches, Filed, Question, Record, Settlement, Tag, Terms, Totals, Trust,
+};
 
 impl Question {
     /// Where a settlement of this slot could be filed. By C5, every use of a ticket has an epoch
@@ -76,29 +78,65 @@ pub fn sources_suffice(replicas: usize, sources: &[Trust]) -> bool {
         || (sources.len() == replicas - 1 && at_least(Trust::Whole) >= majority(replicas))
 }
 
-/// Where to start reading a peer's epoch: a set that this replica holds, and that may be the peer's
-/// first so many arrivals. If it is `theirs.all`, there is nothing to read.
-///
-/// A wrong guess is harmless. The reader adds what it reads to the guess, and believes that it has
-/// everything only if that makes `theirs.all`.
-pub fn resume_from(mine: Filed, theirs: Filed, cursor: Option<Totals>) -> Totals {
-    let held = |totals: Totals| totals == mine.all || totals == mine.sealed;
-    let in_order = theirs.sealed.count..theirs.all.count;
-    match cursor {
-        _ if held(theirs.all) => theirs.all,
-        Some(cursor) if cursor == theirs.all => cursor,
-        Some(cursor) if cursor.count > 0 && in_order.contains(&cursor.count) => cursor,
-        _ if held(theirs.sealed) => theirs.sealed,
-        _ => Totals::default(),
-    }
+/// How far a reader has come in one epoch of one peer. Each cursor is a set that the reader holds,
+/// and that may be the peer's first so many arrivals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Cursors {
+    /// The end of one of the peer's batches (O4).
+    pub stored: Option<Totals>,
+    /// It may lie inside a batch, so it is never written down (O3).
+    pub exact: Option<Totals>,
 }
 
-/// The new cursor, if the guess and all that was read add up to everything that the peer held.
-///
-/// Otherwise the peer's arrivals are not the ones that the cursor followed: it was rolled back, wiped,
-/// sealed or pruned.
-pub fn cursor_after(read: Totals, theirs: Filed) -> Option<Totals> {
-    (read == theirs.all).then_some(theirs.all)
+/// A read of the peer's arrivals from `from.count` up to `to.count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Span {
+    pub from: Totals,
+    pub to: Totals,
+}
+
+impl Cursors {
+    /// Those of a reader that holds `held`, which takes in all the peer's closed batches.
+    pub fn at(held: Totals, batches: Batches) -> Self {
+        Self { stored: Some(batches.closed), exact: Some(held) }
+    }
+
+    /// What to read next, or `None` if the reader holds all that the peer does.
+    ///
+    /// A wrong guess is harmless. The reader adds what it reads to the guess, and believes that it
+    /// has everything only if that makes the peer's totals.
+    pub fn next_span(self, mine: Filed, theirs: Filed, batches: Batches) -> Option<Span> {
+        let held = |totals: Totals| totals == mine.all || totals == mine.sealed;
+        if held(theirs.all) || [self.stored, self.exact].contains(&Some(theirs.all)) {
+            return None;
+        }
+        let within = |first: u64| {
+            move |cursor: &Totals| (first.max(1)..theirs.all.count).contains(&cursor.count)
+        };
+        let stored = self.stored.filter(within(theirs.sealed.count));
+        let exact = self.exact.filter(within(batches.ordered_from));
+        if let Some(from) = exact.filter(|exact| stored.is_none_or(|it| it.count <= exact.count)) {
+            return Some(Span { from, to: theirs.all });
+        }
+        let from = stored.or(held(theirs.sealed).then_some(theirs.sealed)).unwrap_or_default();
+        // This read may be long, and only the end of a batch is sure to keep its number (O4).
+        let to = if from.count < batches.closed.count { batches.closed } else { theirs.all };
+        Some(Span { from, to })
+    }
+
+    /// The cursors after reading `span`, where `read` is the guess plus all that came.
+    ///
+    /// `Err` if that does not add up, and so the peer's arrivals are not the ones that the guess
+    /// followed. An exact cursor is lost whenever the peer restarts. A stored one is lost only if the
+    /// peer was rolled back, wiped, sealed or pruned, and the epoch is then read from its start.
+    pub fn after(self, span: Span, read: Totals, batches: Batches) -> Result<Self, Self> {
+        if read == span.to {
+            return Ok(Self::at(span.to, batches));
+        }
+        let spares_stored = self.exact == Some(span.from) || span.from == batches.closed;
+        let stored = if spares_stored { self.stored } else { Some(Totals::default()) };
+        Err(Self { stored, exact: None })
+    }
 }
 
 /// S10: the highest horizon, up to `announced`, that a replica with these undecided records may

@@ -25,6 +25,7 @@ pub struct Progress {
     /// its seat. Only such a disk is a source (S9).
     pub whole_since: Option<ViewNumber>,
     /// For a peer and an epoch, the totals of the peer's first arrivals, all of which this disk holds.
+    /// Each is the end of one of the peer's batches (O4).
     pub cursors: BTreeMap<(NodeId, Epoch), Totals>,
     /// The totals of epochs that were deleted as damaged. The disk is no source until it has exactly
     /// these settlements again, or finishes a rejoin.
@@ -80,6 +81,15 @@ pub struct Filed {
     pub sealed: Totals,
 }
 
+/// What a replica still knows of the order in which one epoch's settlements arrived.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Batches {
+    /// The first arrivals, up to the end of the last closed batch. A read can always go on from here.
+    pub closed: Totals,
+    /// From this arrival on, each settlement still has a number of its own (O3).
+    pub ordered_from: u64,
+}
+
 /// Part of a [`Storage::read`]. An engine may stop early, even with nothing, to bound its work.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
@@ -96,8 +106,9 @@ pub struct Page {
 /// such a prefix, it must forget every shard's [`Progress`], and all [`Notes`].
 ///
 /// **Settlements** never change. Those of one shard and epoch are numbered from 0 in order of arrival,
-/// and keep their numbers across restarts. An engine may *seal* the first so many whenever it likes,
-/// which erases their order.
+/// and gathered in *batches*. A closed batch keeps its members across restarts, while a restart may
+/// number the open one afresh. An engine may forget the order within closed batches, oldest first. It
+/// may also *seal* the first so many batches whenever it likes, which makes them one.
 pub trait Storage {
     /// Every shard that has anything stored. Called once, first.
     fn load(&mut self) -> BTreeMap<ShardId, Saved>;
@@ -145,9 +156,12 @@ pub trait Storage {
     /// Each epoch that holds a settlement, ascending, without reading the disk.
     fn filed(&self, shard: ShardId) -> Vec<(Epoch, Filed)>;
 
+    /// As it stands now, without reading the disk.
+    fn batches(&self, shard: ShardId, epoch: Epoch) -> Batches;
+
     /// Up to `limit` of the lowest keys above `after`, among the settlements whose numbers are in
-    /// `arrivals`. Every sealed settlement counts as number 0. Peers ask every few seconds for the
-    /// newest arrivals.
+    /// `arrivals`. One whose order is forgotten counts as the first of its batch, and a sealed one as
+    /// number 0. Peers ask every few seconds for the newest arrivals.
     fn read(
         &mut self,
         shard: ShardId,

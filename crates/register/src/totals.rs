@@ -24,6 +24,15 @@ impl Totals {
         self.fingerprint = self.fingerprint.wrapping_add(key.number());
     }
 
+    /// What is left after taking out a part of this set.
+    pub fn without(self, part: Self) -> Self {
+        Self {
+            count: self.count.saturating_sub(part.count),
+            charged: self.charged.saturating_sub(part.charged),
+            fingerprint: self.fingerprint.wrapping_sub(part.fingerprint),
+        }
+    }
+
     /// Adds a set that has no key in common with this one.
     pub fn join(&mut self, other: Self) {
         self.count += other.count;

@@ -9,13 +9,16 @@ use std::ops::{Range, RangeInclusive};
 
 use quietmeter_protocol::Epoch;
 use quietmeter_register::{
-    Damaged, Filed, Key, Notes, Page, Progress, Pruned, Record, Saved, Settlement, Slot, Storage,
-    Topic, Totals,
+    Batches, Damaged, Filed, Key, Notes, Page, Progress, Pruned, Record, Saved, Settlement, Slot,
+    Storage, Topic, Totals,
 };
 use quietmeter_shardmap::ShardId;
 use rustc_hash::FxBuildHasher;
 
 use crate::dice::Dice;
+
+/// A start finds fewer than this many of an epoch's settlements in the log, with their order.
+const LOGGED: usize = 3;
 
 type Entry = (Key, Settlement);
 type Settlements = Vec<Entry>;
@@ -25,7 +28,31 @@ type Settlements = Vec<Entry>;
 struct Shelf {
     arrivals: Settlements,
     sealed: usize,
+    /// Where each closed batch after the sealed file ends.
+    ends: Vec<usize>,
+    /// Earlier arrivals have lost their own numbers.
+    ordered_from: usize,
     rotten: bool,
+}
+
+impl Shelf {
+    /// Where the batch that has this arrival begins.
+    fn batch_of(&self, at: usize) -> usize {
+        let ends = std::iter::once(&self.sealed).chain(&self.ends);
+        ends.copied().filter(|end| *end <= at).max().unwrap_or(0)
+    }
+
+    fn closed(&self) -> usize {
+        self.batch_of(self.arrivals.len())
+    }
+
+    /// As after a start: closed batches have no order, and the open one has that of its keys, but
+    /// for the `logged` newest.
+    fn forget_order(&mut self, logged: usize) {
+        self.ordered_from = self.closed();
+        let end = self.arrivals.len().saturating_sub(logged).max(self.ordered_from);
+        self.arrivals[self.ordered_from..end].sort_by_key(|(key, _)| *key);
+    }
 }
 
 #[derive(Clone, Default)]
@@ -44,6 +71,8 @@ enum Write {
     Discard(ShardId, Epoch),
     Drop(ShardId),
     Note(Topic, Option<Vec<u8>>),
+    CloseBatch(ShardId, Epoch),
+    ForgetOrder { logged: usize },
     Seal(ShardId, Epoch),
     Import(ShardId, Epoch, Settlements),
 }
@@ -56,6 +85,8 @@ pub struct SimDisk {
     synced: usize,
     imports: BTreeMap<ShardId, Vec<u8>>,
     dice: Dice,
+    /// A batch closes at a size from this to twice this.
+    pub batch: usize,
     /// Every settlement filed since the checker last looked.
     pub filed: Vec<(Slot, Settlement)>,
 }
@@ -96,15 +127,26 @@ impl Image {
             }
             Write::Note(topic, Some(note)) => drop(self.notes.insert(topic, note)),
             Write::Note(topic, None) => drop(self.notes.remove(&topic)),
+            Write::CloseBatch(shard, epoch) => {
+                if let Some(shelf) = self.shelves.get_mut(&(shard, epoch)) {
+                    shelf.ordered_from = shelf.closed();
+                    shelf.ends.push(shelf.arrivals.len());
+                }
+            }
+            Write::ForgetOrder { logged } => {
+                self.shelves.values_mut().for_each(|shelf| shelf.forget_order(logged));
+            }
             Write::Seal(shard, epoch) => {
                 if let Some(shelf) = self.shelves.get_mut(&(shard, epoch)) {
                     shelf.arrivals.sort_by_key(|(key, _)| *key);
                     shelf.sealed = shelf.arrivals.len();
+                    (shelf.ends, shelf.ordered_from) = (Vec::new(), shelf.sealed);
                 }
             }
             Write::Import(shard, epoch, arrivals) => {
                 self.saved(shard);
-                let shelf = Shelf { sealed: arrivals.len(), arrivals, rotten: false };
+                let sealed = arrivals.len();
+                let shelf = Shelf { arrivals, sealed, ordered_from: sealed, ..Shelf::default() };
                 self.shelves.insert((shard, epoch), shelf);
             }
         }
@@ -124,6 +166,7 @@ impl SimDisk {
             synced: 0,
             imports: BTreeMap::new(),
             dice,
+            batch: 2,
             filed: Vec::new(),
         }
     }
@@ -233,6 +276,8 @@ impl SimDisk {
 
 impl Storage for SimDisk {
     fn load(&mut self) -> BTreeMap<ShardId, Saved> {
+        let logged = self.dice.below(LOGGED);
+        self.write(Write::ForgetOrder { logged });
         self.current.shards.clone()
     }
 
@@ -259,6 +304,10 @@ impl Storage for SimDisk {
         assert!(settlement.epoch >= pruned, "a settlement was filed under a pruned epoch");
         self.filed.push((slot, *settlement));
         self.write(Write::Settle(slot, *settlement));
+        let shelf = &self.current.shelves[&(slot.shard, settlement.epoch)];
+        if shelf.arrivals.len() - shelf.closed() >= self.batch + self.dice.below(self.batch + 1) {
+            self.write(Write::CloseBatch(slot.shard, settlement.epoch));
+        }
     }
 
     fn put_progress(&mut self, shard: ShardId, progress: &Progress) {
@@ -296,6 +345,14 @@ impl Storage for SimDisk {
         self.shelves(shard).map(|(epoch, shelf)| (epoch, filed(shelf))).collect()
     }
 
+    fn batches(&self, shard: ShardId, epoch: Epoch) -> Batches {
+        let batches = |shelf: &Shelf| Batches {
+            closed: totals(&shelf.arrivals[..shelf.closed()]),
+            ordered_from: shelf.ordered_from as u64,
+        };
+        self.current.shelves.get(&(shard, epoch)).map(batches).unwrap_or_default()
+    }
+
     fn read(
         &mut self,
         shard: ShardId,
@@ -304,8 +361,11 @@ impl Storage for SimDisk {
         after: Option<Key>,
         limit: usize,
     ) -> Result<Page, Damaged> {
-        let (all, sealed) = self.shelf(shard, epoch)?;
-        let number = |at: usize| if at < sealed { 0 } else { at as u64 };
+        let (all, _) = self.shelf(shard, epoch)?;
+        let number = |at: usize| {
+            let shelf = &self.current.shelves[&(shard, epoch)];
+            (if at < shelf.ordered_from { shelf.batch_of(at) } else { at }) as u64
+        };
         let wanted = all.iter().enumerate().filter(|(at, _)| arrivals.contains(&number(*at)));
         let mut settlements: Settlements =
             wanted.map(|(_, entry)| *entry).filter(|(key, _)| Some(*key) > after).collect();

@@ -26,7 +26,7 @@ pub enum MeshEvent<M> {
 
 /// From a node's dialling task to the mesh.
 enum News<M> {
-    Up { sender: Sender, handshake: Duration },
+    Up { sender: Sender, handshake: Duration, version: u16 },
     Frame(Frame<M>),
     Down,
 }
@@ -37,6 +37,8 @@ struct Peer {
     open: Option<Open>,
     /// What the owner was last told, if anything.
     told: Option<Option<Tick>>,
+    /// Of the protocol, on the last link, if there has been one.
+    version: Option<u16>,
     hurry: Arc<Notify>,
     _dialling: AbortOnDropHandle<()>,
 }
@@ -100,6 +102,7 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
                     endpoint,
                     open: None,
                     told: None,
+                    version: None,
                     hurry,
                     _dialling,
                 });
@@ -115,6 +118,16 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
     /// Whether every node has been reached or has failed at least once.
     pub fn has_tried_all(&self) -> bool {
         self.peers.iter().flatten().all(|peer| peer.told.is_some())
+    }
+
+    /// The version of the protocol that `node` spoke when it was last reached.
+    pub fn version(&self, node: NodeId) -> Option<u16> {
+        self.peers.get(node.0 as usize)?.as_ref()?.version
+    }
+
+    /// The same for every node.
+    pub fn versions(&self) -> impl Iterator<Item = Option<u16>> + Clone {
+        self.peers.iter().flatten().map(|peer| peer.version)
     }
 
     pub fn links_down(&self) -> usize {
@@ -199,7 +212,8 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
             }
             News::Frame(Frame::Pong) => peer.open.as_mut()?.health.on_pong(now),
             News::Frame(Frame::Ping) => {}
-            News::Up { sender, handshake } => {
+            News::Up { sender, handshake, version } => {
+                peer.version = Some(version);
                 let health = Health::new(now, handshake);
                 peer.open = Some(Open { sender, health, flush_by: None });
                 self.next_check = self.next_check.min(now + BUSY_CHECK);
@@ -271,7 +285,8 @@ async fn keep_open<M: DeserializeOwned>(
         let dialled = Instant::now();
         let error = match connect(&credentials, &endpoint, PROTOCOL).await {
             Ok(mut link) => {
-                tell(News::Up { sender: link.sender, handshake: dialled.elapsed() }).await;
+                let (sender, version) = (link.sender, link.version);
+                tell(News::Up { sender, handshake: dialled.elapsed(), version }).await;
                 let error = loop {
                     match link.receiver.receive().await {
                         Ok(frame) => tell(News::Frame(frame)).await,

@@ -5,14 +5,14 @@
 
 use std::time::Duration;
 
-use quietmeter_register::PROTOCOL_VERSION;
+use quietmeter_register::{OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
 
 pub const PROTOCOL: Protocol = Protocol {
     name: "quietmeter-store",
     version: PROTOCOL_VERSION,
-    oldest_version: PROTOCOL_VERSION,
+    oldest_version: OLDEST_PROTOCOL_VERSION,
     max_message: 2 << 20,
     max_queued: 8 << 20,
     // Callers ping more often than this, so it only rids a node of dead callers.

@@ -23,7 +23,7 @@ pub enum Heard {
 }
 
 enum News {
-    Opened(Caller, Option<NodeId>, Sender),
+    Opened(Caller, Option<NodeId>, Sender, u16),
     Heard(Heard),
     Closed(Caller, Option<NodeId>),
 }
@@ -33,8 +33,8 @@ pub struct Callers {
     inbox: Inbox<News>,
     full_since: Option<Instant>,
     senders: HashMap<Caller, Sender>,
-    /// Each store node's newest link.
-    peers: HashMap<NodeId, Caller>,
+    /// Each store node's newest link, and the version of the protocol on it.
+    peers: HashMap<NodeId, (Caller, u16)>,
     _accepting: AbortOnDropHandle<()>,
 }
 
@@ -75,16 +75,18 @@ impl Callers {
         loop {
             match self.inbox.take()? {
                 News::Heard(heard) => return Some(heard),
-                News::Opened(caller, node, sender) => {
+                News::Opened(caller, node, sender, version) => {
                     self.senders.insert(caller, sender);
                     if let Some(node) = node {
-                        self.peers.insert(node, caller);
+                        self.peers.insert(node, (caller, version));
                         return Some(Heard::PeerConnected(node));
                     }
                 }
                 News::Closed(caller, node) => {
                     self.senders.remove(&caller);
-                    if let Some(node) = node.filter(|node| self.peers.get(node) == Some(&caller)) {
+                    let is_newest =
+                        |node: &_| self.peers.get(node).is_some_and(|it| it.0 == caller);
+                    if let Some(node) = node.filter(is_newest) {
                         self.peers.remove(&node);
                     }
                 }
@@ -97,9 +99,10 @@ impl Callers {
         self.senders.get(&caller).map(|sender| sender.send(&Frame::Message(reply)));
     }
 
-    pub fn send_to_peer(&self, node: NodeId, message: &PeerMessage) {
-        let sender = self.peers.get(&node).and_then(|caller| self.senders.get(caller));
-        sender.map(|sender| sender.send(&Frame::Message(message)));
+    pub fn send_to_peer(&self, node: NodeId, message: PeerMessage) {
+        let Some(&(caller, version)) = self.peers.get(&node) else { return };
+        let message = Frame::Message(message.for_version(version));
+        self.senders.get(&caller).map(|sender| sender.send(&message));
     }
 }
 
@@ -107,7 +110,7 @@ impl Callers {
 async fn attend(mut link: Link, caller: Caller, node: Option<NodeId>, inbox: Post<News>) {
     let role = link.peer.role;
     let node = node.filter(|_| role == Role::Store);
-    inbox.send(News::Opened(caller, node, link.sender.clone())).await;
+    inbox.send(News::Opened(caller, node, link.sender.clone(), link.version)).await;
     match (role, node) {
         (Role::Gateway | Role::Operator, _) => {
             let permit = |request: Request| {

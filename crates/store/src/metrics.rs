@@ -49,4 +49,8 @@ pub fn record_usage(usage: Usage) {
     bytes("sealed").set(usage.sealed_bytes as f64);
     gauge!("quietmeter_store_files_aside").set(usage.files_aside as f64);
     gauge!("quietmeter_store_index_bytes").set(usage.index_bytes as f64);
+    gauge!("quietmeter_store_disk_free_bytes").set(usage.space.free as f64);
+    gauge!("quietmeter_store_disk_size_bytes").set(usage.space.total as f64);
+    gauge!("quietmeter_store_disk_shortage").set(usage.room as u8);
+    gauge!("quietmeter_store_keeps_order").set(u8::from(usage.keeps_order));
 }

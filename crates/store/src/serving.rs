@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_disk::{Disk, Fatal};
-use quietmeter_register::{Node, Output, PeerMessage, Tick};
+use quietmeter_disk::{Disk, Fatal, Room};
+use quietmeter_register::{
+    BATCHES_SINCE, Fetched, Node, Output, PROTOCOL_VERSION, PeerMessage, Tick,
+};
 use quietmeter_shardmap::{NodeId, ShardMap};
 use quietmeter_store_client::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Credentials, Rest};
@@ -90,6 +92,26 @@ impl Serving {
         ready: &watch::Sender<bool>,
         shutdown: &CancellationToken,
     ) -> End {
+        let end = self.serve_until_end(disk_news, rest, restarts, ready, shutdown).await;
+        if !matches!(end, End::DiskFailed(_)) {
+            drop((self.callers, self.peers));
+            let disk = self.node.into_storage();
+            let stopped = tokio::task::spawn_blocking(|| disk.stop()).await;
+            if let Err(error) = stopped.expect("stopping a disk does not panic") {
+                tracing::error!("{error}: its log shows the order of the last calls until a start");
+            }
+        }
+        end
+    }
+
+    async fn serve_until_end(
+        &mut self,
+        disk_news: &Notify,
+        rest: &Rest,
+        restarts: &mut Restarts,
+        ready: &watch::Sender<bool>,
+        shutdown: &CancellationToken,
+    ) -> End {
         let mut alarm = std::pin::pin!(sleep_until(Instant::now()));
         let mut stopping = std::pin::pin!(shutdown.cancelled());
         let mut stop_by = None;
@@ -150,6 +172,19 @@ impl Serving {
         let seats = map.shards_of(self.id).flat_map(|(_, shard)| &shard.seats);
         let others = seats.map(|seat| seat.member.node).filter(|&node| node != self.id);
         self.peers.follow(map, &others.collect());
+        self.follow_versions();
+    }
+
+    /// The disk forgets the order of arrival only once no peer needs it. A peer that has not been
+    /// reached since this start changes nothing.
+    fn follow_versions(&mut self) {
+        let mut versions = self.peers.versions().peekable();
+        let has_peers = versions.peek().is_some();
+        if versions.clone().flatten().any(|version| version < BATCHES_SINCE) {
+            self.node.storage().keep_order(true);
+        } else if has_peers && versions.all(|version| version.is_some()) {
+            self.node.storage().keep_order(false);
+        }
     }
 
     /// Gateways take spends of this epoch and the last, so earlier ones are all but complete.
@@ -187,6 +222,13 @@ impl Serving {
     }
 
     fn hear_peer(&mut self, tick: Tick, node: NodeId, message: PeerMessage) {
+        // Any message may be lost. The node asks again, and so goes on copying once there is room.
+        if let PeerMessage::Fetched { fetched: Fetched::Settled(_) | Fetched::Sealed(_), .. } =
+            message
+            && self.node.storage().room() == Room::Spent
+        {
+            return;
+        }
         self.metrics.count_copies(&message);
         self.node.on_peer(tick, node, message);
     }
@@ -218,6 +260,7 @@ impl Serving {
                 MeshEvent::Message(node, message) => self.hear_peer(tick, node, message),
                 MeshEvent::Distance(node, distance) => {
                     self.node.on_link(tick, node, distance);
+                    self.follow_versions();
                     self.metrics.peers_down.set(self.peers.links_down() as f64);
                 }
             }
@@ -230,7 +273,8 @@ impl Serving {
             record_usage(self.node.storage().usage());
         }
         let next = self.peers.flush(now).min(self.clock.instant_of(self.node.next_tick()));
-        Ok(self.commits.due().map_or(next, |due| due.min(next)))
+        let disk = self.node.storage().next_poll().map(Instant::from_std);
+        Ok(self.commits.due().into_iter().chain(disk).fold(next, Instant::min))
     }
 
     /// Releases the replies whose writes are durable, and commits the writes that others wait for.
@@ -266,9 +310,11 @@ impl Serving {
             match output {
                 Output::Reply(caller, reply) => self.callers.reply(caller, &reply),
                 Output::Peer(node, message) => {
+                    let message =
+                        message.for_version(self.peers.version(node).unwrap_or(PROTOCOL_VERSION));
                     // A peer with a newer map may be one that this node does not dial yet.
                     if !self.peers.send(now, node, &message, Duration::ZERO) {
-                        self.callers.send_to_peer(node, &message);
+                        self.callers.send_to_peer(node, message);
                     }
                 }
                 Output::Ledger(command) => self.ledger.report(command),

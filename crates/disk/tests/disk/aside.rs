@@ -1,7 +1,7 @@
 //! What a repair replaces is kept until the repair has finished, in case it was the last copy.
 
 use quietmeter_disk::{FileKind, FileName};
-use quietmeter_register::{Slot, Storage};
+use quietmeter_register::Storage;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -21,10 +21,7 @@ fn filled(memory: &Memory) -> Rig {
 }
 
 fn assert_holds_epoch_one(image: Image) {
-    let mut rig = Rig::open(&Memory::holding(image), small());
-    for (key, settlement) in (0..305).map(|number| record(number, 1)) {
-        assert_eq!(rig.disk.find(Slot { shard: SHARD, key }, 1..=1), Ok(Some(settlement)));
-    }
+    Rig::open(&Memory::holding(image), small()).assert_holds(1, 0..305);
 }
 
 /// The files that are set aside, under their old names.

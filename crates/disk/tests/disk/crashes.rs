@@ -6,6 +6,7 @@ use quietmeter_disk::{Fatal, FileKind, FileName};
 use quietmeter_register::{Slot, Storage};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use rustix::io::Errno;
 
 use crate::memory::{Device, Image, Memory, Step};
 use crate::model::{Model, Operation, Summary, summary_of, workload};
@@ -118,11 +119,19 @@ fn the_power_cuts_would_catch_each_kind_of_missing_sync() {
 fn a_failed_write_or_sync_is_fatal_and_loses_nothing_that_was_confirmed() {
     let run = Run::new(2);
     let mut rng = ChaCha8Rng::seed_from_u64(2);
-    for failing in (0..60).chain((60..600).step_by(7)) {
+    let steps = (0..60).chain((60..600).step_by(7));
+    for (failing, errno) in steps.flat_map(|step| [(step, Errno::IO), (step, Errno::NOSPC)]) {
         let memory = Memory::default();
         memory.inside().fail_step = Some(failing);
-        let error = run.perform(&memory).expect_err("the failure is reported");
-        assert!(error.to_string().contains("No space left"), "{error}");
+        memory.inside().fail_with = Some(errno);
+        match run.perform(&memory) {
+            Err(error) => assert!(error.to_string().contains(&errno.to_string()), "{error}"),
+            // Only a merge or a seal may be put off, and only for lack of room.
+            Ok(()) => {
+                let thread = memory.inside().failed_thread.clone();
+                assert_eq!((errno, thread.as_deref()), (Errno::NOSPC, Some("disk-compact")));
+            }
+        }
 
         let (mut device, mut confirmed) = (Device::default(), 0);
         for step in &memory.inside().steps {
@@ -156,8 +165,7 @@ fn a_failure_while_closing_loses_nothing_that_was_confirmed() {
             rest.iter().for_each(|operation| operation.run(&mut rig.disk));
             drop(rig);
 
-            let mut device = Device::default();
-            memory.inside().steps.iter().for_each(|step| device.take(step));
+            let device = Device::after(&memory.inside().steps);
             for luck in [0.0, 0.6, 1.0] {
                 run.check(device.after_power_cut(luck, &mut rng), CONFIRMED).unwrap();
             }
@@ -165,6 +173,34 @@ fn a_failure_while_closing_loses_nothing_that_was_confirmed() {
                 assert!(unconfirmed == 0 || failing >= 4, "closing took only {failing} steps");
                 break;
             }
+        }
+    }
+}
+
+/// Nobody has polled for the flushes and merges that the stop cuts short.
+#[test]
+fn a_power_cut_or_a_failure_at_any_step_of_a_stop_loses_nothing_that_was_confirmed() {
+    const CONFIRMED: usize = 300;
+    let run = Run::new(3);
+    for failing in 0.. {
+        let memory = Memory::default();
+        let mut rig = Rig::open(&memory, small());
+        for group in run.operations[..CONFIRMED].chunks(30) {
+            group.iter().for_each(|operation| operation.run(&mut rig.disk));
+            rig.sync().unwrap();
+        }
+        let taken = memory.inside().steps.len();
+        memory.inside().steps.push(Step::Confirmed(CONFIRMED));
+        memory.inside().fail_step = Some(taken + failing);
+        run.operations[CONFIRMED..][..9].iter().for_each(|operation| operation.run(&mut rig.disk));
+        let confirmed = if rig.disk.stop().is_ok() { CONFIRMED + 9 } else { CONFIRMED };
+
+        let steps = std::mem::take(&mut memory.inside().steps);
+        let image = Device::after(&steps).after_power_cut(0.0, &mut ChaCha8Rng::seed_from_u64(4));
+        run.check(image, confirmed).unwrap();
+        if memory.inside().fail_step.is_some() {
+            assert!(failing > 10, "stopping took only {failing} steps");
+            return run.cut_after_each(steps.iter()).unwrap();
         }
     }
 }

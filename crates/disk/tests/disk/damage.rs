@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_disk::{Config, FileKind, LockedDirectory, OpenError};
-use quietmeter_register::{Damaged, Progress, Slot, Storage};
+use quietmeter_register::{Damaged, Progress, Slot, Storage, Topic};
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -78,6 +78,24 @@ fn a_damaged_log_leaves_an_older_disk_that_is_no_source() {
         salvaged > 250 && kept_records > 50,
         "{salvaged} salvaged, {kept_records} kept, {silent} torn"
     );
+}
+
+#[test]
+fn wherever_its_frames_end_a_log_shows_a_cut_or_the_loss_of_any_sector_but_the_last() {
+    for padding in 0..520 {
+        let memory = Memory::default();
+        let mut rig = Rig::open(&memory, small());
+        rig.disk.put_note(Topic::Cluster, Some(vec![1; 600 + padding]));
+        drop(rig);
+        let (name, mut log) = memory.files(FileKind::Log).remove(0);
+        let last_sector = log.iter().rposition(|&byte| byte != 0).unwrap() / 512 * 512;
+        let cut = log[..padding].to_vec();
+        log[last_sector - 512..last_sector].fill(0xaa);
+        for log in [cut, log] {
+            let rig = Rig::open(&Memory::holding([(name, log)].into()), small());
+            assert!(rig.disk.salvaged().is_some(), "with {padding} more bytes");
+        }
+    }
 }
 
 /// The last written sector was overwritten whole, which is just what a torn write leaves.
@@ -176,7 +194,7 @@ fn a_later_format_is_refused_and_left_alone() {
     log[16..20].copy_from_slice(&checksum.to_le_bytes());
     let memory = Memory::holding(image.clone());
     let refusal = Rig::try_open(Arc::new(memory.clone()), small()).err().unwrap();
-    assert!(matches!(refusal, OpenError::Format { found: 2, .. }), "{refusal}");
+    assert!(matches!(refusal, OpenError::Format { found: 3, .. }), "{refusal}");
     assert!(memory.image() == image);
 }
 

@@ -14,7 +14,7 @@ const RECORDS: usize = 8_000;
 const IN_A_SYNC: usize = 100;
 
 fn long() -> Config {
-    Config { log_bytes: 1 << 30, ..small() }
+    Config { log_bytes: 1 << 30, batch_records: 1 << 30, ..small() }
 }
 
 /// An append that grows the log writes its frame before it syncs.

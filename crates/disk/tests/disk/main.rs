@@ -3,9 +3,13 @@
 mod aside;
 mod crashes;
 mod damage;
+mod errors;
 mod fixture;
 mod growth;
 mod memory;
 mod model;
+mod order;
+mod orphans;
 mod rig;
+mod room;
 mod sealing;

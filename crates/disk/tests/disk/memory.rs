@@ -1,11 +1,11 @@
 //! A directory in memory that records every step, and can show what a power cut would leave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use quietmeter_disk::{Directory, File, FileKind, FileName};
+use quietmeter_disk::{Directory, File, FileKind, FileName, Space};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
@@ -25,6 +25,8 @@ pub enum Step {
     SyncDirectory,
     Write(FileName, usize, Vec<u8>),
     Sync(FileName),
+    /// As Linux does, it drops the unsynced writes, though they can still be read.
+    FailedSync(FileName),
     /// Not the engine's: the test was told that this many of its operations are durable.
     Confirmed(usize),
 }
@@ -52,11 +54,20 @@ impl Device {
                 contents.resize(contents.len().max(offset + bytes.len()), 0);
                 contents[offset..][..bytes.len()].copy_from_slice(bytes);
             }
-            Step::Sync(_) | Step::SyncDirectory | Step::Confirmed(_) => {}
+            Step::Sync(_) | Step::FailedSync(_) | Step::SyncDirectory | Step::Confirmed(_) => {}
         }
     }
 
+    pub fn after(steps: &[Step]) -> Self {
+        let mut device = Self::default();
+        steps.iter().for_each(|step| device.take(step));
+        device
+    }
+
     pub fn take(&mut self, step: &Step) {
+        if let Step::FailedSync(file) = step {
+            return self.unsynced.retain(|it| !matches!(it, Step::Write(to, ..) if to == file));
+        }
         let covered = |earlier: &mut Step| match (step, earlier) {
             (Step::Sync(file), Step::Write(written, ..)) => file == written,
             (Step::SyncDirectory, earlier) => !matches!(earlier, Step::Write(..)),
@@ -104,6 +115,11 @@ impl Device {
         reachable.filter_map(|origin| Some((*origin, self.contents.get(origin)?.clone()))).collect()
     }
 
+    fn used(&self) -> usize {
+        let origins: BTreeSet<_> = self.names.values().collect();
+        origins.into_iter().filter_map(|origin| self.contents.get(origin)).map(Vec::len).sum()
+    }
+
     fn image(&self) -> Image {
         let contents = |origin| self.contents.get(origin).cloned().unwrap_or_default();
         self.names.iter().map(|(&name, origin)| (name, contents(origin))).collect()
@@ -116,12 +132,31 @@ pub struct Inside {
     cache: Device,
     pub steps: Vec<Step>,
     pub reads: u64,
-    /// The step with this number fails as on a full disk. Later ones succeed.
+    /// The step with this number fails, by default as on a full disk. Later ones succeed.
     pub fail_step: Option<usize>,
+    pub fail_with: Option<Errno>,
+    /// The name of the thread that met that failure.
+    pub failed_thread: Option<String>,
     /// A write fails if it would take all files together past this many bytes.
     pub capacity: Option<usize>,
+    /// As a quota does.
+    pub hides_capacity: bool,
+    /// The next sync of a file of this kind fails, and its unsynced writes never reach the device.
+    pub fail_sync: Option<FileKind>,
+    /// So many of the next reads and openings fail.
+    pub failing_reads: u32,
+    /// So many of the next reads come back with a bit flipped.
+    pub garbled_reads: u32,
     pub refuse_to_link: bool,
     pub refuse_to_open: Option<Errno>,
+}
+
+impl Inside {
+    fn may_fail_read(&mut self) -> io::Result<()> {
+        let Some(left) = self.failing_reads.checked_sub(1) else { return Ok(()) };
+        self.failing_reads = left;
+        Err(Errno::IO.into())
+    }
 }
 
 #[derive(Clone, Default)]
@@ -143,6 +178,10 @@ impl Memory {
         self.inside().cache.image()
     }
 
+    pub fn used(&self) -> usize {
+        self.inside().cache.used()
+    }
+
     pub fn files(&self, kind: FileKind) -> Vec<(FileName, Vec<u8>)> {
         self.image().into_iter().filter(|(name, _)| name.kind == kind).collect()
     }
@@ -155,10 +194,20 @@ impl Memory {
         let mut inside = self.inside();
         let number = inside.steps.len();
         if inside.fail_step.take_if(|failing| *failing <= number).is_some() {
-            return Err(Errno::NOSPC.into());
+            inside.failed_thread = std::thread::current().name().map(str::to_owned);
+            if let Step::Sync(file) = step {
+                inside.steps.push(Step::FailedSync(file));
+            }
+            return Err(inside.fail_with.unwrap_or(Errno::NOSPC).into());
+        }
+        if let Step::Sync(file) = step
+            && inside.fail_sync.take_if(|kind| *kind == file.kind).is_some()
+        {
+            inside.steps.push(Step::FailedSync(file));
+            return Err(Errno::IO.into());
         }
         if let (Step::Write(file, offset, bytes), Some(capacity)) = (&step, inside.capacity) {
-            let used: usize = inside.cache.image_by_origin().values().map(Vec::len).sum();
+            let used = inside.cache.used();
             let more = (offset + bytes.len()).saturating_sub(inside.cache.contents[file].len());
             if used + more > capacity {
                 return Err(Errno::NOSPC.into());
@@ -183,7 +232,8 @@ impl Directory for Memory {
     }
 
     fn open(&self, name: FileName) -> io::Result<Arc<dyn File>> {
-        let inside = self.inside();
+        let mut inside = self.inside();
+        inside.may_fail_read()?;
         inside.refuse_to_open.map_or(Ok(()), Err)?;
         Ok(Arc::new(Handle(self.clone(), *inside.cache.names.get(&name).ok_or(Errno::NOENT)?)))
     }
@@ -208,6 +258,14 @@ impl Directory for Memory {
     fn sync(&self) -> io::Result<()> {
         self.step(Step::SyncDirectory)
     }
+
+    fn space(&self) -> io::Result<Space> {
+        let inside = self.inside();
+        let Some(total) = inside.capacity.filter(|_| !inside.hides_capacity) else {
+            return Ok(Space { free: 1 << 40, total: 1 << 40 });
+        };
+        Ok(Space { free: total.saturating_sub(inside.cache.used()) as u64, total: total as u64 })
+    }
 }
 
 struct Handle(Memory, FileName);
@@ -220,9 +278,14 @@ impl File for Handle {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
         let mut inside = self.0.inside();
         inside.reads += 1;
+        inside.may_fail_read()?;
         let bytes =
             inside.cache.contents[&self.1].get(offset as usize..offset as usize + into.len());
         into.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+        if let Some(left) = inside.garbled_reads.checked_sub(1) {
+            inside.garbled_reads = left;
+            into[30] ^= 1;
+        }
         Ok(())
     }
 

@@ -6,8 +6,8 @@ use std::ops::Range;
 use quietmeter_disk::Disk;
 use quietmeter_protocol::Epoch;
 use quietmeter_register::{
-    Accepted, Ballot, Damaged, Hold, Key, Progress, Pruned, Record, Saved, Settlement, Slot,
-    Storage, Terms, Totals,
+    Accepted, Ballot, Batches, Damaged, Hold, Key, Progress, Pruned, Record, Saved, Settlement,
+    Slot, Storage, Terms, Totals,
 };
 use quietmeter_shardmap::{NodeId, ShardId};
 use rand::seq::IteratorRandom;
@@ -162,13 +162,26 @@ impl Model {
             let (_, filed) = disk.filed(shard).into_iter().find(|filed| filed.0 == epoch).unwrap();
             assert_eq!(filed.sealed, totals(&records[..filed.sealed.count as usize]));
             let count = records.len() as u64;
-            for arrivals in [0..count, 0..count / 3, count / 2..count * 3 / 4, count - 1..u64::MAX]
-            {
-                let number = |index: u64| if index < filed.sealed.count { 0 } else { index };
-                let wanted = (0..count).filter(|&index| arrivals.contains(&number(index)));
-                let mut wanted: Records = wanted.map(|index| records[index as usize]).collect();
+            let Batches { closed, ordered_from } = disk.batches(shard, epoch);
+            assert!(filed.sealed.count <= ordered_from && ordered_from <= closed.count);
+            // A start may have numbered the open batch afresh. No start moves a batch's end.
+            let mut ends = vec![0, filed.sealed.count, closed.count, count];
+            let is_end = |disk: &mut Disk, at: u64| {
+                read_all(disk, shard, epoch, at..at + 1, records.len()).map(|it| !it.is_empty())
+            };
+            for at in [count / 3, count / 2, count * 3 / 4] {
+                ends.extend((at < ordered_from && is_end(disk, at)?).then_some(at));
+            }
+            ends.sort_unstable();
+            for (&from, &to) in ends.iter().zip(&ends[1..]).chain([(&0, &count)]) {
+                let mut wanted = records[from as usize..to as usize].to_vec();
                 wanted.sort_by_key(|record| record.0);
-                assert_eq!(read_all(disk, shard, epoch, arrivals, 1 + records.len() / 3)?, wanted);
+                assert_eq!(read_all(disk, shard, epoch, from..to, 1 + records.len() / 3)?, wanted);
+            }
+            assert_eq!(closed, totals(&records[..closed.count as usize]));
+            for from in [ordered_from, ordered_from.midpoint(count), count - 1] {
+                let read = read_all(disk, shard, epoch, from..u64::MAX, 1 + records.len() / 3)?;
+                assert!(from < ordered_from || read.len() as u64 == count - from);
             }
         }
         Ok(())

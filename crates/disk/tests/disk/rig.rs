@@ -1,7 +1,7 @@
 //! A disk with the little runtime that a node would give it, and made-up records.
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quietmeter_disk::{Config, Directory, Disk, Fatal, OpenError};
 use quietmeter_protocol::{Element, Epoch, Money};
@@ -12,9 +12,17 @@ use crate::memory::Memory;
 
 pub const SHARD: ShardId = ShardId(7);
 
-/// With logs so small that a few hundred records are flushed and merged.
+/// With logs and batches so small that a few hundred records are flushed and merged.
 pub fn small() -> Config {
-    Config { commit_interval: Duration::ZERO, log_bytes: 1500, ..Config::new("") }
+    // A log that came of age would cover for a missing wake-up.
+    let log_age = Duration::from_secs(3600);
+    Config {
+        commit_interval: Duration::ZERO,
+        log_age,
+        log_bytes: 1500,
+        batch_records: 12,
+        ..Config::new("")
+    }
 }
 
 pub struct Rig {
@@ -35,14 +43,18 @@ impl Rig {
         Self::try_open(Arc::new(memory.clone()), config).unwrap()
     }
 
-    /// Polls only when woken, so a missing wake-up fails the test.
+    /// Polls only when woken or told to, so a missing wake-up fails the test.
     pub fn until(&mut self, mut done: impl FnMut(&mut Disk, u64) -> bool) -> Result<(), Fatal> {
+        let deadline = Instant::now() + Duration::from_secs(120);
         loop {
             let durable = self.disk.poll()?;
             if done(&mut self.disk, durable) {
                 return Ok(());
             }
-            self.wakes.recv_timeout(Duration::from_secs(120)).expect("the disk makes progress");
+            assert!(Instant::now() < deadline, "the disk makes no progress");
+            let next = self.disk.next_poll().unwrap_or(deadline).min(deadline);
+            let woken = self.wakes.recv_timeout(next.saturating_duration_since(Instant::now()));
+            assert!(woken.is_ok() || next < deadline, "the disk never woke its owner");
         }
     }
 
@@ -70,6 +82,15 @@ impl Rig {
             self.disk.settle(Slot { shard: SHARD, key }, &settlement);
         }
         self.rest().unwrap();
+    }
+
+    pub fn assert_holds(&mut self, epoch: Epoch, numbers: impl IntoIterator<Item = u64>) {
+        for (key, settlement) in numbers.into_iter().map(|number| record(number, epoch)) {
+            assert_eq!(
+                self.disk.find(Slot { shard: SHARD, key }, epoch..=epoch),
+                Ok(Some(settlement))
+            );
+        }
     }
 }
 

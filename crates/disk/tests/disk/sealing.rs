@@ -224,8 +224,10 @@ fn files_and_filters_level_off_over_fifty_epochs() {
 fn reading_a_few_arrivals_from_a_large_table_takes_many_short_calls() {
     let memory = Memory::default();
     let mut rig = Rig::open(&memory, Config::new(""));
+    rig.disk.keep_order(true);
     rig.fill(1, 0..100_000);
-    rig.seal_below(1);
+    rig.disk.stop().unwrap();
+    let mut rig = Rig::open(&memory, Config::new(""));
     let reads = memory.inside().reads;
     let first = rig.disk.read(SHARD, 1, 99_990..100_000, None, 1000).unwrap();
     assert!(first.next.is_some() && memory.inside().reads - reads < 50);

@@ -24,6 +24,7 @@ impl Replica {
             _ => self.progress.whole_since = None,
         }
         self.progress.cursors.retain(|(_, of), _| *of != epoch);
+        self.exact.retain(|(_, of), _| *of != epoch);
         io.write().put_progress(self.id, &self.progress);
     }
 

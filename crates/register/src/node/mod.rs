@@ -280,7 +280,7 @@ impl<S: Storage> Node<S> {
             fetched = replica.serve(io, fetch, self.map.announced_horizon())?;
         }
         // A cursor that ran ahead of this disk would cost the reader a full copy after a crash.
-        let counts = matches!(fetched, Fetched::Summary(_));
+        let counts = matches!(fetched, Fetched::Summary(..));
         let output = Output::Peer(from, PeerMessage::Fetched { tag, shard, fetched });
         if counts {
             io.send_when_synced(output)
@@ -301,7 +301,9 @@ impl<S: Storage> Node<S> {
         let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
         match &fetched {
             Fetched::OtherView(Some(view)) => replica.adopt(io, me, view),
-            Fetched::Summary(summary) => replica.adopt(io, me, &summary.view),
+            Fetched::Summary(summary, _) | Fetched::UnbatchedSummary(summary) => {
+                replica.adopt(io, me, &summary.view);
+            }
             _ => {}
         }
         self.due = io.now;

@@ -14,7 +14,7 @@ use crate::limits::{DEADLINE, LEASE, MAX_SWEEPS, SWEEP_STAGGER};
 use crate::rules::{self, Undecided};
 use crate::{
     Answer, Attempt, Coordinator, Damaged, Key, Progress, Pruned, Question, Record, Saved,
-    Settlement, Slot, Storage, Tag, Tick, Trust,
+    Settlement, Slot, Storage, Tag, Tick, Totals, Trust,
 };
 
 pub(super) struct Open {
@@ -41,6 +41,8 @@ pub(super) struct Replica {
     pub role: Role,
     pub progress: Progress,
     pub pruned: Pruned,
+    /// Like `progress.cursors`, but to the very settlement. On a disk they would show the order (O3).
+    pub exact: BTreeMap<(NodeId, Epoch), Totals>,
     /// No key is both here and among the settlements.
     pub open: FxHashMap<Key, Open>,
     /// This process's seat, if the view names it.
@@ -64,6 +66,7 @@ impl Replica {
             role: Role::Outside,
             progress,
             pruned,
+            exact: BTreeMap::new(),
             open: open.into_iter().map(|(key, record)| (key, Open::new(now, record))).collect(),
             seat: None,
             pulls: BTreeMap::new(),

@@ -3,6 +3,8 @@
 //! The order matters. A record leaves a source's undecided ones only by being released, settled or
 //! pruned, so whatever the first step misses, the summary accounts for.
 
+use std::collections::BTreeMap;
+
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::NodeId;
 
@@ -10,9 +12,10 @@ use super::io::Io;
 use super::pull::Reading;
 use super::replica::{Replica, Role};
 use crate::limits::{MAX_FETCH_RESEND, PAGE_SETTLEMENTS, RESEND};
+use crate::rules::{Cursors, Span};
 use crate::{
-    Damaged, Fetch, Fetched, Filed, Key, Output, Page, PeerMessage, Storage, Summary, Tag, Tick,
-    Totals, Trust, rules,
+    Batches, Damaged, Fetch, Fetched, Filed, Key, Order, Output, Page, PeerMessage, Storage,
+    Summary, Tag, Tick, Totals, Trust,
 };
 
 pub(super) enum Step {
@@ -28,7 +31,7 @@ enum Stage {
     Summary,
     /// `read` is the starting guess plus all that has come since.
     Settled {
-        from: u64,
+        span: Span,
         after: Option<Key>,
         read: Totals,
     },
@@ -47,8 +50,9 @@ pub(super) struct Round {
     reading: Reading,
     stage: Stage,
     /// The source's epochs that are still to be compared. The last is the one being read.
-    epochs: Vec<(Epoch, Filed)>,
-    inheritance: Vec<(NodeId, Epoch, Totals)>,
+    epochs: Vec<(Epoch, Filed, Batches)>,
+    /// The source's own cursors, stored and exact.
+    inheritance: [Vec<(NodeId, Epoch, Totals)>; 2],
     /// An import that fails is not tried again in this round. The settlements are read instead.
     imported: Option<Epoch>,
     heard: Tick,
@@ -73,7 +77,7 @@ impl Round {
             },
             stage: if wants_open { Stage::Open { after: None } } else { Stage::Summary },
             epochs: Vec::new(),
-            inheritance: Vec::new(),
+            inheritance: Default::default(),
             imported: None,
             heard: io.now,
         }
@@ -86,8 +90,8 @@ impl Round {
     /// Whether a long transfer is making progress. A second one would only fetch the same again.
     pub fn is_in_bulk(&self, now: Tick) -> bool {
         let long = match self.stage {
-            Stage::Settled { from, .. } => {
-                self.current().1.all.count - from > PAGE_SETTLEMENTS as u64
+            Stage::Settled { span, .. } => {
+                span.to.count - span.from.count > PAGE_SETTLEMENTS as u64
             }
             Stage::Sealed { .. } => true,
             _ => false,
@@ -99,7 +103,7 @@ impl Round {
         self.full.then_some(self.reading)
     }
 
-    fn current(&self) -> (Epoch, Filed) {
+    fn current(&self) -> (Epoch, Filed, Batches) {
         *self.epochs.last().expect("a transfer has its epoch")
     }
 
@@ -112,9 +116,8 @@ impl Round {
                 thorough: self.full,
                 pruned_below: replica.pruned.below,
             },
-            Stage::Settled { from, after, .. } => {
-                let (epoch, theirs) = self.current();
-                Fetch::Settled { epoch, arrivals: from..theirs.all.count, after }
+            Stage::Settled { span: Span { from, to }, after, .. } => {
+                Fetch::Settled { epoch: self.current().0, arrivals: from.count..to.count, after }
             }
             Stage::Sealed { offset } => Fetch::Sealed { epoch: self.current().0, offset },
         };
@@ -148,14 +151,19 @@ impl Round {
                 }
                 return Ok(Step::Continue);
             }
-            (Stage::Summary, Fetched::Summary(summary)) => self.on_summary(replica, io, *summary),
+            (Stage::Summary, Fetched::Summary(summary, order)) => {
+                self.on_summary(replica, io, *order, *summary);
+            }
+            (Stage::Summary, Fetched::UnbatchedSummary(summary)) => {
+                self.on_summary(replica, io, Order::unbatched(&summary), *summary);
+            }
             (Stage::Settled { .. }, Fetched::Settled(page)) => {
                 if let Some(step) = self.on_page(replica, io, page)? {
                     return Ok(step);
                 }
             }
             (&Stage::Sealed { offset }, Fetched::Sealed(bytes)) => {
-                let (epoch, theirs) = self.current();
+                let (epoch, theirs, _) = self.current();
                 if !bytes.is_empty() {
                     io.storage.import(replica.id, epoch, offset, &bytes);
                     self.stage = Stage::Sealed { offset: offset + bytes.len() as u64 };
@@ -175,7 +183,13 @@ impl Round {
         })
     }
 
-    fn on_summary<S: Storage>(&mut self, replica: &mut Replica, io: &mut Io<S>, summary: Summary) {
+    fn on_summary<S: Storage>(
+        &mut self,
+        replica: &mut Replica,
+        io: &mut Io<S>,
+        order: Order,
+        summary: Summary,
+    ) {
         self.reading.trust = self.reading.trust.min(summary.trust);
         if let Some(pruned) = summary.pruned {
             replica.prune(io, pruned);
@@ -183,20 +197,21 @@ impl Round {
         // Nothing can be concluded from a blank source, and whatever it has came from the others.
         if self.reading.trust > Trust::Blank {
             (self.reading.closable, self.closing) = (summary.closable, summary.closing);
-            self.epochs = summary.filed;
-            self.inheritance = summary.cursors;
+            let with_batches = |(epoch, filed)| (epoch, filed, order.batches_of(epoch, filed));
+            self.epochs = summary.filed.into_iter().map(with_batches).collect();
+            self.inheritance = [summary.cursors, order.cursors];
         }
     }
 
-    /// Returns `None` when the epoch is complete.
+    /// Returns `None` when the span is complete.
     fn on_page<S: Storage>(
         &mut self,
         replica: &mut Replica,
         io: &mut Io<S>,
         page: Page,
     ) -> Result<Option<Step>, Damaged> {
-        let (epoch, theirs) = self.current();
-        let Stage::Settled { after, read, .. } = &mut self.stage else {
+        let (epoch, _, batches) = self.current();
+        let Stage::Settled { span, after, read } = &mut self.stage else {
             return Ok(Some(Step::Failed));
         };
         for (key, settlement) in &page.settlements {
@@ -207,33 +222,35 @@ impl Round {
         if page.next.is_some() {
             return Ok(Some(Step::Continue));
         }
-        // After a mismatch the next round reads from the start.
-        let cursor = rules::cursor_after(*read, theirs);
-        replica.set_cursor(io, self.source, epoch, Some(cursor.unwrap_or_default()));
-        Ok(cursor.is_none().then_some(Step::Failed))
+        let place = (self.source, epoch);
+        let proved = replica.cursors(place).after(*span, *read, batches);
+        let (Ok(cursors) | Err(cursors)) = proved;
+        replica.set_cursors(io, place, cursors);
+        Ok(proved.is_err().then_some(Step::Failed))
     }
 
     /// Passes over the epochs that need nothing, and starts on the first that does.
     fn next_epoch<S: Storage>(&mut self, replica: &mut Replica, io: &mut Io<S>) -> Step {
         let filed = io.storage.filed(replica.id);
-        while let Some(&(epoch, theirs)) = self.epochs.last() {
+        while let Some(&(epoch, theirs, batches)) = self.epochs.last() {
             let found = filed.binary_search_by_key(&epoch, |(epoch, _)| *epoch);
             let mine = found.map_or(Filed::default(), |at| filed[at].1);
-            let cursor = replica.progress.cursors.get(&(self.source, epoch)).copied();
-            let from = rules::resume_from(mine, theirs, cursor);
-            if from == theirs.all || epoch < replica.pruned.below {
+            let (place, is_kept) = ((self.source, epoch), epoch >= replica.pruned.below);
+            let span = replica.cursors(place).next_span(mine, theirs, batches);
+            let Some(span) = span.filter(|_| is_kept) else {
                 // Equal sealed files need no cursor, so cursors do not pile up over the lifetime.
-                let needed = mine.sealed != theirs.all && epoch >= replica.pruned.below;
-                self.news |= replica.set_cursor(io, self.source, epoch, needed.then_some(from));
+                let needed = mine.sealed != theirs.all && is_kept;
+                let cursors = needed.then(|| Cursors::at(theirs.all, batches));
+                self.news |= replica.set_cursors(io, place, cursors.unwrap_or_default());
                 self.epochs.pop();
                 continue;
-            }
+            };
             self.news = true;
             let whole_file = mine.all.count == 0 && theirs.sealed.count > 0;
             self.stage = if whole_file && self.imported.replace(epoch) != Some(epoch) {
                 Stage::Sealed { offset: 0 }
             } else {
-                Stage::Settled { from: from.count, after: None, read: from }
+                Stage::Settled { span, after: None, read: span.from }
             };
             return Step::Continue;
         }
@@ -248,42 +265,59 @@ impl Round {
         let is_new = self.full && replica.role == Role::Rejoining;
         // Cursors go one way round the seats, so one that a wipe has spoilt cannot come back.
         let relays = replica.role == Role::Voting && replica.next_peer(io.me) == Some(self.source);
-        for &(peer, epoch, cursor) in &self.inheritance {
-            let wanted = match replica.progress.cursors.get(&(peer, epoch)) {
+        let wanted = |offered: &[(NodeId, Epoch, Totals)], own: &BTreeMap<_, Totals>| {
+            let offered = offered.iter().map(|&(peer, epoch, cursor)| ((peer, epoch), cursor));
+            Vec::from_iter(offered.filter(|(place, cursor)| match own.get(place) {
+                _ if place.0 == io.me => false,
                 None => is_new || relays,
                 Some(own) => relays && cursor.count > own.count,
-            };
-            if wanted && peer != io.me {
-                replica.set_cursor(io, peer, epoch, Some(cursor));
-            }
+            }))
+        };
+        let [stored, exact] = &self.inheritance;
+        replica.exact.extend(wanted(exact, &replica.exact));
+        for (place, cursor) in wanted(stored, &replica.progress.cursors) {
+            replica.set_cursors(
+                io,
+                place,
+                Cursors { stored: Some(cursor), ..replica.cursors(place) },
+            );
         }
         if relays {
-            replica.spare_relayed(io.now, &self.inheritance);
+            replica.spare_relayed(io.now, exact);
         }
     }
 }
 
 impl Replica {
-    /// Written after the settlements that it covers, so no crash keeps it and loses them. Returns
-    /// whether it changed.
-    fn set_cursor<S: Storage>(
+    fn cursors(&self, place: (NodeId, Epoch)) -> Cursors {
+        let [stored, exact] =
+            [&self.progress.cursors, &self.exact].map(|it| it.get(&place).copied());
+        Cursors { stored, exact }
+    }
+
+    /// The stored one is written after the settlements that it covers, so no crash keeps it and loses
+    /// them. Returns whether either changed.
+    fn set_cursors<S: Storage>(
         &mut self,
         io: &mut Io<S>,
-        peer: NodeId,
-        epoch: Epoch,
-        cursor: Option<Totals>,
+        place: (NodeId, Epoch),
+        cursors: Cursors,
     ) -> bool {
-        let cursors = &mut self.progress.cursors;
-        let before = match cursor {
-            Some(cursor) => cursors.insert((peer, epoch), cursor),
-            None => cursors.remove(&(peer, epoch)),
-        };
-        if before != cursor {
-            cursors.retain(|&(node, epoch), _| {
+        let before = self.cursors(place);
+        if before == cursors {
+            return false;
+        }
+        let both = [(&mut self.progress.cursors, cursors.stored), (&mut self.exact, cursors.exact)];
+        for (all, cursor) in both {
+            all.remove(&place);
+            all.extend(cursor.map(|cursor| (place, cursor)));
+            all.retain(|&(node, epoch), _| {
                 self.view.seat_of(node).is_some() && epoch >= self.pruned.below
             });
+        }
+        if before.stored != cursors.stored {
             io.write().put_progress(self.id, &self.progress);
         }
-        before != cursor
+        true
     }
 }

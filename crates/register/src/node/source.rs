@@ -1,11 +1,16 @@
 //! Answers a peer that is reading this replica. A source keeps no state about its readers.
 
+use std::collections::BTreeMap;
+
 use quietmeter_protocol::Epoch;
+use quietmeter_shardmap::NodeId;
 
 use super::io::Io;
 use super::replica::Replica;
-use crate::limits::{MAX_SHARED_CURSORS, PAGE_BYTES, PAGE_RECORDS, PAGE_SETTLEMENTS};
-use crate::{Damaged, Fetch, Fetched, Key, Storage, Summary};
+use crate::limits::{
+    MAX_SHARED_BATCHES, MAX_SHARED_CURSORS, PAGE_BYTES, PAGE_RECORDS, PAGE_SETTLEMENTS,
+};
+use crate::{Damaged, Fetch, Fetched, Key, Order, Storage, Summary, Totals};
 
 impl Replica {
     /// The caller has had this replica adopt the fetch's view, so from now on it votes in no older
@@ -39,11 +44,19 @@ impl Replica {
                 let mut filed = io.storage.filed(self.id);
                 filed.retain(|(_, filed)| thorough || filed.all != filed.sealed);
                 // A reader may inherit only cursors into epochs that it has compared.
-                let is_listed = |epoch| filed.binary_search_by_key(epoch, |(of, _)| *of).is_ok();
-                let cursors = self.progress.cursors.iter().filter(|((_, of), _)| is_listed(of));
-                let cursors = cursors.map(|(&(node, epoch), at)| (node, epoch, *at));
-                let cursors = cursors.take(MAX_SHARED_CURSORS).collect();
-                Fetched::Summary(Box::new(Summary {
+                let is_listed =
+                    |epoch: &Epoch| filed.binary_search_by_key(epoch, |(of, _)| *of).is_ok();
+                let shared = |cursors: &BTreeMap<(NodeId, Epoch), Totals>| {
+                    let listed = cursors.iter().filter(|((_, of), _)| is_listed(of));
+                    let listed = listed.map(|(&(node, epoch), at)| (node, epoch, *at));
+                    listed.take(MAX_SHARED_CURSORS).collect()
+                };
+                let live = filed.iter().rev().filter(|(_, filed)| filed.all != filed.sealed);
+                let batches = live.map(|&(epoch, _)| (epoch, io.storage.batches(self.id, epoch)));
+                let batches = batches.take(MAX_SHARED_BATCHES).collect();
+                let order = Order { batches, cursors: shared(&self.exact) };
+                let cursors = shared(&self.progress.cursors);
+                let summary = Summary {
                     view: self.view.clone(),
                     trust: self.trust(),
                     filed,
@@ -51,7 +64,8 @@ impl Replica {
                     cursors,
                     closable: self.closable(announced),
                     closing: self.awaits_copies(),
-                }))
+                };
+                Fetched::Summary(Box::new(summary), Box::new(order))
             }
             Fetch::Settled { epoch, arrivals, after } => Fetched::Settled(io.storage.read(
                 self.id,

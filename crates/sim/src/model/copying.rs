@@ -1,8 +1,9 @@
 //! Incremental copying: one reader follows one source by the production cursors, while either is
-//! rolled back or wiped, and the source learns settlements in any order and seals them.
+//! rolled back or wiped, and the source learns settlements in any order, batches and seals them.
 
 use quietmeter_protocol::{Element, Money};
-use quietmeter_register::{Filed, Key, Settlement, Totals, rules};
+use quietmeter_register::rules::{Cursors, Span};
+use quietmeter_register::{Batches, Filed, Key, Settlement, Totals};
 use stateright::{Model, Property};
 
 /// The bounds of one search.
@@ -17,13 +18,16 @@ pub struct Copying {
 pub struct Shelf {
     arrivals: Vec<u8>,
     sealed: usize,
+    /// Where each closed batch after the sealed file ends.
+    ends: Vec<usize>,
+    ordered_from: usize,
 }
 
 /// The source's summary, where the reader began, and how far it has come.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Round {
     source: Shelf,
-    from: u64,
+    span: Span,
     after: Option<u8>,
     read: Totals,
 }
@@ -32,7 +36,7 @@ pub struct Round {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Reader {
     shelf: Shelf,
-    cursor: Option<Totals>,
+    cursors: Cursors,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -43,16 +47,20 @@ pub struct State {
     source_backup: Option<Shelf>,
     reader_backup: Option<Reader>,
     setbacks: u8,
-    /// Whether the source's order has ever been lost, and whether a round ended in error.
+    /// Whether the source's batches have ever been undone, and what has gone wrong.
     reordered: bool,
     missed: bool,
     wasted: bool,
+    stored_inside: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     SourceLearns(u8),
     ReaderLearns(u8),
+    SourceClosesBatch,
+    SourceRestarts,
+    ReaderRestarts,
     SourceSeals,
     ReaderSeals,
     SourceBacksUp,
@@ -83,6 +91,42 @@ impl Shelf {
         Filed { all: totals(&self.arrivals), sealed: totals(&self.arrivals[..self.sealed]) }
     }
 
+    fn batch_of(&self, at: usize) -> usize {
+        self.ends.iter().chain([&self.sealed]).copied().filter(|end| *end <= at).max().unwrap_or(0)
+    }
+
+    fn closed(&self) -> usize {
+        self.batch_of(self.arrivals.len())
+    }
+
+    fn batches(&self) -> Batches {
+        let closed = totals(&self.arrivals[..self.closed()]);
+        Batches { closed, ordered_from: self.ordered_from as u64 }
+    }
+
+    /// Arrivals without numbers of their own are kept sorted, which makes fewer states.
+    fn forget_closed(&mut self) {
+        let (from, closed) = (self.ordered_from, self.closed());
+        let ends = self.ends.iter().copied().filter(|end| *end > from);
+        ends.fold(from, |start, end| {
+            self.arrivals[start..end].sort_unstable();
+            end
+        });
+        self.ordered_from = closed;
+    }
+
+    fn close_batch(&mut self) -> Option<()> {
+        (self.closed() < self.arrivals.len()).then(|| {
+            self.forget_closed();
+            self.ends.push(self.arrivals.len());
+        })
+    }
+
+    fn restart(&mut self) {
+        self.forget_closed();
+        self.arrivals[self.ordered_from..].sort_unstable();
+    }
+
     fn learn(&mut self, key: u8) {
         if !self.arrivals.contains(&key) {
             self.arrivals.push(key);
@@ -92,6 +136,7 @@ impl Shelf {
     fn seal(&mut self) {
         self.arrivals.sort_unstable();
         self.sealed = self.arrivals.len();
+        (self.ends, self.ordered_from) = (Vec::new(), self.sealed);
     }
 }
 
@@ -102,25 +147,31 @@ impl State {
         shelf.arrivals[shelf.sealed..].sort_unstable();
     }
 
-    fn begin(&mut self) {
-        let theirs = self.source.filed();
-        let from = rules::resume_from(self.reader.shelf.filed(), theirs, self.reader.cursor);
-        let resumed = self.reader.cursor.is_none_or(|cursor| from.count >= cursor.count);
-        self.wasted |= !self.reordered && !resumed;
-        self.round =
-            Some(Round { source: self.source.clone(), from: from.count, after: None, read: from });
-        if from == theirs.all {
-            self.end();
+    /// Starts the next span of the epoch that `source` sums up, or finishes the round.
+    fn go_on(&mut self, source: Shelf) {
+        let (theirs, batches, cursors) = (source.filed(), source.batches(), self.reader.cursors);
+        match cursors.next_span(self.reader.shelf.filed(), theirs, batches) {
+            Some(span) => {
+                let resumed = cursors.stored.is_none_or(|stored| span.from.count >= stored.count);
+                self.wasted |= !self.reordered && !resumed;
+                self.round = Some(Round { source, span, after: None, read: span.from });
+            }
+            None => {
+                (self.round, self.reader.cursors) = (None, Cursors::at(theirs.all, batches));
+                let held = &self.reader.shelf.arrivals;
+                self.missed |= !source.arrivals.iter().all(|key| held.contains(key));
+                self.stored_inside |= self.reader.cursors.stored != Some(batches.closed);
+            }
         }
     }
 
     /// One settlement a page.
     fn page(&mut self) -> Option<()> {
-        let round = self.round.as_mut()?;
-        let wanted = round.from as usize..round.source.arrivals.len();
-        let number = |at: usize| if at < self.source.sealed { 0 } else { at };
+        let (round, source) = (self.round.as_mut()?, &self.source);
+        let wanted = round.span.from.count as usize..round.span.to.count as usize;
+        let number = |at: usize| if at < source.ordered_from { source.batch_of(at) } else { at };
         let keys =
-            self.source.arrivals.iter().enumerate().filter(|(at, _)| wanted.contains(&number(*at)));
+            source.arrivals.iter().enumerate().filter(|(at, _)| wanted.contains(&number(*at)));
         match keys.map(|(_, key)| *key).filter(|key| Some(*key) > round.after).min() {
             Some(key) => {
                 round.after = Some(key);
@@ -133,22 +184,27 @@ impl State {
     }
 
     fn end(&mut self) {
-        let Round { source, read, .. } = self.round.take().expect("a round is under way");
-        let cursor = rules::cursor_after(read, source.filed());
-        self.reader.cursor = Some(cursor.unwrap_or_default());
-        let held = source.arrivals.iter().all(|key| self.reader.shelf.arrivals.contains(key));
-        self.missed |= cursor.is_some() && !held;
-        self.wasted |= cursor.is_none() && !self.reordered;
+        let Round { source, span, read, .. } = self.round.take().expect("a round is under way");
+        match self.reader.cursors.after(span, read, source.batches()) {
+            Ok(cursors) => {
+                self.reader.cursors = cursors;
+                self.go_on(source);
+            }
+            Err(cursors) => {
+                self.wasted |= !self.reordered && cursors.stored != self.reader.cursors.stored;
+                self.reader.cursors = cursors;
+            }
+        }
     }
 
-    /// With the source left alone, the first round may fail and the second must not.
+    /// With the source left alone, each cursor may fail one round, and the next must not fail.
     fn converges(&self) -> bool {
         let mut state = self.clone();
-        for _ in 0..2 {
-            state.begin();
+        for _ in 0..=usize::from(self.reader.cursors.exact.is_some()) + 1 {
+            state.go_on(state.source.clone());
             while state.page().is_some() {}
         }
-        state.reader.cursor == Some(state.source.filed().all)
+        state.reader.cursors.exact == Some(state.source.filed().all)
     }
 }
 
@@ -164,6 +220,7 @@ impl Model for Copying {
         use Step::*;
         steps.extend((0..self.keys).flat_map(|key| [SourceLearns(key), ReaderLearns(key)]));
         steps.extend([SourceSeals, ReaderSeals, Summary, Page]);
+        steps.extend([SourceClosesBatch, SourceRestarts, ReaderRestarts]);
         if state.setbacks < self.setbacks {
             steps.extend([SourceRestores, ReaderRestores]);
             if state.source_backup.is_none() && state.reader_backup.is_none() {
@@ -177,15 +234,20 @@ impl Model for Copying {
         match step {
             Step::SourceLearns(key) => next.source.learn(key),
             Step::ReaderLearns(key) => next.learn(key),
+            Step::SourceClosesBatch => next.source.close_batch()?,
+            Step::SourceRestarts => next.source.restart(),
+            Step::ReaderRestarts => (next.reader.cursors.exact, next.round) = (None, None),
             Step::SourceSeals => next.source.seal(),
             Step::ReaderSeals => next.reader.shelf.seal(),
-            Step::SourceBacksUp => next.source_backup = Some(state.source.clone()),
-            Step::ReaderBacksUp => next.reader_backup = Some(state.reader.clone()),
+            Step::SourceBacksUp => next.source_backup.insert(state.source.clone()).restart(),
+            Step::ReaderBacksUp => {
+                next.reader_backup.insert(state.reader.clone()).cursors.exact = None
+            }
             Step::SourceRestores => next.source = next.source_backup.take().unwrap_or_default(),
             Step::ReaderRestores => {
                 (next.reader, next.round) = (next.reader_backup.take().unwrap_or_default(), None);
             }
-            Step::Summary => next.begin(),
+            Step::Summary => next.go_on(state.source.clone()),
             Step::Page => next.page()?,
         }
         next.reordered |= matches!(step, Step::SourceSeals | Step::SourceRestores);
@@ -198,10 +260,16 @@ impl Model for Copying {
             Property::always("a finished round has missed nothing", |_, state: &State| {
                 !state.missed
             }),
-            Property::always("a round reads only what is new", |_, state: &State| !state.wasted),
-            Property::always("two quiet rounds catch up", |_, state: &State| state.converges()),
+            Property::always("no round goes back past the stored cursor", |_, state: &State| {
+                !state.wasted
+            }),
+            Property::always("a stored cursor ends a batch", |_, state: &State| {
+                !state.stored_inside
+            }),
+            Property::always("quiet rounds catch up", |_, state: &State| state.converges()),
             Property::sometimes("a cursor is found to be wrong", |_, state: &State| {
-                state.reader.cursor == Some(Totals::default()) && !state.source.arrivals.is_empty()
+                let lost = Cursors { stored: Some(Totals::default()), exact: None };
+                state.reader.cursors == lost && state.source.closed() > 0
             }),
         ]
     }

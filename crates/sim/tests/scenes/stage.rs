@@ -99,7 +99,9 @@ impl Stage {
 
     /// Starts a process and gets it its incarnation. The node's earlier processes live on, for as
     /// long as a scene lets them talk.
-    pub fn start(&mut self, node: NodeId, disk: SimDisk) -> Pid {
+    pub fn start(&mut self, node: NodeId, mut disk: SimDisk) -> Pid {
+        // As in a real cluster, a batch outlasts the pause between two rounds.
+        disk.batch = 25;
         let process = Node::new(self.now, node, self.dice.seed(), Arc::new(self.map.clone()), disk);
         self.processes.push((node, process));
         self.talk(&[self.processes.len() - 1], 0);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use quietmeter_disk::{Directory, File, FileKind, FileName, LockedDirectory};
+use quietmeter_disk::{Directory, File, FileKind, FileName, LockedDirectory, Space};
 use quietmeter_store::Mount;
 
 /// The names of the two threads that sync the log.
@@ -22,6 +22,8 @@ pub struct Device(Arc<(Mutex<State>, Condvar)>);
 pub struct State {
     pub sealed_read_takes: Duration,
     pub log_sync_takes: Duration,
+    /// In place of what the file system says.
+    pub space: Option<Space>,
     pub sealed_reads: u32,
     pub sealed_reads_while_serving: u32,
     hang: Hang,
@@ -138,6 +140,10 @@ impl Directory for Mounted {
 
     fn sync(&self) -> io::Result<()> {
         Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.device.state().space.map_or_else(|| self.directory.space(), Ok)
     }
 }
 
