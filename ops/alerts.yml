@@ -74,6 +74,33 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} lost data or failed a write"
           runbook: docs/runbook.md#diskdamaged
+      - alert: DiskFilling
+        expr: >-
+          quietmeter_store_disk_free_bytes < 0.15 * quietmeter_store_disk_size_bytes
+          or predict_linear(quietmeter_store_disk_free_bytes[2d], 14 * 86400) < 0
+          and quietmeter_store_disk_free_bytes < 0.5 * quietmeter_store_disk_size_bytes
+          or quietmeter_store_disk_shortage == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is running out of room"
+          runbook: docs/runbook.md#diskfilling
+      - alert: DiskFull
+        expr: >-
+          quietmeter_store_disk_shortage >= 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new claims for lack of room"
+          runbook: docs/runbook.md#diskfull
+      - alert: OrderKept
+        expr: >-
+          quietmeter_store_keeps_order == 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} still writes down the order of calls"
+          runbook: docs/runbook.md#orderkept
       - alert: ChargesEstimated
         expr: >-
           sum(rate(quietmeter_gateway_calls_total{basis=~"failed|estimated|overrun"}[15m]))

@@ -225,9 +225,18 @@ async fn a_rejoin_copies_what_was_missed_and_not_the_shard() -> Result<()> {
     let traffic = Traffic::start(&testbed).await?;
     traffic.pays(2500).await?;
     let before = traffic.paid.load(Ordering::Relaxed);
+    // A restart reads the open batch again (O4), and at this rate none would close for minutes.
+    let close_batch = |dir: &Path| {
+        let config =
+            quietmeter_disk::Config { batch_records: 1, ..quietmeter_disk::Config::new(dir) };
+        Ok(quietmeter_disk::Disk::open(config, Arc::new(|| ()))?.stop()?)
+    };
+    for store in ["store-1", "store-2", "store-0"] {
+        restart(&mut testbed, store, &close_batch).await?;
+    }
     restart(&mut testbed, "store-0", &|_| Ok(())).await?;
     let copied = testbed.metric("store-0", "quietmeter_store_copied_records_total").await?;
-    // Each of two sources sends what is new since its last reading, a few seconds before the kill.
+    // Each of two sources sends what is new since the end of its last batch.
     let since = traffic.paid.load(Ordering::Relaxed) - before;
     assert!((copied as usize) < 2 * since + before * 3 / 4, "{copied} after {before} and {since}");
     traffic.check(&testbed).await.map(drop)

@@ -5,6 +5,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod fields;
+mod guessers;
 mod likeness;
 mod pairing;
 mod scan;

@@ -1,114 +1,38 @@
-//! Someone with every disk and key tries to pair the records of one wallet (P1).
+//! Someone with every disk and key tries to tell the order of the calls, and to pair one wallet's (P1).
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use quietmeter_deploy::{Bundle, NodeRole};
 use quietmeter_disk::{Config, Disk};
-use quietmeter_lab::{CHAT, Testbed, chat, eventually};
+use quietmeter_lab::{CHAT, chat, eventually};
 use quietmeter_protocol::{Element, Money};
-use quietmeter_register::{Key, Locator, Settlement, Storage};
-use quietmeter_shardmap::Layout;
+use quietmeter_register::{Key, Locator, Settlement, Slot, Storage};
+use quietmeter_shardmap::{Layout, ShardId};
 use quietmeter_wallet::{Request, Wallet};
-use rand::seq::SliceRandom;
+use tempfile::TempDir;
 
+use crate::guessers::{
+    Aim, BY_ALL_BUT_AMOUNTS, BY_AMOUNTS, Files, NUMBER, PLACE, Record, Truth, links, locate,
+};
 use crate::tap::{Recording, Tap, URLS};
 use crate::{common, fund, read_files, short_epochs, stop_time, until_sealed};
 
 const DEPOSITS: [&str; 6] = ["0.25", "1", "7.5", "40", "333", "5000"];
 /// By each wallet, first while it is alone and then while all are busy.
 const CALLS: usize = 12;
-/// Standard deviations above chance that count as a link. A run tries about a hundred guesses.
-const LINKED: f64 = 7.0;
-const SHUFFLES: usize = 2000;
+const MINUTE: Duration = Duration::from_secs(60);
 
-#[derive(Clone)]
-struct Record {
-    shard: u32,
-    key: Key,
-    settlement: Settlement,
-    /// Where its bytes first stand in a log or a table: the file's name, and the offset.
-    place: Option<(PathBuf, usize)>,
-    /// The number by which its shard lists it.
-    arrival: u64,
-    /// The truth, which no guess reads.
-    wallet: usize,
-    alone: bool,
-}
+type Truths = BTreeMap<Key, Truth>;
 
-/// A guess lays the records out in a row, and pairs each with the next.
-type Guess = (&'static str, fn(&Record) -> Vec<u8>);
-
-const BY_CONTENT: [Guess; 10] = [
-    ("key", |it| <[u8; Key::BYTES]>::from(it.key).into()),
-    ("key's low end", |it| it.key.number().to_le_bytes().into()),
-    ("shard and key", |it| [&it.shard.to_be_bytes()[..], &it.key.number().to_be_bytes()].concat()),
-    ("salt", |it| it.settlement.salt.to_be_bytes().into()),
-    ("salt's low end", |it| it.settlement.salt.to_le_bytes().into()),
-    ("state", |it| it.settlement.state.as_bytes().iter().rev().copied().collect()),
-    ("state's low end", |it| it.settlement.state.as_bytes().into()),
-    ("charge", |it| it.settlement.charge.nanos().to_be_bytes().into()),
-    ("reserve", |it| {
-        (it.settlement.charge.nanos() + it.settlement.refund.nanos()).to_be_bytes().into()
-    }),
-    ("epoch", |it| it.settlement.epoch.to_be_bytes().into()),
-];
-const BY_PLACE: Guess = ("place in a log", |it| {
-    let bytes = |(file, at): &(PathBuf, usize)| {
-        [file.as_os_str().as_encoded_bytes(), &at.to_be_bytes()].concat()
-    };
-    it.place.as_ref().map(bytes).unwrap_or_default()
-});
-const BY_ARRIVAL: Guess =
-    ("number in its shard", |it| [u64::from(it.shard), it.arrival].map(u64::to_be_bytes).concat());
-
-#[derive(Debug)]
-struct Score {
-    right: f64,
-    chance: f64,
-    deviations: f64,
-}
-
-impl std::fmt::Display for Score {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (right, chance) = (100.0 * self.right, 100.0 * self.chance);
-        write!(f, "{right:.0}% right, {chance:.0}% by chance, {:+.1} sd", self.deviations)
-    }
-}
-
-/// How often records `gap` apart are one wallet's, against the same with the owners shuffled.
-fn score(records: &[Record], (_, order): Guess, gap: usize) -> Score {
-    let mut row = records.to_vec();
-    // Ties must not keep the order in which the records were read.
-    row.shuffle(&mut rand::rng());
-    row.sort_by_cached_key(order);
-    let mut owners: Vec<_> = row.iter().map(|record| record.wallet).collect();
-    let share = |owners: &[usize]| {
-        let right = owners.iter().zip(&owners[gap..]).filter(|(one, other)| one == other).count();
-        right as f64 / (owners.len() - gap) as f64
-    };
-    let right = share(&owners);
-    let shuffled = |_| {
-        owners.shuffle(&mut rand::rng());
-        share(&owners)
-    };
-    let trials: Vec<_> = (0..SHUFFLES).map(shuffled).collect();
-    let chance = trials.iter().sum::<f64>() / SHUFFLES as f64;
-    let variance = trials.iter().map(|it| (it - chance).powi(2)).sum::<f64>() / SHUFFLES as f64;
-    Score { right, chance, deviations: (right - chance) / variance.sqrt() }
-}
-
-/// The names of the guesses that do better than chance.
-fn links(records: &[Record], guesses: &[Guess]) -> Vec<&'static str> {
-    let linked = guesses.iter().filter(|guess| score(records, **guess, 1).deviations > LINKED);
-    linked.map(|(name, _)| *name).collect()
-}
-
+/// Real wallets and nodes with their default settings, in traffic too thin to close a batch.
 #[tokio::test(flavor = "multi_thread")]
-async fn only_a_live_log_pairs_one_wallets_records() -> Result<()> {
+async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it() -> Result<()> {
     let mut testbed = common::start(short_epochs()).await;
     let tap = Tap::new(&testbed)?;
     let wallets = try_join_all(DEPOSITS.map(async |amount| {
@@ -122,72 +46,148 @@ async fn only_a_live_log_pairs_one_wallets_records() -> Result<()> {
     }
     // Nothing is sealed until the epoch moves on.
     stop_time(&mut testbed);
-    let (mut owners, bundle) = (BTreeMap::new(), testbed.operator.cluster.bundle_path("gateway-0"));
+    let (mut truths, bundle) = (Truths::new(), testbed.operator.cluster.bundle_path("gateway-0"));
     let locator = Locator::new(&*Bundle::open(&bundle)?.store_key()?);
-    let mut note =
-        |wallets: &[(Wallet, Recording)], alone| {
-            for (wallet, (_, sent)) in wallets.iter().enumerate() {
-                let spends = sent.take().into_iter().filter_map(|connection| connection.spend());
-                owners.extend(spends.map(|it| {
-                    (locator.slot(&it.claim.nullifier, Layout::of(1)).key, (wallet, alone))
-                }));
+    let stores = testbed.processes.iter().filter(|it| it.node.role == NodeRole::Store);
+    let stores: Vec<_> = stores.map(|store| store.data_dir.clone()).collect();
+    let mut old_logs = vec![BTreeMap::new(); stores.len()];
+    let mut note = |wallets: &[(Wallet, Recording)]| {
+        let start = truths.len();
+        for (wallet, (_, sent)) in wallets.iter().enumerate() {
+            for (turn, spend) in sent.take().into_iter().filter_map(|it| it.spend()).enumerate() {
+                let key = locator.slot(&spend.claim.nullifier, Layout::of(1)).key;
+                truths.insert(key, Truth { wallet, time: start + turn });
             }
-        };
+        }
+        for (store, logs) in stores.iter().zip(&mut old_logs) {
+            let files = read_files(store)?.into_iter();
+            logs.extend(files.filter(|(path, _)| path.extension() == Some("log".as_ref())));
+        }
+        anyhow::Ok(())
+    };
     for (wallet, _) in &wallets {
         work(wallet).await?;
+        note(&wallets)?;
     }
-    note(&wallets, true);
     try_join_all(wallets.iter().map(|(wallet, _)| work(wallet))).await?;
-    note(&wallets, false);
-    assert!(owners.len() >= 2 * CALLS * DEPOSITS.len());
+    let last_call = Instant::now();
+    note(&wallets)?;
+    assert!(truths.len() >= 2 * CALLS * DEPOSITS.len());
 
-    let live = steal_disks(&testbed, &owners, |_| true).await?;
+    // The thief comes after a minute, or sooner if no log is left to wait for.
+    let live = steal(&stores, &truths, |it| !it.is_logged || last_call.elapsed() >= MINUTE).await?;
+    let every_guess = [&BY_ALL_BUT_AMOUNTS[..], &BY_AMOUNTS].concat();
     for records in &live {
-        assert_eq!(links(records, &BY_CONTENT), [""; 0]);
+        assert_eq!(links("live", records, &every_guess), []);
     }
-    let part = |records: &[Record], alone| {
-        Vec::from_iter(records.iter().filter(|it| it.alone == alone).cloned())
-    };
-    for (traffic, alone) in [("one wallet at a time", true), ("all at once", false)] {
-        for guess in [BY_PLACE, BY_ARRIVAL] {
-            let at_each_gap = |records: &Vec<_>| {
-                let records = part(records, alone);
-                (1..=2 * DEPOSITS.len()).map(move |gap| (score(&records, guess, gap), gap))
-            };
-            let scores = live.iter().flat_map(at_each_gap);
-            let (best, gap) =
-                scores.max_by(|a, b| a.0.deviations.total_cmp(&b.0.deviations)).unwrap();
-            println!("live, {traffic}, {}: at best {best}, at a gap of {gap}", guess.0);
-        }
+    // O4: no batch has closed, and the sum of a peer's first few arrivals would tell which they are.
+    for store in &stores {
+        let (_copy, mut disk) = open_copy(&read_files(store)?)?;
+        let mut cursors =
+            disk.load().into_values().flat_map(|it| it.progress.cursors.into_values());
+        assert!(cursors.all(|cursor| cursor.count == 0));
     }
-    // The known limit. A replica that missed claims and copied them later has less of the order.
-    let shows_order = |records: &Vec<_>| !links(&part(records, true), &[BY_PLACE]).is_empty();
-    let telling = live.iter().position(shows_order).expect("a live log shows the order");
+    let mut found_in_logs = Vec::new();
+    for (mut leaky, logs) in live.into_iter().zip(old_logs) {
+        leaky.iter_mut().for_each(|it| it.place = None);
+        locate(&mut leaky, &logs.into_iter().collect());
+        leaky.retain(|it| it.is_logged);
+        found_in_logs.extend(links("planted, the old logs", &leaky, &every_guess));
+    }
+    assert!(found_in_logs.contains(&(PLACE, Aim::Placing)), "a log that was kept was missed");
 
     testbed.processes.iter_mut().try_for_each(|process| process.start())?;
     testbed.until_healthy().await?;
-    until_sealed(&testbed, owners.len()).await?;
-    let sealed = steal_disks(&testbed, &owners, |it| it.place.is_none() && it.arrival == 0).await?;
-    let every_guess = [&BY_CONTENT[..], &[BY_PLACE, BY_ARRIVAL]].concat();
+    until_sealed(&testbed, truths.len()).await?;
+    let sealed = steal(&stores, &truths, |it| it.place.is_none()).await?;
     for records in &sealed {
-        assert_eq!(links(records, &every_guess), [""; 0]);
-        assert_eq!(links(&part(records, true), &every_guess), [""; 0]);
+        assert_eq!(links("sealed", records, &every_guess), []);
     }
-    for guess in &every_guess {
-        println!("sealed, {} records, {}: {}", owners.len(), guess.0, score(&sealed[0], *guess, 1));
-    }
-
     for (guess, plant) in PLANTS {
         let mut leaky = sealed[0].clone();
         leaky.iter_mut().for_each(plant);
-        assert!(links(&leaky, &every_guess).contains(&guess), "a leak in the {guess} was missed");
+        let found = links(&format!("planted in the {guess}"), &leaky, &every_guess);
+        assert!(found.contains(&(guess, Aim::Neighbours)), "a leak in the {guess} was missed");
     }
-    // A node that sealed its records and kept the old log.
-    let mut leaky = part(&sealed[telling], true);
-    let old_logs = read_files(&testbed.scratch(&format!("live/store-{telling}")))?;
-    leaky.iter_mut().for_each(|it| it.place = place_in(&old_logs, &it.settlement));
-    assert_eq!(links(&leaky, &every_guess), [BY_PLACE.0]);
     Ok(())
+}
+
+/// One node's engine with its default batches, and wallets whose conversations grow dearer by turns.
+#[test]
+fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -> Result<()> {
+    let hasty = |path: &Path| Config { log_age: Duration::from_millis(200), ..Config::new(path) };
+    for (traffic, wallets, calls) in [("thin", 48, 3_000), ("heavy", 500, 140_000)] {
+        let records = converse(hasty, false, wallets, calls)?;
+        // In each shard, the first batch has number 0 and each later one a higher number.
+        let mut by_shard = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+        for record in records {
+            by_shard
+                .entry(record.shard)
+                .or_default()
+                .entry(record.number)
+                .or_default()
+                .push(record);
+        }
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for (batch, records) in by_shard.into_values().flat_map(|it| it.into_values().enumerate()) {
+            batches.entry(batch).or_default().extend(records);
+        }
+        assert_eq!(batches.len() > 1, traffic == "heavy");
+        assert!(batches.values().rev().skip(1).all(|closed| closed.len() >= 65_536));
+        for batch in batches.values() {
+            assert_eq!(links(traffic, batch, &BY_ALL_BUT_AMOUNTS), []);
+        }
+    }
+
+    let found = links("planted, numbers", &converse(hasty, true, 48, 3_000)?, &BY_ALL_BUT_AMOUNTS);
+    assert!(
+        found.contains(&(NUMBER, Aim::Placing)) && found.contains(&(NUMBER, Aim::Conversation))
+    );
+    let ageless = |path: &Path| Config { log_age: Duration::MAX / 4, ..Config::new(path) };
+    let found = links("planted, a log", &converse(ageless, false, 48, 3_000)?, &BY_ALL_BUT_AMOUNTS);
+    assert!(found.contains(&(PLACE, Aim::Placing)) && found.contains(&(PLACE, Aim::Conversation)));
+    Ok(())
+}
+
+/// What a copy of the running node's disk shows once it has no more to do within a minute.
+fn converse(
+    config: impl Fn(&Path) -> Config,
+    keeps_order: bool,
+    wallets: usize,
+    calls: usize,
+) -> Result<Vec<Record>> {
+    let (directory, mut truths) = (tempfile::tempdir()?, Truths::new());
+    let mut disk = Disk::open(config(directory.path()), Arc::new(|| ()))?;
+    disk.keep_order(keeps_order);
+    let (pause, first_charge) =
+        (|| rand::random_range(500..1500u64), || rand::random_range(100_000..10_000_000u64));
+    let mut due: BinaryHeap<_> =
+        (0..wallets).map(|wallet| (Reverse(pause()), wallet, first_charge())).collect();
+    for time in 0..calls {
+        let (Reverse(now), wallet, charge) = due.pop().unwrap();
+        let dearer = charge * rand::random_range(102..=105) / 100;
+        let next = if rand::random_ratio(1, 12) { first_charge() } else { dearer };
+        due.push((Reverse(now + pause()), wallet, next));
+
+        let key = Key::from(rand::random::<[u8; Key::BYTES]>());
+        let (salt, state) = (rand::random(), Element::truncating(rand::random()));
+        let [charge, refund] =
+            [charge, (1 << 40) - charge].map(|it| Money::from_nanos(it).unwrap());
+        let slot = Slot { shard: ShardId(rand::random_range(0..12)), key };
+        disk.settle(slot, &Settlement { salt, state, refund, charge, epoch: 1 });
+        truths.insert(key, Truth { wallet, time });
+        if time % 100 == 0 {
+            disk.poll()?;
+        }
+    }
+    let commit = disk.commit();
+    let is_due = |disk: &Disk| disk.next_poll().is_some_and(|at| at < Instant::now() + MINUTE);
+    while disk.poll()? < commit || !disk.is_idle() || is_due(&disk) {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    let records = records_in(&read_files(directory.path())?, &truths)?;
+    ensure!(records.len() == calls);
+    Ok(records)
 }
 
 type Plant = fn(&mut Record);
@@ -195,17 +195,17 @@ type Plant = fn(&mut Record);
 const PLANTS: [(&str, Plant); 4] = [
     // A balance with no pad, a salt that counts up, a reserve that is no tier, a key for each lane.
     ("state", |it| {
-        let deposit: Money = DEPOSITS[it.wallet].parse().unwrap();
+        let deposit: Money = DEPOSITS[it.truth.wallet].parse().unwrap();
         it.settlement.state = Element::from(deposit.nanos() - it.settlement.charge.nanos());
     }),
-    ("salt", |it| it.settlement.salt = (it.wallet as u64) << 60 | it.settlement.salt >> 56),
+    ("salt", |it| it.settlement.salt = (it.truth.wallet as u64) << 60 | it.settlement.salt >> 56),
     ("reserve", |it| {
         it.settlement.refund =
-            Money::from_nanos(it.settlement.refund.nanos() + it.wallet as u64).unwrap()
+            Money::from_nanos(it.settlement.refund.nanos() + it.truth.wallet as u64).unwrap()
     }),
     ("key", |it| {
         let mut key: [u8; Key::BYTES] = it.key.into();
-        key[0] = it.wallet as u8;
+        key[0] = it.truth.wallet as u8;
         it.key = key.into();
     }),
 ];
@@ -223,73 +223,49 @@ async fn work(wallet: &Wallet) -> Result<()> {
     Ok(())
 }
 
-type Owners = BTreeMap<Key, (usize, bool)>;
-
 /// Each store node's records, from a copy of its disk that has them all and in which each `is_ready`.
 /// Gateways write nothing, and `scan` shows that the ledger holds nothing of a spend.
-async fn steal_disks(
-    testbed: &Testbed,
-    owners: &Owners,
-    is_ready: fn(&Record) -> bool,
+async fn steal(
+    stores: &[PathBuf],
+    truths: &Truths,
+    is_ready: impl Fn(&Record) -> bool,
 ) -> Result<Vec<Vec<Record>>> {
     let mut disks = Vec::new();
-    for store in testbed.processes.iter().filter(|it| it.node.role == NodeRole::Store) {
-        let first_copy = testbed.scratch("live").join(&*store.node.name);
+    for store in stores {
         let whole = async || {
-            let files = read_files(&store.data_dir)?;
-            let records = records_in(&files, owners)?;
-            let is_whole = records.len() == owners.len() && records.iter().all(is_ready);
-            Ok(is_whole.then_some((records, files)))
+            let records = records_in(&read_files(store)?, truths)?;
+            Ok((records.len() == truths.len() && records.iter().all(&is_ready)).then_some(records))
         };
-        let (records, files) =
-            eventually("the disk has every record in the form expected", whole).await?;
-        if !first_copy.exists() {
-            write_files(&first_copy, &files)?;
-        }
-        disks.push(records);
+        disks.push(eventually("the disk has every record in the form expected", whole).await?);
     }
     Ok(disks)
 }
 
-fn write_files(directory: &Path, files: &[(PathBuf, Vec<u8>)]) -> Result<()> {
-    std::fs::create_dir_all(directory)?;
+/// Opens a copy with the store's own engine. The directory must outlive the disk.
+fn open_copy(files: &Files) -> Result<(TempDir, Disk)> {
+    let copy = tempfile::tempdir()?;
     for (path, bytes) in files {
-        std::fs::write(directory.join(path.file_name().unwrap()), bytes)?;
+        std::fs::write(copy.path().join(path.file_name().unwrap()), bytes)?;
     }
-    Ok(())
+    let disk = Disk::open(Config::new(copy.path()), Arc::new(|| ()))?;
+    Ok((copy, disk))
 }
 
-/// Reads them with the store's own engine. A copy that was taken amid a change may give fewer.
-fn records_in(files: &[(PathBuf, Vec<u8>)], owners: &Owners) -> Result<Vec<Record>> {
-    let copy = tempfile::tempdir()?;
-    write_files(copy.path(), files)?;
-    let (mut disk, mut records) =
-        (Disk::open(Config::new(copy.path()), Arc::new(|| ()))?, Vec::new());
+/// A copy that was taken amid a change may give fewer than there are.
+fn records_in(files: &Files, truths: &Truths) -> Result<Vec<Record>> {
+    let ((_copy, mut disk), mut records) = (open_copy(files)?, Vec::new());
     for shard in disk.load().into_keys() {
         for (epoch, filed) in disk.filed(shard) {
-            for arrival in 0..filed.all.count {
-                let page = disk.read(shard, epoch, arrival..arrival + 1, None, owners.len() + 1);
-                for (key, settlement) in page.unwrap_or_default().settlements {
-                    let ((wallet, alone), place) = (owners[&key], place_in(files, &settlement));
-                    records.push(Record {
-                        shard: shard.0,
-                        key,
-                        settlement,
-                        place,
-                        arrival,
-                        wallet,
-                        alone,
-                    });
-                }
-            }
+            let page = disk.read(shard, epoch, 0..filed.all.count, None, truths.len() + 1);
+            records.extend(page.unwrap_or_default().settlements.into_iter().map(
+                |(key, settlement)| {
+                    let (place, is_logged, number) = Default::default();
+                    let truth = truths[&key];
+                    Record { shard: shard.0, key, settlement, place, is_logged, number, truth }
+                },
+            ));
         }
     }
+    locate(&mut records, files);
     Ok(records)
-}
-
-/// Sealed files are left out: their order is the keys', which has a guess of its own.
-fn place_in(files: &[(PathBuf, Vec<u8>)], settlement: &Settlement) -> Option<(PathBuf, usize)> {
-    let state = aho_corasick::AhoCorasick::new([settlement.state.as_bytes()]).unwrap();
-    let mut unsealed = files.iter().filter(|(path, _)| path.extension() != Some("sealed".as_ref()));
-    unsealed.find_map(|(path, bytes)| Some((path.clone(), state.find(bytes)?.start())))
 }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod epochs;
+mod filling;
 mod hangs;
 mod moves;
 mod replays;
