@@ -59,19 +59,20 @@ async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it() -> Result<()> {
                 truths.insert(key, Truth { wallet, time: start + turn });
             }
         }
-        for (store, logs) in stores.iter().zip(&mut old_logs) {
-            let files = read_files(store)?.into_iter();
-            logs.extend(files.filter(|(path, _)| path.extension() == Some("log".as_ref())));
-        }
-        anyhow::Ok(())
     };
-    for (wallet, _) in &wallets {
-        work(wallet).await?;
-        note(&wallets)?;
-    }
-    try_join_all(wallets.iter().map(|(wallet, _)| work(wallet))).await?;
-    let last_call = Instant::now();
-    note(&wallets)?;
+    let calls = async {
+        for (wallet, _) in &wallets {
+            work(wallet).await?;
+            note(&wallets);
+        }
+        try_join_all(wallets.iter().map(|(wallet, _)| work(wallet))).await?;
+        note(&wallets);
+        anyhow::Ok(Instant::now())
+    };
+    let last_call = tokio::select! {
+        ended = calls => ended?,
+        failed = keep_logs(&stores, &mut old_logs) => return failed,
+    };
     assert!(truths.len() >= 2 * CALLS * DEPOSITS.len());
 
     // The thief comes after a minute, or sooner if no log is left to wait for.
@@ -221,6 +222,17 @@ async fn work(wallet: &Wallet) -> Result<()> {
         ensure!(answer.status == 200 && answer.receipt().await.is_ok());
     }
     Ok(())
+}
+
+/// Keeps the latest copy of every log that the stores ever have, to plant them later.
+async fn keep_logs(stores: &[PathBuf], kept: &mut [BTreeMap<PathBuf, Vec<u8>>]) -> Result<()> {
+    loop {
+        for (store, logs) in stores.iter().zip(&mut *kept) {
+            let files = read_files(store)?.into_iter();
+            logs.extend(files.filter(|(path, _)| path.extension() == Some("log".as_ref())));
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 /// Each store node's records, from a copy of its disk that has them all and in which each `is_ready`.
