@@ -22,9 +22,11 @@ pub(crate) enum Fate {
 pub(crate) struct Batch {
     pub epoch: Epoch,
     pub fate: Fate,
-    /// Oldest first within each shard.
-    pub shards: Vec<(ShardId, Vec<Arc<Memtable>>)>,
+    pub shards: Vec<Part>,
 }
+
+/// One shard's part of a batch, oldest first.
+type Part = (ShardId, Vec<Arc<Memtable>>);
 
 /// The size at which each open batch closes. Replicas that closed at one size would have nearly the
 /// same edges, and comparing them would cut out small sets of neighbours.
@@ -56,7 +58,7 @@ impl Sizes {
             news.extend(shelf.frozen.as_ref().map(|_| epoch));
         }
         self.drawn.retain(|epoch, _| all.contains_key(epoch));
-        let batch = |(epoch, shards): (Epoch, Vec<(ShardId, Vec<Arc<Memtable>>)>)| {
+        let batch = |(epoch, shards): (Epoch, Vec<Part>)| {
             let records = shards.iter().flat_map(|(_, parts)| parts).map(|part| part.len()).sum();
             let fate = if state.keeps_order {
                 Fate::KeepsOrder

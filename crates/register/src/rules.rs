@@ -124,18 +124,19 @@ impl Cursors {
         Some(Span { from, to })
     }
 
-    /// The cursors after reading `span`, where `read` is the guess plus all that came.
+    /// The cursors after reading `span`, where `read` is the guess plus all that came, and whether
+    /// that adds up.
     ///
-    /// `Err` if that does not add up, and so the peer's arrivals are not the ones that the guess
-    /// followed. An exact cursor is lost whenever the peer restarts. A stored one is lost only if the
-    /// peer was rolled back, wiped, sealed or pruned, and the epoch is then read from its start.
-    pub fn after(self, span: Span, read: Totals, batches: Batches) -> Result<Self, Self> {
+    /// If not, the peer's arrivals are not the ones that the guess followed. An exact cursor may be
+    /// lost whenever the peer restarts. A stored one is lost only if the peer was rolled back, wiped,
+    /// sealed or pruned, and the epoch is then read from its start.
+    pub fn after(self, span: Span, read: Totals, batches: Batches) -> (Self, bool) {
         if read == span.to {
-            return Ok(Self::at(span.to, batches));
+            return (Self::at(span.to, batches), true);
         }
         let spares_stored = self.exact == Some(span.from) || span.from == batches.closed;
         let stored = if spares_stored { self.stored } else { Some(Totals::default()) };
-        Err(Self { stored, exact: None })
+        (Self { stored, exact: None }, false)
     }
 }
 

@@ -223,10 +223,9 @@ impl Round {
             return Ok(Some(Step::Continue));
         }
         let place = (self.source, epoch);
-        let proved = replica.cursors(place).after(*span, *read, batches);
-        let (Ok(cursors) | Err(cursors)) = proved;
+        let (cursors, adds_up) = replica.cursors(place).after(*span, *read, batches);
         replica.set_cursors(io, place, cursors);
-        Ok(proved.is_err().then_some(Step::Failed))
+        Ok((!adds_up).then_some(Step::Failed))
     }
 
     /// Passes over the epochs that need nothing, and starts on the first that does.

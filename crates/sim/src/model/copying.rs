@@ -185,15 +185,12 @@ impl State {
 
     fn end(&mut self) {
         let Round { source, span, read, .. } = self.round.take().expect("a round is under way");
-        match self.reader.cursors.after(span, read, source.batches()) {
-            Ok(cursors) => {
-                self.reader.cursors = cursors;
-                self.go_on(source);
-            }
-            Err(cursors) => {
-                self.wasted |= !self.reordered && cursors.stored != self.reader.cursors.stored;
-                self.reader.cursors = cursors;
-            }
+        let (cursors, adds_up) = self.reader.cursors.after(span, read, source.batches());
+        let before = std::mem::replace(&mut self.reader.cursors, cursors);
+        if adds_up {
+            self.go_on(source);
+        } else {
+            self.wasted |= !self.reordered && cursors.stored != before.stored;
         }
     }
 
