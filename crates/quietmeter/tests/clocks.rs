@@ -118,3 +118,37 @@ async fn a_store_node_expires_nothing() -> Result<()> {
     jump(Victim::Store, true).await?;
     jump(Victim::Store, false).await
 }
+
+#[tokio::test]
+#[ignore = "needs libfaketime"]
+async fn a_wallets_timers_and_daily_cap_ignore_a_date_that_is_wrong_for_a_while() -> Result<()> {
+    let library = std::env::var("LIBFAKETIME").context("run tests/outside/clocks/run")?;
+    let testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("wallet", "1").await?;
+    let run = async |offset: &str, arguments: &[&str]| {
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_quietmeter"));
+        command.env("LD_PRELOAD", &library).env("FAKETIME", offset);
+        command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("NO_FAKE_STAT", "1");
+        command.args(["wallet", "--dir"]).arg(testbed.scratch("wallet")).args(arguments);
+        let output = command.output().await?;
+        anyhow::Ok(String::from_utf8([output.stdout, output.stderr].concat())?)
+    };
+    let body = chat("[sim tokens=1000]");
+    for offset in ["+366d", "-366d"] {
+        run(offset, &["sign", CHAT, "--data", &body]).await?;
+        run("+0", &["renew"]).await?;
+        assert_eq!(run("+0", &["cancel"]).await?, "spends taken back: 1\n", "signed at {offset}");
+    }
+    let dates: Vec<_> = wallet.history().await?.iter().map(|entry| entry.at).collect();
+    assert!(dates.iter().any(|at| at.abs_diff(dates[0]) > 300 * 86_400_000), "no date was wrong");
+
+    // Each call costs about $0.004. A day may really end meanwhile, but only once.
+    let mut paid = 0;
+    for offset in ["+0", "+2d", "+0", "-2d", "+9d"] {
+        let said = run(offset, &["call", CHAT, "--data", &body, "--max-day", "0.006"]).await?;
+        assert!(said.contains("charged") || said.contains("today's cap"), "{said}");
+        paid += usize::from(said.contains("charged"));
+    }
+    assert!((1..=2).contains(&paid), "{paid} calls were paid");
+    Ok(())
+}

@@ -41,6 +41,8 @@ mod lanes;
 pub mod limits;
 mod lock;
 mod net;
+#[cfg(test)]
+mod old_formats;
 mod pacing;
 mod prices;
 mod proofs;

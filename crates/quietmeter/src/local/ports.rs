@@ -18,7 +18,8 @@ const BLOCK: u16 = 16;
 pub fn reserve(cluster: &Path, count: usize) -> Result<Vec<u16>> {
     let user = rustix::process::getuid().as_raw();
     let links = std::env::temp_dir().join(format!("quietmeter-ports-{user}"));
-    fs::create_dir_all(&links).with_context(|| format!("cannot make {}", links.display()))?;
+    quietmeter_files::make_private_dir(&links)
+        .with_context(|| format!("cannot make {}", links.display()))?;
     let lock = File::open(&links)?;
     lock.lock()?;
 

@@ -1,8 +1,10 @@
 //! The wallet against clusters of real processes.
 
+mod accidents;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
+mod damage;
 mod faults;
 mod lag;
 mod library;

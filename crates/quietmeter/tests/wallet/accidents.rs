@@ -1,0 +1,184 @@
+//! What people do to a wallet's directory without meaning harm.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, chown, symlink};
+
+use quietmeter::local::Shape;
+use quietmeter_credit::WalletSecret;
+use quietmeter_protocol::DepositCode;
+use quietmeter_protocol::api::TILES_PATH;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::relay::{Act, Relay};
+use super::*;
+
+#[tokio::test]
+async fn a_saved_wallet_file_copied_over_a_new_one_finds_its_money() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let saved = testbed.wallet("saved", "1").await?;
+    let left = DOLLAR - pay(&saved, "first").await?.charge.nanos();
+    until_gateways_are_current(&testbed).await?;
+    let cli = Cli(testbed.scratch("new"));
+    Wallet::init(&cli.0, Setup::new(testbed.gateways())).await?;
+
+    // It comes back from a password manager, with a newline added.
+    let text = fs::read_to_string(testbed.scratch("saved").join("wallet"))?;
+    fs::write(cli.0.join("wallet"), text + "\n")?;
+    assert_fails_with(cli.balance().await, "belongs to another wallet");
+    cli.run(&["repair"]).await?;
+    assert_eq!(cli.balance().await?, (left, 0));
+    Ok(())
+}
+
+#[tokio::test]
+async fn init_replaces_only_what_an_unfinished_init_has_left() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let init =
+        async |name| Wallet::init(&testbed.scratch(name), Setup::new(testbed.gateways())).await;
+    testbed.wallet("used", "1").await?;
+    init("unfinished").await?;
+    for name in
+        ["used/wallet", "used/wallet.public", "unfinished/wallet", "unfinished/wallet.public"]
+    {
+        let _ = fs::remove_file(testbed.scratch(name));
+    }
+    let state = fs::read(testbed.scratch("used/state"))?;
+    assert_fails_with(init("used").await, "may be all that is left");
+    assert_eq!(fs::read(testbed.scratch("used/state"))?, state);
+    init("unfinished").await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn files_that_are_links_into_another_drive_stay_there_with_their_copies() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (cli, drive) = (Cli(testbed.scratch("w")), testbed.scratch("drive"));
+    fs::create_dir(&drive)?;
+    let _ = fs::remove_file(cli.0.join("state.spare"));
+    for name in ["wallet", "state"] {
+        fs::rename(cli.0.join(name), drive.join(name))?;
+        symlink(drive.join(name), cli.0.join(name))?;
+    }
+    cli.run(&["gateways", &testbed.gateways()[0]]).await?;
+    cli.call("through links").await?;
+    fs::write(drive.join("wallet"), fs::read_to_string(drive.join("wallet"))? + "!")?;
+    cli.run(&["repair"]).await?;
+    for entry in fs::read_dir(&cli.0)?.flatten().filter(|it| !it.path().is_symlink()) {
+        let text = fs::read_to_string(entry.path()).unwrap_or_default();
+        assert!(!text.contains(r#""secret""#) && !text.contains(r#""lanes""#), "{entry:?}");
+    }
+
+    fs::rename(&drive, testbed.scratch("unplugged"))?;
+    assert_fails_with(cli.run(&["repair"]).await, "mount that drive");
+    assert_fails_with(cli.run(&["init", &testbed.gateways()[0]]).await, "already holds a wallet");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_command_run_by_root_leaves_every_file_to_the_wallets_owner() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let cli = Cli(testbed.scratch("w"));
+    fs::remove_dir_all(cli.0.join("locks"))?;
+    let within =
+        |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    let all = || within(cli.0.clone()).chain(within(cli.0.join("locks"))).chain([cli.0.clone()]);
+    // Only root can give files away. For anyone else, the owner to keep is their own.
+    all().for_each(|path| drop(chown(path, Some(1001), Some(1001))));
+    let owner = cli.0.metadata()?.uid();
+    cli.call("with sudo").await?;
+    cli.run(&["gateways", &testbed.gateways()[0]]).await?;
+    assert!(all().all(|path| path.metadata().unwrap().uid() == owner));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_process_that_is_suspended_with_the_lock_is_named() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let lock = File::open(cli.0.join("locks/state"))?;
+    lock.lock()?;
+    let patience = std::time::Duration::from_secs(120);
+    let said = tokio::time::timeout(patience, cli.balance()).await?.unwrap_err().to_string();
+    let holder = format!("process {}", std::process::id());
+    assert!(said.contains(&format!("waiting for {holder}")), "{said}");
+    assert!(said.contains(&format!("{holder} has held")), "{said}");
+    lock.unlock()?;
+    assert_eq!(cli.balance().await?, (DOLLAR, 0));
+    Ok(())
+}
+
+#[tokio::test]
+async fn backups_hand_out_codes_of_their_own_and_the_secret_alone_finds_them_all() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let original = Wallet::init(&testbed.scratch("w"), Setup::new(testbed.gateways())).await?;
+    let mut codes = BTreeSet::new();
+    for number in 0..8 {
+        let backup = testbed.scratch(&format!("backup {number}"));
+        copy(&testbed.scratch("w"), &backup)?;
+        codes.insert(Wallet::open(&backup)?.deposit_code().await?.to_string());
+    }
+    // Four repeats among eight have odds of under one in 500 million.
+    assert!(codes.len() > 4, "{codes:?}");
+
+    // Release 0.2.0 counted upwards, and could leave up to 255 codes in a row unfunded.
+    let text = fs::read_to_string(testbed.scratch("w/wallet"))?;
+    let secret = hex::FromHex::from_hex(&text.split(r#""secret":""#).nth(1).unwrap()[..64])?;
+    let (secret, epoch) = (WalletSecret::from_bytes(&secret).unwrap(), testbed.head().await?.epoch);
+    for number in (255..2600).step_by(256) {
+        let commitment = secret.commitment(secret.deposit_ticket(epoch, number));
+        codes.insert(DepositCode::new(&original.deployment_id(), commitment, epoch).to_string());
+    }
+    for code in &codes {
+        testbed.operator.deposit(code.parse()?, "1".parse()?).await?;
+    }
+    until_gateways_are_current(&testbed).await?;
+
+    let cli = Cli(testbed.scratch("secret alone"));
+    fs::create_dir(&cli.0)?;
+    fs::write(cli.0.join("wallet"), text)?;
+    cli.run(&["repair"]).await?;
+    assert_eq!(cli.balance().await?, (codes.len() as u64 * DOLLAR, 0));
+    Ok(())
+}
+
+/// Leaves that never come stand for a link on which they come more slowly than deposits are made.
+#[tokio::test]
+async fn leaves_that_are_slow_to_come_hold_up_no_call() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let relay = Relay::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    pay(&wallet, "first").await?;
+    let codes = [wallet.deposit_code().await?, wallet.deposit_code().await?];
+    for (round, code) in (0..).zip(codes) {
+        let slow = format!("{TILES_PATH}0/{}", 5 * round + 2);
+        relay.rule(move |request| if request.uri() == &*slow { Act::Freeze } else { Act::Pass });
+        testbed.lanes(600).await?;
+        testbed.operator.deposit(code, "2".parse()?).await?;
+        testbed.lanes(700).await?;
+        until_gateways_are_current(&testbed).await?;
+        Cli(testbed.scratch("w")).call("from the balance that it has").await?;
+
+        relay.rule(|_| Act::Pass);
+        let deposits = async || {
+            let history = wallet.history().await?;
+            anyhow::Ok(history.iter().filter(|entry| entry.event == Event::Deposit).count())
+        };
+        assert_eq!(deposits().await?, round + 1);
+        let other = wallet.clone();
+        let _reader = AbortOnDropHandle::new(tokio::spawn(async move {
+            match round {
+                0 => drop(other.balance().await),
+                _ => match other.keep_warm().await {},
+            }
+        }));
+        let is_found = async || Ok((deposits().await? == round + 2).then_some(()));
+        eventually("the deposit is found", is_found).await?;
+    }
+    // No two deposits cover this, so it is paid under the paths that were found late.
+    let body = chat("large").replace("1000", "1100000");
+    wallet.call(&Request::post(CHAT, body)?).await?.receipt().await.map(drop).map_err(Into::into)
+}

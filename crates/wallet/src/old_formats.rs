@@ -1,0 +1,90 @@
+//! Wallets that earlier releases wrote must open whole.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{DepositCode, Money};
+use tempfile::TempDir;
+
+use crate::lanes::{Purpose, Step};
+use crate::{Error, Event, Wallet};
+
+fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(name)
+}
+
+fn copy_of(name: &str) -> TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    for entry in fs::read_dir(fixture(name)).unwrap().flatten() {
+        fs::copy(entry.path(), dir.path().join(entry.file_name())).unwrap();
+    }
+    dir
+}
+
+#[tokio::test]
+async fn a_wallet_in_format_1_opens_with_all_that_it_needs_to_spend() {
+    let dir = copy_of("format-1");
+    let wallet = Wallet::open(dir.path()).unwrap();
+    let state = wallet.snapshot().await.unwrap();
+    let totals = state.lanes.totals(1, 365);
+    assert_eq!((totals.balance, totals.pending, totals.lanes), (1_496_887_000, 1_000_000, 3));
+    assert!(state.is_behind(), "a copy must catch up before it spends");
+    let history = wallet.history().await.unwrap();
+    assert_eq!((history.len(), &history[0].event), (35, &Event::Deposit));
+
+    let (scene, deposits) = (wallet.scene(&state, Money::ZERO), &state.deposits);
+    let draft = |lane| {
+        let step = Step::Turn { lane, purpose: Purpose::Renew };
+        state.lanes.draft(step, &scene, TicketId::first(1, 0)).unwrap()
+    };
+    let [used, top_up] = [0, 1].map(|at| draft(deposits.paths[at].1.lane()));
+    let opened = wallet.identity.open(used.ticket.previous().unwrap(), &used.carried.unwrap());
+    assert_eq!(opened.unwrap().left.nanos(), 993_989_000);
+    let (_, path) = deposits.path(Some(top_up.ticket), deposits.tracker.frontier()).unwrap();
+    assert_eq!(path.root(), deposits.head.unwrap().root);
+}
+
+#[tokio::test]
+async fn a_wallet_of_0_2_0_keeps_its_money_its_history_and_its_unfunded_code() {
+    let dir = copy_of("written-by-0.2.0/busy");
+    let code = fs::read_to_string(dir.path().join("unfunded-code")).unwrap();
+    let code: DepositCode = code.parse().unwrap();
+    // The first turn upgrades it, and the second reads what that wrote.
+    for _ in 0..2 {
+        let wallet = Wallet::open(dir.path()).unwrap();
+        let state = wallet.snapshot().await.unwrap();
+        let totals = state.lanes.totals(1, 365);
+        assert_eq!((totals.balance, totals.pending, totals.lanes), (1_477_754_000, 20_000_000, 4));
+        let history = wallet.history().await.unwrap();
+        assert_eq!((history.len(), history[0].at), (38, 1_799_153_970_287));
+        let (head, deposits) = (state.deposits.head.unwrap(), &state.deposits);
+        let [awaited] = deposits.pass(&head, &wallet.identity.deployment, 1).offered[..] else {
+            panic!("one code is unfunded")
+        };
+        assert_eq!(DepositCode::new(&wallet.identity.id, wallet.commitment(awaited), 1), code);
+        for (_, ticket) in &deposits.paths {
+            let (_, path) = deposits.path(Some(*ticket), deposits.tracker.frontier()).unwrap();
+            assert_eq!(path.root(), head.root);
+        }
+    }
+    assert!(dir.path().join("state.spare").exists());
+}
+
+#[tokio::test]
+async fn a_state_in_format_1_is_not_taken_for_another_wallets() {
+    let (busy, fresh) = ("written-by-0.2.0/busy", "written-by-0.2.0/fresh");
+    let mixed = |state, secret| {
+        let dir = copy_of(state);
+        fs::copy(fixture(secret).join("wallet"), dir.path().join("wallet")).unwrap();
+        (Wallet::open(dir.path()), dir)
+    };
+    assert!(matches!(mixed(busy, fresh).0, Err(Error::Foreign(_))));
+
+    // With no deposit it could be anyone's, so the search begins where the secret's own wallet did.
+    let (wallet, _dir) = mixed(fresh, "format-1");
+    let wallet = wallet.unwrap();
+    let deposits = &wallet.snapshot().await.unwrap().deposits;
+    assert!(deposits.needs_rescan() && deposits.head.is_none());
+    assert_eq!(*deposits.tracker.frontier(), wallet.identity.created.frontier);
+}
