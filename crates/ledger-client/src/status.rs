@@ -7,6 +7,7 @@ use quietmeter_shardmap::{Concern, Liveness, Severity, ShardMap};
 use serde::{Deserialize, Serialize};
 
 use crate::Peer;
+use crate::message::{FIRST_FORMAT, Format};
 
 /// Everything ever deposited, including what waits for its root.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,9 +65,19 @@ pub enum Phase {
     CutOff,
     Following,
     Leading,
+    /// It needs the operator. The text says why, and what to do.
+    Halted(String),
 }
 
 impl Phase {
+    /// The nearest phase that a caller of `format` can read.
+    pub fn in_format(self, format: Format) -> Self {
+        match self {
+            Self::Halted(cause) if format == FIRST_FORMAT => Self::Rejoining(cause),
+            phase => phase,
+        }
+    }
+
     pub fn is_serving(&self) -> bool {
         matches!(self, Self::Following | Self::Leading)
     }
@@ -80,6 +91,7 @@ impl fmt::Display for Phase {
             Self::CutOff => f.write_str("not in touch with a majority of the ledger"),
             Self::Following => f.write_str("following"),
             Self::Leading => f.write_str("leading"),
+            Self::Halted(cause) => write!(f, "halted: {cause}"),
         }
     }
 }

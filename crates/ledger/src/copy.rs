@@ -9,11 +9,11 @@ use quietmeter_credit::tree::{Frontier, Leaf};
 use quietmeter_ledger_client::message::{Failure, Request};
 use tokio::sync::Mutex;
 
-use crate::disk::{Applied, Disk, Reading, Writing};
+use crate::disk::{Applied, Disk, Reading, Trouble, Writing};
 use crate::limits::LEAVES_PER_MESSAGE;
 use crate::payment::{Payment, PaymentsHash};
 use crate::peers::{PeerRequest, refused, unavailable};
-use crate::state::{AppendLeaves, State};
+use crate::state::{AppendLeaves, Leaves, State};
 
 /// One message of a copy, about the deposits at these positions.
 pub enum Part {
@@ -68,14 +68,14 @@ impl Copier {
         target: &State,
         fetch: impl Fn(Part) -> F,
     ) -> Result<(), Failure> {
-        let (mut copied, target) = (self.0.lock().await, Hashed::of(target));
+        let (mut copied, head, target) = (self.0.lock().await, target.head(), Hashed::of(target));
         let own = disk.read(Reading::get::<Applied>).await.map_err(unavailable)?;
         let own = own.map(|own| Hashed::of(&own.state)).unwrap_or_default();
         if own.size() > target.size() {
             return Ok(());
         }
         if !(own.size() + 1..=target.size()).contains(&copied.size()) {
-            *copied = own;
+            *copied = own.clone();
         }
         let malformed = || unavailable("the copied deposits are malformed");
         while copied.size() < target.size() {
@@ -91,30 +91,42 @@ impl Copier {
                 payments = postcard::from_bytes(&bytes).map_err(|_| malformed())?;
             }
             let hashed = copied.clone();
-            let write = move |disk: &Writing| append(disk, hashed, &leaves, &payments);
-            *copied = disk.write(write).await.map_err(unavailable)?;
+            let write = move |disk: &Writing| append(disk, hashed, &leaves, &payments, head.size);
+            let hashed = disk.write(write).await.map_err(unavailable)?;
+            *copied = hashed.ok_or_else(|| unavailable("the source has funded a code twice"))?;
         }
         if *copied != target {
             *copied = Hashed::default();
+            // A majority stands behind a published root, so what misses it began from wrong deposits.
+            let root = disk.read(move |disk| disk.tree()?.root_at(head.size)).await;
+            if own.size() > 0 && root.is_ok_and(|root| root != head.root) {
+                disk.alarm
+                    .raise(Trouble::Wrong("its deposits do not lead to a published root".into()));
+            }
             return Err(unavailable("the copied deposits do not lead to the expected root"));
         }
         Ok(())
     }
 }
 
+/// `None` if a code comes a second time after the `published` deposits, which stand as they are.
 fn append(
     disk: &Writing,
     mut hashed: Hashed,
     leaves: &[Leaf],
     payments: &BTreeMap<u64, Payment>,
-) -> io::Result<Hashed> {
+    published: u64,
+) -> io::Result<Option<Hashed>> {
     let mut tree = disk.tree()?;
     for leaf in leaves {
+        if hashed.size() >= published && tree.find(&leaf.commitment, hashed.size())?.is_some() {
+            return tree.finish().map(|()| None);
+        }
         let payment = payments.get(&hashed.size()).copied();
         tree.append(&mut hashed.frontier, &mut hashed.payments, leaf, payment)?;
     }
     tree.finish()?;
-    Ok(hashed)
+    Ok(Some(hashed))
 }
 
 /// The other end of a copy.

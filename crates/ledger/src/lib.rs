@@ -2,8 +2,10 @@
 //!
 //! `state` holds the rules and `disk` their data. A starting node first goes through `rejoin`, and
 //! only then runs `raft`. `serve` and `billing` answer requests, and the leader's own work is in `pace`
-//! and `controller`. `docs/ledger.md` describes it all for operators.
+//! and `controller`. `agree` and `scrub` find a node that has gone wrong, and `recover` mends it.
+//! `docs/ledger.md` describes it all for operators.
 
+mod agree;
 mod backup;
 mod billing;
 mod clock;
@@ -18,10 +20,12 @@ mod pace;
 mod payment;
 mod peers;
 mod raft;
+mod recover;
 mod rejoin;
 mod replica;
 mod restore;
 mod run;
+mod scrub;
 mod sealing;
 mod serve;
 mod state;

@@ -24,6 +24,24 @@ pub const ENTRIES_PER_APPLY: usize = 4;
 pub const ENTRIES_PER_SNAPSHOT: u64 = 256;
 pub const LEAVES_PER_MESSAGE: u64 = 16_384;
 pub const CACHE_BYTES: usize = 64 << 20;
+/// A read that fails may succeed the next time.
+pub const READ_TRIES: usize = 3;
+
+/// One step of a scrub, after which it rests this many times as long as the step took.
+pub const SCRUB_BYTES: u64 = 1 << 20;
+pub const SCRUB_LEAVES: u64 = 1024;
+pub const SCRUB_REST: u32 = 3;
+/// The first scrub leaves a node this long to catch up.
+pub const FIRST_SCRUB: Duration = Duration::from_secs(300);
+/// Between a trouble with the disk and the next try.
+pub const REOPEN_AFTER: Duration = Duration::from_secs(1);
+/// A node whose disk was full starts again once it can write this much.
+pub const ROOM_BYTES: usize = 1 << 20;
+
+/// How often a node compares its state with the others', while it changes.
+pub const COMPARE_EVERY: Duration = Duration::from_millis(200);
+/// How many entries back it can still say what its state was.
+pub const MARKS: usize = 4096;
 
 /// Writes that the leader has taken and not yet applied. Deposits have their own allowance, so that
 /// billing cannot keep a store node from starting.

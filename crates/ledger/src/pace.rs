@@ -10,6 +10,7 @@ use quietmeter_ledger_client::Phase;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::agree::DISPUTED;
 use crate::clock::agreed;
 use crate::limits::{CHECKPOINT_AGE, PEER_POLL, READY_LASTS, RETRY, TOUCH_EVERY};
 use crate::node::Node;
@@ -30,7 +31,8 @@ pub async fn publish_roots(node: &Node, replica: &Replica) {
                 height = head.height;
                 break;
             }
-            if tree.size() > head.size && replica.raft.is_leader() {
+            let is_due = tree.size() > head.size && replica.raft.is_leader();
+            if is_due && replica.agree(applied.index()).await.is_ok() {
                 let publish =
                     Change::Publish { after: height, size: tree.size(), root: tree.root() };
                 // Whatever the outcome, the state says what is left to do.
@@ -102,8 +104,10 @@ pub async fn keep_in_touch(node: &Node, replica: &Replica, ready: &watch::Sender
 }
 
 fn report(node: &Node, replica: &Replica, ready: &watch::Sender<bool>) {
-    let (serving, leading) = (replica.was_current_within(READY_LASTS), replica.raft.is_leader());
+    let (disputed, leading) = (replica.agreement.is_disputed(), replica.raft.is_leader());
+    let serving = replica.was_current_within(READY_LASTS) && !disputed;
     node.enter(match (serving, leading) {
+        _ if disputed => Phase::Halted(DISPUTED.into()),
         (false, _) => Phase::CutOff,
         (true, false) => Phase::Following,
         (true, true) => Phase::Leading,

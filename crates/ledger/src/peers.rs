@@ -19,6 +19,7 @@ use quietmeter_seal::KeyRing;
 use quietmeter_transport::{Client, Credentials};
 use serde::{Deserialize, Serialize};
 
+use crate::agree::Mark;
 use crate::disk::Applied;
 use crate::raft::{Entry, LogId, Types, Vote, format_of};
 use crate::rejoin::Holdings;
@@ -55,6 +56,8 @@ pub enum PeerRequest {
     Payments(Range<u64>),
     /// With the fingerprint of the asker's own.
     SealingKeys(Option<[u8; 32]>),
+    /// The hash of a node's state after this entry.
+    Mark(u64),
 }
 
 impl PeerRequest {
@@ -75,7 +78,7 @@ impl PeerRequest {
             | Self::ReadIndex
             | Self::Clock
             | Self::Heard => FIRST_FORMAT,
-            Self::Payments(_) | Self::SealingKeys(_) => 2,
+            Self::Payments(_) | Self::SealingKeys(_) | Self::Mark(_) => 2,
         }
     }
 }
@@ -101,6 +104,7 @@ pub enum PeerAnswer {
     Heard(Vec<(String, Duration)>),
     /// Other keys than the asker's, and how long ago they turned.
     SealingKeys(Option<(Box<KeyRing>, Duration)>),
+    Mark(Option<Mark>),
 }
 
 /// A request, with the history in which its sender votes, if it does.

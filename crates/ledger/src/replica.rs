@@ -11,18 +11,21 @@ use quietmeter_ledger_client::{Peer, Phase};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
+use crate::agree::{Agreement, DISPUTED};
 use crate::clock::Clock;
-use crate::disk::Applied;
+use crate::disk::{Applied, Disk};
 use crate::limits::{PEER_CALL, READY_LASTS, WAITING_CHANGES, WAITING_DEPOSIT_BATCHES};
 use crate::node::Node;
 use crate::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
-use crate::raft::{self, Raft};
+use crate::raft::{self, Machine, Raft};
 use crate::state::{Change, Outcome};
 
 pub struct Replica {
     pub raft: Raft,
     pub clock: Mutex<Clock>,
     pub peers: Arc<Peers>,
+    pub disk: Disk,
+    pub agreement: Arc<Agreement>,
     /// On the leader: held through a change of members, and through whatever needs them to stay.
     pub changing_members: tokio::sync::Mutex<()>,
     applied: watch::Receiver<Arc<Applied>>,
@@ -37,13 +40,17 @@ impl Replica {
         let clock = Clock::new(applied.state.time, Instant::now()).into();
         node.peers.history.get_or_init(|| applied.state.history);
         let (publish, applied) = watch::channel(Arc::new(applied));
-        let raft = raft::start(node.id, &node.disk, &node.peers, publish).await?;
+        let agreement = Arc::<Agreement>::default();
+        let machine = Machine::new(node.disk.clone(), publish, agreement.clone());
+        let raft = raft::start(node.id, &node.disk, &node.peers, machine).await?;
         // Spares a new cluster one election timeout. A working leader's followers turn it down.
         raft.trigger().elect(true).await?;
         Ok(Self {
             raft,
             clock,
             peers: node.peers.clone(),
+            disk: node.disk.clone(),
+            agreement,
             changing_members: Default::default(),
             applied,
             confirmed: Mutex::default(),
@@ -122,13 +129,19 @@ impl Replica {
         if !self.was_current_within(READY_LASTS) {
             self.current().await?;
         }
-        let waiting = match change {
-            Change::Deposit(_) | Change::PaidDeposit(_) => &self.waiting_deposits,
-            _ => &self.waiting_changes,
-        };
+        let is_deposit = matches!(change, Change::Deposit(_) | Change::PaidDeposit(_));
+        // Retries would push out of the log the entries by which a returning node can settle it.
+        if is_deposit && self.agreement.is_disputed() {
+            return Err(unavailable(DISPUTED));
+        }
+        let waiting = if is_deposit { &self.waiting_deposits } else { &self.waiting_changes };
         let _place =
             waiting.try_acquire().map_err(|_| unavailable("too many writes are waiting"))?;
         match timeout(PEER_CALL, self.raft.client_write(change)).await {
+            // The receipts are this node's own work, until a majority has done the same.
+            Ok(Ok(written)) if is_deposit => {
+                self.agree(written.log_id.index).await.map(|()| written.data)
+            }
             Ok(Ok(written)) => Ok(written.data),
             Ok(Err(_)) => Err(unavailable("the leader changed")),
             Err(_) => Err(unavailable("a majority did not answer in time")),
@@ -156,7 +169,7 @@ impl Replica {
     pub async fn hand_over(&self) {
         let metrics = self.raft.metrics().borrow_watched().clone();
         let others = metrics.replication.into_iter().flatten().filter(|(id, _)| *id != metrics.id);
-        if let Some((heir, _)) = others.max_by_key(|(_, matched)| *matched)
+        if let Some((heir, _)) = others.max_by_key(|(_, matched)| (*matched, rand::random::<u8>()))
             && self.raft.trigger().transfer_leader(heir).await.is_ok()
         {
             let wait = self.raft.wait(Some(PEER_CALL / 3));

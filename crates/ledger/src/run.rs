@@ -1,20 +1,21 @@
-//! A node's life: open the disk, rejoin, serve, hand over.
+//! A node's life: open the disk, rejoin, serve, hand over. Trouble with the disk begins it again.
 
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, bail};
 use quietmeter_ledger_client::message::PROTOCOL;
 use tokio::net::TcpListener;
 use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::disk::{Applied, Disk, Reading};
+use crate::disk::{Applied, Disk, Reading, Trouble};
 use crate::node::Node;
+use crate::recover::recover;
 use crate::replica::Replica;
-use crate::{Config, billing, controller, pace, rejoin, sealing, serve, upgrade};
+use crate::{Config, agree, billing, controller, pace, rejoin, scrub, sealing, serve, upgrade};
 
-/// Runs a ledger node on threads of its own until `shutdown`, or until its disk fails. `ready` is true
-/// while the node is caught up and in touch with a majority.
+/// Runs a ledger node on threads of its own until `shutdown`, or until its disk cannot be used at
+/// all. `ready` is true while the node is caught up and in touch with a majority.
 pub async fn run(
     config: Config,
     ready: watch::Sender<bool>,
@@ -24,25 +25,41 @@ pub async fn run(
     let _stop_if_dropped = stop.clone().drop_guard();
     let (finished, outcome) = oneshot::channel();
     std::thread::Builder::new().name("ledger".into()).spawn(move || {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(config.threads.max(1)).enable_all().build();
-        // Dropping the runtime ends every task, which closes the ports and the file.
-        let outcome = runtime.map(|runtime| runtime.block_on(live(config, &ready, stop)));
-        ready.send_replace(false);
-        let _ = finished.send(outcome);
+        let _ = finished.send(keep_alive(&config, &ready, &stop));
     })?;
-    outcome.await.context("the ledger panicked")??
+    outcome.await.context("the ledger panicked")?
 }
 
-async fn bind(address: &str) -> anyhow::Result<TcpListener> {
+/// Each start has a runtime of its own. Dropping it ends every task, which closes the ports and the
+/// file, so the next start is as a new process's.
+fn keep_alive(
+    config: &Config,
+    ready: &watch::Sender<bool>,
+    stop: &CancellationToken,
+) -> anyhow::Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(config.threads.max(1)).enable_all();
+    loop {
+        let ended = builder.build()?.block_on(live(config.clone(), ready, stop));
+        ready.send_replace(false);
+        let Some(trouble) = ended? else { return Ok(()) };
+        match builder.build()?.block_on(stop.run_until_cancelled(recover(config, &trouble))) {
+            Some(recovered) => recovered?,
+            None => return Ok(()),
+        }
+    }
+}
+
+pub async fn bind(address: &str) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
+/// From one start to the shutdown, or to a trouble with the file.
 async fn live(
     config: Config,
     ready: &watch::Sender<bool>,
-    stop: CancellationToken,
-) -> anyhow::Result<()> {
+    stop: &CancellationToken,
+) -> anyhow::Result<Option<Trouble>> {
     let me = config.check()?;
     // First, because the rejoin takes it that the last process at this address is gone.
     let listener = bind(&config.listen).await?;
@@ -50,13 +67,40 @@ async fn live(
         Some(address) => Some(bind(address).await?),
         None => None,
     };
-    let disk = Disk::open_for_node(&config.data_dir)?;
-    let stored = disk.read(Reading::get::<Applied>).await?;
-    if stored.is_some_and(|stored| stored.state.deployment != config.deployment.id()) {
-        bail!("{} holds another deployment's ledger", config.data_dir.display());
-    }
+    let disk = match Disk::open_for_node(&config.data_dir) {
+        Ok(disk) => disk,
+        Err(error) => {
+            return match error.downcast_ref() {
+                Some(Trouble::Failed(_)) => Err(error.context(
+                    "repair the disk, or start the node on a new one while the other ledger nodes run",
+                )),
+                Some(trouble) => Ok(Some(trouble.clone())),
+                None => Err(error),
+            };
+        }
+    };
+    let alarm = disk.alarm.clone();
     let node = Arc::new(Node::new(config, me, disk));
+    tokio::select! {
+        trouble = alarm.raised() => Ok(Some(trouble)),
+        ended = work(&node, listener, billing, ready, stop) => match ended {
+            Ok(()) => Ok(None),
+            Err(error) => alarm.trouble().map(Some).ok_or(error),
+        },
+    }
+}
 
+async fn work(
+    node: &Arc<Node>,
+    listener: TcpListener,
+    billing: Option<TcpListener>,
+    ready: &watch::Sender<bool>,
+    stop: &CancellationToken,
+) -> anyhow::Result<()> {
+    let stored = node.disk.read(Reading::get::<Applied>).await?;
+    if stored.is_some_and(|stored| stored.state.deployment != node.config.deployment.id()) {
+        bail!("{} holds another deployment's ledger", node.config.data_dir.display());
+    }
     if let Some(listener) = billing {
         tokio::spawn(billing::serve(listener, node.clone()));
     }
@@ -71,11 +115,7 @@ async fn live(
     tokio::select! {
         () = stopped => Ok(()),
         () = quietmeter_transport::serve(listener, credentials, PROTOCOL, answer) => Ok(()),
-        cause = node.disk.failed() => Err(anyhow!(
-            "the ledger's disk failed ({cause}): start the node again, and it will check its file \
-             and rejoin; if that does not help, empty its data directory first"
-        )),
-        failure = take_part(&node, ready) => failure,
+        failure = take_part(node, ready) => failure,
     }
 }
 
@@ -89,6 +129,8 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             pace::publish_roots(node, replica),
             pace::mark_checkpoints(replica),
             pace::keep_time(node, replica),
+            agree::compare_states(replica),
+            scrub::scrub(node, replica),
             controller::control(node, replica),
             sealing::keep_keys(node, replica),
             upgrade::upgrade_when_ready(replica),

@@ -22,6 +22,9 @@ pub trait Leaves {
     /// The position and amount of `commitment`, if it is among the first `size` leaves.
     fn find(&self, commitment: &Commitment, size: u64) -> io::Result<Option<(u64, Money)>>;
 
+    /// The root of the first `size` leaves.
+    fn root_at(&self, size: u64) -> io::Result<Root>;
+
     /// The payment that the deposit at `index` named.
     fn payment(&self, index: u64) -> io::Result<Option<Payment>>;
 }
@@ -47,7 +50,7 @@ pub struct Offer {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     Deposit(Vec<Offer>),
-    /// The leader states the root, so that a node whose tree differs cannot sign a rival head.
+    /// A root that a majority has worked out: see [`crate::agree`].
     Publish {
         after: Height,
         size: u64,
@@ -250,7 +253,7 @@ impl State {
                 let map = Arc::make_mut(&mut self.map);
                 return Ok(Outcome::Map(map.apply(command).map(|()| map.version())));
             }
-            Change::Publish { after, size, root } => self.publish(*after, *size, *root)?,
+            Change::Publish { after, size, root } => self.publish(*after, *size, *root, leaves)?,
             Change::Checkpoint => {
                 self.admit(Head { checkpoint: self.head().height, ..self.head() })
             }
@@ -287,13 +290,20 @@ impl State {
         })
     }
 
-    fn publish(&mut self, after: Height, size: u64, root: Root) -> io::Result<()> {
-        let ours = self.frontier.size();
-        if size > ours || (size == ours && root != self.frontier.root()) {
-            return Err(io::Error::other("this node's deposits differ from the leader's"));
+    /// A node whose own tree does not lead to `root` passes it by, and so never signs it or serves
+    /// tiles for it. Whether that node or the leader is wrong is for [`crate::agree`] to find.
+    fn publish(
+        &mut self,
+        after: Height,
+        size: u64,
+        root: Root,
+        leaves: &impl Leaves,
+    ) -> io::Result<()> {
+        let (last, ours) = (self.head(), self.frontier.size());
+        if after != last.height || size <= last.size || size > ours {
+            return Ok(());
         }
-        let last = self.head();
-        if after == last.height && size > last.size {
+        if root == if size == ours { self.frontier.root() } else { leaves.root_at(size)? } {
             let height = after + 1;
             let due = height - last.checkpoint >= CHECKPOINT_ROOTS;
             let checkpoint = if due { height } else { last.checkpoint };

@@ -3,14 +3,21 @@
 //! One file means one order of writes. A transaction that is not synced becomes durable with the next
 //! one that is, so the log is never cut before the state that replaces it is safe.
 
+mod checked;
 mod log;
+#[cfg(test)]
+pub mod simulated;
+#[cfg(test)]
+mod tests;
 mod tree;
+mod trouble;
 
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context, bail};
+use quietmeter_files::Draft;
 use quietmeter_ledger_client::message::{FIRST_FORMAT, FORMAT, Format};
 use redb::{
     Database, DatabaseError, Durability, ReadTransaction, ReadableDatabase, ReadableTable,
@@ -18,8 +25,10 @@ use redb::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
+use self::checked::{Checked, Device};
+use self::trouble::Alarm;
+pub use self::trouble::Trouble;
 use crate::limits::CACHE_BYTES;
 use crate::raft::{LogId, StoredMembership, Vote};
 use crate::state::State;
@@ -80,30 +89,40 @@ impl Single for Applied {
     }
 }
 
+/// An open file. Clones share it.
 #[derive(Clone)]
 pub struct Disk {
     database: Arc<Database>,
-    failure: watch::Sender<Option<String>>,
+    device: Checked,
+    pub alarm: Alarm,
 }
 
 pub struct Reading(ReadTransaction);
 pub struct Writing(WriteTransaction);
 
 impl Disk {
-    /// Opens a node's file. A damaged one is set aside, and the node starts empty.
+    /// Opens a node's file, or makes it. An error that the node can deal with is a [`Trouble`].
     pub fn open_for_node(directory: &Path) -> anyhow::Result<Self> {
-        fs::create_dir_all(directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
         let path = directory.join(FILE_NAME);
-        let disk = match Self::open(&path, Purpose::Node) {
-            Err(error) if is_damage(&error) => {
-                let aside = path.with_extension("damaged");
-                tracing::error!("{error:#}; moving it to {} to start empty", aside.display());
-                fs::rename(&path, aside)?;
-                Self::open(&path, Purpose::Node)
+        let create = || {
+            quietmeter_files::make_private_dir(directory)?;
+            quietmeter_files::restrict(directory)?;
+            Draft::remove_leftovers(&path)?;
+            // Half of a new file, left by a full disk, would count as damage.
+            if !path.exists() {
+                let draft = Draft::of(&path)?;
+                drop(Self::open(draft.path(), Purpose::Node)?);
+                draft.create()?;
             }
-            opened => opened,
-        }?;
+            anyhow::Ok(())
+        };
+        create()
+            .map_err(noting_fullness)
+            .with_context(|| format!("cannot make {}", path.display()))?;
+        let disk = Self::open(&path, Purpose::Node).map_err(|error| match is_damage(&error) {
+            true => Trouble::Wrong(format!("{error:#}")).into(),
+            false => error,
+        })?;
         if disk.read_now(Reading::get)? == Some(Purpose::Backup) {
             bail!("{} is a backup: it must go through the restore command", path.display());
         }
@@ -113,24 +132,34 @@ impl Disk {
     /// Checks every page's checksum. A file that does not exist is made, for `purpose`.
     pub fn open(path: &Path, purpose: Purpose) -> anyhow::Result<Self> {
         let open = || {
+            let disk = Self::on(Device::file(quietmeter_files::open_private(path)?)?, purpose)?;
+            quietmeter_files::sync_parent(path)?;
+            anyhow::Ok(disk)
+        };
+        open().map_err(noting_fullness).with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    fn on(device: Device, purpose: Purpose) -> anyhow::Result<Self> {
+        let alarm = Alarm::default();
+        let open = || {
+            let device = Checked::new(device, alarm.clone());
             let mut builder = Database::builder();
             builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-            let disk = Self { database: builder.create(path)?.into(), failure: Default::default() };
+            let database = builder.create_with_backend(device.clone())?.into();
+            let disk = Self { database, device, alarm: alarm.clone() };
             let format = disk.write_now(true, |disk| disk.prepare(purpose))?;
             if format > FORMAT {
                 bail!("it is in format {format}, and this version reads up to format {FORMAT}");
             }
-            sync_directory_of(path)?;
             Ok(disk)
         };
-        open().with_context(|| format!("cannot open {}", path.display()))
+        open().map_err(|error| alarm.trouble().map_or(error, Into::into))
     }
 
-    /// Resolves once a read or a write has failed. Nothing on the disk can be trusted after that.
-    pub async fn failed(&self) -> String {
-        let mut failure = self.failure.subscribe();
-        let cause = failure.wait_for(Option::is_some).await.expect("self holds the sender");
-        cause.clone().unwrap_or_default()
+    /// Checks a stretch of the file against what was written, and returns where the next one begins.
+    pub async fn scrub(&self, from: u64) -> io::Result<Option<u64>> {
+        let device = self.device.clone();
+        tokio::task::spawn_blocking(move || device.scrub(from)).await?
     }
 
     pub async fn read<T: Send + 'static>(
@@ -180,7 +209,11 @@ impl Disk {
     }
 
     fn noting_failure<T>(&self, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        work().inspect_err(|error| drop(self.failure.send_replace(Some(error.to_string()))))
+        work().inspect_err(|error| {
+            if error.kind() == io::ErrorKind::InvalidData {
+                self.alarm.raise(Trouble::Wrong(error.to_string()));
+            }
+        })
     }
 }
 
@@ -237,6 +270,13 @@ pub fn sync_directory_of(path: &Path) -> io::Result<()> {
     fs::File::open(path.parent().unwrap_or(&path))?.sync_all()
 }
 
+fn noting_fullness(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref().map(Trouble::of_device) {
+        Some(Trouble::Full) => Trouble::Full.into(),
+        _ => error,
+    }
+}
+
 fn is_damage(error: &anyhow::Error) -> bool {
     use io::ErrorKind::{InvalidData, UnexpectedEof};
     let garbled = |error: &io::Error| matches!(error.kind(), InvalidData | UnexpectedEof);
@@ -259,7 +299,12 @@ fn single<T: Single>(
     table.get(T::KEY).map_err(fault)?.map(|stored| decode(stored.value())).transpose()
 }
 
-/// redb checks its own checksums only when it opens a file, so each value carries one more.
+/// For data that was read as it was written, and makes no sense.
+pub fn wrong(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+/// Each value carries a checksum of its own, which also covers its time in redb's cache.
 fn seal(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
@@ -268,7 +313,7 @@ fn seal(mut bytes: Vec<u8>) -> Vec<u8> {
 fn unseal(sealed: &[u8]) -> io::Result<&[u8]> {
     match sealed.split_last_chunk() {
         Some((bytes, sum)) if crc32fast::hash(bytes).to_le_bytes() == *sum => Ok(bytes),
-        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "a stored value fails its checksum")),
+        _ => Err(wrong("a stored value fails its checksum")),
     }
 }
 
@@ -278,42 +323,4 @@ fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
 
 fn decode<T: DeserializeOwned>(sealed: &[u8]) -> io::Result<T> {
     postcard::from_bytes(unseal(sealed)?).map_err(io::Error::other)
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::{RngExt, SeedableRng};
-
-    use super::*;
-
-    fn contents(disk: &Reading) -> io::Result<Option<(Applied, Vec<u8>)>> {
-        let Some(applied) = disk.get::<Applied>()? else { return Ok(None) };
-        disk.entries(..)?;
-        let leaves = disk.tree()?.leaves(0..applied.state.frontier.size())?;
-        Ok(Some((applied, leaves)))
-    }
-
-    #[test]
-    fn a_flipped_bit_is_harmless_or_empties_the_node() {
-        let good = include_bytes!("../../tests/fixtures/format-1.redb");
-        let open = |bytes: &[u8]| {
-            let directory = tempfile::tempdir().unwrap();
-            fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
-            Disk::open_for_node(directory.path()).unwrap().read_now(contents).unwrap()
-        };
-        let (expected, mut emptied) = (open(good), 0);
-        let mut random = rand::rngs::StdRng::seed_from_u64(1);
-        let anywhere: Vec<usize> = (0..200).map(|_| random.random_range(0..good.len())).collect();
-        // The file's header comes first.
-        for at in (0..320).chain(anywhere) {
-            let mut bytes = good.to_vec();
-            bytes[at] ^= 1 << random.random_range(0..8);
-            match open(&bytes) {
-                None => emptied += 1,
-                found => assert_eq!(found, expected, "byte {at}"),
-            }
-        }
-        println!("{emptied} of 520 flips emptied the node");
-        assert!(expected.is_some() && emptied > 0);
-    }
 }

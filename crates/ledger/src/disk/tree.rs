@@ -9,10 +9,10 @@ use std::io;
 use std::ops::Range;
 
 use quietmeter_credit::tree::{Frontier, Leaf, TILE_WIDTH, TileId};
-use quietmeter_protocol::{Commitment, Money};
+use quietmeter_protocol::{Commitment, Money, Root};
 use redb::{ReadOnlyTable, ReadableTable, Table, TableDefinition};
 
-use super::{Reading, Writing, decode, encode, fault, seal, unseal};
+use super::{Reading, Writing, decode, encode, fault, seal, unseal, wrong};
 use crate::payment::{Payment, PaymentsHash};
 use crate::state::{AppendLeaves, Leaves};
 
@@ -77,11 +77,18 @@ impl<Tiles: ReadableTable<Place, Bytes>, Positions, Payments> Tree<Tiles, Positi
             let tile = self.changed.get(&place).cloned();
             let tile = tile.map_or_else(|| stored(&self.tiles, place), Ok)?;
             let rest = tile.get(within..).filter(|rest| !rest.is_empty());
-            let rest = rest.ok_or_else(|| io::Error::other("a tile of the tree is missing"))?;
+            let rest = rest.ok_or_else(|| wrong("a tile of the tree is missing"))?;
             bytes.extend(&rest[..rest.len().min((range.end - offset) as usize)]);
             offset = range.start + bytes.len() as u64;
         }
         Ok(bytes)
+    }
+
+    /// The tree's right edge when it had `size` leaves, worked out from the tiles.
+    pub fn frontier_at(&self, size: u64) -> io::Result<Frontier> {
+        let read = |tile: TileId| Ok((tile, self.bytes(tile.level(), tile.byte_range())?));
+        let tiles = Frontier::tiles(size).into_iter().map(read).collect::<io::Result<_>>()?;
+        Frontier::from_tiles(size, &tiles).map_err(|cause| wrong(&cause.to_string()))
     }
 
     pub fn leaves(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
@@ -102,6 +109,10 @@ where
         };
         let leaf = self.leaves(index..index + 1)?.first_chunk().and_then(Leaf::from_bytes);
         Ok(leaf.filter(|leaf| leaf.commitment == *commitment).map(|leaf| (index, leaf.amount)))
+    }
+
+    fn root_at(&self, size: u64) -> io::Result<Root> {
+        Ok(self.frontier_at(size)?.root())
     }
 
     fn payment(&self, index: u64) -> io::Result<Option<Payment>> {
@@ -136,8 +147,7 @@ impl AppendLeaves for WriteTree<'_> {
         });
         written?;
         let index = index.map_err(io::Error::other)?;
-        let position = u32::try_from(index).expect("the tree has 2^28 places");
-        self.positions.insert(leaf.commitment.0.as_bytes(), position).map_err(fault)?;
+        self.index(&leaf.commitment, index)?;
         // A copy that failed its check may have left one here.
         self.payments.remove(index).map_err(fault)?;
         payment.map_or(Ok(()), |payment| self.name_payment(payments, index, payment))?;
@@ -146,6 +156,12 @@ impl AppendLeaves for WriteTree<'_> {
 }
 
 impl WriteTree<'_> {
+    /// Lets [`Leaves::find`] find `commitment` at `index`.
+    pub fn index(&mut self, commitment: &Commitment, index: u64) -> io::Result<()> {
+        let position = u32::try_from(index).expect("the tree has 2^28 places");
+        self.positions.insert(commitment.0.as_bytes(), position).map(drop).map_err(fault)
+    }
+
     /// Records the payment of the deposit at `index`, which has none yet.
     pub fn name_payment(
         &mut self,

@@ -10,6 +10,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::watch;
 
 use super::{Entry, LogId, Snapshot, StoredMembership, Types};
+use crate::agree::{Agreement, Mark};
 use crate::disk::{Applied, Disk, Writing};
 use crate::limits::ENTRIES_PER_APPLY;
 use crate::state::Outcome;
@@ -17,13 +18,19 @@ use crate::state::Outcome;
 pub struct Machine {
     disk: Disk,
     applied: watch::Sender<Arc<Applied>>,
+    agreement: Arc<Agreement>,
     snapshot: Option<Arc<Applied>>,
 }
 
 impl Machine {
     /// `applied` holds what the disk does.
-    pub fn new(disk: Disk, applied: watch::Sender<Arc<Applied>>) -> Self {
-        Self { disk, applied, snapshot: None }
+    pub fn new(
+        disk: Disk,
+        applied: watch::Sender<Arc<Applied>>,
+        agreement: Arc<Agreement>,
+    ) -> Self {
+        agreement.note(Mark::of(&applied.borrow()));
+        Self { disk, applied, agreement, snapshot: None }
     }
 
     fn current(&self) -> Arc<Applied> {
@@ -31,19 +38,25 @@ impl Machine {
     }
 }
 
-fn apply(disk: &Writing, applied: &mut Applied, entries: Vec<Entry>) -> io::Result<Vec<Outcome>> {
+/// Returns what each entry came to, and the state's mark after it.
+pub fn apply(
+    disk: &Writing,
+    applied: &mut Applied,
+    entries: Vec<Entry>,
+) -> io::Result<Vec<(Outcome, Mark)>> {
     let mut tree = disk.tree()?;
     let mut outcomes = Vec::new();
     for Entry { log_id, payload } in entries {
         applied.last = Some(log_id);
-        outcomes.push(match payload {
+        let outcome = match payload {
             EntryPayload::Blank => Outcome::Done,
             EntryPayload::Normal(change) => applied.state.apply(&change, &mut tree)?,
             EntryPayload::Membership(members) => {
                 applied.membership = StoredMembership::new(Some(log_id), members);
                 Outcome::Done
             }
-        });
+        };
+        outcomes.push((outcome, Mark::of(applied)));
     }
     tree.finish()?;
     disk.put(applied)?;
@@ -72,8 +85,9 @@ impl RaftStateMachine<Types> for Machine {
             // all that is committed. So this needs no sync of its own.
             let write = move |disk: &Writing| Ok((apply(disk, &mut applied, entries)?, applied));
             let (outcomes, applied) = self.disk.write_unsynced(write).await?;
+            outcomes.iter().for_each(|(_, mark)| self.agreement.note(*mark));
             self.applied.send_replace(Arc::new(applied));
-            for (responder, outcome) in responders.into_iter().zip(outcomes) {
+            for (responder, (outcome, _)) in responders.into_iter().zip(outcomes) {
                 if let Some(responder) = responder {
                     responder.send(outcome);
                 }
@@ -94,6 +108,7 @@ impl RaftStateMachine<Types> for Machine {
     ) -> io::Result<()> {
         let stored = snapshot.clone();
         self.disk.write(move |disk| disk.put(&*stored)).await?;
+        self.agreement.note(Mark::of(&snapshot));
         self.applied.send_replace(self.snapshot.insert(snapshot).clone());
         Ok(())
     }

@@ -3,6 +3,8 @@
 mod log;
 mod machine;
 mod network;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -10,9 +12,10 @@ use openraft::type_config::alias;
 use openraft::{EntryPayload, SnapshotPolicy};
 use quietmeter_ledger_client::Peer;
 use quietmeter_ledger_client::message::{FIRST_FORMAT, Format};
-use tokio::sync::watch;
 
 pub use self::machine::Machine;
+#[cfg(test)]
+pub use self::machine::apply;
 use crate::disk::{Applied, Disk};
 use crate::limits::{
     ELECTION_MS, ENTRIES_PER_MESSAGE, ENTRIES_PER_SNAPSHOT, HEARTBEAT_MS, SNAPSHOT_CALL,
@@ -68,7 +71,7 @@ pub async fn start(
     id: MemberId,
     disk: &Disk,
     peers: &Arc<Peers>,
-    applied: watch::Sender<Arc<Applied>>,
+    machine: Machine,
 ) -> anyhow::Result<Raft> {
     let config = openraft::Config {
         heartbeat_interval: HEARTBEAT_MS,
@@ -85,6 +88,5 @@ pub async fn start(
         ..Default::default()
     };
     let network = network::Network(peers.clone());
-    let machine = Machine::new(disk.clone(), applied);
     Ok(Raft::new(id, config.validate()?.into(), network, disk.clone(), machine).await?)
 }

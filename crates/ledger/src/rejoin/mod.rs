@@ -30,7 +30,7 @@ type Ballot = (u64, MemberId);
 #[derive(Serialize, Deserialize)]
 pub struct Holdings {
     vote: Option<Ballot>,
-    applied: Applied,
+    pub applied: Applied,
     /// The end of the log, and the memberships in it that are not yet applied.
     last: Option<LogId>,
     proposed: Vec<Membership>,
@@ -54,7 +54,7 @@ impl Holdings {
         })))
     }
 
-    fn history(&self) -> u64 {
+    pub fn history(&self) -> u64 {
         self.applied.state.history
     }
 
@@ -175,12 +175,19 @@ async fn carry_out(
     if plan.best != node.id {
         let source = &survey.asked[&plan.best];
         node.enter(Phase::Rejoining(format!("copying from {}", source.name)));
+        // A node that can works the state out for itself, so that it is a witness and not an echo.
         if let Some(own) = survey.answers.remove(&node.id).flatten() {
-            applied = std::cmp::max_by_key(applied, own.applied, |applied| applied.last);
+            match fetch_entries(node, source, own.applied.last, best.last).await {
+                Ok(replayed) => (applied, entries) = (own.applied, Some(replayed)),
+                Err(_) if own.applied.last < applied.last => {}
+                Err(cause) => return Err(cause),
+            }
         }
-        // Entries first: the source may purge them while the deposits, which stay, are copied.
-        entries = Some(fetch_entries(node, source, applied.last, best.last).await?);
-        node.copy_leaves(source, &applied).await?;
+        if entries.is_none() {
+            // Entries first: the source may purge them while the deposits, which stay, are copied.
+            entries = Some(fetch_entries(node, source, applied.last, best.last).await?);
+            node.copy_leaves(source, &applied).await?;
+        }
     }
     // Never as a leader's: that would make this node lead again, or wait out a dead leader's lease.
     let vote = plan.vote.map(|(term, node)| Vote::new(term, node));

@@ -69,11 +69,11 @@ pub async fn answer(
     }
     let done = |()| Answer::Done;
     match request {
-        Request::Phase => Ok(Answer::Phase(node.phase())),
+        Request::Phase => Ok(Answer::Phase(node.phase().in_format(format))),
         Request::Found(topology) => rejoin::found(&node, &topology).await.map(done),
         Request::Deposit(deposits) => deposit_for(&node, format, deposits).await,
         Request::CheckCode(code) => check_code(&node, code).await.map(Answer::Code),
-        Request::Totals => Ok(Answer::Totals(node.replica()?.current().await?.state.totals())),
+        Request::Totals => Ok(Answer::Totals(node.replica()?.agreed().await?.state.totals())),
         Request::Status => status(&node).await.map(|status| Answer::Status(status.into())),
         Request::Change(command) => change_map(&node, &caller, command).await.map(Answer::Changed),
         Request::WatchHeads(known) => watch_heads(&node, known).await,
@@ -84,7 +84,7 @@ pub async fn answer(
         Request::RemoveMember(name) => node.replica()?.remove_member(&name).await.map(done),
         Request::Vouch => vouch(&node).await.map(done),
         Request::BackupState => {
-            let current = node.replica()?.current().await?;
+            let current = node.replica()?.agreed().await?;
             if current.state.format > format {
                 return Err(refused("the ledger has been upgraded: back up with the new release"));
             }

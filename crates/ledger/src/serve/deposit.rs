@@ -10,7 +10,7 @@ use crate::disk::Reading;
 use crate::node::Node;
 use crate::payment::Order;
 use crate::peers::{mismatch, refused, unavailable};
-use crate::state::{Change, Leaves, Offer, Outcome};
+use crate::state::{Change, Offer, Outcome};
 
 /// Returns once the deposits are committed, which is before a root holds them.
 pub async fn deposit(
@@ -52,15 +52,19 @@ async fn screen(node: &Node, orders: &[Order]) -> Result<Vec<Option<DepositRefus
     if refusals.iter().all(Option::is_none) {
         return Ok(refusals);
     }
-    // A repeat must get its first answer, though the limits have changed since.
-    let (size, orders) = (replica.current().await?.state.frontier.size(), orders.to_vec());
+    // What is known of the code comes first: a repeat gets its answer, though the limits have changed.
+    let (current, orders) = (replica.current().await?, orders.to_vec());
     let read = move |disk: &Reading| {
         let tree = disk.tree()?;
         for (Order { deposit: Deposit { code, .. }, .. }, refusal) in
             orders.iter().zip(&mut refusals)
         {
-            if code.is_for(&deployment) && tree.find(&code.commitment, size)?.is_some() {
-                *refusal = None;
+            if refusal.is_some() && code.is_for(&deployment) {
+                match current.state.code_state(&code.commitment, code.opened, &tree)? {
+                    CodeState::Funded { .. } => *refusal = None,
+                    CodeState::Unusable(cause) => *refusal = Some(cause),
+                    CodeState::Usable { .. } => {}
+                }
             }
         }
         Ok(refusals)
@@ -70,7 +74,7 @@ async fn screen(node: &Node, orders: &[Order]) -> Result<Vec<Option<DepositRefus
 
 /// Whether `code` is funded, or could be.
 pub async fn check_code(node: &Node, code: DepositCode) -> Result<CodeState, Failure> {
-    let current = node.replica()?.current().await?;
+    let current = node.replica()?.agreed().await?;
     if !code.is_for(&current.state.deployment) {
         return Ok(CodeState::Unusable(DepositRefusal::OtherDeployment));
     }

@@ -4,12 +4,16 @@ mod client;
 mod deposit;
 mod peer;
 
+use std::future::ready;
 use std::sync::Arc;
 
+use quietmeter_ledger_client::Phase;
+use quietmeter_ledger_client::message::{Answer, Request};
 use quietmeter_transport::{Link, Role, answer_calls};
 
 pub use self::deposit::{check_code, deposit};
 use crate::node::Node;
+use crate::peers::{PeerCall, PeerResponse, unavailable};
 
 pub async fn link(node: Arc<Node>, link: Link) {
     let (caller, format) = (Arc::new(link.peer.clone()), link.version);
@@ -20,4 +24,18 @@ pub async fn link(node: Arc<Node>, link: Link) {
             .await
     };
     tracing::debug!(%ended, "a link ended");
+}
+
+/// Tells every caller why the node cannot serve.
+pub async fn halted(phase: Phase, link: Link) {
+    let (format, failure) = (link.version, unavailable(&phase));
+    if link.peer.role == Role::Ledger {
+        answer_calls(link, |_: PeerCall| ready(PeerResponse::Err(failure.clone()))).await;
+    } else {
+        let answer = |request| match request {
+            Request::Phase => ready(Ok(Answer::Phase(phase.clone().in_format(format)))),
+            _ => ready(Err(failure.clone())),
+        };
+        answer_calls(link, answer).await;
+    }
 }

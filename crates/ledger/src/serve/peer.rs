@@ -60,6 +60,7 @@ pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerRespon
         PeerRequest::SealingKeys(known) => {
             PeerAnswer::SealingKeys(replica().map(|_| node.keys.unless(known))?)
         }
+        PeerRequest::Mark(index) => PeerAnswer::Mark(replica()?.mark(index).await),
         PeerRequest::Heard => PeerAnswer::Heard(node.heard.list()),
     })
 }

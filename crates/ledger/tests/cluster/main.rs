@@ -1,7 +1,9 @@
 //! The ledger as its clients see it, over real sockets and disks.
 
 mod backup;
+mod damage;
 mod deposits;
 mod harness;
 mod map;
 mod rejoin;
+mod upgrade;

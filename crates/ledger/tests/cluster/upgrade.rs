@@ -1,0 +1,79 @@
+//! Ledgers of earlier releases open whole, and take a newer format only when every member can.
+
+use std::fs;
+use std::time::Duration;
+
+use quietmeter_ledger_client::message::{Answer, FIRST_FORMAT, PROTOCOL, Request, Response};
+use quietmeter_ledger_client::{Error, Peer};
+use quietmeter_shardmap::NodeId;
+use quietmeter_testkit::until;
+use quietmeter_transport::{Client, Protocol, Role};
+
+use crate::harness::{Cluster, DAY_MS};
+
+/// Copies of three running nodes of 0.2.0, after 300 deposits and one start of `store-0`. Never write
+/// them again.
+const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.2.0");
+const OLD: Protocol = Protocol { version: FIRST_FORMAT, ..PROTOCOL };
+
+fn released() -> Cluster {
+    let cluster = Cluster::new(3, DAY_MS);
+    for (node, Peer { name, .. }) in cluster.peers.iter().enumerate() {
+        fs::create_dir(cluster.config(node).data_dir).unwrap();
+        fs::write(cluster.file(node), fs::read(format!("{RELEASED}/{name}.redb")).unwrap())
+            .unwrap();
+    }
+    cluster
+}
+
+/// Whether the state can still be given to a build of the first format.
+async fn is_in_first_format(cluster: &Cluster) -> bool {
+    let credentials = cluster.authority.credentials("operator", Role::Operator).unwrap();
+    let old = Client::<Request, Response>::new(credentials, cluster.peers[0].clone().into(), OLD);
+    cluster.operator_at(0).totals().await.unwrap();
+    match old.call(&Request::BackupState, Duration::from_secs(60)).await.unwrap() {
+        Ok(Answer::Backup(state)) => state[0] == 1,
+        other => !format!("{other:?}").contains("has been upgraded"),
+    }
+}
+
+#[tokio::test]
+async fn the_files_of_0_2_0_open_whole_and_are_upgraded() {
+    let mut cluster = released();
+    cluster.start_all();
+    for node in 0..3 {
+        cluster.check(node, 300).await;
+    }
+    let map = cluster.operator().status().await.unwrap().map;
+    assert_eq!((map.node(NodeId(0)).unwrap().incarnation, map.shard_count()), (5, 12));
+    until("the upgrade", async || !is_in_first_format(&cluster).await).await;
+    cluster.fund(0..310).await;
+    cluster.stop_all().await;
+    cluster.start_all();
+    cluster.check(2, 310).await;
+}
+
+#[tokio::test]
+async fn a_member_of_the_first_format_holds_the_upgrade_back_and_cannot_return_after_it() {
+    let mut cluster = released();
+    // Stands in for an old build: it speaks only the first format, and answers nothing.
+    let listener = tokio::net::TcpListener::bind(&cluster.peers[2].address).await.unwrap();
+    let hold = |mut link: quietmeter_transport::Link| async move {
+        while link.receiver.receive::<(u64, Option<u64>, u8)>().await.is_ok() {}
+    };
+    tokio::spawn(quietmeter_transport::serve(listener, cluster.config(2).credentials, OLD, hold));
+    for node in [0, 1] {
+        cluster.start(node);
+        cluster.operator().vouch_for_member(&cluster.peers[node].name).await.unwrap();
+    }
+    let old = cluster.peers.pop().unwrap();
+    cluster.fund(300..310).await;
+    // A change of members waits for any upgrade that is under way.
+    cluster.operator().add_member(cluster.peers[0].clone()).await.unwrap();
+    assert!(is_in_first_format(&cluster).await);
+
+    cluster.operator().remove_member(&old.name).await.unwrap();
+    until("the upgrade", async || !is_in_first_format(&cluster).await).await;
+    let added = cluster.operator().with_patience(Duration::from_secs(3)).add_member(old).await;
+    assert!(matches!(added, Err(Error::Unavailable(cause)) if cause.contains("older release")));
+}
