@@ -3,13 +3,10 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use quietmeter_meter::{
-    Basis, Charge, Flow, PriceTable, SAMPLE_PRICES, StreamMeter, Tariff, limits,
-};
+use quietmeter_meter::{Flow, limits};
 
-const CHAT: &str = "/v1/chat/completions";
-const MESSAGES: &str = "/v1/messages";
-const RESPONSES: &str = "/v1/responses";
+use crate::*;
+
 /// 20 bytes of text, which the estimate takes as 4 tokens read from the cache.
 const PLAIN: &str =
     r#"{"model":"sim","stream":true,"max_tokens":100,"input":"twenty bytes of text"}"#;
@@ -27,21 +24,6 @@ const BLOCK_DELTA: &str = "event: content_block_delta\ndata: {\"type\":\"content
 const MESSAGE_DELTA: &str = "event: message_delta\ndata: {\"type\":\"message_delta\",\
     \"usage\":{\"input_tokens\":null,\"output_tokens\":15}}\n\n";
 const MESSAGE_STOP: &str = "event: message_stop\ndata: {\"type\":\"message_stop\"}\n\n";
-
-/// In nano-dollars a token: 1000 for input, 100 cached, 2000 for a cache write and 4000 for output.
-fn tariff_under(settings: &str, path: &str, request: &str) -> Tariff {
-    let prices = format!("{SAMPLE_PRICES}cached_input = 0.1\ncache_write = 2\n{settings}");
-    PriceTable::from_toml(&prices).unwrap().quote("POST", path, request.as_bytes()).unwrap().tariff
-}
-
-fn tariff(path: &str, request: &str) -> Tariff {
-    tariff_under("", path, request)
-}
-
-fn cost(basis: Basis, input: u64, cached: u64, written: u64, output: u64) -> Charge {
-    let nanos = 1000 + input * 1000 + cached * 100 + written * 2000 + output * 4000;
-    Charge { amount: nanos.try_into().unwrap(), basis }
-}
 
 /// What the caller is sent before the refund ticket, what ended the stream, and the charge.
 fn relay(tariff: Tariff, stream: &[u8], steps: &[usize]) -> (Vec<u8>, Flow, Charge) {

@@ -2,12 +2,10 @@
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use quietmeter_meter::{ANY_MODEL_PRICES, Kind, PriceTable, Quote, QuoteError, SAMPLE_PRICES};
+use quietmeter_meter::{ANY_MODEL_PRICES, Kind};
 use quietmeter_protocol::api::BUILT_IN_PATH;
-use serde_json::{Value, json};
 
-const CHAT: &str = "/v1/chat/completions";
-const BASE_FEE: u64 = 1000;
+use crate::*;
 
 fn table() -> PriceTable {
     PriceTable::from_toml(SAMPLE_PRICES).unwrap()
@@ -17,17 +15,8 @@ fn quote(path: &str, body: &str) -> Result<Quote, QuoteError> {
     table().quote("POST", path, body.as_bytes())
 }
 
-/// A request to `sim` with these further members.
-fn with(members: &str) -> String {
-    format!(r#"{{"model":"sim",{members}}}"#)
-}
-
 fn price(input: usize, output: u64) -> u64 {
     BASE_FEE + input as u64 * 1000 + output * 4000
-}
-
-fn forwarded(path: &str, body: &str) -> Value {
-    serde_json::from_slice(&quote(path, body).unwrap().edited_body.unwrap_or(body.into())).unwrap()
 }
 
 #[test]
@@ -56,6 +45,15 @@ fn a_wrong_setting_is_named() {
         (SAMPLE_PRICES.replace("\"$4\"", "\"4,50\""), "line 58"),
         (SAMPLE_PRICES.replace("max_choices", "max_choice"), "no setting `models.sim.max_choice`"),
         (SAMPLE_PRICES.replace("200_000", "0"), "model sim"),
+        (SAMPLE_PRICES.replace("\"$4\"", "1e-7"), "price of one token"),
+        (SAMPLE_PRICES.replace("\"$4\"", "0.000075"), "price of one token"),
+        (SAMPLE_PRICES.replace("models.sim", "models.gpt-4.1"), "write [models.\"gpt-4.1\"]"),
+        (SAMPLE_PRICES.replace("models.sim", "models.a-1.5-v0.2"), "[models.\"a-1.5-v0.2\"]"),
+        (SAMPLE_PRICES.replace("models.sim", "models.'gpt-*'"), "no patterns"),
+        (SAMPLE_PRICES.replace("sim_work", "'debug_*'"), "no patterns"),
+        (format!("{SAMPLE_PRICES}stream_usage = 'always'"), "`continuous`"),
+        (format!("{SAMPLE_PRICES}[models.sim.long_context]"), "two brackets"),
+        (format!("{SAMPLE_PRICES}cache_write = 2\n{LONG_CONTEXT}"), "same kinds of rate"),
         (route("path = '/v1/*'\napi = 'per-call'\nprice = 1"), "overlaps"),
         (route("path = '/x'\napi = 'per-call'"), "needs a `price`"),
         (route("path = '/x'\napi = 'free'"), "method GET"),
@@ -85,6 +83,8 @@ fn only_listed_routes_have_a_price() {
     ] {
         assert_eq!(get(target), None, "{target}");
     }
+    assert_eq!(table().quote("HEAD", "/v1/models", b"").unwrap().kind, Kind::Free);
+    assert!(table().quote("HEAD", "/echo", b"").is_err());
     assert_eq!(quote(BUILT_IN_PATH, "").unwrap().price.nanos(), BASE_FEE);
     assert_eq!(quote("/echo?any=query", "not JSON").unwrap().price.nanos(), BASE_FEE + 1_000_000);
 }
@@ -151,6 +151,9 @@ fn a_request_that_a_backend_could_read_otherwise_is_refused() {
         r#""n":129"#,
         r#""max_tokens":"9999""#,
         r#""max_tokens":-2"#,
+        r#""max_tokens":0"#,
+        r#""extra_body":{"model":"dear"}"#,
+        r#""extra_body":{"maxTokens":9999}"#,
         r#""stream":1"#,
         r#""stream":"true""#,
         r#""stream":true,"stream_options":{"include_usage":true,"include_usage":false}"#,
@@ -212,23 +215,6 @@ fn content_that_its_bytes_do_not_bound_reserves_the_whole_context() {
 }
 
 #[test]
-fn work_that_tokens_do_not_show_needs_the_operators_consent() {
-    let allowing =
-        "\"openai-responses\"\nallow = [\"web_search\", \"background\", \"service_tier\"]";
-    let allowing =
-        PriceTable::from_toml(&SAMPLE_PRICES.replace("\"openai-responses\"", allowing)).unwrap();
-    for members in [
-        r#""tools":[{"type":"web_search"}]"#,
-        r#""background":true"#,
-        r#""service_tier":"priority""#,
-    ] {
-        let body = with(members);
-        assert!(matches!(quote("/v1/responses", &body), Err(QuoteError::Unpriced(_))), "{body}");
-        assert!(allowing.quote("POST", "/v1/responses", body.as_bytes()).is_ok());
-    }
-}
-
-#[test]
 fn json_rpc_is_priced_by_each_calls_method() {
     let (ping, work) = (r#"{"method":"sim_ping"}"#, r#"{"id":1,"method":"sim_work"}"#);
     assert_eq!(quote("/rpc", ping).unwrap().price.nanos(), BASE_FEE + 10_000);
@@ -254,6 +240,19 @@ fn an_oversized_structure_is_refused() {
     let tools = format!(r#""tools":[{}]"#, vec!["{}"; 5000].join(","));
     for (members, cause) in [(members.join(","), "128 members"), (tools, "at most 4096")] {
         assert!(quote(CHAT, &with(&members)).unwrap_err().to_string().contains(cause));
+    }
+}
+
+#[test]
+fn a_refusal_never_quotes_a_long_string() {
+    let long = format!("\"{}\"", "\x7f".repeat(100_000));
+    let fields =
+        ["n", "tools", "stream_options", "max_tokens"].map(|key| format!("\"{key}\":{long}"));
+    let bodies = fields.map(|field| with(&format!(r#""stream":true,{field}"#)));
+    for (path, body) in
+        bodies.iter().map(|body| (CHAT, body)).chain([(CHAT, &long), ("/rpc", &long)])
+    {
+        assert!(quote(path, body).unwrap_err().to_string().len() < 200);
     }
 }
 

@@ -1,0 +1,102 @@
+//! Reserves stay near what a call can cost, and caps fit the context.
+
+use crate::*;
+
+/// A model with every default, and a context of this many tokens.
+fn quote_in(context: u32, path: &str, mut body: Value) -> (Quote, Value) {
+    body["model"] = "m".into();
+    let (body, model) = (
+        body.to_string(),
+        format!("[models.m]\ninput = 1\noutput = 4\ncontext_tokens = {context}"),
+    );
+    let quote = quote_under(&model, path, &body).unwrap();
+    let sent = sent(&quote, &body);
+    (quote, sent)
+}
+
+fn input_tokens(path: &str, body: Value) -> u64 {
+    let quote = quote_in(200_000, path, body).0;
+    (quote.price.nanos() - quote.output_price.nanos() - BASE_FEE) / 1000
+}
+
+fn asking(part: Value) -> Value {
+    json!({"max_tokens": 5, "messages": [{"role": "user", "content": [part]}]})
+}
+
+#[test]
+fn short_inputs_to_embed_reserve_a_few_tokens_each() {
+    let tokens = input_tokens(EMBEDDINGS, json!({"input": vec!["a"; 1000]}));
+    assert!((3000..6100).contains(&tokens), "{tokens}");
+}
+
+#[test]
+fn an_attachment_reserves_what_one_can_come_to() {
+    let inline = |bytes| json!({"type": "image_url", "image_url": {"url": format!("data:image/png;base64,{}", "A".repeat(bytes))}});
+    for (part, least) in [
+        (inline(4), 4096),
+        (inline(1_000_000), 16_384),
+        (json!({"type": "image_url", "image_url": {"url": "https://example.com/a.png"}}), 16_384),
+        (json!({"type": "image", "source": {"type": "base64", "data": "AAAA"}}), 4096),
+        (json!({"type": "input_audio", "input_audio": {"data": "A".repeat(160_000)}}), 10_000),
+        (json!({"type": "document", "source": {"type": "text", "data": "a".repeat(900)}}), 900),
+        (json!({"type": "reasoning", "id": "r", "encrypted_content": "a".repeat(900)}), 900),
+        (json!({"type": "text", "image_url": "data:image/png,"}), 200_000 - 1024),
+    ] {
+        let tokens = input_tokens(CHAT, asking(part)) - 1024;
+        assert!((least..least + 200).contains(&tokens), "{tokens} for {least}");
+    }
+}
+
+#[test]
+fn a_reserve_covers_the_dearest_rate_that_its_call_can_meet() {
+    let rates = format!("audio_input = 32\n{LONG_CONTEXT}audio_input = 40");
+    let per_token = |part| {
+        let mut body = asking(part);
+        body["model"] = "sim".into();
+        let price = |settings| {
+            let quote = quote_under(settings, CHAT, &body.to_string()).unwrap();
+            (
+                quote.price.nanos() - quote.output_price.nanos() - BASE_FEE,
+                quote.output_price.nanos(),
+            )
+        };
+        (price(&rates).0 / price("").0, price(&rates).1)
+    };
+    assert_eq!(per_token(json!({"text": "short"})), (1, 20_000));
+    assert_eq!(per_token(json!({"text": "a".repeat(1000)})), (2, 30_000));
+    assert_eq!(
+        per_token(json!({"type": "input_audio", "input_audio": {"data": "AA"}})),
+        (32, 20_000)
+    );
+}
+
+#[test]
+fn a_cap_is_never_raised_or_lost() {
+    for (path, cap, wanted) in [
+        (CHAT, json!({"max_new_tokens": 20}), 20),
+        (CHAT, json!({"num_predict": 20, "max_tokens": 90}), 20),
+        (MESSAGES, json!({"max_tokens": 0}), 0),
+        ("/v1/completions", json!({"max_tokens": 0}), 0),
+    ] {
+        let (quote, sent) = quote_in(200_000, path, cap);
+        assert_eq!((sent, quote.added_cap), (json!({"model": "m", "max_tokens": wanted}), None));
+    }
+}
+
+#[test]
+fn a_cap_of_the_gateways_own_fits_the_context_and_is_named() {
+    assert_eq!(quote_in(200_000, CHAT, json!({})).0.added_cap, Some(4096));
+    assert_eq!(quote_in(8192, CHAT, json!({"max_tokens": 9000})).0.added_cap, Some(8192));
+    for context in [512, 4096, 8192, 32_768] {
+        for bytes in [0, 900, 3000, 6000, 30_000] {
+            let (quote, sent) =
+                quote_in(context, CHAT, json!({"messages": [{"content": "a".repeat(bytes)}]}));
+            assert_eq!(quote.added_cap, sent["max_tokens"].as_u64());
+            let (bytes, context) = (bytes as u64, u64::from(context));
+            match quote.added_cap {
+                Some(cap) => assert!(bytes + 1024 + cap <= context && cap >= 4096.min(context / 2)),
+                None => assert!(quote.price.nanos() >= context * 4000),
+            }
+        }
+    }
+}

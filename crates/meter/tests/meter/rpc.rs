@@ -1,0 +1,64 @@
+//! JSON-RPC calls that are never run cost nothing, and still get their answers.
+
+use crate::*;
+
+fn call(id: u32, method: &str) -> Value {
+    json!({"jsonrpc": "2.0", "id": id, "method": method})
+}
+
+fn error(id: Value, code: i32) -> Value {
+    json!({"jsonrpc": "2.0", "id": id, "error": {"code": code, "message": "no"}})
+}
+
+#[test]
+fn calls_that_are_turned_away_are_not_charged() {
+    let (one, batch) =
+        (call(1, "sim_work"), Value::from_iter((0..100).map(|id| call(id, "sim_work"))));
+    let limited = |served| {
+        let answer = |id: u32| {
+            if id < served { json!({"id": id, "result": null}) } else { error(id.into(), -32005) }
+        };
+        Value::from_iter((0..100).map(answer))
+    };
+    let with_notification = json!([{"method": "sim_work"}, one]);
+    for (request, reply, calls) in [
+        (&batch, error(Value::Null, -32000), 0),
+        (&batch, json!([error(0.into(), -32600)]), 0),
+        (&batch, limited(0), 0),
+        (&batch, limited(30), 30),
+        (&one, error(1.into(), -32005), 0),
+        (&one, json!({"error": "over the limit"}), 0),
+        // A reverted `eth_call` has run.
+        (&one, error(1.into(), 3), 1),
+        (&with_notification, json!([error(1.into(), -32602)]), 1),
+    ] {
+        let charge = tariff("/rpc", &request.to_string()).whole(reply.to_string().as_bytes());
+        assert_eq!(charge.amount.nanos(), BASE_FEE + calls * 1_000_000, "{reply}");
+    }
+}
+
+#[test]
+fn an_unlisted_method_gets_its_own_error_and_reaches_no_backend() {
+    let codes = |reply: &[u8]| {
+        let reply: Vec<Value> = serde_json::from_slice(reply).unwrap();
+        Value::from_iter(reply.iter().map(|answer| json!([answer["id"], answer["error"]["code"]])))
+    };
+    let body =
+        json!([call(1, "sim_ping"), call(2, "admin"), {"method": "admin"}, call(3, "sim_ping")])
+            .to_string();
+    let quote = quote_under("", "/rpc", &body).unwrap();
+    assert_eq!(quote.price.nanos(), BASE_FEE + 20_000);
+    assert_eq!(sent(&quote, &body), json!([call(1, "sim_ping"), call(3, "sim_ping")]));
+    let reply =
+        quote.unlisted_calls.unwrap().answer(br#"[{"id":1,"result":1}, {"id":3,"result":1}]"#);
+    assert_eq!(codes(&reply), json!([[1, null], [2, -32601], [3, null]]));
+
+    let refusal = |body: Value| quote_under("", "/rpc", &body.to_string()).unwrap_err();
+    assert_eq!(
+        codes(refusal(json!([call(7, "admin")])).rpc_reply().unwrap()),
+        json!([[7, -32601]])
+    );
+    assert!(
+        refusal(call(7, "admin")).rpc_reply().unwrap().starts_with(br#"{"jsonrpc":"2.0","id":7,"#)
+    );
+}
