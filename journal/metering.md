@@ -15,7 +15,8 @@ Every choice here is from reasoning and from tests written to the vendors' forma
 | The context length, always | A bound, but a one-line prompt would hold the price of 200,000 tokens, and parallel calls would empty a wallet with nothing spent |
 | **A token a byte, plus the template** | Chosen. It holds about four times the true input cost, for the length of one call |
 
-Links, files, images and stored conversations break that bound, so they reserve the context. The search for
+Links, files, images and stored conversations break that bound, so at first they all reserved the context
+([dialects.md](dialects.md) has the finer rule). The search for
 them matches keys loosely, because a false alarm only raises a reserve. My first rule for item references
 was "an `id` without `content`, `name`, `function` or `output`". Writing the test showed that adding
 `"name": ""` or `"content": null` hid a reference from it, so it now looks at the item's `type`.
@@ -37,19 +38,15 @@ millions of steps on an I/O thread, so keys are now folded once.
 
 ## Hang-ups
 
-| Option | Why not |
-|---|---|
-| Let the backend finish, and bill its count | Exact, but pressing Stop would save neither the user's money nor the provider's GPU |
-| Charge the whole reserve | Pressing Stop would cost far more than waiting. It is kept as `unreported = "full-price"` |
-| Parse each event and measure its text | Parsing every event is the cost that the relay is built to avoid |
-| **A token an event, and input bytes / 4** | Chosen. Exact for servers that send a token an event, and low for hidden reasoning |
+The first release cancelled at once and guessed: a token an event, and input bytes / 4. I had turned down reading on,
+because Stop would then save nothing. The guess proved far worse: see [stopped-calls.md](stopped-calls.md).
 
 The relay first looked for a hang-up and then at the backend. If both had arrived, that billed an estimate
 with the true count lying in the socket. It now reads the backend first.
 
 ## Streams
 
-An event is searched for `"usage"`, which cannot occur inside a JSON string, where the quotes are escaped.
+An event is searched for keys such as `"usage"`, which cannot occur inside a JSON string, where the quotes are escaped.
 Only if an object follows is the event parsed, and then by structure, since a caller can make a model put
 a `usage` key in a tool call's arguments.
 

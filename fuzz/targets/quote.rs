@@ -7,6 +7,7 @@ use quietmeter_meter::{Api, Kind, PriceTable, SAMPLE_PRICES};
 use serde_json::Value;
 
 const OUTPUT_NANOS: u128 = 4000;
+const CONTEXT_TOKENS: f64 = 200_000.0;
 static PRICES: LazyLock<PriceTable> =
     LazyLock::new(|| PriceTable::from_toml(SAMPLE_PRICES).unwrap());
 
@@ -25,6 +26,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         Kind::Paid(Api::OpenaiChat) => &["max_tokens", "max_completion_tokens"],
         Kind::Paid(Api::OpenaiCompletions | Api::AnthropicMessages) => &["max_tokens"],
         Kind::Paid(Api::OpenaiResponses) => &["max_output_tokens"],
+        Kind::Paid(Api::JsonRpc) => {
+            // The request stands in for a reply, since it too is a list of objects.
+            quote.unlisted_calls.iter().for_each(|unlisted| drop(unlisted.answer(body)));
+            return assert!(quote.tariff.whole(body).amount <= quote.price);
+        }
         _ => return,
     };
 
@@ -33,7 +39,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let sent: Value = serde_json::from_slice(quote.edited_body.as_deref().unwrap_or(body)).unwrap();
     assert_eq!((&sent["model"], &sent["messages"]), (&"sim".into(), &asked["messages"]));
     let cap = caps.iter().filter_map(|name| sent[name].as_f64()).reduce(f64::max);
-    let cap = cap.expect("the backend is told a cap");
+    // Without a cap, only the context ends the answer.
+    let cap = cap.unwrap_or(CONTEXT_TOKENS);
     let has_choices = matches!(quote.kind, Kind::Paid(Api::OpenaiChat | Api::OpenaiCompletions));
     let choices = sent["n"].as_f64().filter(|_| has_choices).unwrap_or(1.0);
     assert!(cap >= 0.0 && (cap * choices) as u128 * OUTPUT_NANOS <= quote.price.nanos().into());

@@ -10,15 +10,18 @@ use quietmeter_meter::{Flow, PriceTable, Quote, SAMPLE_PRICES, StreamMeter};
 #[path = "../../crates/wallet/src/events.rs"]
 mod events;
 
-static QUOTES: LazyLock<[Quote; 4]> = LazyLock::new(|| {
-    let prices = PriceTable::from_toml(SAMPLE_PRICES).unwrap();
+static QUOTES: LazyLock<[Quote; 5]> = LazyLock::new(|| {
+    let two_choices = r#""max_tokens":9,"n":2,"stream_options":{"include_usage":true}"#;
     [
-        ("/v1/chat/completions", r#""max_tokens":9"#),
-        ("/v1/completions", r#""max_tokens":9,"n":2,"stream_options":{"include_usage":true}"#),
-        ("/v1/messages", r#""max_tokens":9"#),
-        ("/v1/responses", r#""max_output_tokens":16"#),
+        ("/v1/chat/completions", "at-end", r#""max_tokens":9"#),
+        ("/v1/chat/completions", "timings", r#""max_tokens":9"#),
+        ("/v1/completions", "continuous", two_choices),
+        ("/v1/messages", "at-end", r#""max_tokens":9"#),
+        ("/v1/responses", "at-end", r#""max_output_tokens":16"#),
     ]
-    .map(|(path, fields)| {
+    .map(|(path, usage, fields)| {
+        let prices = format!("{SAMPLE_PRICES}cached_input = 0.1\nstream_usage = '{usage}'");
+        let prices = PriceTable::from_toml(&prices).unwrap();
         let body = format!(r#"{{"model":"sim","stream":true,{fields}}}"#);
         prices.quote("POST", path, body.as_bytes()).unwrap()
     })
@@ -26,11 +29,15 @@ static QUOTES: LazyLock<[Quote; 4]> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     for quote in &*QUOTES {
-        let (.., charge) = however_split(input, |pieces| {
+        let (.., charge) = however_split(input, |mut pieces| {
             let (mut meter, mut sent) = (StreamMeter::new(quote.tariff).unwrap(), Vec::new());
-            let stop = pieces.map(|piece| meter.feed(piece, &mut sent)).find(|f| *f != Flow::More);
-            let if_cut = meter.charge();
-            let end = stop.unwrap_or_else(|| Flow::Ended(meter.finish()));
+            let stop = pieces.by_ref().map(|p| meter.feed(p, &mut sent)).find(|f| *f != Flow::More);
+            let if_cut = (meter.charge(), meter.on_hang_up());
+            check_charge(if_cut.0, quote);
+            let mut end = stop.unwrap_or_else(|| Flow::Ended(meter.finish()));
+            if let Flow::Ended(last) = &mut end {
+                last.extend(pieces.flatten());
+            }
             (sent, end, if_cut, meter.charge())
         });
         check_charge(charge, quote);

@@ -48,7 +48,7 @@ const MORE_MEDIA: [&str; 7] =
     ["document_url", "file_ids", "file_uri", "images", "inline_data", "input_video", "video"];
 
 /// Keys whose strings are the prompt's text.
-const TEXTS: [&str; 4] = ["content", "text", "output", "arguments"];
+const TEXTS: [&str; 3] = ["content", "text", "output"];
 
 /// Six kbit/s in base64, at 62 tokens a second, is still no denser than this.
 const AUDIO_BYTES_PER_TOKEN: u64 = 16;
@@ -205,7 +205,7 @@ impl<'de> Visitor<'de> for Walk<'_, 'de> {
                 // Parsers differ on which of two types counts.
                 survey.is_unbounded |= kind.is_some();
                 kind = name.filter(|_| key == "type");
-            } else if alike(&key, "input") {
+            } else if is_among(&["input", "arguments"]) {
                 // The arguments of an earlier tool call are plain text to the model.
                 value()?;
             } else if key == "encrypted_content" {

@@ -15,6 +15,8 @@ pub(crate) struct Features<'a> {
     route: &'a Route,
     model: &'a Model,
     tools: usize,
+    /// Tools whose definitions the backend writes.
+    pub predefined: u64,
     /// The backend may read far more than the request holds.
     pub adds_input: bool,
     /// The backend searches the tools on offer, and reads the prompt again after each search.
@@ -25,7 +27,15 @@ pub(crate) struct Features<'a> {
 
 impl<'a> Features<'a> {
     pub fn new(route: &'a Route, model: &'a Model) -> Self {
-        Self { route, model, tools: 0, adds_input: false, searches: false, speaks: false }
+        Self {
+            route,
+            model,
+            tools: 0,
+            predefined: 0,
+            adds_input: false,
+            searches: false,
+            speaks: false,
+        }
     }
 
     fn unless_allowed(&self, name: &str) -> Result<(), QuoteError> {
@@ -104,6 +114,7 @@ impl<'a> Features<'a> {
         };
         match dialect::tool(&kind, tool)? {
             Tool::Client => {}
+            Tool::Predefined => self.predefined += 1,
             Tool::Search if !self.route.allows(&kind) => self.searches = true,
             Tool::Search | Tool::Server => {
                 self.unless_allowed(&kind)?;

@@ -5,8 +5,10 @@ use crate::scan;
 
 /// Prose and code come to about four bytes a token, so five errs in the caller's favour.
 const BYTES_PER_TOKEN: u64 = 5;
-/// A word of up to this many letters is nearly always one token.
-const SHORT_WORD: usize = 8;
+/// A lower-case word of up to this many letters is nearly always one token.
+const PLAIN_WORD: u64 = 6;
+/// An event of one ASCII word and up to this many bytes is taken for one token.
+const LONE_TOKEN: usize = 12;
 
 /// The tokens that `bytes` of text are billed as.
 pub(crate) fn tokens(bytes: u64) -> u64 {
@@ -24,13 +26,13 @@ pub(crate) fn reply_tokens(json: &[u8]) -> u64 {
     tokens(texts.filter_map(|member| scan::text(member.onward)).map(characters).sum())
 }
 
-/// The bytes of a JSON string, where an escape is one byte: a space, a quote or one beyond ASCII.
+/// The bytes of a JSON string, where an escape is one byte: a line feed, a quote or one beyond ASCII.
 fn unescaped(mut text: &[u8]) -> impl Iterator<Item = u8> {
     std::iter::from_fn(move || {
         let byte;
         (byte, text) = match text {
             [b'\\', b'u', _, _, _, _, rest @ ..] => (0xe0, rest),
-            [b'\\', b'n' | b'r' | b't', rest @ ..] => (b' ', rest),
+            [b'\\', b'n' | b'r' | b't', rest @ ..] => (b'\n', rest),
             [b'\\', byte, rest @ ..] | [byte, rest @ ..] => (*byte, rest),
             [] => return None,
         };
@@ -52,20 +54,26 @@ impl Span {
     /// Of one event's text, still escaped. An event holds whole tokens, and no token holds two
     /// words, or a word and the comma after it.
     pub fn of(text: &[u8]) -> Self {
-        let (mut span, mut letters, mut in_word) = (Self::default(), 0, false);
+        let (mut span, mut run, mut is_plain, mut in_word) = (Self::default(), 0u64, true, false);
         for byte in unescaped(text).chain([b' ']) {
             if byte.is_ascii_alphanumeric() {
-                letters += 1;
+                (run, is_plain) = (run + 1, is_plain && byte.is_ascii_lowercase());
             } else {
-                let long = if letters > SHORT_WORD { letters.div_ceil(5) } else { letters.min(1) };
-                // Each sign, and each character beyond ASCII, may well be a token of its own.
-                span.most += long as u64 + u64::from(byte.is_ascii_punctuation() || byte >= 0xc0);
-                span.least += u64::from(letters > 0 && b",.;:!?".contains(&byte));
-                letters = 0;
+                // Names, numbers and rare words break up, and any other character may stand alone.
+                span.most +=
+                    if is_plain && run <= PLAIN_WORD { run.min(1) } else { run.div_ceil(3) };
+                span.most += u64::from(byte != b' ' && !(0x80..0xc0).contains(&byte));
+                span.least += u64::from(run > 0 && b",.;:!?".contains(&byte));
+                (run, is_plain) = (0, true);
             }
-            span.least += u64::from(!in_word && byte != b' ');
-            in_word = byte != b' ';
+            span.least += u64::from(!in_word && !byte.is_ascii_whitespace());
+            in_word = !byte.is_ascii_whitespace();
         }
-        Self { least: span.least.max(1), most: span.most.max(span.least).max(1) }
+        // Servers that run their own models send each token by itself.
+        match span.least <= 1 && text.len() <= LONE_TOKEN && unescaped(text).all(|byte| byte < 0x80)
+        {
+            true => Self::ONE,
+            false => Self { least: span.least.max(1), most: span.most.max(span.least).max(1) },
+        }
     }
 }

@@ -14,6 +14,8 @@ use crate::{PriceTable, QuoteError, Usage, guess};
 
 /// What a tokenizer puts around a prompt that has no chat template.
 const MARKER_TOKENS: u64 = 2;
+/// What the backend's own definition of a tool such as `bash` or `computer` may come to.
+const PREDEFINED_TOOL_TOKENS: u64 = 4096;
 /// How often a prompt's bytes are reserved for when the backend searches its tools.
 const SEARCH_PASSES: u64 = 3;
 
@@ -148,7 +150,7 @@ fn input(
     let (context, template) = (u64::from(model.context_tokens), u64::from(model.template_tokens));
     let framing = match dialect.batch {
         Some(_) => template.min(MARKER_TOKENS) * prompts,
-        None => template,
+        None => template + features.predefined * PREDEFINED_TOOL_TOKENS,
     };
     let seen = bytes - survey.media_bytes + survey.media_tokens + framing;
     let bound = match rule {

@@ -40,7 +40,7 @@ pub(super) fn tool(kind: &str) -> Option<Tool> {
     let family = kind.rsplit_once('_').filter(|(_, date)| is_date(date)).map(|(family, _)| family);
     match family.unwrap_or(kind) {
         "tool_search_tool_bm25" | "tool_search_tool_regex" => Some(Tool::Search),
-        _ => CLIENT_TOOLS.contains(&family?).then_some(Tool::Client),
+        _ => CLIENT_TOOLS.contains(&family?).then_some(Tool::Predefined),
     }
 }
 

@@ -6,7 +6,7 @@ use crate::events::Event;
 use crate::guess::Span;
 use crate::scan::{self, count, member, members};
 use crate::tariff::{Added, Terms};
-use crate::usage::Report;
+use crate::usage::{Carrier, Report};
 
 pub(super) const DIALECT: Dialect = Dialect {
     batch: None,
@@ -164,7 +164,8 @@ pub(super) fn event<'a>(event: &'a Event) -> Meaning<'a> {
     if event.data.starts_with(b"[DONE]") {
         return Meaning { end: Some(End::Last), ..meaning };
     }
-    let (mut has_error, mut has_choices) = (event.name == b"error", false);
+    let mut has_error = event.name == b"error";
+    let (mut may_have_error, mut has_choices) = (false, false);
     for member in scan::mentions(&event.data) {
         let is_object = matches!(member.onward, [b'{', next, ..] if *next != b'}');
         match member.key {
@@ -172,10 +173,11 @@ pub(super) fn event<'a>(event: &'a Event) -> Meaning<'a> {
             b"usage" => meaning.usage = Some(member),
             b"timings" => meaning.timings = Some(member),
             b"usageMetadata" | b"usage_metadata" => {}
-            b"error" => has_error |= is_object || member.has_text(),
-            b"object" | b"type" | b"finish_reason" => {
+            b"error" => may_have_error |= is_object || member.has_text(),
+            b"object" | b"type" => may_have_error |= member.onward.starts_with(b"\"error\""),
+            b"finish_reason" => {
                 has_error |= member.onward.starts_with(b"\"error\"");
-                meaning.is_finish |= member.key == b"finish_reason" && member.has_text();
+                meaning.is_finish |= member.has_text();
             }
             key if has_choices && is_output_key(key) && member.has_text() => {
                 meaning.output = Some(Span::ONE);
@@ -185,7 +187,8 @@ pub(super) fn event<'a>(event: &'a Event) -> Meaning<'a> {
         meaning.has_counts |=
             is_object && (member.key.starts_with(b"usage") || member.key == b"timings");
     }
-    match has_error {
+    // Only the chunk's own error counts, and not one in a filter's results or a tool's arguments.
+    match has_error || (may_have_error && Carrier::read(&event.data, usage).has_error) {
         true => Meaning { end: Some(End::Error), output: None, ..meaning },
         false => meaning,
     }

@@ -128,6 +128,8 @@ pub(crate) fn features() -> impl Iterator<Item = &'static Feature> {
 pub(crate) enum Tool {
     /// The client runs it, so it costs only the tokens of its definition.
     Client,
+    /// The client runs it, and the backend adds a definition of its own to the prompt.
+    Predefined,
     /// The backend searches the request's own tools, for no fee, and then reads the prompt again.
     Search,
     /// The backend runs it, or we do not know who does.

@@ -24,18 +24,11 @@ pub(super) const FEATURES: &[Feature] =
     &[Feature::named("background"), Feature::named("multi_agent").adding_input()];
 
 /// The tools that OpenAI defines and the client runs.
-const CLIENT_TOOLS: [&str; 7] = [
-    "apply_patch",
-    "computer",
-    "computer_use_preview",
-    "custom",
-    "function",
-    "local_shell",
-    "namespace",
-];
+const CLIENT_TOOLS: [&str; 4] = ["apply_patch", "computer", "computer_use_preview", "local_shell"];
 
 pub(super) fn tool(kind: &str, definition: &Object) -> Result<Option<Tool>, QuoteError> {
     Ok(match kind {
+        "function" | "custom" | "namespace" => Some(Tool::Client),
         "tool_search" if definition.text("execution")?.as_deref() == Some("client") => {
             Some(Tool::Client)
         }
@@ -43,9 +36,9 @@ pub(super) fn tool(kind: &str, definition: &Object) -> Result<Option<Tool>, Quot
         // Any other place is a container, which is rented by the minute.
         "shell" => match definition.get::<Object>("environment", "an object")? {
             Some(place) if place.text("type")?.as_deref() != Some("local") => None,
-            _ => Some(Tool::Client),
+            _ => Some(Tool::Predefined),
         },
-        _ => CLIENT_TOOLS.contains(&kind).then_some(Tool::Client),
+        _ => CLIENT_TOOLS.contains(&kind).then_some(Tool::Predefined),
     })
 }
 

@@ -30,6 +30,15 @@ fn short_inputs_to_embed_reserve_a_few_tokens_each() {
 }
 
 #[test]
+fn what_the_backend_adds_for_a_tool_is_reserved() {
+    let offering = |kind| input_tokens(MESSAGES, json!({"tools": [{"type": kind}]})) / 1000;
+    assert_eq!(
+        ["custom", "bash_20250124", "tool_search_tool_bm25_20251119"].map(offering),
+        [1, 5, 3]
+    );
+}
+
+#[test]
 fn an_attachment_reserves_what_one_can_come_to() {
     let inline = |bytes| json!({"type": "image_url", "image_url": {"url": format!("data:image/png;base64,{}", "A".repeat(bytes))}});
     for (part, least) in [

@@ -113,6 +113,13 @@ fn events_without_a_token_neither_cost_nor_cut_a_stream() {
 }
 
 #[test]
+fn an_error_inside_a_choice_is_not_the_streams() {
+    let filtered = chunk(json!({"content": "hi", "filter": {"error": {"code": "off"}}}), json!({}));
+    let charge = played(tariff(CHAT, REQUEST), &(filtered + &usage() + DONE)).1;
+    assert_eq!(charge.amount.nanos(), 91_000);
+}
+
+#[test]
 fn what_shares_the_usage_chunk_still_arrives() {
     let last = usage().replace("\"usage\"", "\"timings\":{\"predicted_ms\":7.5},\"usage\"");
     let (relayed, charge) = played(tariff(CHAT, REQUEST), &(token() + &last + DONE));
