@@ -26,13 +26,14 @@ const COPY_AGAIN: &str = "run `quietmeter provision`, and copy the bundle again"
 const PRICES: &str = "prices.toml";
 const BACKEND_KEY: &str = "backend.key";
 const BACKEND_CA: &str = "backend.pem";
+const GATEWAYS_CA: &str = "gateways.pem";
 const TLS_CHAIN: &str = "tls.pem";
 const TLS_KEY: &str = "tls.key";
 
 /// Every file that some bundle holds, but for its settings.
 fn contents() -> impl Iterator<Item = &'static str> {
     let keys = [Secret::Refund.file(), Secret::Head.file(), BACKEND_KEY, TLS_KEY];
-    let public = [DEPLOYMENT, PROVING_KEY, PRICES, RELAYS, BACKEND_CA, TLS_CHAIN];
+    let public = [DEPLOYMENT, PROVING_KEY, PRICES, RELAYS, BACKEND_CA, GATEWAYS_CA, TLS_CHAIN];
     keys.into_iter().chain(CredentialFiles::NAMES).chain(public)
 }
 
@@ -54,8 +55,20 @@ pub struct NodeSettings {
     /// Ledger nodes only.
     #[serde(default, skip_serializing_if = "Deposits::is_default")]
     pub deposits: Deposits,
+    /// Relays only.
+    pub upstream: Option<Upstream>,
     pub node: Node,
     pub ledger: Vec<Peer>,
+}
+
+/// Where a relay sends its calls.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upstream {
+    pub gateways: Vec<String>,
+    pub spares: Vec<String>,
+    /// The gateways' own certificates, which may be from a private authority.
+    pub ca: Option<PathBuf>,
 }
 
 #[derive(Clone)]
@@ -87,17 +100,32 @@ impl Bundle {
         let keys: &[&str] = match node.role {
             NodeRole::Gateway => &[Secret::Refund.file(), PROVING_KEY],
             NodeRole::Ledger => &[Secret::Head.file()],
-            NodeRole::Store | NodeRole::Backend => &[],
+            NodeRole::Store | NodeRole::Relay | NodeRole::Backend => &[],
         };
         for key in keys {
             put(survey.file(key), key)?;
         }
         if let Some(role) = certified(node.role) {
             CredentialFiles::at(directory).issue(estate, &node.name, role)?;
+        }
+        if node.role != NodeRole::Backend {
             put(&serde_json::to_vec_pretty(&estate.deployment)?, DEPLOYMENT)?;
         }
         if node.role == NodeRole::Gateway {
             put(relays, RELAYS)?;
+        }
+        let mut upstream = None;
+        if node.role == NodeRole::Relay {
+            let mut chains = String::new();
+            for tls in topology.with_role(NodeRole::Gateway).filter_map(|it| it.tls.as_ref()) {
+                chains += &certificates_in(&files::read_text(&tls.chain)?);
+            }
+            let ca =
+                (!chains.is_empty()).then(|| put(chains.as_bytes(), GATEWAYS_CA)).transpose()?;
+            let (usual, spares) = topology.gateways_of(node);
+            let [gateways, spares] =
+                [usual, spares].map(|it| it.into_iter().map(Node::url).collect());
+            upstream = Some(Upstream { gateways, spares, ca });
         }
         let mut copy = |from: &Path, name| put(&files::read(from)?, name);
 
@@ -127,6 +155,7 @@ impl Bundle {
                 }
                 _ => Deposits::default(),
             },
+            upstream,
             node,
             ledger: topology.ledger_peers(),
         };
@@ -255,7 +284,7 @@ fn certified(role: NodeRole) -> Option<Role> {
         NodeRole::Gateway => Some(Role::Gateway),
         NodeRole::Ledger => Some(Role::Ledger),
         NodeRole::Store => Some(Role::Store),
-        NodeRole::Backend => None,
+        NodeRole::Relay | NodeRole::Backend => None,
     }
 }
 
@@ -278,6 +307,14 @@ pub(crate) fn check_inputs(topology: &Topology, nodes: &Path) -> Result<()> {
         check_pem(&tls.key, "PRIVATE KEY").map_err(spare(node, TLS_KEY))?;
     }
     Ok(())
+}
+
+/// Some tools keep the private key in the chain's file, and a relay must not get that.
+fn certificates_in(pem: &str) -> String {
+    const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
+    const END: &str = "-----END CERTIFICATE-----";
+    let bodies = pem.split(BEGIN).skip(1).filter_map(|rest| Some(rest.split_once(END)?.0));
+    bodies.map(|body| format!("{BEGIN}{body}{END}\n")).collect()
 }
 
 fn check_pem(path: &Path, what: &str) -> Result<()> {

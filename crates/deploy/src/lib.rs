@@ -15,7 +15,7 @@ mod relays;
 mod routing;
 mod topology;
 
-pub use bundle::{Bundle, NodeSettings};
+pub use bundle::{Bundle, NodeSettings, Upstream};
 pub use cluster::Cluster;
 pub use credentials::CredentialFiles;
 pub use deposits::Deposits;

@@ -124,6 +124,8 @@ pub enum NodeRole {
     Gateway,
     Store,
     Ledger,
+    /// A relay that the provider runs itself. It holds no certificate and none of the keys.
+    Relay,
     /// The simulated backend, for trials. It holds no certificate.
     Backend,
 }
@@ -134,6 +136,7 @@ impl fmt::Display for NodeRole {
             Self::Gateway => "gateway",
             Self::Store => "store",
             Self::Ledger => "ledger",
+            Self::Relay => "relay",
             Self::Backend => "backend",
         })
     }
@@ -145,33 +148,49 @@ pub struct Node {
     pub name: Name,
     pub role: NodeRole,
     pub region: Name,
-    /// Where clients reach a gateway, and where other nodes reach a store or ledger node.
+    /// Where clients reach a gateway or a relay, and where other nodes reach a store or ledger node.
     pub address: Address,
     /// Health, readiness and metrics, in plain HTTP.
     pub admin: Address,
     /// The one interface to listen on.
     pub bind: Option<IpAddr>,
     pub threads: Option<NonZeroUsize>,
-    /// Gateways only: serve TLS instead of plain HTTP.
+    /// Gateways and relays only: serve TLS instead of plain HTTP.
     pub tls: Option<Tls>,
     /// Gateways only: a nearer backend than `backend.url`.
     #[serde(default, deserialize_with = "field::some_http_url")]
     pub backend_url: Option<String>,
     /// Ledger nodes only: where a billing system deposits.
     pub billing: Option<Address>,
+    /// Relays only: how many new calls one address may have at the gateways at once.
+    pub calls_per_address: Option<NonZeroUsize>,
 }
 
 impl Node {
     pub fn new(name: Name, role: NodeRole, region: Name, address: Address, admin: Address) -> Self {
-        let (bind, threads, tls, backend_url, billing) = Default::default();
-        Self { name, role, region, address, admin, bind, threads, tls, backend_url, billing }
+        let (bind, threads, tls, backend_url, billing, calls_per_address) = Default::default();
+        Self {
+            name,
+            role,
+            region,
+            address,
+            admin,
+            bind,
+            threads,
+            tls,
+            backend_url,
+            billing,
+            calls_per_address,
+        }
     }
 
     /// Where the node answers HTTP: its public side if it has one, or else its admin side.
     pub fn url(&self) -> String {
         match self.role {
-            NodeRole::Gateway if self.tls.is_some() => format!("https://{}", self.address),
-            NodeRole::Gateway | NodeRole::Backend => format!("http://{}", self.address),
+            _ if self.tls.is_some() => format!("https://{}", self.address),
+            NodeRole::Gateway | NodeRole::Relay | NodeRole::Backend => {
+                format!("http://{}", self.address)
+            }
             NodeRole::Store | NodeRole::Ledger => format!("http://{}", self.admin),
         }
     }
@@ -285,7 +304,23 @@ impl Topology {
             operator,
             run_by_provider,
         });
-        outside.collect()
+        let own = self.with_role(NodeRole::Relay).map(|node| Relay {
+            url: node.url(),
+            operator: "the provider".into(),
+            run_by_provider: true,
+        });
+        outside.chain(own).collect()
+    }
+
+    /// The gateways that a relay shares its calls among, and its spares. It takes those of its own
+    /// region, and of regions that have no relay.
+    pub(crate) fn gateways_of(&self, relay: &Node) -> (Vec<&Node>, Vec<&Node>) {
+        let has_relay =
+            |region: &Name| self.with_role(NodeRole::Relay).any(|it| it.region == *region);
+        let gateways = self.with_role(NodeRole::Gateway);
+        let (usual, spares): (Vec<_>, _) =
+            gateways.partition(|it| it.region == relay.region || !has_relay(&it.region));
+        if usual.is_empty() { (spares, usual) } else { (usual, spares) }
     }
 
     /// What the ledger places shards by.
@@ -312,12 +347,16 @@ impl Topology {
             if let Some(taken) = node.addresses().find(|address| !addresses.insert(*address)) {
                 return refuse(&format!("uses {taken}, which is already taken"));
             }
-            if node.role != NodeRole::Gateway && (node.tls.is_some() || node.backend_url.is_some())
-            {
-                return refuse("is not a gateway, so it takes neither `tls` nor `backend_url`");
-            }
-            if node.role != NodeRole::Ledger && node.billing.is_some() {
-                return refuse("is not a ledger node, so it takes no `billing`");
+            use NodeRole::{Gateway, Ledger, Relay};
+            for (setting, is_set, roles) in [
+                ("tls", node.tls.is_some(), &[Gateway, Relay][..]),
+                ("backend_url", node.backend_url.is_some(), &[Gateway]),
+                ("billing", node.billing.is_some(), &[Ledger]),
+                ("calls_per_address", node.calls_per_address.is_some(), &[Relay]),
+            ] {
+                if is_set && !roles.contains(&node.role) {
+                    return refuse(&format!("is a {} node, so it takes no `{setting}`", node.role));
+                }
             }
         }
         for (index, trip) in self.round_trips.iter().enumerate() {

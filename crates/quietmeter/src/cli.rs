@@ -26,6 +26,8 @@ enum Command {
     Wallet(quietmeter_wallet::cli::Args),
     /// Run one node from its bundle
     Run(node::Args),
+    /// Carry sealed calls to a provider's gateways, so that they never see who is calling
+    Relay(node::relay::Args),
     /// Give one stopped ledger node its data from a backup, after most ledger disks were lost
     Restore(node::restore::Args),
     #[command(flatten)]
@@ -38,7 +40,7 @@ impl Cli {
         process::raise_file_limit();
         let mut runtime = match self.command {
             // Each role starts the threads that it needs.
-            Command::Run(_) => tokio::runtime::Builder::new_current_thread(),
+            Command::Run(_) | Command::Relay(_) => tokio::runtime::Builder::new_current_thread(),
             _ => tokio::runtime::Builder::new_multi_thread(),
         };
         let runtime = runtime.enable_all().build()?;
@@ -48,6 +50,7 @@ impl Cli {
                 Command::Dev(args) => dev::run(args, program).await,
                 Command::Wallet(args) => quietmeter_wallet::cli::run(args).await,
                 Command::Run(args) => node::run(args).await,
+                Command::Relay(args) => node::relay::run(args).await,
                 Command::Restore(args) => node::restore::run(args).await,
                 Command::Operator(command) => command.run().await,
             }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::{Cluster, NodeRole, Topology, parse_duration};
 use quietmeter_protocol::Epoch;
 
-use crate::local::{LocalCluster, Program, Shape};
+use crate::local::{self, LocalCluster, Program, Shape};
 use crate::output::{note, print};
 use crate::process;
 
@@ -77,6 +77,9 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
     let mut cluster = LocalCluster::launch(&directory, program)?;
     if let Some(started) = stop.run_until_cancelled(cluster.until_serving()).await {
         started?;
+        for relay in cluster.urls(NodeRole::Relay) {
+            note(format_args!("wallets will call through the relay at {relay}"));
+        }
         print(format_args!("ready {}", cluster.urls(NodeRole::Gateway).join(" ")))?;
         stop.run_until_cancelled(report_exits(&mut cluster)).await;
     }
@@ -154,6 +157,10 @@ impl Args {
         set(&mut after.backend.simulate, self.simulate.clone().map(Some));
         for node in after.nodes.iter_mut().filter(|node| node.role == NodeRole::Gateway) {
             set(&mut node.threads, self.threads.map(Some));
+        }
+        // A cluster from before there were relays gets one, since wallets now need it.
+        if after.listed_relays().is_empty() {
+            local::grow(&mut after, directory, NodeRole::Relay)?;
         }
         if after != before {
             after.write(path)?;

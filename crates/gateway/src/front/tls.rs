@@ -51,6 +51,13 @@ impl PublicTls {
         Ok(())
     }
 
+    /// The present settings for a relay, whose callers are meant to share connections.
+    pub fn for_relay(&self) -> Arc<ServerConfig> {
+        let mut config = ServerConfig::clone(&self.0.load().usual);
+        config.alpn_protocols.reverse();
+        config.into()
+    }
+
     pub(crate) async fn accept(&self, socket: TcpStream) -> std::io::Result<Socket> {
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         pace::count_read();

@@ -23,7 +23,8 @@ pub struct Cpu {
 
 impl Cpu {
     pub async fn between(topology: &Topology, start: Instant, end: Instant) -> Self {
-        let servers = topology.nodes.iter().filter(|node| node.role != NodeRole::Backend);
+        let is_server = |node: &&Node| !matches!(node.role, NodeRole::Backend | NodeRole::Relay);
+        let servers = topology.nodes.iter().filter(is_server);
         let used = join_all(servers.map(async |node| {
             sleep_until(start).await;
             let (before, first_read) = (read(node).await?, Instant::now());

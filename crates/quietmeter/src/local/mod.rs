@@ -5,12 +5,11 @@ mod ports;
 mod shape;
 mod trial;
 
-use std::collections::HashSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use quietmeter_deploy::{Address, Cluster, NodeRole, files};
+use quietmeter_deploy::{Cluster, NodeRole, files};
 pub use rustix::process::Signal;
 use serde_json::json;
 
@@ -18,6 +17,7 @@ use crate::operator::Operator;
 pub use child::{NodeProcess, Program};
 pub use ports::reserve as reserve_ports;
 pub use shape::Shape;
+pub(crate) use shape::grow;
 pub use trial::{CHAT, chat, eventually};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -80,11 +80,7 @@ impl LocalCluster {
     /// Puts one more node into the topology and starts it. Returns its name, for `node add`.
     pub fn grow(&mut self, role: NodeRole) -> Result<String> {
         let Cluster { directory, mut topology, .. } = self.operator.cluster.clone();
-        let regions = topology.nodes.iter().map(|node| &node.region).collect::<HashSet<_>>().len();
-        let mut addresses = ports::reserve(&directory, 3)?.into_iter().map(Address::loopback);
-        let node = shape::node(role, topology.with_role(role).count(), regions, &mut addresses)?;
-        let name = node.name.to_string();
-        topology.nodes.push(node);
+        let name = shape::grow(&mut topology, &directory, role)?;
         topology.write(&Cluster::topology_path(&directory))?;
         Cluster::provision(&directory, None)?;
         self.operator = Operator::open(&directory)?;
@@ -92,10 +88,10 @@ impl LocalCluster {
         Ok(name)
     }
 
-    /// Stops gateways first, while the store can still settle their calls.
+    /// Stops gateways and relays first, while the store can still settle their calls.
     pub async fn stop(mut self) {
-        use NodeRole::{Backend, Gateway, Ledger, Store};
-        for roles in [&[Gateway][..], &[Backend, Store, Ledger]] {
+        use NodeRole::{Backend, Gateway, Ledger, Relay, Store};
+        for roles in [&[Gateway, Relay][..], &[Backend, Store, Ledger]] {
             let stopping = self.processes.iter_mut().filter(|it| roles.contains(&it.node.role));
             let mut stopping: Vec<_> = stopping.collect();
             for process in &mut stopping {

@@ -1,5 +1,6 @@
 //! The topology of a cluster on one machine.
 
+use std::collections::HashSet;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
@@ -20,6 +21,9 @@ const BACKEND_KEY: &str = "backend.key";
 pub struct Shape {
     pub gateways: usize,
     pub stores: usize,
+    pub relays: usize,
+    /// For every relay.
+    pub calls_per_address: Option<NonZeroUsize>,
     pub regions: usize,
     pub credit: Credit,
     pub store: Store,
@@ -28,7 +32,7 @@ pub struct Shape {
     pub backend_key_file: Option<PathBuf>,
     /// How the simulated backend behaves.
     pub simulate: Option<String>,
-    /// For every gateway.
+    /// For every gateway and relay.
     pub tls: Option<Tls>,
     /// For each gateway, and for the simulated backend.
     pub threads: NonZeroUsize,
@@ -39,6 +43,8 @@ impl Default for Shape {
         Self {
             gateways: 2,
             stores: 3,
+            relays: 1,
+            calls_per_address: None,
             regions: 3,
             credit: Credit::default(),
             store: Store::default(),
@@ -62,6 +68,7 @@ impl Shape {
             (NodeRole::Gateway, self.gateways),
             (NodeRole::Store, self.stores),
             (NodeRole::Ledger, LEDGER_NODES),
+            (NodeRole::Relay, self.relays),
             (NodeRole::Backend, self.backend_url.is_none().into()),
         ];
         let count: usize = roles.iter().map(|(_, count)| count).sum();
@@ -72,8 +79,10 @@ impl Shape {
             for index in 0..count {
                 let mut node = node(role, index, self.regions, &mut addresses)?;
                 let serves_calls = matches!(role, NodeRole::Gateway | NodeRole::Backend);
-                node.threads = serves_calls.then_some(self.threads);
-                node.tls = self.tls.clone().filter(|_| role == NodeRole::Gateway);
+                node.threads = serves_calls.then_some(self.threads).or(node.threads);
+                let is_public = matches!(role, NodeRole::Gateway | NodeRole::Relay);
+                node.tls = self.tls.clone().filter(|_| is_public);
+                node.calls_per_address = self.calls_per_address.filter(|_| role == NodeRole::Relay);
                 nodes.push(node);
             }
         }
@@ -113,8 +122,18 @@ impl Shape {
     }
 }
 
+/// Adds a node to the topology of a local cluster, and returns its name.
+pub(crate) fn grow(topology: &mut Topology, directory: &Path, role: NodeRole) -> Result<String> {
+    let regions = topology.nodes.iter().map(|node| &node.region).collect::<HashSet<_>>().len();
+    let mut addresses = ports::reserve(directory, 3)?.into_iter().map(Address::loopback);
+    let node = node(role, topology.with_role(role).count(), regions, &mut addresses)?;
+    let name = node.name.to_string();
+    topology.nodes.push(node);
+    Ok(name)
+}
+
 /// Takes two addresses, and a third for a ledger node.
-pub(super) fn node(
+fn node(
     role: NodeRole,
     index: usize,
     regions: usize,
@@ -124,6 +143,7 @@ pub(super) fn node(
     let mut address = || addresses.next().expect("enough ports were reserved");
     let (own, region) = (name(format!("{role}-{index}"))?, name(format!("r{}", index % regions))?);
     let mut node = Node::new(own, role, region, address(), address());
+    node.threads = (role == NodeRole::Relay).then_some(NonZeroUsize::MIN);
     node.billing = (role == NodeRole::Ledger).then(address);
     Ok(node)
 }

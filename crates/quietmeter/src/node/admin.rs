@@ -11,7 +11,7 @@ use http_body_util::Full;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
-use quietmeter_deploy::Node;
+use quietmeter_deploy::NodeRole;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
@@ -31,15 +31,16 @@ struct Admin {
 }
 
 pub async fn start(
-    node: &Node,
+    address: &str,
+    role: NodeRole,
+    region: &str,
     readiness: watch::Receiver<bool>,
     stop: CancellationToken,
 ) -> Result<()> {
-    let address = node.admin.listen(node.bind);
     let listener =
-        TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address}"))?;
+        TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
     let metrics = PrometheusBuilder::new().set_buckets(&BUCKETS)?.install_recorder()?;
-    let (role, region) = (node.role.to_string(), node.region.to_string());
+    let (role, region) = (role.to_string(), region.to_owned());
     let version = env!("CARGO_PKG_VERSION");
     metrics::gauge!("quietmeter_info", "role" => role, "region" => region, "version" => version)
         .set(1);

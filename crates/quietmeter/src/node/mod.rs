@@ -1,6 +1,7 @@
 //! `quietmeter run`: one node, from its bundle.
 
 mod admin;
+pub mod relay;
 mod reload;
 pub mod restore;
 mod roles;
@@ -37,7 +38,8 @@ pub async fn run(args: Args) -> Result<()> {
     start_logging()?;
     let (ready, readiness) = watch::channel(false);
     let node = &bundle.settings.node;
-    admin::start(node, readiness, stop.clone()).await?;
+    let (role, listen) = (node.role, node.admin.listen(node.bind));
+    admin::start(&listen, role, &node.region, readiness, stop.clone()).await?;
     tracing::info!(node = %node.name, role = %node.role, version = env!("CARGO_PKG_VERSION"), "starting");
     roles::run(bundle, args.data, ready, stop).await?;
     tracing::info!("stopped");

@@ -13,7 +13,7 @@ use quietmeter_transport::Credentials;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::reload;
+use super::{relay, reload};
 use crate::process;
 
 /// A ledger node is off the request path, and more threads would only sit idle.
@@ -31,6 +31,7 @@ pub async fn run(
         NodeRole::Gateway => quietmeter_gateway::run(gateway(bundle)?, ready, stop).await,
         NodeRole::Store => quietmeter_store::run(store(&bundle, data?)?, ready, stop).await,
         NodeRole::Ledger => quietmeter_ledger::run(ledger(&bundle, data?)?, ready, stop).await,
+        NodeRole::Relay => quietmeter_relay::run(relay::of_bundle(&bundle)?, ready, stop).await,
         NodeRole::Backend => quietmeter_backend::run(backend(&bundle)?, ready, stop).await,
     }
 }
@@ -75,8 +76,11 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
     Ok(config)
 }
 
-fn public_tls(bundle: &Bundle, tls: &Tls) -> Result<PublicTls> {
-    let (chain, key) = (bundle.path(&tls.chain), bundle.path(&tls.key));
+pub(super) fn public_tls(bundle: &Bundle, tls: &Tls) -> Result<PublicTls> {
+    follow_tls(bundle.path(&tls.chain), bundle.path(&tls.key))
+}
+
+pub(super) fn follow_tls(chain: PathBuf, key: PathBuf) -> Result<PublicTls> {
     let public = PublicTls::from_pem(&files::read_filled(&chain)?, &files::read_filled(&key)?)
         .with_context(|| format!("cannot serve TLS with {}", chain.display()))?;
     let followed = public.clone();
@@ -130,7 +134,7 @@ fn backend(bundle: &Bundle) -> Result<quietmeter_backend::Config> {
     })
 }
 
-fn listen(bundle: &Bundle) -> String {
+pub(super) fn listen(bundle: &Bundle) -> String {
     bundle.settings.node.address.listen(bundle.settings.node.bind)
 }
 

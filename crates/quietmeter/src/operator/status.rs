@@ -187,10 +187,15 @@ impl fmt::Display for Status {
         for node in self.nodes.iter().filter(|node| node.state != NodeState::Drained) {
             regions.entry(&node.region).or_default().push(node);
         }
-        write!(f, "\n{:<16}{:>10}{:>10}{:>10}", "ready in", "gateways", "stores", "ledger")?;
+        use NodeRole::{Gateway, Ledger, Relay, Store};
+        let mut columns = vec![(Gateway, "gateways"), (Store, "stores"), (Ledger, "ledger")];
+        columns
+            .extend(self.nodes.iter().any(|node| node.role == Relay).then_some((Relay, "relays")));
+        write!(f, "\n{:<16}", "ready in")?;
+        columns.iter().try_for_each(|(_, title)| write!(f, "{title:>10}"))?;
         for (region, nodes) in regions {
             write!(f, "\n{region:<16}")?;
-            for role in [NodeRole::Gateway, NodeRole::Store, NodeRole::Ledger] {
+            for &(role, _) in &columns {
                 let all = nodes.iter().filter(|node| node.role == role);
                 let ready = all.clone().filter(|node| node.state == NodeState::Ready);
                 write!(f, "{:>10}", format!("{}/{}", ready.count(), all.count()))?;

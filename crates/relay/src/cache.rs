@@ -1,0 +1,249 @@
+//! What the provider publishes: fetched on the relay's own schedule, checked, and served (R5).
+//!
+//! [`Cache::answer`] only reads. Were a miss to cause a fetch, the provider would learn what one
+//! wallet lacks.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use http::Response;
+use http_body_util::Full;
+use parking_lot::{Mutex, RwLock};
+use quietmeter_credit::tree::TileId;
+use quietmeter_mirror::{Following, Source};
+use quietmeter_protocol::api::{self, Code};
+use quietmeter_protocol::{Deployment, DeploymentId, ROOT_WINDOW, RelayList, SignedHead};
+use quietmeter_seal::{key_period, verify_prices};
+use sha2::{Digest, Sha256};
+use tokio::sync::watch;
+
+use crate::gateways::{Gateways, Wish};
+use crate::limits;
+use crate::link::Link;
+use crate::refusal::{JSON, NO_STORE, Refusal, whole};
+use crate::view::{Heads, View};
+
+const BYTES: &str = "application/octet-stream";
+const LASTING: &str = "public, max-age=31536000, immutable";
+const LACKING: Refusal = Refusal(Code::RootUnknown, "this relay does not have that yet");
+
+pub struct Cache {
+    gateways: Arc<Gateways>,
+    view: Mutex<View>,
+    served: RwLock<Served>,
+    tree: OnceLock<Tree>,
+    /// The last thing that went wrong with each kind of fetch, so that it is logged once.
+    troubles: Mutex<[String; 3]>,
+}
+
+#[derive(Default)]
+struct Served {
+    deployment: Option<Bytes>,
+    proving_key: Option<Bytes>,
+    sealing_key: Option<Bytes>,
+    ohttp_keys: Option<Bytes>,
+    prices: Option<Bytes>,
+    relays: Option<Bytes>,
+    /// A deployment whose bundles are from before there were relays has no list.
+    lists_no_relays: bool,
+}
+
+struct Tree {
+    newest: watch::Sender<Heads>,
+    /// These trail the newest until their tiles are here.
+    covered: watch::Receiver<Option<Heads>>,
+    tiles: Following<Heads>,
+}
+
+#[derive(Clone, Copy)]
+enum Errand {
+    Heads,
+    Documents,
+    ProvingKey,
+}
+
+impl Cache {
+    pub fn start(gateways: Arc<Gateways>) -> Arc<Self> {
+        let (view, served, tree, troubles) = Default::default();
+        let cache = Arc::new(Self { gateways, view, served, tree, troubles });
+        tokio::spawn(cache.clone().poll(Errand::Heads, limits::HEADS_GAP));
+        tokio::spawn(cache.clone().poll(Errand::Documents, limits::DOCUMENTS_GAP));
+        let fetching = cache.clone();
+        tokio::spawn(async move {
+            while fetching.served.read().proving_key.is_none() {
+                fetching.clone().run(Errand::ProvingKey).await;
+                tokio::time::sleep(limits::HEADS_GAP).await;
+            }
+        });
+        cache
+    }
+
+    /// The deployment, once all that wallets ask for is here.
+    pub fn whole_for(&self) -> Option<DeploymentId> {
+        let served = self.served.read();
+        let has_documents = served.proving_key.is_some()
+            && served.prices.is_some()
+            && (served.relays.is_some() || served.lists_no_relays);
+        let is_whole = has_documents && self.tree.get().is_some_and(|it| it.tiles.is_complete());
+        self.gateways.deployment().filter(|_| is_whole).map(Deployment::id)
+    }
+
+    pub fn answer(&self, path: &str) -> Result<Response<Full<Bytes>>, Refusal> {
+        if let Some(name) = path.strip_prefix(api::TILES_PATH) {
+            let id =
+                name.parse().map_err(|_| Refusal(Code::UnknownRoute, "that is no tile's name"))?;
+            let tile = self.tree.get().and_then(|tree| tree.tiles.tile(id));
+            return Ok(whole(tile.ok_or(LACKING)?, BYTES, LASTING));
+        }
+        let served = self.served.read();
+        let heads = || Some(self.tree.get()?.covered.borrow().as_ref()?.bytes.clone());
+        let (body, kind) = match path {
+            api::HEADS_PATH => (heads(), BYTES),
+            api::DEPLOYMENT_PATH => (served.deployment.clone(), JSON),
+            api::PROVING_KEY_PATH => (served.proving_key.clone(), BYTES),
+            api::SEALING_KEYS_PATH => (served.sealing_key.clone(), BYTES),
+            api::OHTTP_KEYS_PATH => (served.ohttp_keys.clone(), api::OHTTP_KEYS_TYPE),
+            api::SIGNED_PRICES_PATH => (served.prices.clone(), BYTES),
+            api::RELAYS_PATH if served.relays.is_some() || !served.lists_no_relays => {
+                (served.relays.clone(), BYTES)
+            }
+            _ => return Err(Refusal::UNKNOWN),
+        };
+        Ok(whole(body.ok_or(LACKING)?, kind, NO_STORE))
+    }
+
+    /// Each round goes to a gateway drawn anew and waits for no other, so a frozen one delays nothing.
+    async fn poll(self: Arc<Self>, errand: Errand, gap: Duration) {
+        loop {
+            tokio::spawn(self.clone().run(errand));
+            tokio::time::sleep(gap).await;
+        }
+    }
+
+    async fn run(self: Arc<Self>, errand: Errand) {
+        let link = self.gateways.choose(Wish::default());
+        let Some((link, deployment)) = link.zip(self.gateways.deployment()) else { return };
+        let outcome = match errand {
+            Errand::Heads => self.fetch_heads(&link, deployment).await,
+            Errand::Documents => {
+                let (key, relays) = tokio::join!(
+                    self.fetch_key_and_prices(&link, deployment),
+                    self.fetch_relays(&link, deployment)
+                );
+                key.and(relays)
+            }
+            Errand::ProvingKey => self.fetch_proving_key(&link, deployment).await,
+        };
+        if let Err(cause) = outcome {
+            metrics::counter!("quietmeter_relay_failed_fetches_total").increment(1);
+            let (cause, last) = (format!("{cause:#}"), &mut self.troubles.lock()[errand as usize]);
+            if cause != *last {
+                tracing::warn!(cause, "cannot bring the cache up to date");
+            }
+            *last = cause;
+        }
+    }
+
+    async fn fetch_heads(&self, link: &Link, deployment: &Deployment) -> Result<()> {
+        let bytes = link.get(api::HEADS_PATH, ROOT_WINDOW * SignedHead::BYTES, limits::FETCH_TIME);
+        let bytes = bytes.await?.context("a gateway serves no heads")?;
+        let known = self.tree.get().map(|tree| tree.newest.borrow().clone());
+        let heads = match known {
+            Some(known) if known.bytes == bytes => known,
+            known => {
+                check_heads(bytes, known, deployment).context("a gateway's heads are refused")?
+            }
+        };
+        // The lock is held until they are handed on, so that two rounds cannot pass each other.
+        let mut view = self.view.lock();
+        if view.offer_heads(heads.newest, Instant::now()) {
+            metrics::gauge!("quietmeter_relay_root_height").set(heads.newest.height as f64);
+            let tree = self.tree.get_or_init(|| {
+                let (newest, followed) = watch::channel(heads.clone());
+                let source = Tiles(self.gateways.clone());
+                let tiles = Following::start(followed, |heads| heads.newest, source);
+                Tree { newest, covered: tiles.covered(), tiles }
+            });
+            tree.newest.send_replace(heads);
+        }
+        Ok(())
+    }
+
+    async fn fetch_key_and_prices(&self, link: &Link, deployment: &Deployment) -> Result<()> {
+        // Signed prices begin with their key, so the two are always in step.
+        let signed = link.get(api::SIGNED_PRICES_PATH, limits::DOCUMENT_BYTES, limits::FETCH_TIME);
+        let signed = signed.await?.context("a gateway serves no sealing key")?;
+        let (key, _) = verify_prices(&signed, &deployment.id(), &deployment.head_key)
+            .context("a gateway's key or prices are refused")?;
+        let (mut view, now) = (self.view.lock(), Instant::now());
+        let mut served = self.served.write();
+        if view.offer_key(key.clone(), key_period(deployment), now) {
+            served.sealing_key = Some(key.document().to_vec().into());
+            served.ohttp_keys = Some(key.to_ohttp_keys().into());
+        }
+        if view.offer_prices(&key, signed.clone(), now) {
+            served.prices = Some(signed);
+        }
+        Ok(())
+    }
+
+    async fn fetch_relays(&self, link: &Link, deployment: &Deployment) -> Result<()> {
+        let signed = link.get(api::RELAYS_PATH, RelayList::MAX_BYTES, limits::FETCH_TIME).await?;
+        let Some(signed) = signed else {
+            self.served.write().lists_no_relays = true;
+            return Ok(());
+        };
+        if self.served.read().relays.as_ref() != Some(&signed) {
+            let list = RelayList::verify(&signed, &deployment.id(), &deployment.head_key)
+                .context("a gateway's list of relays is refused")?;
+            let mut view = self.view.lock();
+            if view.offer_relays(list.number) {
+                self.served.write().relays = Some(signed);
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_proving_key(&self, link: &Link, deployment: &Deployment) -> Result<()> {
+        self.served.write().deployment = Some(serde_json::to_vec(deployment)?.into());
+        let (path, limit) = (api::PROVING_KEY_PATH, limits::PROVING_KEY_BYTES);
+        let key = link.get(path, limit, limits::LARGE_FETCH_TIME).await?;
+        let key = key.filter(|key| Sha256::digest(key)[..] == deployment.proving_key_sha256);
+        self.served.write().proving_key =
+            Some(key.context("a gateway's proving key is not the deployment's")?);
+        Ok(())
+    }
+}
+
+/// Checks the signatures of the heads that are not among the `known` ones, and the order of all.
+fn check_heads(bytes: Bytes, known: Option<Heads>, deployment: &Deployment) -> Result<Heads> {
+    let (id, known) = (deployment.id(), known.map(|known| known.bytes).unwrap_or_default());
+    let records: Vec<_> = bytes.chunks(SignedHead::BYTES).collect();
+    let is_new = |record: &[u8]| !known.chunks(SignedHead::BYTES).any(|old| old == record);
+    let mut last: Option<SignedHead> = None;
+    for (at, record) in records.iter().enumerate() {
+        // A new head's neighbours are read too, for its order. The last one is always needed.
+        let near = &records[at.saturating_sub(1)..records.len().min(at + 2)];
+        if at + 1 == records.len() || near.iter().any(|record| is_new(record)) {
+            let signed = SignedHead::verify(record, &id, &deployment.head_key)?;
+            let follows = last.is_none_or(|last| signed.head().may_follow(last.head()));
+            ensure!(follows, "one of them cannot follow the one before");
+            last = Some(signed);
+        }
+    }
+    let newest = *last.context("there are none")?.head();
+    Ok(Heads { bytes, newest })
+}
+
+struct Tiles(Arc<Gateways>);
+
+impl Source for Tiles {
+    async fn fetch(&self, id: TileId) -> Result<Bytes, String> {
+        let link = self.0.choose(Wish::default()).ok_or("no gateway answers")?;
+        let path = format!("{}{id}", api::TILES_PATH);
+        let tile = link.get(&path, TileId::MAX_BYTES, limits::FETCH_TIME).await;
+        tile.map_err(|cause| format!("{cause:#}"))?.ok_or(format!("a gateway has no tile {id}"))
+    }
+}

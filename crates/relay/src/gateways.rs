@@ -1,0 +1,173 @@
+//! The gateways: keeping connections to each, and choosing one for a call.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use arc_swap::ArcSwapOption;
+use quietmeter_protocol::{Deployment, DeploymentId, Sector, api};
+use quietmeter_transport::Backoff;
+use rand::seq::IteratorRandom;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::TlsConnector;
+
+use crate::link::{Link, Origin};
+use crate::{Config, limits};
+
+const SECTOR: &str = "{sector}";
+
+pub struct Gateways {
+    /// Those that share the sectors, and then the spares.
+    all: Vec<Gateway>,
+    usual: usize,
+    tls: TlsConnector,
+    id: OnceLock<DeploymentId>,
+    deployment: OnceLock<Deployment>,
+}
+
+struct Gateway {
+    origin: Origin,
+    links: Vec<ArcSwapOption<Link>>,
+}
+
+/// Where a caller would like its call to go. It is a hint, since any gateway serves any spend.
+#[derive(Clone, Copy, Default)]
+pub struct Wish {
+    pub sector: Option<Sector>,
+    /// The sector's own gateway has let this spend down.
+    pub is_detour: bool,
+}
+
+impl Gateways {
+    /// Connections are made, and made again, in the background.
+    pub fn connect(config: &Config) -> Result<Arc<Self>> {
+        let (usual, spares) = (origins(&config.gateways)?, origins(&config.spares)?);
+        ensure!(!usual.is_empty(), "a relay needs a gateway's URL");
+        let gateway = |origin, links| Gateway {
+            origin,
+            links: std::iter::repeat_with(ArcSwapOption::empty).take(links).collect(),
+        };
+        let (count, few) = (usual.len(), limits::LINKS / 2);
+        let links = if count > limits::MANY_GATEWAYS { few } else { limits::LINKS };
+        let usual = usual.into_iter().map(|origin| gateway(origin, links));
+        let gateways = Arc::new(Self {
+            all: usual.chain(spares.into_iter().map(|origin| gateway(origin, few))).collect(),
+            usual: count,
+            tls: connector(config.ca_pem.as_deref())?,
+            id: config.deployment.map(OnceLock::from).unwrap_or_default(),
+            deployment: OnceLock::new(),
+        });
+        for (number, gateway) in gateways.all.iter().enumerate() {
+            for place in 0..gateway.links.len() {
+                tokio::spawn(gateways.clone().keep(number, place));
+            }
+        }
+        Ok(gateways)
+    }
+
+    /// `None` until a gateway has answered.
+    pub fn deployment(&self) -> Option<&Deployment> {
+        self.deployment.get()
+    }
+
+    /// How many gateways answer, and how many there are.
+    pub fn reached(&self) -> (usize, usize) {
+        (self.all.iter().filter(|gateway| gateway.link(false).is_some()).count(), self.all.len())
+    }
+
+    /// Nothing but `wish` and chance goes into the choice, or the connection would name a caller (R2).
+    pub fn choose(&self, wish: Wish) -> Option<Arc<Link>> {
+        let owner = wish.sector.map(|sector| sector.run_among(self.usual));
+        let own = |may_be_silent| self.all[owner?].link(may_be_silent);
+        let other = |among: std::ops::Range<usize>, may_be_silent| {
+            let others = among.filter(|number| Some(*number) != owner);
+            others
+                .filter_map(|number| self.all[number].link(may_be_silent))
+                .choose(&mut rand::rng())
+        };
+        let first = if wish.is_detour { None } else { own(false) };
+        first
+            .or_else(|| other(0..self.usual, false))
+            .or_else(|| other(self.usual..self.all.len(), false))
+            .or_else(|| own(true))
+            .or_else(|| other(0..self.all.len(), true))
+    }
+
+    async fn keep(self: Arc<Self>, number: usize, place: usize) {
+        let (gateway, mut last_cause) = (&self.all[number], String::new());
+        let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
+        loop {
+            match self.open(&gateway.origin).await {
+                Ok(link) => {
+                    backoff.reset();
+                    last_cause.clear();
+                    gateway.links[place].store(Some(link.clone()));
+                    link.retirement().await;
+                    gateway.links[place].store(None);
+                }
+                Err(cause) => {
+                    let cause = format!("{cause:#}");
+                    if place == 0 && cause != last_cause {
+                        tracing::warn!(gateway = gateway.origin.url, cause, "cannot use a gateway");
+                    }
+                    last_cause = cause;
+                }
+            }
+            backoff.wait().await;
+        }
+    }
+
+    async fn open(&self, origin: &Origin) -> Result<Arc<Link>> {
+        let link = Link::open(origin, &self.tls).await?;
+        let json = link.get(api::DEPLOYMENT_PATH, limits::DOCUMENT_BYTES, limits::CONNECT_TIME);
+        let json = json.await.context("a gateway must speak HTTP/2, which 0.2.0 does not")?;
+        let deployment = json.and_then(|json| serde_json::from_slice::<Deployment>(&json).ok());
+        let deployment = deployment.filter(|it| it.check().is_ok()).context("it is no gateway")?;
+        let (found, ours) = (deployment.id(), *self.id.get_or_init(|| deployment.id()));
+        ensure!(found == ours, "it serves deployment {found}, and this relay {ours}");
+        self.deployment.get_or_init(|| deployment);
+        Ok(link)
+    }
+}
+
+impl Gateway {
+    /// Any of its fit links, each as likely as the next.
+    fn link(&self, may_be_silent: bool) -> Option<Arc<Link>> {
+        let fit =
+            |place: &ArcSwapOption<Link>| place.load_full().filter(|it| it.is_fit(may_be_silent));
+        let drawn = &self.links[rand::random_range(0..self.links.len())];
+        fit(drawn).or_else(|| self.links.iter().filter_map(fit).choose(&mut rand::rng()))
+    }
+}
+
+fn origins(urls: &[String]) -> Result<Vec<Origin>> {
+    let mut origins = Vec::new();
+    for url in urls {
+        for sector in 0..if url.contains(SECTOR) { Sector::COUNT } else { 1 } {
+            let origin = Origin::parse(&url.replace(SECTOR, &format!("{sector:02}")));
+            origins.push(origin.with_context(|| {
+                format!("`{url}` is not a gateway's URL, such as https://pay.example.com")
+            })?);
+        }
+    }
+    Ok(origins)
+}
+
+fn connector(ca_pem: Option<&str>) -> Result<TlsConnector> {
+    let mut roots = RootCertStore::empty();
+    if let Some(pem) = ca_pem {
+        let pem = pem.trim_start_matches('\u{feff}').as_bytes();
+        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem).flatten());
+        ensure!(!roots.is_empty(), "the CA file holds no certificate in PEM form");
+    }
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,140 @@
+//! The relay: it sees who is calling and not what, so that gateways see what and not who.
+//!
+//! It carries sealed calls on a few shared connections (`call.rs`), and shows every wallet one copy
+//! of what the provider publishes (`cache.rs`). It holds no secret of the provider's and writes no
+//! file. A caller's address is used in `shares.rs` alone. `docs/relay.md` says how to run one.
+
+mod cache;
+mod call;
+mod cork;
+mod front;
+mod gateways;
+mod limits;
+mod link;
+mod refusal;
+mod shares;
+mod view;
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use metrics::{Counter, counter, gauge};
+use quietmeter_protocol::DeploymentId;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use cache::Cache;
+use gateways::Gateways;
+use shares::{Resource, Shares};
+
+/// Gives the certificate for each new connection, so that it can be renewed meanwhile.
+pub type Certificate = Arc<dyn Fn() -> Arc<rustls::ServerConfig> + Send + Sync>;
+
+/// All that a relay needs.
+pub struct Config {
+    pub listener: std::net::TcpListener,
+    /// `None` speaks plain HTTP.
+    pub tls: Option<Certificate>,
+    /// URLs. The sectors are shared among them in this order. One with `{sector}` stands for 64.
+    pub gateways: Vec<String>,
+    /// Gateways that take calls only when none of the others can.
+    pub spares: Vec<String>,
+    /// Certificates to trust in gateways, beside the system's.
+    pub ca_pem: Option<String>,
+    /// `None` serves the deployment of the first gateway that answers.
+    pub deployment: Option<DeploymentId>,
+    pub threads: NonZeroUsize,
+    /// How many new calls one address may have at the gateways at once.
+    pub calls_per_address: NonZeroUsize,
+}
+
+impl Config {
+    /// Few enough that a gateway works through them in a moment, even if each proof is false.
+    pub const CALLS_PER_ADDRESS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+    /// All threads share the connections to gateways, so more would mostly wait for each other.
+    pub const MOST_USEFUL_THREADS: usize = 4;
+}
+
+/// What all connections share.
+struct Relay {
+    gateways: Arc<Gateways>,
+    cache: Arc<Cache>,
+    shares: Arc<Shares>,
+    ready: watch::Receiver<bool>,
+    calls: Counter,
+}
+
+/// Serves until `shutdown`, and then lets running calls finish.
+///
+/// It is ready while it can reach a gateway, once it holds all that wallets will ask for.
+pub async fn run(
+    config: Config,
+    ready: watch::Sender<bool>,
+    shutdown: CancellationToken,
+) -> anyhow::Result<()> {
+    let mut threads = tokio::runtime::Builder::new_multi_thread();
+    let threads = threads.worker_threads(config.threads.get()).thread_name("relay").enable_all();
+    let threads = Threads(Some(threads.build()?));
+    threads.0.as_ref().expect("it was just made").spawn(serve(config, ready, shutdown)).await?
+}
+
+/// A runtime that can be dropped inside another.
+struct Threads(Option<tokio::runtime::Runtime>);
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
+    }
+}
+
+async fn serve(
+    config: Config,
+    ready: watch::Sender<bool>,
+    shutdown: CancellationToken,
+) -> anyhow::Result<()> {
+    let gateways = Gateways::connect(&config)?;
+    // When another relay dies, all its wallets arrive at once.
+    rustix::net::listen(&config.listener, i32::MAX)?;
+    config.listener.set_nonblocking(true)?;
+    let listener = TcpListener::from_std(config.listener)?;
+    let relay = Arc::new(Relay {
+        cache: Cache::start(gateways.clone()),
+        gateways,
+        ready: ready.subscribe(),
+        shares: Shares::new(config.calls_per_address.get()),
+        calls: counter!("quietmeter_relay_calls_total"),
+    });
+    let watching = async {
+        shutdown.run_until_cancelled(relay.report(&ready)).await;
+        ready.send_replace(false);
+    };
+    tokio::join!(front::serve(listener, config.tls, &relay, &shutdown), watching);
+    Ok(())
+}
+
+impl Relay {
+    /// Keeps readiness and the gauges current. It never returns.
+    async fn report(&self, ready: &watch::Sender<bool>) {
+        let mut was_whole = false;
+        loop {
+            if !was_whole && let Some(deployment) = self.cache.whole_for() {
+                tracing::info!(%deployment, "the relay is ready");
+                was_whole = true;
+            }
+            let (reached, listed) = self.gateways.reached();
+            ready.send_replace(was_whole && reached > 0);
+            for (name, value) in [
+                ("quietmeter_relay_gateways_reached", reached),
+                ("quietmeter_relay_gateways", listed),
+                ("quietmeter_relay_connections", self.shares.used(Resource::Connections)),
+                ("quietmeter_relay_open_requests", self.shares.used(Resource::Requests)),
+                ("quietmeter_relay_upload_bytes", self.shares.used(Resource::UploadBytes)),
+            ] {
+                gauge!(name).set(value as f64);
+            }
+            tokio::time::sleep(Duration::from_millis(if was_whole { 250 } else { 25 })).await;
+        }
+    }
+}

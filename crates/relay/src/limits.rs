@@ -1,0 +1,79 @@
+//! Every limit of the relay. `docs/relay.md` states them for operators.
+
+use std::time::Duration;
+
+/// A sealed request whose head and body are the largest that a gateway takes.
+pub const REQUEST_BYTES: usize = quietmeter_seal::sealed_limit((32 << 20) + (16 << 10));
+/// A request up to this size is read whole before a gateway hears of it. Its pace and its pieces,
+/// which would tell callers apart, then end here.
+pub const GATHERED_BYTES: usize = 256 << 10;
+/// The request line and headers of a request.
+pub const HEAD_BYTES: usize = 16 << 10;
+/// What a caller may send on one stream before the relay has passed any of it on.
+pub const UPLOAD_WINDOW: u32 = 256 << 10;
+/// What a gateway may send on one stream before the caller has taken any of it.
+pub const REPLY_WINDOW: u32 = 128 << 10;
+/// What waits to be written, for one stream and for one socket.
+pub const WRITE_BYTES: usize = 64 << 10;
+/// Requests at once on one caller's connection.
+pub const STREAMS: u32 = 256;
+/// Calls at once on one connection to a gateway. Their windows add up to less than the connection's,
+/// so callers that have stopped reading cannot use it up.
+pub const LINK_STREAMS: usize = 16_000;
+pub const LINK_WINDOW: u32 = i32::MAX as u32;
+const _: () = assert!(LINK_STREAMS * REPLY_WINDOW as usize <= LINK_WINDOW as usize);
+
+/// Callers' connections, if the limit on open files allows it.
+pub const CONNECTIONS: usize = 500_000;
+/// Descriptors left for gateways and the process itself.
+pub const SPARE_DESCRIPTORS: usize = 512;
+/// Requests that are open at once.
+pub const REQUESTS: usize = 100_000;
+/// The bytes so far of all requests that no gateway has whole yet.
+pub const UPLOAD_BYTES: usize = 1 << 30;
+/// Of each of these three, an address may hold one part in so many of what is still free.
+pub const SHARE: usize = 8;
+
+/// A call is new until its gateway answers, or for this long.
+pub const NEW_TIME: Duration = Duration::from_millis(100);
+/// How long a call waits for its address to have fewer new ones.
+pub const TURN_TIME: Duration = Duration::from_secs(2);
+pub const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+pub const UPLOAD_TIME: Duration = Duration::from_secs(120);
+/// A peer that takes no bytes, or answers no ping, for this long is gone.
+pub const WRITE_TIME: Duration = Duration::from_secs(60);
+/// A caller's connection is closed after one to two of these without a request.
+pub const IDLE_TIME: Duration = Duration::from_secs(600);
+/// For a caller to see that its connection is closing.
+pub const LINGER_TIME: Duration = Duration::from_secs(2);
+/// After a shutdown begins, for running calls.
+pub const DRAIN_TIME: Duration = Duration::from_secs(600);
+
+/// Connections to each gateway: a lost packet stalls only the calls on one. Half as many go to a
+/// spare, and to each of many gateways.
+pub const LINKS: usize = 4;
+pub const MANY_GATEWAYS: usize = 16;
+pub const CONNECT_TIME: Duration = Duration::from_secs(5);
+pub const PING_GAP: Duration = Duration::from_millis(500);
+/// A connection whose ping is this late gets no new calls,
+pub const SILENT_AFTER: Duration = Duration::from_secs(1);
+/// and after this it is closed.
+pub const DEAD_AFTER: Duration = Duration::from_secs(20);
+/// A call is given up if its gateway has shown no sign of life in so many ticks since it was sent.
+/// They are counted, so that a pause of the relay itself is not held against the gateway.
+pub const LOST_TICKS: u32 = 8;
+pub const TICK: Duration = Duration::from_millis(250);
+
+/// How often heads are fetched. It is the relay's part of the 3 s of promise 3.
+pub const HEADS_GAP: Duration = Duration::from_millis(100);
+/// How often the sealing key, the prices and the list of relays are fetched.
+pub const DOCUMENTS_GAP: Duration = Duration::from_millis(500);
+pub const FETCH_TIME: Duration = Duration::from_secs(1);
+pub const LARGE_FETCH_TIME: Duration = Duration::from_secs(120);
+pub const DOCUMENT_BYTES: usize = 4 << 20;
+pub const PROVING_KEY_BYTES: usize = 64 << 20;
+/// Heads or a key that do not follow the ones being served replace them only once no gateway has
+/// shown those for this long. A provider can sort wallets by the time of their reading no finer.
+pub const BREAK_TIME: Duration = Duration::from_secs(30);
+/// The same for a price table under an unchanged key.
+pub const PRICES_TIME: Duration = Duration::from_secs(2);

@@ -1,0 +1,187 @@
+//! What each address may use of the relay (R7). It is the one place that knows an address, and it
+//! forgets one as soon as that holds nothing.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use rustix::process::getrlimit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::limits;
+use crate::refusal::Refusal;
+
+#[derive(Clone, Copy)]
+pub enum Resource {
+    Connections,
+    Requests,
+    UploadBytes,
+}
+
+type Counts = [AtomicUsize; 3];
+
+pub struct Shares {
+    capacity: [usize; 3],
+    used: Counts,
+    new_calls: usize,
+    addresses: Mutex<HashMap<IpAddr, Weak<Address>>>,
+}
+
+/// It has no `Debug`, so it cannot reach a log.
+struct Address {
+    key: IpAddr,
+    shares: Arc<Shares>,
+    held: Counts,
+    new_calls: Arc<Semaphore>,
+}
+
+/// Some of a resource, until it is dropped.
+pub struct Held {
+    address: Arc<Address>,
+    resource: Resource,
+    amount: usize,
+}
+
+/// One connection's way to its address's share.
+pub struct Caller {
+    connection: Held,
+    new_calls: Arc<Semaphore>,
+}
+
+/// The right to have one new call at a gateway.
+pub struct Turn(#[expect(dead_code, reason = "it is only dropped")] [OwnedSemaphorePermit; 2]);
+
+impl Shares {
+    pub fn new(new_calls: usize) -> Arc<Self> {
+        let files = getrlimit(rustix::process::Resource::Nofile).current;
+        let files = files.map_or(usize::MAX, |files| files as usize);
+        let connections =
+            (files - limits::SPARE_DESCRIPTORS.min(files / 2)).min(limits::CONNECTIONS);
+        Self::with([connections, limits::REQUESTS, limits::UPLOAD_BYTES], new_calls)
+    }
+
+    fn with(capacity: [usize; 3], new_calls: usize) -> Arc<Self> {
+        let new_calls = new_calls.min(limits::REQUESTS);
+        Arc::new(Self { capacity, used: Counts::default(), new_calls, addresses: Mutex::default() })
+    }
+
+    pub fn used(&self, resource: Resource) -> usize {
+        self.used[resource as usize].load(Relaxed)
+    }
+
+    /// Fails if the address has its share of connections.
+    pub fn admit(self: &Arc<Self>, ip: IpAddr) -> Result<Caller, Refusal> {
+        // A household is given a whole /56 of IPv6, and could otherwise pass for a crowd.
+        let key = match ip.to_canonical() {
+            IpAddr::V6(ip) => IpAddr::V6((ip.to_bits() >> 72 << 72).into()),
+            v4 => v4,
+        };
+        let address = {
+            let mut addresses = self.addresses.lock();
+            let known = addresses.entry(key).or_default();
+            known.upgrade().unwrap_or_else(|| {
+                let (shares, new_calls) = (self.clone(), Semaphore::new(self.new_calls).into());
+                let address = Arc::new(Address { key, shares, held: Counts::default(), new_calls });
+                *known = Arc::downgrade(&address);
+                address
+            })
+        };
+        let mut connection = Held { address, resource: Resource::Connections, amount: 0 };
+        connection.grow(1)?;
+        // Those who share an address then take turns with its busiest connection.
+        Ok(Caller { connection, new_calls: Semaphore::new(self.new_calls.div_ceil(2)).into() })
+    }
+}
+
+impl Drop for Address {
+    fn drop(&mut self) {
+        let mut addresses = self.shares.addresses.lock();
+        // The address may have come back since its last connection ended.
+        if addresses.get(&self.key).is_some_and(|known| known.strong_count() == 0) {
+            addresses.remove(&self.key);
+        }
+    }
+}
+
+impl Caller {
+    pub fn take(&self, resource: Resource, amount: usize) -> Result<Held, Refusal> {
+        let mut held = Held { address: self.connection.address.clone(), resource, amount: 0 };
+        held.grow(amount).map(|()| held)
+    }
+
+    /// A relay cannot tell paid calls from false ones. But if each address has only a few calls that
+    /// gateways have yet to get to, a flood waits here, and nobody else's call waits behind it.
+    pub async fn turn(&self) -> Result<Turn, Refusal> {
+        let both = async {
+            let own = self.new_calls.clone().acquire_owned().await.ok()?;
+            Some(Turn([own, self.connection.address.new_calls.clone().acquire_owned().await.ok()?]))
+        };
+        tokio::time::timeout(limits::TURN_TIME, both).await.ok().flatten().ok_or(Refusal::CROWDED)
+    }
+}
+
+impl Held {
+    /// An address's share shrinks with what is free, so however many take all that they may, some is
+    /// left for one that holds little.
+    pub fn grow(&mut self, more: usize) -> Result<(), Refusal> {
+        let (Address { shares, held, .. }, at) = (&*self.address, self.resource as usize);
+        let free = shares.capacity[at].saturating_sub(shares.used[at].load(Relaxed));
+        if more > 0 && held[at].load(Relaxed) + more > free / limits::SHARE {
+            return Err(Refusal::CROWDED);
+        }
+        shares.used[at].fetch_add(more, Relaxed);
+        held[at].fetch_add(more, Relaxed);
+        self.amount += more;
+        Ok(())
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        let at = self.resource as usize;
+        self.address.shares.used[at].fetch_sub(self.amount, Relaxed);
+        self.address.held[at].fetch_sub(self.amount, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn twenty_greedy_addresses_leave_room_and_all_are_forgotten() {
+        let shares = Shares::with([900; 3], 2);
+        let all_it_can = |last: u8| {
+            let ip = IpAddr::from([192, 0, 2, last]);
+            std::iter::from_fn(|| shares.admit(ip).ok()).collect::<Vec<_>>()
+        };
+        let greedy: Vec<_> = (0..20).map(all_it_can).collect();
+        assert_eq!(greedy[0].len(), 100);
+        assert!(all_it_can(99).len() > 5);
+        drop(greedy);
+        assert_eq!((shares.used(Resource::Connections), shares.addresses.lock().len()), (0, 0));
+    }
+
+    #[test]
+    fn a_household_is_one_address_however_it_is_written() {
+        let shares = Shares::with([900; 3], 2);
+        let ips = ["2001:db8:0:1::1", "2001:db8:0:ff::2", "192.0.2.1", "::ffff:192.0.2.1"];
+        let _callers = ips.map(|ip| shares.admit(ip.parse().unwrap()));
+        assert_eq!(shares.addresses.lock().len(), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_gets_half_of_its_addresss_turns() {
+        let shares = Shares::with([900; 3], 2);
+        let [a, b, c, far] =
+            [1, 1, 1, 2].map(|last| shares.admit([192, 0, 2, last].into()).unwrap());
+        let first = a.turn().await.unwrap();
+        assert!(a.turn().await.is_err());
+        let _second = b.turn().await.unwrap();
+        assert!(c.turn().await.is_err() && far.turn().await.is_ok());
+        drop(first);
+        assert!(c.turn().await.is_ok());
+    }
+}

@@ -1,0 +1,196 @@
+//! Which of the versions that gateways offer is the one that every wallet is shown (R5).
+//!
+//! Gateways lag behind each other, and a provider might change its answer with each fetch so as to
+//! sort wallets by when they read. So a view moves forwards freely, and any other way only rarely.
+//! Nothing here has a clock or a socket.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quietmeter_protocol::Head;
+use quietmeter_seal::SealingKey;
+
+use crate::limits;
+
+/// Signed heads, end to end, that have been checked.
+#[derive(Clone)]
+pub struct Heads {
+    pub bytes: Bytes,
+    pub newest: Head,
+}
+
+struct Shown<T> {
+    value: T,
+    since: Instant,
+    /// When a gateway last offered it.
+    confirmed: Instant,
+}
+
+/// How an offer stands to what is shown.
+enum Order {
+    Same,
+    Later,
+    /// It is taken once what is shown has gone unconfirmed for this long.
+    Other(Duration),
+}
+
+fn offer<T>(
+    shown: &mut Option<Shown<T>>,
+    value: T,
+    now: Instant,
+    order: impl FnOnce(&T, &Shown<T>) -> Order,
+) -> bool {
+    if let Some(shown) = shown {
+        match order(&value, shown) {
+            Order::Later => {}
+            Order::Other(patience) if now.duration_since(shown.confirmed) >= patience => {}
+            Order::Other(_) => return false,
+            Order::Same => {
+                shown.confirmed = now;
+                return false;
+            }
+        }
+    }
+    *shown = Some(Shown { value, since: now, confirmed: now });
+    true
+}
+
+/// Each `offer_` method takes a version whose signature has been checked, and returns whether that
+/// is to be shown from now on.
+#[derive(Default)]
+pub struct View {
+    heads: Option<Shown<Head>>,
+    key: Option<Shown<SealingKey>>,
+    last_break: Option<Instant>,
+    /// With the number of the key that vouches for them.
+    prices: Option<Shown<(u64, Bytes)>>,
+    relays: Option<u64>,
+}
+
+impl View {
+    pub fn offer_heads(&mut self, newest: Head, now: Instant) -> bool {
+        offer(&mut self.heads, newest, now, |offered, shown| match offered {
+            _ if *offered == shown.value => Order::Same,
+            _ if offered.may_follow(&shown.value) => Order::Later,
+            _ => Order::Other(limits::BREAK_TIME),
+        })
+    }
+
+    pub fn offer_key(&mut self, key: SealingKey, period: Duration, now: Instant) -> bool {
+        let last_break = &mut self.last_break;
+        offer(&mut self.key, key, now, |offered, shown| match offered {
+            _ if *offered == shown.value => Order::Same,
+            _ if now - shown.since >= period / 2
+                && offered.may_follow(&shown.value, now - shown.since, period) =>
+            {
+                Order::Later
+            }
+            // The relay started late in a period, or the whole ledger has restarted and gateways may
+            // no longer open what is shown.
+            _ if offered.number() > shown.value.number()
+                && last_break.is_none_or(|at| now - at >= limits::BREAK_TIME) =>
+            {
+                *last_break = Some(now);
+                Order::Later
+            }
+            _ => Order::Other(limits::BREAK_TIME),
+        })
+    }
+
+    /// Only prices under the key that is shown are taken, so they change no faster than keys do, or
+    /// than [`limits::PRICES_TIME`] allows.
+    pub fn offer_prices(&mut self, key: &SealingKey, signed: Bytes, now: Instant) -> bool {
+        self.key.as_ref().is_some_and(|shown| shown.value == *key)
+            && offer(
+                &mut self.prices,
+                (key.number(), signed),
+                now,
+                |offered, shown| match offered {
+                    _ if *offered == shown.value => Order::Same,
+                    _ if offered.0 != shown.value.0 => Order::Later,
+                    _ => Order::Other(limits::PRICES_TIME),
+                },
+            )
+    }
+
+    pub fn offer_relays(&mut self, number: u64) -> bool {
+        let is_later = Some(number) > self.relays;
+        self.relays = self.relays.max(Some(number));
+        is_later
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_protocol::{DeploymentId, HeadKey, Root};
+    use quietmeter_seal::KeySecret;
+
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    fn head(height: u64, root: u64) -> Head {
+        Head { height, root: Root(root.into()), size: height, epoch: 1, checkpoint: 0 }
+    }
+
+    fn key(number: u64) -> SealingKey {
+        let (head_key, id) = (HeadKey::from_seed(&[1; 32]), DeploymentId([2; 32]));
+        let secret = KeySecret::generate(number, &head_key, &id);
+        SealingKey::verify(secret.document(), &id, &head_key.public()).unwrap()
+    }
+
+    fn clock() -> impl Fn(u64) -> Instant {
+        let start = Instant::now();
+        move |seconds| start + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn heads_go_back_or_sideways_only_once_no_gateway_shows_the_present_ones() {
+        let (mut view, at) = (View::default(), clock());
+        assert!(view.offer_heads(head(1, 10), at(0)) && view.offer_heads(head(2, 20), at(0)));
+        assert!(!view.offer_heads(head(2, 20), at(20)));
+        for other in [head(1, 10), head(2, 21)] {
+            assert!(!view.offer_heads(other, at(49)));
+        }
+        assert!(view.offer_heads(head(1, 10), at(50)));
+    }
+
+    #[test]
+    fn a_provider_that_offers_a_new_key_at_each_fetch_gets_one_shown_in_half_a_minute() {
+        let (mut view, at) = (View::default(), clock());
+        let shown = (0..100).filter(|second| view.offer_key(key(5 * second), HOUR, at(*second)));
+        assert_eq!(shown.collect::<Vec<_>>(), [0, 1, 31, 61, 91]);
+    }
+
+    #[test]
+    fn nor_does_it_help_to_number_those_keys_one_after_another() {
+        let (mut view, at) = (View::default(), clock());
+        let shown = (0..100).filter(|second| view.offer_key(key(*second), HOUR, at(*second)));
+        assert_eq!(shown.collect::<Vec<_>>(), [0, 1, 31, 61, 91]);
+    }
+
+    #[test]
+    fn prices_follow_the_key_and_do_not_flicker_during_a_change() {
+        let (mut view, at, [first, second]) = (View::default(), clock(), [key(1), key(2)]);
+        assert!(view.offer_key(first.clone(), HOUR, at(0)));
+        assert!(!view.offer_prices(&second, "a".into(), at(0)));
+        assert!(view.offer_prices(&first, "a".into(), at(0)));
+        for second in 1..9 {
+            assert!(!view.offer_prices(&first, "b".into(), at(second)));
+            assert!(!view.offer_prices(&first, "a".into(), at(second)));
+        }
+        assert!(view.offer_prices(&first, "b".into(), at(10)));
+        assert!(view.offer_key(second.clone(), HOUR, at(10)));
+        assert!(view.offer_prices(&second, "b".into(), at(10)));
+        assert!(!view.offer_key(first, HOUR, at(11)));
+    }
+
+    #[test]
+    fn the_list_of_relays_never_goes_back() {
+        let mut view = View::default();
+        assert_eq!(
+            [0, 7, 7, 6, 8].map(|it| view.offer_relays(it)),
+            [true, true, false, false, true]
+        );
+    }
+}

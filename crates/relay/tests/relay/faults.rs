@@ -1,0 +1,121 @@
+//! Gateways that die, freeze and drain, and a relay that drains.
+
+use h2::Reason;
+use quietmeter_testkit::until;
+use tokio::net::TcpStream;
+
+use crate::rig::{Rig, State, Wallet, outcome, read, soon};
+
+/// Two gateways and a spare, once each of the two is known to be in use.
+async fn start() -> (Rig, Wallet) {
+    let mut rig = Rig::with(3, |config| config.spares.extend(config.gateways.pop())).await;
+    let wallet = rig.wallet(1).await;
+    while rig.way(&wallet, "/00", false).await.0 != 0 {}
+    while rig.way(&wallet, "/63", false).await.0 != 1 {}
+    (rig, wallet)
+}
+
+/// Calls until one gets through, as a wallet does, and returns its gateway.
+async fn next_served(rig: &mut Rig, wallet: &Wallet) -> usize {
+    loop {
+        let mut reply = wallet.call("/00", "again");
+        tokio::select! {
+            refused = &mut reply => assert_eq!(refused.unwrap().status(), 503),
+            arrival = rig.arrival() => {
+                let gateway = arrival.gateway;
+                arrival.echo().await;
+                assert_eq!(outcome(reply).await.0, 200);
+                return gateway;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_a_dead_gateway_may_have_is_not_repeated_and_later_ones_go_elsewhere() {
+    let (mut rig, wallet) = start().await;
+    for (dying, heir) in [(0, 1), (1, 2)] {
+        let reply = wallet.call("/00", "once");
+        let held = rig.arrival().await;
+        assert_eq!(held.gateway, dying);
+        rig.gateways[dying].state.send_replace(State::Dead);
+        let (status, refusal) = outcome(reply).await;
+        assert!(status == 503 && refusal.contains("may or may not"), "{refusal}");
+        assert!(rig.arrivals.is_empty());
+        assert_eq!(next_served(&mut rig, &wallet).await, heir);
+    }
+    rig.gateways[2].state.send_replace(State::Dead);
+    soon(rig.ready.wait_for(|is_ready| !is_ready)).await.unwrap();
+    assert_eq!(
+        (outcome(wallet.call("", "none")).await.0, wallet.get("/readyz").await),
+        (503, Err(503))
+    );
+
+    rig.gateways[0].state.send_replace(State::Running);
+    assert_eq!(next_served(&mut rig, &wallet).await, 0);
+}
+
+#[tokio::test]
+async fn a_frozen_gateway_loses_new_calls_and_keeps_those_that_it_had_begun() {
+    let (mut rig, wallet) = start().await;
+    let begun = wallet.call("/00", "long");
+    let mut stream = rig.arrival().await.begin_reply();
+    let mut body = soon(begun).await.unwrap().into_body();
+    rig.gateways[0].state.send_replace(State::Frozen);
+    assert_eq!(outcome(wallet.call("/00", "unheard")).await.0, 503);
+    assert_eq!(next_served(&mut rig, &wallet).await, 1);
+
+    rig.gateways[0].state.send_replace(State::Running);
+    stream.send_data("whole".into(), true).unwrap();
+    assert_eq!(read(&mut body).await.unwrap(), b"whole");
+}
+
+#[tokio::test]
+async fn a_gateway_that_drains_fails_no_call() {
+    let (mut rig, wallet) = start().await;
+    let long = wallet.call("/00", "long");
+    let held = rig.arrival().await;
+    rig.gateways[0].state.send_replace(State::Draining);
+    for _ in 0..200 {
+        rig.way(&wallet, "/00", false).await;
+    }
+    assert_eq!(rig.way(&wallet, "/00", false).await.0, 1);
+    held.echo().await;
+    assert_eq!(outcome(long).await, (200, "long".into()));
+
+    // This reason promises that the gateway did not look at the call.
+    let refused = wallet.call("/63", "twice");
+    rig.arrival().await.respond.send_reset(Reason::REFUSED_STREAM);
+    rig.arrival().await.echo().await;
+    assert_eq!(outcome(refused).await, (200, "twice".into()));
+}
+
+#[tokio::test]
+async fn a_gateway_that_dies_while_it_drains_has_no_call_repeated() {
+    let (mut rig, wallet) = start().await;
+    let reply = wallet.call("/00", "once");
+    let _held = rig.arrival().await;
+    rig.gateways[0].state.send_replace(State::Draining);
+    for _ in 0..50 {
+        rig.way(&wallet, "/00", false).await;
+    }
+    rig.gateways[0].state.send_replace(State::Dead);
+    tokio::select! {
+        (status, _) = outcome(reply) => assert_eq!(status, 503),
+        _ = rig.arrival() => panic!("the call was sent again"),
+    }
+}
+
+#[tokio::test]
+async fn a_relay_that_stops_finishes_its_calls_first() {
+    let mut rig = Rig::start(1).await;
+    let (wallet, _idle, _mute) = (rig.wallet(1).await, rig.wallet(2).await, rig.socket(3).await);
+    let reply = wallet.call("", "long");
+    let held = rig.arrival().await;
+    rig.stop.cancel();
+    until("it stops listening", async || TcpStream::connect(rig.address).await.is_err()).await;
+    assert!(!rig.running.is_finished());
+    held.echo().await;
+    assert_eq!(outcome(reply).await, (200, "long".into()));
+    soon(rig.running).await.unwrap().unwrap();
+}

@@ -1,0 +1,6 @@
+//! The relay over real sockets, between stand-in wallets and gateways.
+
+mod cache;
+mod calls;
+mod faults;
+mod rig;
