@@ -13,7 +13,7 @@ use crate::desk::Lease;
 use crate::error::{Error, Result, Shortfall};
 use crate::gateways::{refusal_in, stranger};
 use crate::jobs::Next;
-use crate::lanes::{Demand, Plan, Purpose, Scene, Step};
+use crate::lanes::{Demand, Plan, Purpose, Scene, Step, Totals};
 use crate::pacing::{Patience, Tally};
 use crate::request::Request;
 use crate::round::Miss;
@@ -246,9 +246,10 @@ impl Wallet {
 
     fn shortfall(&self, state: &State, price: Money) -> Error {
         let lifetime = self.identity.deployment.lifetime();
-        let totals = state.lanes.totals(state.deposits.epoch(), lifetime);
-        let (balance, pending, expired) = (totals.balance, totals.pending, totals.expired);
-        Error::InsufficientFunds(Shortfall { price, balance, pending, expired, lifetime })
+        let Totals { balance, pending, expired, out_of_reach, .. } =
+            state.lanes.totals(state.deposits.epoch(), lifetime);
+        let shortfall = Shortfall { price, balance, pending, expired, out_of_reach, lifetime };
+        Error::InsufficientFunds(shortfall)
     }
 
     /// Says `note` the first time only.

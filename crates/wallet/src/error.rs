@@ -170,19 +170,22 @@ pub struct Shortfall {
     pub balance: u64,
     pub pending: u64,
     pub expired: u64,
+    pub out_of_reach: u64,
     pub lifetime: Epoch,
 }
 
 impl std::fmt::Display for Shortfall {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { price, balance, pending, expired, lifetime } = *self;
+        let Self { price, balance, pending, expired, out_of_reach, lifetime } = *self;
         let dollars = |nanos: u64| Dollars(nanos.into());
         write!(
             f,
             "insufficient funds: this call could cost {price}, and the balance is {}",
             dollars(balance)
         )?;
-        if expired > 0 {
+        if out_of_reach > 0 {
+            write!(f, ", but {}", Error::OutOfReach(out_of_reach))?;
+        } else if expired > 0 {
             write!(f, ". {}", explain_expiry(expired, lifetime))?;
         }
         if pending > 0 && balance + pending >= price.nanos() {

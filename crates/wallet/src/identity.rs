@@ -116,31 +116,37 @@ impl Identity {
         let stored = Stored { secret: *self.secret.to_bytes(), public: self.public() };
         let json = Zeroizing::new(serde_json::to_vec(&stored).expect("it has no maps"));
         files.write(Name::Wallet, |_| json)?;
-        self.save_public(&files).map(drop)
+        self.save_public(&files)
     }
 
-    /// Brings `wallet.public` up to date, and returns whether it held other settings of this wallet.
-    fn save_public(&self, files: &Files) -> Result<bool> {
-        let (public, name) = (self.public(), Name::Public);
-        let found = files.load(name).and_then(|contents| files.parse::<Public>(name, &contents));
-        match &found {
-            Ok(found) if *found == public => return Ok(false),
-            Err(Error::Foreign(_)) => drop(files.keep(name)?),
-            _ => {}
+    /// `None` if the file is missing, damaged or another wallet's, which is then kept.
+    fn last_public(files: &Files) -> Result<Option<Public>> {
+        match files.load(Name::Public).and_then(|contents| files.parse(Name::Public, &contents)) {
+            Err(Error::Foreign(_)) => files.keep(Name::Public).map(|_| None),
+            found => Ok(found.ok()),
         }
-        files.write(name, |_| serde_json::to_vec(&public).expect("it has no maps"))?;
-        Ok(found.is_ok())
     }
 
-    /// Call while the state is locked, with an identity that was loaded under the same lock.
-    pub fn check_public(&self, files: &Files, options: &Options) -> Result<()> {
-        if self.save_public(files)? {
-            options.say(
-                "the file `wallet` has been put back from a backup, and with it the gateways and \
-                 the proxy of that time. `quietmeter wallet gateways` sets them again",
-            );
+    fn save_public(&self, files: &Files) -> Result<()> {
+        let json = serde_json::to_vec(&self.public()).expect("it has no maps");
+        files.write(Name::Public, |_| json).map(drop)
+    }
+
+    /// Brings `wallet.public` up to date. Call while the state is locked, with an identity that was
+    /// loaded under the same lock.
+    pub fn check_public(self, files: &Files, options: &Options) -> Result<()> {
+        match Self::last_public(files)? {
+            Some(last) if last == self.public() => Ok(()),
+            // Putting back a backup must not show the provider the owner's address.
+            Some(Public { route, .. }) if route.socks5.is_some() && self.route.socks5.is_none() => {
+                options.say(
+                    "the file `wallet` is from before a SOCKS5 proxy was set. The proxy stays, \
+                     until `quietmeter wallet gateways --afresh`",
+                );
+                Self { route, ..self }.save(files)
+            }
+            _ => self.save_public(files),
         }
-        Ok(())
     }
 
     /// The proving key, if it is the one that the deployment names. It was checked when fetched (P3).

@@ -32,6 +32,22 @@ async fn a_saved_wallet_file_copied_over_a_new_one_finds_its_money() -> Result<(
 }
 
 #[tokio::test]
+async fn an_old_wallet_file_does_not_take_the_proxy_away() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (cli, gateway) = (Cli(testbed.scratch("w")), &testbed.gateways()[0]);
+    let (backup, port) =
+        (fs::read(cli.0.join("wallet"))?, gateway.parse::<http::Uri>()?.port_u16());
+    let (proxy, tunnels) = socks::start(move |_| port.unwrap()).await?;
+    cli.run(&["gateways", "http://gateway.invalid", "--socks5", &proxy]).await?;
+    fs::write(cli.0.join("wallet"), backup)?;
+    tunnels.lock().unwrap().clear();
+    cli.run(&["deposit-code"]).await?;
+    assert!(!tunnels.lock().unwrap().is_empty());
+    Ok(())
+}
+
+#[tokio::test]
 async fn init_replaces_only_what_an_unfinished_init_has_left() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let init =

@@ -157,13 +157,8 @@ async fn money_that_may_be_out_of_reach_is_reported_until_it_is_found_or_given_u
     let testbed = short_lived_credit().await;
     let (wallet, at) = (testbed.wallet("w", "1").await?, |name| testbed.scratch(name));
     let sleeper = testbed.wallet("sleeper", "1").await?;
-    let (answer, charge) = {
-        let mut answer = sleeper.call(&Request::post(CHAT, chat("[sim tokens=1]"))?).await?;
-        (answer.bytes().await?, answer.receipt().await?.charge.nanos())
-    };
-    assert!(!answer.is_empty());
     let uncollected = sleeper.sign(&Request::post(CHAT, chat("uncollected"))?).await?;
-    let left = DOLLAR - charge - FEE * fees(&sleeper).await? as u64;
+    let left = DOLLAR - FEE * fees(&sleeper).await? as u64;
     // Whether it arrives in time makes no difference, since the wallet cannot know.
     let _ = testbed.settle(&testbed.gateways()[0], &uncollected, &chat("uncollected")).await;
     copy_all(&at("w"), &at("old backup"))?;
@@ -195,6 +190,7 @@ async fn money_that_may_be_out_of_reach_is_reported_until_it_is_found_or_given_u
     for command in ["repair", "repair", "balance"] {
         assert_fails_with(cli.run(&[command]).await, "$1.00 may be out of reach");
     }
+    assert_fails_with(cli.call("with what is left").await, "$1.00 may be out of reach");
     assert!(holds(&cli.0, remains)?);
     cli.run(&["repair", "--accept-loss"]).await?;
     assert_eq!(cli.balance().await?, (0, 0));
