@@ -57,11 +57,16 @@ fn zone(region: &str, gateways: &[&Node]) -> String {
 }
 
 fn nginx_http(region: &str, gateways: &[&Node]) -> String {
-    let mut choices = String::new();
+    let (mut choices, mut sealed) = (String::new(), String::new());
     let mut upstreams = upstream("quietmeter_any", gateways, gateways);
     for (run, owner) in gateways.iter().enumerate() {
         let sectors = Sector::all().filter(|sector| sector.run_among(gateways.len()) == run);
-        let letters: String = sectors.map(|sector| BASE64URL[sector.number()] as char).collect();
+        let sectors: Vec<_> = sectors.collect();
+        for sector in &sectors {
+            sealed += &format!("    {} quietmeter_to_{};\n", sector.number(), owner.name);
+        }
+        let letters: String =
+            sectors.iter().map(|sector| BASE64URL[sector.number()] as char).collect();
         // With over 64 gateways in a region, some are only back-ups.
         if letters.is_empty() {
             continue;
@@ -84,6 +89,8 @@ fn nginx_http(region: &str, gateways: &[&Node]) -> String {
          # sector's gateway has let it down, which nginx cannot see if the gateway is frozen.\n\
          map \"$http_quietmeter_detour:$http_authorization\" $quietmeter_upstream {{\n\
          {choices}    default quietmeter_any;\n}}\n\n\
+         # A relay names the sector of a sealed call.\n\
+         map $http_quietmeter_sector $quietmeter_sealed {{\n{sealed}    default quietmeter_any;\n}}\n\n\
          # The spends that nginx would otherwise send a second time.\n\
          map \"$request_method:$http_authorization\" $quietmeter_once {{\n    \
          \"~^(POST|PATCH):\" 0;\n    \"~*^[^:]+:quietmeter \" 1;\n    default 0;\n}}\n{upstreams}"

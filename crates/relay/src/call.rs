@@ -40,7 +40,7 @@ pub async fn carry(
     for _ in 0..ATTEMPTS {
         let turn = caller.turn().await?;
         let link = gateways.choose(wish).ok_or(Refusal::NO_GATEWAY)?;
-        let Ok(stream) = link.post() else { continue };
+        let Ok(stream) = link.post(wish.shown_sector()) else { continue };
         match exchange(&link, stream, turn, &mut request).await? {
             Ok(reply) => return Ok(pass_back(reply, link)),
             // Any other call may have run. A second gateway's refusal would hide that from the wallet.

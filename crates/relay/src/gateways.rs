@@ -40,6 +40,14 @@ pub struct Wish {
     pub is_detour: bool,
 }
 
+impl Wish {
+    /// What a balancer is told. Every call has one, so its absence marks out no kind of client.
+    pub fn shown_sector(self) -> Sector {
+        let any = || Sector::all().choose(&mut rand::rng()).expect("there are sectors");
+        self.sector.filter(|_| !self.is_detour).unwrap_or_else(any)
+    }
+}
+
 impl Gateways {
     /// Connections are made, and made again, in the background.
     pub fn connect(config: &Config) -> Result<Arc<Self>> {

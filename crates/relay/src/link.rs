@@ -9,8 +9,8 @@ use bytes::Bytes;
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{Ping, PingPong, SendStream};
 use http::header::CONTENT_TYPE;
-use http::{HeaderValue, Request, StatusCode, Uri};
-use quietmeter_protocol::api;
+use http::{HeaderName, HeaderValue, Request, StatusCode, Uri};
+use quietmeter_protocol::{Sector, api};
 use rustls::pki_types::ServerName;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
@@ -23,6 +23,9 @@ use crate::limits;
 
 /// Asks whatever is in between to pass a message on as it arrives.
 pub const INCREMENTAL: (&str, HeaderValue) = ("incremental", HeaderValue::from_static("?1"));
+
+/// For a balancer that stands in front of gateways.
+const SECTOR_HEADER: HeaderName = HeaderName::from_static("quietmeter-sector");
 
 /// A gateway's URL, checked.
 #[derive(Clone)]
@@ -143,12 +146,13 @@ impl Link {
         self.health.retired.cancelled().await
     }
 
-    /// Begins a sealed call. Its head is the same for every caller (R2). On an error nothing was sent.
-    pub fn post(&self) -> Result<(ResponseFuture, SendStream<Bytes>), h2::Error> {
+    /// Begins a sealed call. Its head says nothing of the caller (R2). On an error nothing was sent.
+    pub fn post(&self, sector: Sector) -> Result<(ResponseFuture, SendStream<Bytes>), h2::Error> {
         let request = Request::post(self.origin.sealed.clone())
             .header(CONTENT_TYPE, HeaderValue::from_static(api::SEALED_REQUEST_TYPE))
-            .header(INCREMENTAL.0, INCREMENTAL.1);
-        self.send(request.body(()).expect("the head is constant"), false)
+            .header(INCREMENTAL.0, INCREMENTAL.1)
+            .header(SECTOR_HEADER, sector.number());
+        self.send(request.body(()).expect("the head is well formed"), false)
     }
 
     /// The body at `path`, or `None` if the gateway has no such route.

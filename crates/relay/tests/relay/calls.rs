@@ -29,6 +29,8 @@ async fn calls_of_different_clients_reach_a_gateway_alike() {
     for _ in 0..2 {
         let mut arrival = rig.arrival().await;
         assert_eq!(arrival.request.uri().path_and_query().unwrap(), api::SEALED_PATH);
+        let sector = arrival.request.headers_mut().remove("quietmeter-sector").unwrap();
+        assert!(sector.to_str().unwrap().parse::<u8>().unwrap() < 64);
         let headers = format!("{:?}", arrival.request.headers());
         assert_eq!(
             headers,

@@ -1,0 +1,117 @@
+// `wallet sign` makes each spend. The seal, binary HTTP and both hops' HTTP are ohttp-ts's and Node's.
+/* global fetch, Request, TextDecoder */
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { env } from "node:process";
+import { createInterface } from "node:readline";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { KEM_MLKEM768_X25519 } from "@panva/hpke-noble";
+import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256 } from "hpke";
+import { ChunkedOHTTPClient, KeyConfig } from "ohttp-ts";
+
+const CHAT = "/v1/chat/completions";
+const DEPOSIT = 20e9;
+const [BASE_FEE, INPUT, OUTPUT] = [1000, 1000, 4000];
+const patience = { timeout: 300_000 };
+
+const directory = mkdtempSync(`${tmpdir()}/quietmeter-`);
+const [cluster, wallet] = [["--cluster", `${directory}/cluster`], ["wallet", "--dir", `${directory}/wallet`]];
+const servers = [];
+let relay, client;
+
+const run = (...words) => execFileSync(env.QUIETMETER, words, { encoding: "utf8" }).trim();
+
+/** Starts a server, and returns the URLs that it prints when it is ready. */
+async function serve(...words) {
+  const server = spawn(env.QUIETMETER, words, { stdio: ["ignore", "pipe", "inherit"] });
+  servers.unshift(server);
+  for await (const line of createInterface(server.stdout)) return line.split(" ").slice(1);
+  assert.fail(`${words[0]} did not start`);
+}
+
+before(async () => {
+  const gateways = await serve("dev", "--dir", cluster[1]);
+  [relay] = await serve("relay", "--listen", "127.0.0.1:0", ...gateways);
+  run(...wallet, "init", ...gateways);
+  run("deposit", ...cluster, run(...wallet, "deposit-code"), "20");
+  await balanceIs(DEPOSIT);
+
+  const suite = new CipherSuite(KEM_MLKEM768_X25519, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
+  const keys = await fetch(`${relay}/.well-known/ohttp-gateway`);
+  assert.equal(keys.headers.get("content-type"), "application/ohttp-keys");
+  const configs = KeyConfig.parseMultiple(new Uint8Array(await keys.arrayBuffer()));
+  client = new ChunkedOHTTPClient(suite, KeyConfig.select(suite, configs));
+}, patience);
+
+after(async () => {
+  for (const server of servers.filter((server) => server.kill())) await once(server, "exit");
+  rmSync(directory, { recursive: true });
+});
+
+async function balanceIs(expected) {
+  const deadline = Date.now() + patience.timeout / 2;
+  for (;;) {
+    const found = JSON.parse(run(...wallet, "balance", "--json"));
+    if (found.balance === expected && !found.pending) return;
+    assert.ok(Date.now() < deadline, `${JSON.stringify(found)} where ${expected} is expected`);
+    await sleep(100);
+  }
+}
+
+function chat(content, more = {}) {
+  const body = JSON.stringify({ model: "sim", max_tokens: 900, messages: [{ role: "user", content }], ...more });
+  const authorization = run(...wallet, "sign", CHAT, "--data", body);
+  return { method: "POST", headers: { authorization, "content-type": "application/json" }, body };
+}
+
+async function send(call) {
+  const { init, context } = await client.encapsulateRequest(new Request(`https://gateway${CHAT}`, call));
+  const outer = await fetch(`${relay}/quietmeter/v1/sealed`, init);
+  assert.equal(outer.status, 200);
+  return context.decapsulateResponse(outer);
+}
+
+const audit = () => JSON.parse(run("audit", ...cluster, "--json"));
+
+/** The call cost what its usage says, and the wallet gets the rest of the reserve back. */
+async function assertCharged(before, usage) {
+  const cost = BASE_FEE + usage.prompt_tokens * INPUT + usage.completion_tokens * OUTPUT;
+  await balanceIs(DEPOSIT - before.charged - cost);
+  assert.equal(audit().charged, before.charged + cost);
+}
+
+test("a whole call is paid once, and a second copy gets the same refund ticket", patience, async () => {
+  const call = chat(`A prompt of several chunks. ${"word ".repeat(8000)}`);
+  const before = audit();
+  const reply = await send(call);
+  assert.equal(reply.status, 200);
+  const [ticket, answer] = [reply.headers.get("quietmeter-refund"), await reply.json()];
+  assert.ok(ticket && answer.choices[0].message.content);
+
+  const again = await send(call);
+  assert.equal((await again.json()).error.code, "already_spent");
+  assert.equal(again.headers.get("quietmeter-refund"), ticket);
+  await assertCharged(before, answer.usage);
+});
+
+test("a stream arrives in pieces and ends with its refund ticket", patience, async () => {
+  const call = chat("[sim tokens=60 pace=40ms] Count.", { stream: true, stream_options: { include_usage: true } });
+  const before = audit();
+  const reply = await send(call);
+  assert.match(reply.headers.get("content-type"), /^text\/event-stream/);
+  const pieces = [];
+  for await (const piece of reply.body) pieces.push(new TextDecoder().decode(piece));
+  assert.ok(!pieces[0].includes("[DONE]"), "the stream was held back until its end");
+
+  const lines = pieces.join("").split("\n");
+  assert.ok(lines.some((line) => line.startsWith(": quietmeter-refund ")));
+  const events = lines.filter((line) => line.startsWith("data: {")).map((line) => JSON.parse(line.slice(6)));
+  assert.equal(events.filter((event) => event.choices[0]?.delta.content).length, 60);
+  await assertCharged(before, events.at(-1).usage);
+});
