@@ -158,7 +158,17 @@ impl Tariff {
 
     /// The charge for a successful call that used this much.
     pub fn for_usage(&self, usage: Usage) -> Money {
-        let cost = |terms: &Terms| terms.rates.at(usage.prompt()).cost(usage);
+        self.for_tokens(usage.prompt(), usage)
+    }
+
+    fn for_report(&self, report: Report, input: u64, output: u64) -> Money {
+        let usage = report.usage(input, output);
+        self.for_tokens(if report.cache_is_apart { usage.prompt() } else { input }, usage)
+    }
+
+    /// The length of the `prompt` picks the rates.
+    fn for_tokens(&self, prompt: u64, usage: Usage) -> Money {
+        let cost = |terms: &Terms| terms.rates.at(prompt).cost(usage);
         let tokens = self.terms().map_or(Some(Money::ZERO), cost);
         tokens.and_then(|tokens| self.fixed.checked_add(tokens)).unwrap_or(Money::MAX)
     }
@@ -228,7 +238,7 @@ impl Tariff {
     pub(crate) fn reported(&self, report: Report) -> Option<Charge> {
         let output = report.output.or((self.terms()?.output_bound == 0).then_some(0))?;
         let input = report.input.or_else(|| report.total?.checked_sub(output))?;
-        Some(Charge { amount: self.for_usage(report.usage(input, output)), basis: Basis::Reported })
+        Some(Charge { amount: self.for_report(report, input, output), basis: Basis::Reported })
     }
 
     /// Fills in what the report lacks, in the caller's favour. `uncounted` output came after the
@@ -249,7 +259,7 @@ impl Tariff {
         let output = report.output.unwrap_or(0).saturating_add(uncounted).min(terms.output_bound);
         let input = report.input.or(report.total.map(|total| total.saturating_sub(output)));
         let input = input.unwrap_or(terms.input_guess);
-        let cost = |report: Report| self.for_usage(report.usage(input, output));
+        let cost = |report: Report| self.for_report(report, input, output);
         let plain = cost(report);
         if report.tells_of_cache() {
             return (plain, plain);

@@ -2,7 +2,7 @@
 
 use crate::scan::{count, items, member, members};
 
-/// Token counts that do not overlap: `input` and `output` leave out every other kind.
+/// Tokens by the rate that they are billed at. `input` and `output` leave out every other kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     pub input: u64,
@@ -138,8 +138,10 @@ impl Report {
         };
         let (mut cached_input, mut cache_write) = (self.cached.unwrap_or(0), self.written);
         if !self.cache_is_apart {
-            cached_input = part(&mut input, cached_input);
-            cache_write = part(&mut input, cache_write);
+            (cached_input, cache_write) = (cached_input.min(input), cache_write.min(input));
+            // OpenRouter writes Gemini's cache and reads it in one call, and charges for both.
+            let apart = (input - cached_input).checked_sub(cache_write);
+            input = apart.unwrap_or(input - cached_input.max(cache_write));
         }
         let long_cache_write = part(&mut cache_write, self.written_for_long);
         let audio_input = part(&mut input, self.audio_input);

@@ -72,6 +72,13 @@ fn openais_cache_writes_have_their_rate() {
 }
 
 #[test]
+fn tokens_that_are_written_and_read_in_one_call_pay_for_both() {
+    let both = r#"{"prompt_tokens":607,"completion_tokens":0,"prompt_tokens_details":{"cached_tokens":600,"cache_write_tokens":600}}"#;
+    let long = format!("{LONG_CONTEXT}cached_input = 0.2\ncache_write = 2.5");
+    bills(&long, CHAT, both, 1000 + 7000 + 60_000 + 750_000);
+}
+
+#[test]
 fn every_pass_of_an_anthropic_call_is_billed_once() {
     let compaction = r#"{"type":"compaction","input_tokens":20000,"output_tokens":500}"#;
     let message = r#"{"type":"message","input_tokens":30,"output_tokens":2}"#;
