@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use http::{Request, header};
 use http_body_util::{BodyExt, Full};
-use quietmeter::local::{Program, Shape};
+use quietmeter::local::{Program, Server, Shape};
 use quietmeter_deploy::{Address, Node, files};
 use quietmeter_protocol::api::REFUND_COMMENT;
 use serde_json::{Value, json};
@@ -58,7 +58,13 @@ impl Args {
     async fn compare(&self, program: Program) -> Result<()> {
         let scratch = tempfile::tempdir()?;
         let tls = self.tls.then(|| self_signed(scratch.path())).transpose()?;
-        let shape = Shape { gateways: 1, tls, threads: 1.try_into()?, ..Shape::default() };
+        let shape = Shape {
+            gateways: 1,
+            tls,
+            threads: 1.try_into()?,
+            server: Server::Other,
+            ..Shape::default()
+        };
         let mut testbed = Testbed::start(program, shape).await?;
         let mut lanes = testbed.lanes(self.streams).await?;
         let gateway = testbed.process("gateway-0").node.clone();

@@ -29,11 +29,3 @@ pub use usage::Usage;
 
 /// A price file for the simulated backend: every API, and the model `sim`.
 pub const SAMPLE_PRICES: &str = include_str!("../sample-prices.toml");
-
-/// Append this to a price file to price every model that it does not name.
-pub const ANY_MODEL_PRICES: &str = r#"
-[models."*"]
-input = "$1"
-output = "$4"
-context_tokens = 128_000
-"#;

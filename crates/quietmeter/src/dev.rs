@@ -69,7 +69,9 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
         args.amend(&directory)?;
     } else {
         note(format_args!("making keys in {}", directory.display()));
-        args.shape()?.write(&directory)?;
+        let mut shape = args.shape()?;
+        shape.meet_backend(&directory).await;
+        shape.write(&directory)?;
         // A wrong flag must not leave a topology behind for the next try to resume.
         Topology::read(&topology).inspect_err(|_| drop(std::fs::remove_file(&topology)))?;
     }

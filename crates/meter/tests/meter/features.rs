@@ -106,6 +106,6 @@ fn an_audio_answer_passes_once_it_has_a_rate() {
 
 #[test]
 fn a_variant_that_searches_does_not_get_the_price_of_any_model() {
-    let table = sample_with(quietmeter_meter::ANY_MODEL_PRICES);
+    let table = sample_with(ANY_MODEL_PRICES);
     assert_eq!(["llama:8b", "llama:online"].map(|name| table.sells(name)), [true, false]);
 }

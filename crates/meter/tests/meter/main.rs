@@ -20,6 +20,7 @@ const MESSAGES: &str = "/v1/messages";
 const RESPONSES: &str = "/v1/responses";
 const EMBEDDINGS: &str = "/v1/embeddings";
 const BASE_FEE: u64 = 1000;
+const ANY_MODEL_PRICES: &str = "[models.'*']\ninput = 1\noutput = 4\ncontext_tokens = 9000\n";
 const LONG_CONTEXT: &str =
     "[[models.sim.long_context]]\nabove_tokens = 1000\ninput = 2\noutput = 6\n";
 

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use quietmeter_meter::{ANY_MODEL_PRICES, Kind};
+use quietmeter_meter::Kind;
 use quietmeter_protocol::api::BUILT_IN_PATH;
 
 use crate::*;

@@ -8,9 +8,8 @@ use anyhow::{Result, anyhow, ensure};
 use quietmeter_deploy::{
     Address, Backend, Cluster, Credit, Name, Node, NodeRole, Store, Tls, Topology, files,
 };
-use quietmeter_meter::{ANY_MODEL_PRICES, SAMPLE_PRICES};
 
-use super::ports;
+use super::{Server, ports};
 use crate::process;
 
 const LEDGER_NODES: usize = 3;
@@ -30,6 +29,8 @@ pub struct Shape {
     /// An OpenAI-compatible server in place of the simulated one.
     pub backend_url: Option<String>,
     pub backend_key_file: Option<PathBuf>,
+    /// What a new price file says of the backend.
+    pub server: Server,
     /// How the simulated backend behaves.
     pub simulate: Option<String>,
     /// For every gateway and relay.
@@ -50,6 +51,7 @@ impl Default for Shape {
             store: Store::default(),
             backend_url: None,
             backend_key_file: None,
+            server: Server::SIMULATED,
             simulate: None,
             tls: None,
             threads: NonZeroUsize::new(process::cores() / 8).unwrap_or(NonZeroUsize::MIN),
@@ -58,6 +60,16 @@ impl Default for Shape {
 }
 
 impl Shape {
+    /// Asks a real backend what it is, unless `directory` already has a price file.
+    pub async fn meet_backend(&mut self, directory: &Path) {
+        let Some(url) = self.backend_url.as_ref().filter(|_| !directory.join(PRICES).exists())
+        else {
+            return;
+        };
+        let key = self.backend_key_file.as_deref().and_then(|file| files::read_text(file).ok());
+        self.server = Server::at(url, key.as_deref()).await;
+    }
+
     /// Writes the topology and the files that it names into `directory`, which must be absolute.
     pub fn write(&self, directory: &Path) -> Result<()> {
         let replicas = self.store.replicas;
@@ -87,20 +99,23 @@ impl Shape {
             }
         }
 
-        let (url, key_file, other_models) = match &self.backend_url {
-            Some(url) => (url.clone(), self.backend_key_file.clone(), ANY_MODEL_PRICES),
+        let (url, key_file) = match &self.backend_url {
+            Some(url) => (url.clone(), self.backend_key_file.clone()),
             None => {
                 // A key that was put here beforehand may be the only copy of a real one.
                 if !directory.join(BACKEND_KEY).exists() {
                     let key = format!("sim-{}\n", hex::encode(rand::random::<[u8; 16]>()));
                     files::create(&directory.join(BACKEND_KEY), key)?;
                 }
-                (nodes.last().expect("the backend is last").url(), Some(BACKEND_KEY.into()), "")
+                (nodes.last().expect("the backend is last").url(), Some(BACKEND_KEY.into()))
             }
         };
         // A price table that was put here beforehand is the one to use.
         if !directory.join(PRICES).exists() {
-            files::write(&directory.join(PRICES), [SAMPLE_PRICES, other_models].concat())?;
+            files::write(
+                &directory.join(PRICES),
+                self.server.price_file(self.backend_url.is_some()),
+            )?;
         }
         let topology = Topology {
             version: 1,

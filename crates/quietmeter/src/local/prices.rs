@@ -1,0 +1,113 @@
+//! The price file that a local cluster starts with.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use http::Request;
+use http::header::{AUTHORIZATION, SERVER};
+use quietmeter_meter::SAMPLE_PRICES;
+use serde_json::Value;
+
+use crate::fetch;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+const USUAL_CONTEXT_TOKENS: u64 = 128_000;
+
+/// What the price file has to say of a backend.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Server {
+    /// It may refuse a request for running counts.
+    #[default]
+    Other,
+    /// It keeps running counts, which this `stream_usage` asks for.
+    Counting { stream_usage: &'static str, context_tokens: Option<u64> },
+}
+
+impl Server {
+    /// The simulated backend counts as vLLM does.
+    pub const SIMULATED: Self = Self::Counting { stream_usage: "continuous", context_tokens: None };
+
+    /// Asks the server at `url` what it is. One that does not say is [`Self::Other`].
+    pub async fn at(url: &str, key: Option<&str>) -> Self {
+        let list = tokio::time::timeout(PATIENCE, list_models(url, key)).await;
+        list.ok().and_then(Result::ok).map(|list| Self::of(&list)).unwrap_or_default()
+    }
+
+    fn of(list: &http::Response<Bytes>) -> Self {
+        let body: Value = serde_json::from_slice(list.body()).unwrap_or_default();
+        let model = &body["data"][0];
+        // llama.cpp lists nothing while it loads a model.
+        let server = list.headers().get(SERVER).and_then(|name| name.to_str().ok());
+        let stream_usage = match model["owned_by"].as_str().or(server) {
+            Some("llamacpp" | "llama.cpp") => "timings",
+            Some("vllm" | "sglang") => "continuous",
+            _ => return Self::Other,
+        };
+        let context = model["max_model_len"].as_u64().or(model["meta"]["n_ctx"].as_u64());
+        Self::Counting { stream_usage, context_tokens: context.filter(|tokens| *tokens > 0) }
+    }
+
+    /// The sample prices for this server. With `any_model`, every name is priced like `sim`.
+    pub(super) fn price_file(self, any_model: bool) -> String {
+        let (stream_usage, context) = match self {
+            Self::Other => ("at-end", None),
+            Self::Counting { stream_usage, context_tokens } => (stream_usage, context_tokens),
+        };
+        let counts = format!("stream_usage = \"{stream_usage}\"\n");
+        let context = context.unwrap_or(USUAL_CONTEXT_TOKENS);
+        let others = format!(
+            "\n[models.\"*\"]\ninput = \"$1\"\noutput = \"$4\"\ncontext_tokens = {context}\n{counts}"
+        );
+        [SAMPLE_PRICES, &counts, if any_model { &others } else { "" }].concat()
+    }
+}
+
+async fn list_models(url: &str, key: Option<&str>) -> Result<http::Response<Bytes>> {
+    let base = url.trim_end_matches('/').trim_end_matches("/v1");
+    let mut request = Request::get(format!("{base}/v1/models"));
+    if let Some(key) = key {
+        request = request.header(AUTHORIZATION, format!("Bearer {}", key.trim()));
+    }
+    fetch::send(request.body(Bytes::new())?).await
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_meter::PriceTable;
+
+    use super::*;
+
+    #[test]
+    fn only_a_server_that_keeps_running_counts_is_asked_for_them() {
+        for (server, list, added, cap) in [
+            ("llama.cpp", r#"{"error":"Loading model"}"#, "timings_per_token", 4096),
+            (
+                "",
+                r#"{"data":[{"owned_by":"llamacpp","meta":{"n_ctx":4096}}]}"#,
+                "timings_per_token",
+                3045,
+            ),
+            (
+                "uvicorn",
+                r#"{"data":[{"owned_by":"vllm","max_model_len":4096}]}"#,
+                "continuous_usage_stats",
+                3045,
+            ),
+            (
+                "cloudflare",
+                r#"{"data":[{"owned_by":"openai"}]}"#,
+                r#"{"include_usage":true},"max"#,
+                4096,
+            ),
+        ] {
+            let list = http::Response::builder().header(SERVER, server).body(list.into()).unwrap();
+            let prices = PriceTable::from_toml(&Server::of(&list).price_file(true)).unwrap();
+            let quote = prices
+                .quote("POST", crate::local::CHAT, br#"{"model":"m","stream":true}"#)
+                .unwrap();
+            assert_eq!(quote.added_cap, Some(cap));
+            assert!(String::from_utf8(quote.edited_body.unwrap()).unwrap().contains(added));
+        }
+    }
+}
