@@ -45,3 +45,9 @@ fail on dense text. So a cap is added only when it is sure to fit. Otherwise non
 
 A 0.2.0 wallet reserves by the old rule, which is sometimes lower than the new. Accepting the lower of the two for the same request would let anyone
 send an uncapped request on a reserve for 4,096 tokens. So the gateway quotes again by the old rule, and that quote writes the old cap.
+
+## What the glance costs
+
+Looking at every colon of every chunk cost 390 ns an event against the old meter's 56, or 54 µs on a stream of 160 events, which is a tenth of a call.
+A chunk of plain text is now told by three substring searches, and costs about 140 ns. One with running counts is read in full, for about 1.1 µs (the old meter: 0.75).
+These are the best of 3,000 runs on a very busy machine.

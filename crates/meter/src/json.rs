@@ -42,7 +42,11 @@ fn fold(key: &str) -> Folded {
 
 /// Whether a loose parser could take one key for the other.
 pub(crate) fn alike(one: &str, other: &str) -> bool {
-    letters(one).eq(letters(other))
+    // Nearly all keys differ in their first letter.
+    let [first, other_first] = [one, other].map(|key| key.bytes().next().unwrap_or(b'_') | 0x20);
+    let differ =
+        first != other_first && first.is_ascii_lowercase() && other_first.is_ascii_lowercase();
+    !differ && letters(one).eq(letters(other))
 }
 
 /// Beyond printable ASCII lie the Kelvin sign, which folds to `k`, and NUL, which ends a C string.
@@ -57,8 +61,7 @@ impl<'a> Object<'a> {
 
     /// The value of `name`, unless it is absent or null.
     pub fn raw(&self, name: &'static str) -> Result<Option<&'a RawValue>, QuoteError> {
-        let folded = fold(name);
-        match self.0.iter().find(|member| member.folded == folded) {
+        match self.0.iter().find(|member| alike(&member.key, name)) {
             Some(member) if member.key != name => Err(QuoteError::Spelling(name)),
             found => Ok(found.map(|member| member.value).filter(|value| value.get() != "null")),
         }

@@ -16,13 +16,7 @@ pub(crate) fn value_len(json: &[u8]) -> Option<usize> {
     let (mut at, mut depth) = (0, 0usize);
     loop {
         match json.get(at)? {
-            b'"' => loop {
-                at += 1 + memchr2(b'"', b'\\', json.get(at + 1..)?)?;
-                if json[at] == b'"' {
-                    break;
-                }
-                at += 1;
-            },
+            b'"' => at = closing_quote(json, at)?,
             b'{' | b'[' => depth += 1,
             b'}' | b']' => depth -= 1,
             _ => {}
@@ -31,6 +25,21 @@ pub(crate) fn value_len(json: &[u8]) -> Option<usize> {
         if depth == 0 {
             return Some(at);
         }
+    }
+}
+
+/// Where the string ends that opens at `at`.
+fn closing_quote(json: &[u8], mut at: usize) -> Option<usize> {
+    // Most strings are keys, which end before a vector search would have begun.
+    const SHORT: usize = 24;
+    loop {
+        let rest = json.get(at + 1..)?;
+        let near = rest.iter().take(SHORT).position(|byte| matches!(byte, b'"' | b'\\'));
+        at += 1 + near.or_else(|| memchr2(b'"', b'\\', rest))?;
+        if json[at] == b'"' {
+            return Some(at);
+        }
+        at += 1;
     }
 }
 
@@ -54,8 +63,11 @@ pub(crate) fn items(json: &[u8]) -> impl Iterator<Item = &[u8]> {
 /// The keys and values of an object, less the null ones. Anything else has none.
 pub(crate) fn members(json: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     let mut rest = json.trim_ascii_start().strip_prefix(b"{").unwrap_or_default();
-    std::iter::from_fn(move || Some((text(take(&mut rest)?)?, take(&mut rest)?)))
-        .filter(|(_, value)| *value != b"null")
+    std::iter::from_fn(move || {
+        let key = take(&mut rest)?.strip_prefix(b"\"")?.strip_suffix(b"\"")?;
+        Some((key, take(&mut rest)?))
+    })
+    .filter(|(_, value)| *value != b"null")
 }
 
 /// The value of an object's member, unless it is absent or null.
@@ -88,7 +100,12 @@ pub(crate) struct Mention<'a> {
 
 /// Every member at any depth. Text cannot pass for one, since its quotes are escaped.
 pub(crate) fn mentions(json: &[u8]) -> impl Iterator<Item = Mention<'_>> {
-    memchr_iter(b':', json).filter_map(move |colon| {
+    mentions_from(json, 0)
+}
+
+/// Those whose colon stands at `from` or later.
+pub(crate) fn mentions_from(json: &[u8], from: usize) -> impl Iterator<Item = Mention<'_>> {
+    memchr_iter(b':', &json[from..]).map(move |colon| from + colon).filter_map(move |colon| {
         let before = json[..colon].trim_ascii_end().strip_suffix(b"\"")?;
         let start = before.iter().rposition(|&byte| byte == b'"')?;
         let (key, onward) = (&before[start + 1..], json[colon + 1..].trim_ascii_start());

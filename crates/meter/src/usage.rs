@@ -77,10 +77,15 @@ impl Carrier {
                 b"timings" => elsewhere = timings(value).then(elsewhere),
                 b"choices" => {
                     let Some(first) = items(value).next() else { continue };
-                    let index = member(first, "index").and_then(count).unwrap_or(0);
-                    (carrier.choice, carrier.has_answer) = (Some(index as usize), true);
-                    // Moonshot's place.
-                    elsewhere = elsewhere.then(inside(first));
+                    (carrier.choice, carrier.has_answer) = (Some(0), true);
+                    for (key, value) in members(first) {
+                        match key {
+                            b"index" => carrier.choice = Some(count(value).unwrap_or(0) as usize),
+                            // Moonshot's place.
+                            b"usage" => elsewhere = elsewhere.then(reader(value)),
+                            _ => {}
+                        }
+                    }
                 }
                 b"output" | b"content" | b"data" => carrier.has_answer = true,
                 b"error" => carrier.has_error |= !matches!(value, b"false" | b"\"\"" | b"{}"),

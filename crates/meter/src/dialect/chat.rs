@@ -1,5 +1,9 @@
 //! OpenAI's chat completions, as the many servers that copy it really speak it.
 
+use std::sync::LazyLock;
+
+use memchr::memmem::Finder;
+
 use super::{Cap, Dialect, End, Feature, Meaning, is_one_of};
 use crate::Api;
 use crate::events::Event;
@@ -72,17 +76,17 @@ pub(super) fn usage(json: &[u8]) -> Report {
     let mut report = Report::default();
     let (mut total, mut reasoning, mut anthropic_style) = (None, 0, false);
     for (key, value) in members(json) {
-        let number = count(value);
+        let number = || count(value);
         match key {
             b"prompt_tokens" | b"input_tokens" | b"promptTokenCount" | b"prompt_token_count" => {
-                report.input = report.input.max(number);
+                report.input = report.input.max(number());
             }
             b"completion_tokens"
             | b"output_tokens"
             | b"candidatesTokenCount"
-            | b"candidates_token_count" => report.output = report.output.max(number),
-            b"total_tokens" | b"totalTokenCount" | b"total_token_count" => total = number,
-            b"reasoning_tokens" => reasoning = number.unwrap_or(0),
+            | b"candidates_token_count" => report.output = report.output.max(number()),
+            b"total_tokens" | b"totalTokenCount" | b"total_token_count" => total = number(),
+            b"reasoning_tokens" => reasoning = number().unwrap_or(0),
             b"prompt_tokens_details" | b"prompt_token_details" | b"input_tokens_details" => {
                 members(value).for_each(|(key, value)| detail(&mut report, key, value));
             }
@@ -160,10 +164,33 @@ pub(crate) fn is_output_key(key: &[u8]) -> bool {
 
 /// A chunk's role, finish reason, filter results and keep-alives carry no token.
 pub(super) fn event<'a>(event: &'a Event) -> Meaning<'a> {
-    let mut meaning = Meaning::default();
     if event.data.starts_with(b"[DONE]") {
-        return Meaning { end: Some(End::Last), ..meaning };
+        return Meaning { end: Some(End::Last), ..Meaning::default() };
     }
+    plain_text(&event.data).unwrap_or_else(|| any_chunk(event))
+}
+
+/// Nearly every chunk is a piece of text without counts, and three searches tell that.
+fn plain_text(json: &[u8]) -> Option<Meaning<'_>> {
+    static FINDERS: LazyLock<[Finder; 3]> =
+        LazyLock::new(|| [r#""delta":{"content":""#, r#""timings""#, r#""usage"#].map(Finder::new));
+    let [text, timings, usage] = &*FINDERS;
+    if json.get(text.find(json)? + text.needle().len())? == &b'"' || timings.find(json).is_some() {
+        return None;
+    }
+    let mut meaning = Meaning { output: Some(Span::ONE), ..Meaning::default() };
+    if let Some(at) = usage.find(json) {
+        let first = scan::mentions_from(json, at).next()?;
+        let is_only_null = first.key == b"usage"
+            && first.onward.starts_with(b"null")
+            && usage.find(first.onward).is_none();
+        meaning.usage = Some(is_only_null.then_some(first)?);
+    }
+    Some(meaning)
+}
+
+fn any_chunk<'a>(event: &'a Event) -> Meaning<'a> {
+    let mut meaning = Meaning::default();
     let mut has_error = event.name == b"error";
     let (mut may_have_error, mut has_choices) = (false, false);
     for member in scan::mentions(&event.data) {
