@@ -41,9 +41,7 @@ pub async fn backup(ledger: &LedgerClient, file: &Path) -> anyhow::Result<u64> {
 
 /// The file gets its name once it is whole. Half of one, left by a full disk, would stop every retry.
 fn create(file: &Path) -> anyhow::Result<()> {
-    let directory = file.parent().unwrap_or(file);
-    let draft = tempfile::NamedTempFile::new_in(directory)?;
+    let draft = quietmeter_files::Draft::of(file)?;
     drop(Disk::open(draft.path(), Purpose::Backup)?);
-    draft.persist_noclobber(file)?;
-    Ok(())
+    Ok(draft.create().map(drop)?)
 }

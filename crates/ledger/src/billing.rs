@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anyhow::Context;
 use bytes::Bytes;
 use http::{Method, StatusCode, header};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
@@ -170,16 +169,6 @@ fn parse<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
     serde_json::from_slice(json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json))
 }
 
-/// The body of a request for deposits, all of which must be well formed.
-pub fn parse_deposits(json: &[u8]) -> anyhow::Result<Vec<Order>> {
-    let list: Deposits = parse(json).context("the list of deposits is malformed")?;
-    let deposit = |(at, item): (usize, &Item)| {
-        let code = item.code.parse().with_context(|| format!("deposit {at} has a bad code"))?;
-        Ok(item.order(code))
-    };
-    list.deposits.iter().enumerate().map(deposit).collect()
-}
-
 async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
     if request.deposits.len() > BILLING_DEPOSITS {
         return Err(too_large(BILLING_DEPOSITS, "deposits"));
@@ -259,12 +248,15 @@ mod tests {
         let code = DepositCode::new(&DeploymentId([3; 32]), Commitment(Element::from(4)), 9);
         let valid = json!({"deposits": [{"code": code.to_string(), "nano_dollars": 5}]});
         let (valid, mut random) = (valid.to_string().into_bytes(), StdRng::seed_from_u64(1));
-        assert_eq!(parse_deposits(&valid).unwrap()[0].deposit.code, code);
+        let codes = |json: &[u8]| -> Vec<DepositCode> {
+            let items = parse::<Deposits>(json).into_iter().flat_map(|list| list.deposits);
+            items.filter_map(|item| item.code.parse().ok()).collect()
+        };
+        assert_eq!(codes(&valid), [code]);
         for _ in 0..5000 {
             let mut changed = valid.clone();
             *changed.choose_mut(&mut random).unwrap() = random.random();
-            let mut deposits = parse_deposits(&changed).into_iter().flatten();
-            assert!(deposits.all(|order| order.deposit.code == code));
+            assert!(codes(&changed).iter().all(|funded| *funded == code));
         }
     }
 }

@@ -33,5 +33,5 @@ mod upgrade;
 
 pub use backup::backup;
 pub use config::Config;
-pub use restore::{SinceBackup, restore};
+pub use restore::{Restored, SinceBackup, restore};
 pub use run::run;

@@ -11,7 +11,7 @@ use quietmeter_protocol::{
     CHECKPOINT_ROOTS, Commitment, Deployment, DeploymentId, Epoch, Head, Height, Money,
     ROOT_WINDOW, Root,
 };
-use quietmeter_shardmap::{Command, Refusal, ShardMap, Version};
+use quietmeter_shardmap::{Command, Refusal, Restoration, ShardMap, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::TICK_MS;
@@ -78,6 +78,7 @@ impl Change {
     /// The first format that has this change. It is not committed until the ledger is in that one.
     pub fn format(&self) -> Format {
         match self {
+            Self::Map(Command::Show { .. } | Command::WriteOff(_)) => 2,
             Self::Deposit(_)
             | Self::Publish { .. }
             | Self::Checkpoint
@@ -176,13 +177,22 @@ impl State {
     }
 
     /// A new history that goes on from this one and from `heads`, which are in order and end with this
-    /// one's head or a later. `version` must be above any that the map ever had.
-    pub fn restored(mut self, history: u64, version: Version, heads: &[Head]) -> Self {
+    /// one's head or a later.
+    pub fn restored(
+        mut self,
+        history: u64,
+        restoration: &Restoration,
+        heads: &[Head],
+    ) -> Result<Self, Refusal> {
         self.heads.clear();
         heads.iter().for_each(|head| self.admit(*head));
+        if !restoration.knows_epoch {
+            // Wallets may have seen this root with a later checkpoint than the backup's.
+            self.admit(Head { checkpoint: self.head().height, ..self.head() });
+        }
         self.time = self.time.max(self.next_epoch_at() - self.epoch_ms);
-        let map = Arc::new(Arc::unwrap_or_clone(self.map).restored(version));
-        Self { history, first_version: version, map, ..self }
+        let map = Arc::new(Arc::unwrap_or_clone(self.map).restored(restoration)?);
+        Ok(Self { history, first_version: restoration.version, map, ..self })
     }
 
     pub fn head(&self) -> Head {
@@ -250,6 +260,9 @@ impl State {
                 return outcomes.collect::<io::Result<_>>().map(Outcome::Deposits);
             }
             Change::Map(command) => {
+                if let Command::Show { showing, .. } = command {
+                    self.reach(showing.epoch);
+                }
                 let map = Arc::make_mut(&mut self.map);
                 return Ok(Outcome::Map(map.apply(command).map(|()| map.version())));
             }
@@ -315,7 +328,15 @@ impl State {
     fn tick(&mut self, time: u64) {
         self.time = time;
         if time == self.next_epoch_at() {
-            self.admit(Head { epoch: self.head().epoch + 1, ..self.head() });
+            self.reach(self.head().epoch + 1);
+        }
+    }
+
+    /// Moves on to the start of `epoch`, if that is later. Only a restored ledger skips any (S15).
+    fn reach(&mut self, epoch: Epoch) {
+        if epoch > self.head().epoch {
+            self.time = u64::from(epoch - 1) * self.epoch_ms;
+            self.admit(Head { epoch, ..self.head() });
             // Gateways take spends of the epoch before, whose floors reach back a lifetime. One more
             // epoch lets the calls that they took before this turn finish.
             let horizon = self.head().epoch.saturating_sub(self.lifetime).saturating_sub(2);

@@ -1,9 +1,10 @@
 //! What an operator should know about the store, and what to do about it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
+use crate::muster::Wait;
 use crate::{Duty, Liveness, NodeId, Shard, ShardMap, Standing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -31,20 +32,28 @@ pub fn is_healthy(map: &ShardMap, liveness: &Liveness) -> bool {
 
 /// Worst first, and at most one line for each kind of problem however many nodes have it.
 pub fn concerns(map: &ShardMap, liveness: &Liveness) -> Vec<Concern> {
-    let mut found: BTreeMap<Kind, (usize, Vec<NodeId>)> = BTreeMap::new();
-    for (_, shard) in map.shards() {
+    let mut found: BTreeMap<Kind, (usize, BTreeSet<NodeId>)> = BTreeMap::new();
+    let mut waits = map.waits();
+    for (id, shard) in map.shards() {
+        let troubles = match waits.remove(&id) {
+            Some(Wait::Nodes(nodes)) => vec![(Kind::Awaited, nodes)],
+            Some(Wait::Witnesses(nodes)) => vec![(Kind::Unwitnessed, nodes)],
+            Some(Wait::Topology(nodes)) => vec![(Kind::NeedsTopology, nodes)],
+            Some(Wait::Rivals(nodes)) => vec![(Kind::Rivals, nodes)],
+            None => kinds(shard, liveness),
+        };
         let crowded = crowded(map, shard).map(|nodes| (Kind::Crowded, nodes));
         let draining = |id: &NodeId| map.nodes[id.0 as usize].duty == Duty::Draining;
         let leaving: Vec<NodeId> = shard.nodes().filter(draining).collect();
         let leaving = (!leaving.is_empty()).then_some((Kind::Draining, leaving));
-        for (kind, nodes) in kinds(shard, liveness).into_iter().chain(crowded).chain(leaving) {
+        for (kind, nodes) in troubles.into_iter().chain(crowded).chain(leaving) {
             let (shards, named) = found.entry(kind).or_default();
             *shards += 1;
             named.extend(nodes);
         }
     }
     let outage = liveness.is_outage(map);
-    let describe = |(kind, (shards, nodes)): (Kind, (usize, Vec<NodeId>))| {
+    let describe = |(kind, (shards, nodes)): (Kind, (usize, BTreeSet<NodeId>))| {
         let shards = format!("{shards} of {} shards", map.shard_count());
         kind.describe(&shards, &list(map, nodes), outage, liveness)
     };
@@ -53,6 +62,10 @@ pub fn concerns(map: &ShardMap, liveness: &Liveness) -> Vec<Concern> {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
+    Awaited,
+    NeedsTopology,
+    Rivals,
+    Unwitnessed,
     Unopened,
     MajorityDown,
     SourceDown,
@@ -98,10 +111,8 @@ fn crowded(map: &ShardMap, shard: &Shard) -> Option<Vec<NodeId>> {
         .find(|together| together.len() >= shard.majority())
 }
 
-fn list(map: &ShardMap, mut nodes: Vec<NodeId>) -> String {
+fn list(map: &ShardMap, nodes: BTreeSet<NodeId>) -> String {
     const SHOWN: usize = 6;
-    nodes.sort_unstable();
-    nodes.dedup();
     let name = |id: &NodeId| map.nodes[id.0 as usize].spec.name.as_str();
     let names = nodes.iter().take(SHOWN).map(name).collect::<Vec<_>>().join(", ");
     match nodes.len().saturating_sub(SHOWN) {
@@ -113,6 +124,36 @@ fn list(map: &ShardMap, mut nodes: Vec<NodeId>) -> String {
 impl Kind {
     fn describe(self, shards: &str, nodes: &str, outage: bool, liveness: &Liveness) -> Concern {
         let (severity, problem, advice) = match self {
+            Self::Awaited => (
+                Severity::Refusing,
+                format!("{shards} are shut until {nodes} have shown the restored ledger their views"),
+                "restart each of those nodes on its own disk; for one that cannot start, run \
+                 `quietmeter node write-off`"
+                    .into(),
+            ),
+            Self::NeedsTopology => (
+                Severity::Refusing,
+                format!("{shards} are shut: {nodes} hold them on disks that have kept no views"),
+                "restore the ledger again with `--topology`, so that it knows every node to ask"
+                    .into(),
+            ),
+            Self::Rivals => (
+                Severity::Refusing,
+                format!(
+                    "{shards} are shut: {nodes} hold them on disks that have kept no views, and \
+                     some of those nodes had lost their seats"
+                ),
+                "run `quietmeter node write-off` for each node that was down while its seats moved, \
+                 and for no other"
+                    .into(),
+            ),
+            Self::Unwitnessed => (
+                Severity::Refusing,
+                format!("{shards} are shut: {nodes} have shown the restored ledger no view of them"),
+                "start those nodes on the disks that they last ran on; if there are nodes that the \
+                 ledger does not list, run `quietmeter node add` for each"
+                    .into(),
+            ),
             Self::Unopened => (
                 Severity::Refusing,
                 format!("{shards} have not opened yet, waiting for {nodes}"),

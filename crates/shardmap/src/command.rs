@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_NODES, MAX_REGIONS};
 use crate::{
-    Duty, Incarnation, Member, Node, NodeId, NodeSpec, Seat, ShardId, ShardMap, Standing, Version,
-    ViewNumber,
+    Duty, Incarnation, Member, Node, NodeId, NodeSpec, Seat, ShardId, ShardMap, Showing, Standing,
+    Version, ViewNumber,
 };
 
 /// Any command may be repeated or arrive late. A report that has been overtaken is ignored, so a
@@ -47,6 +47,15 @@ pub enum Command {
     Drain(NodeId),
     /// From the operator: this process runs on a disk that holds all it ever acknowledged.
     Vouch(Member),
+    /// [`Start`](Self::Start), for a map that [is being restored](ShardMap::is_restoring) (S15).
+    Show {
+        node: NodeId,
+        nonce: u64,
+        after: Incarnation,
+        showing: Box<Showing>,
+    },
+    /// From the operator: a restored ledger need not wait for this node. Its seats count as damaged.
+    WriteOff(NodeId),
 }
 
 /// Why a command changed nothing.
@@ -67,8 +76,13 @@ pub enum Refusal {
 impl ShardMap {
     /// Raises the version if anything changed. A refusal changes nothing.
     pub fn apply(&mut self, command: &Command) -> Result<(), Refusal> {
-        let next = self.version + 1;
+        let mut next = self.version + 1;
         let changed = match command {
+            Command::Start { .. } if self.muster.is_some() => {
+                let cause = "the ledger was restored, and this node's version cannot show it the \
+                             views that it needs: upgrade the node";
+                return Err(Refusal::Invalid(cause.into()));
+            }
             Command::Start { node, nonce, after } => {
                 self.known(*node)?.incarnation == *after && self.start(*node, *nonce, next)
             }
@@ -80,11 +94,32 @@ impl ShardMap {
                 self.header.announced > before
             }
             Command::Replace { shard, from, to } => self.replace(*shard, *from, *to, next)?,
-            Command::Add(spec) => self.add(spec, next)?,
-            Command::Drain(node) => self.drain(*node, next)?,
+            Command::Add(spec) => {
+                let changed = self.add(spec, next)?;
+                self.heed_operator(self.node_named(&spec.name).expect("it was added"), changed)
+            }
+            Command::Drain(node) => {
+                let changed = self.drain(*node, next)?;
+                self.heed_operator(*node, changed)
+            }
             Command::Vouch(member) => self.vouch(*member, next)?,
+            Command::Show { node, nonce, after, showing } => {
+                // The restore's own version rests on a date, which may have been wrong.
+                next = next.max(showing.version().saturating_add(1));
+                let starts =
+                    self.known(*node)?.incarnation == *after && self.start(*node, *nonce, next);
+                if starts {
+                    self.show(*node, showing, next);
+                }
+                starts
+            }
+            Command::WriteOff(node) => {
+                self.known(*node)?;
+                self.write_off(*node)?
+            }
         };
         if changed {
+            self.seat_mustered(next);
             self.version = next;
         }
         Ok(())
@@ -209,8 +244,10 @@ impl ShardMap {
                 "a cluster has at most {MAX_NODES} store nodes in {MAX_REGIONS} regions"
             )));
         }
-        let (spec, duty) = (spec.clone(), Duty::Serving);
-        self.nodes.push(Node { spec, duty, incarnation: 0, nonce: 0, changed: next });
+        let id = self.enrol(spec, next)?;
+        if self.muster.is_none() {
+            self.nodes[id.0 as usize].incarnation = 0;
+        }
         Ok(true)
     }
 

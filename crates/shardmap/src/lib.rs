@@ -1,17 +1,20 @@
-//! Which store node holds which shard, and the rules for changing that (S7, S9, S10).
+//! Which store node holds which shard, and the rules for changing that (S7, S9, S10, S15).
 //!
 //! Nothing here has a clock, a socket or a disk. The ledger replicates a [`ShardMap`] and applies
 //! [`Command`]s to it; the simulator does the same in one process.
 
 mod attention;
 mod command;
+mod encoding;
 mod hash;
 pub mod limits;
 mod liveness;
 mod map;
+mod muster;
 mod placement;
 mod plan;
 mod shard;
+mod showing;
 mod topology;
 
 pub use attention::{Concern, Severity, concerns, is_healthy};
@@ -19,8 +22,10 @@ pub use command::{Command, Refusal};
 pub use hash::{Layout, StoreKey};
 pub use liveness::Liveness;
 pub use map::{Delta, Duty, Node, NodeId, ShardMap};
+pub use muster::Restoration;
 pub use plan::plan;
 pub use shard::{Member, Seat, Shard, ShardId, Standing, View};
+pub use showing::{Holding, NamedSeat, NamedView, Roster, Showing};
 pub use topology::{NodeSpec, RoundTrip, Topology};
 
 /// Counts the changes to a map. It never repeats or falls, even when a ledger is restored.

@@ -2,9 +2,10 @@
 
 use std::fmt;
 
-use quietmeter_protocol::{Epoch, Sector};
+use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
+use crate::muster::Muster;
 use crate::{
     Command, Incarnation, Layout, Member, NodeSpec, Refusal, RoundTrip, Seat, Shard, ShardId,
     Standing, Topology, Version, placement,
@@ -37,39 +38,22 @@ pub struct Node {
     pub(crate) changed: Version,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Every store node, and who has each seat of each shard.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ShardMap {
     pub(crate) version: Version,
     pub(crate) header: Header,
     pub(crate) round_trips: Vec<RoundTrip>,
     pub(crate) nodes: Vec<Node>,
     pub(crate) shards: Vec<Shard>,
+    /// From a restore until every shard has a view again.
+    pub(crate) muster: Option<Box<Muster>>,
 }
 
-/// Both numbers share one integer, where format 1 had the horizon alone. So a map of that format reads
-/// as one cell, and a build that knows no cells cannot read a map with several and misplace nullifiers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "u64", into = "u64")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Header {
     pub announced: Epoch,
-    cells: u32,
-}
-
-impl From<Header> for u64 {
-    fn from(header: Header) -> Self {
-        u64::from(header.cells.ilog2()) << Epoch::BITS | u64::from(header.announced)
-    }
-}
-
-impl TryFrom<u64> for Header {
-    type Error = &'static str;
-
-    fn try_from(packed: u64) -> Result<Self, Self::Error> {
-        let cells = 1u32.checked_shl((packed >> Epoch::BITS) as u32);
-        let cells = cells.filter(|cells| *cells as usize <= Sector::COUNT);
-        let cells = cells.ok_or("the shard map is in a newer format than this version reads")?;
-        Ok(Self { announced: packed as Epoch, cells })
-    }
+    pub cells: u32,
 }
 
 /// The entries that changed after version `since`.
@@ -92,6 +76,7 @@ impl ShardMap {
             round_trips: topology.round_trips.clone(),
             nodes: Vec::new(),
             shards: Vec::new(),
+            muster: None,
         };
         for spec in &topology.nodes {
             if map.node_named(&spec.name).is_some() {
@@ -171,24 +156,6 @@ impl ShardMap {
         let mut loads = vec![0; self.nodes.len()];
         self.shards.iter().flat_map(Shard::nodes).for_each(|node| loads[node.0 as usize] += 1);
         loads
-    }
-
-    /// The map of a backup, moved on to `version`, which must be above any that was ever used. No view
-    /// names a running process any more, so every store node starts again and rejoins.
-    pub fn restored(mut self, version: Version) -> Self {
-        self.version = version;
-        for node in &mut self.nodes {
-            (node.incarnation, node.nonce, node.changed) = (version, 0, version);
-        }
-        for shard in &mut self.shards {
-            // It may have opened since the backup, and a second founding would forget its spends.
-            shard.open = true;
-            for seat in &mut shard.seats {
-                seat.restart(version, true);
-            }
-            shard.change_view(version);
-        }
-        self
     }
 
     /// The process that drew `nonce`, if it is the newest of its node.

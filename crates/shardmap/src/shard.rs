@@ -74,6 +74,7 @@ impl Seat {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shard {
+    /// 0 while a restored ledger has no view of the shard (S15). The seats then name no process.
     pub view_number: ViewNumber,
     pub seats: Vec<Seat>,
     /// Set for good once every seat has founded. Nobody votes earlier, so until then there is nothing
@@ -87,6 +88,11 @@ pub struct Shard {
 impl Shard {
     pub fn view(&self) -> View {
         View { number: self.view_number, members: self.seats.iter().map(|s| s.member).collect() }
+    }
+
+    /// False from a restore until the store nodes have shown where the shard is (S15).
+    pub fn has_view(&self) -> bool {
+        self.view_number > 0
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -113,8 +119,10 @@ impl Shard {
         !self.open || (caught_up >= self.majority() && !copying)
     }
 
+    /// Without a view nobody has a seat that a start or a report could change.
     pub(crate) fn seat_mut(&mut self, node: NodeId) -> Option<&mut Seat> {
-        self.seats.iter_mut().find(|seat| seat.member.node == node)
+        let has_view = self.has_view();
+        self.seats.iter_mut().find(|seat| has_view && seat.member.node == node)
     }
 
     /// A close speaks for one view only: a member of the next may copy an undecided record.

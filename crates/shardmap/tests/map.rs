@@ -6,8 +6,8 @@ use std::time::Duration;
 use proptest::prelude::*;
 use quietmeter_protocol::{Element, Nullifier, Sector};
 use quietmeter_shardmap::{
-    Command, Layout, Liveness, Member, NodeId, NodeSpec, Refusal, RoundTrip, Severity, Shard,
-    ShardId, ShardMap, Standing, StoreKey, Topology, concerns, is_healthy, majority, plan,
+    Command, Layout, Liveness, Member, NodeId, NodeSpec, Refusal, Restoration, RoundTrip, Severity,
+    Shard, ShardId, ShardMap, Standing, StoreKey, Topology, concerns, is_healthy, majority, plan,
 };
 
 const FIRST: ShardId = ShardId(0);
@@ -184,11 +184,9 @@ fn the_horizon_rises_when_a_majority_has_closed_in_one_view() {
 #[test]
 fn a_restored_map_names_no_running_process_and_founds_nothing() {
     let backup = ShardMap::found(&topology(3, 3, 3)).unwrap();
-    let mut map = backup.restored(1 << 32);
-    assert!(start(&mut map, NodeId(0)).incarnation > 1 << 32);
-    for (_, shard) in map.shards() {
-        assert!(shard.open && shard.seats.iter().all(|seat| seat.standing == Standing::Rejoining));
-    }
+    let map = backup.restored(&Restoration { version: 1 << 32, ..Default::default() }).unwrap();
+    assert!(map.nodes().all(|(_, node)| node.incarnation == 1 << 32));
+    assert!(map.shards().all(|(_, shard)| shard.open && !shard.has_view()));
 }
 
 #[test]

@@ -32,6 +32,8 @@ enum Catcher {
     Model,
     /// The scripted schedules in this crate's tests.
     Scenes,
+    /// The shard map's tests of a restore.
+    Restores,
 }
 
 pub fn bugs() -> Vec<Bug> {
@@ -61,6 +63,7 @@ impl Catcher {
             Self::Sim => [&run[..], &["sim", "--fail-fast", "--seeds", SEEDS]].concat(),
             Self::Model => [&run[..], &["model"]].concat(),
             Self::Scenes => vec!["test", "--package", "quietmeter-sim", "--test", "scenes"],
+            Self::Restores => vec!["test", "--package", "quietmeter-shardmap", "--test", "restore"],
         }
     }
 
@@ -101,7 +104,7 @@ pub fn run(source: &Path, filter: &str) -> Result<()> {
             .with_context(|| format!("copying {path}: is {} a checkout?", source.display()))?;
     }
     eprintln!("checking that the copy passes with no bug in it");
-    for catcher in [Catcher::Scenes, Catcher::Model] {
+    for catcher in [Catcher::Scenes, Catcher::Restores, Catcher::Model] {
         if let Some(finding) = catcher.run(scratch)? {
             bail!("{catcher:?} fails with no bug planted: {finding}");
         }

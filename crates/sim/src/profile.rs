@@ -30,11 +30,13 @@ pub enum Fault {
     ClockJump,
     Overload,
     LedgerOutage,
+    /// The ledger is lost, and comes back from a backup of any age.
+    LedgerRestore,
     GatewayCrash,
 }
 
 impl Fault {
-    pub const ALL: [Self; 17] = {
+    pub const ALL: [Self; 18] = {
         use Fault::*;
         [
             Crash,
@@ -53,6 +55,7 @@ impl Fault {
             ClockJump,
             Overload,
             LedgerOutage,
+            LedgerRestore,
             GatewayCrash,
         ]
     };
@@ -161,6 +164,10 @@ impl Profile {
         };
         let mut faults: Vec<Fault> = (0..2 + dice.below(8)).map(|_| dice.pick(&menu)).collect();
         faults.extend((weather == Ruin).then_some(EmptyDisk));
+        // A restore is hard only when seats have moved since the backup.
+        faults.extend(
+            faults.contains(&LedgerRestore).then_some([MoveShard; 3]).into_iter().flatten(),
+        );
         Self {
             faults,
             fault_gap: dice.pick(&[200, 800, 3_000]),

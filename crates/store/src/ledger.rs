@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use quietmeter_ledger_client::LedgerClient;
+use quietmeter_ledger_client::message::{Answer, Request};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{Command, NodeId, ShardMap};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits::{EPOCH_POLL, LEDGER_RETRY, REPORTS};
+use crate::limits::{LEDGER_RETRY, REPORTS};
 
 /// The ledger counts the node as up for as long as this lives.
 pub struct Ledger {
@@ -54,11 +55,18 @@ async fn send_reports(client: LedgerClient, mut unsent: mpsc::Receiver<Command>)
     }
 }
 
+/// Hears of a new epoch as soon as gateways do, so that a restore can learn it from here (S15).
 async fn follow_epoch(client: LedgerClient, epoch: watch::Sender<Epoch>) {
+    let mut known = None;
     loop {
-        if let Ok(head) = client.head().await {
-            epoch.send_if_modified(|known| std::mem::replace(known, head.epoch) != head.epoch);
+        match client.call(&Request::WatchHeads(known)).await {
+            Ok(Answer::Heads { newest, .. }) => {
+                known = Some(newest);
+                epoch
+                    .send_if_modified(|told| std::mem::replace(told, newest.epoch) != newest.epoch);
+            }
+            Ok(_) => {}
+            Err(_) => tokio::time::sleep(LEDGER_RETRY).await,
         }
-        tokio::time::sleep(EPOCH_POLL).await;
     }
 }

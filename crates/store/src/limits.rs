@@ -61,8 +61,9 @@ pub const SEARCH_WAIT: Duration = Duration::from_secs(1);
 pub const USAGE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a stopping node waits for a sync that replies depend on.
 pub const DRAIN: Duration = Duration::from_secs(2);
-/// How often the node asks the ledger for the epoch, to know what it may seal.
-pub const EPOCH_POLL: Duration = Duration::from_secs(5);
+/// The least time between rounds of sealing. Each starts a new log, and with short epochs the next
+/// would begin before it had sealed anything.
+pub const SEAL_INTERVAL: Duration = Duration::from_secs(5);
 pub const LEDGER_RETRY: Duration = Duration::from_secs(1);
 
 /// A node that has been ready for this long is not in a crash loop.

@@ -14,7 +14,8 @@ const PREFIX: &str = "owner.";
 /// The owner is in the file's name, so that damage to a file's contents cannot keep a node down.
 pub fn take_or_confirm(data_dir: &Path, name: &str, deployment: DeploymentId) -> Result<()> {
     let ours = format!("{name}.{deployment}");
-    fs::create_dir_all(data_dir)?;
+    quietmeter_files::make_private_dir(data_dir)?;
+    quietmeter_files::restrict(data_dir)?;
     for file in fs::read_dir(data_dir)? {
         let file = file?.file_name();
         match file.to_str().and_then(|file| file.strip_prefix(PREFIX)) {
@@ -30,5 +31,24 @@ pub fn take_or_confirm(data_dir: &Path, name: &str, deployment: DeploymentId) ->
         }
     }
     let note = "This file's name says which node and deployment the directory belongs to.\n";
-    Ok(fs::write(data_dir.join(format!("{PREFIX}{ours}")), note)?)
+    Ok(quietmeter_files::create(&data_dir.join(format!("{PREFIX}{ours}")), note)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn only_its_owner_can_read_a_data_directory() {
+        let parent = tempfile::tempdir().unwrap();
+        let [made, found] = ["new/data", "open"].map(|name| parent.path().join(name));
+        fs::create_dir(&found).unwrap();
+        fs::set_permissions(&found, fs::Permissions::from_mode(0o755)).unwrap();
+        for directory in [made, found] {
+            take_or_confirm(&directory, "store-0", DeploymentId([1; 32])).unwrap();
+            assert_eq!(directory.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+        }
+    }
 }

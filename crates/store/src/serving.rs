@@ -19,7 +19,9 @@ use tokio_util::sync::CancellationToken;
 use crate::callers::{Callers, Heard};
 use crate::commits::Commits;
 use crate::ledger::Ledger;
-use crate::limits::{DRAIN, PEER_TURN, STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES};
+use crate::limits::{
+    DRAIN, PEER_TURN, SEAL_INTERVAL, STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES,
+};
 use crate::metrics::{Metrics, record_usage};
 use crate::restarts::Restarts;
 use crate::searches::{Searched, Searches};
@@ -36,7 +38,8 @@ impl End {
     /// Why `map` no longer names this process.
     fn unseated(map: &ShardMap, id: NodeId) -> Self {
         // A process draws its nonce at random, and a restore sets it to zero.
-        if map.started(id, 0).is_some() { Self::LedgerRestored } else { Self::Superseded }
+        let is_restored = map.is_restoring() || map.node(id).is_none_or(|node| node.nonce == 0);
+        if is_restored { Self::LedgerRestored } else { Self::Superseded }
     }
 }
 
@@ -54,6 +57,7 @@ pub struct Serving {
     outputs: Vec<Output>,
     metrics: Metrics,
     next_usage: Instant,
+    next_seal: Instant,
 }
 
 impl Serving {
@@ -78,6 +82,7 @@ impl Serving {
             outputs: Vec::new(),
             metrics: Metrics::register(),
             next_usage: Instant::now(),
+            next_seal: Instant::now(),
         };
         serving.follow(&map);
         serving
@@ -187,10 +192,17 @@ impl Serving {
         }
     }
 
-    /// Gateways take spends of this epoch and the last, so earlier ones are all but complete.
     fn on_epoch(&mut self) {
-        let epoch = *self.ledger.epochs.borrow_and_update();
-        self.node.storage().seal_below(epoch.saturating_sub(1));
+        self.node.on_epoch(*self.ledger.epochs.borrow_and_update());
+    }
+
+    /// Gateways take spends of this epoch and the last, so earlier ones are all but complete.
+    fn seal_if_due(&mut self, now: Instant) {
+        let epoch = *self.ledger.epochs.borrow();
+        if now >= self.next_seal && epoch > 0 {
+            self.next_seal = now + SEAL_INTERVAL;
+            self.node.storage().seal_below(epoch - 1);
+        }
     }
 
     fn on_searched(&mut self, searched: Searched) {
@@ -266,6 +278,7 @@ impl Serving {
             }
         }
         self.node.tick(tick);
+        self.seal_if_due(now);
         let now = self.sync(now).inspect_err(|_| self.metrics.disk_failures.increment(1))?;
         self.carry_out(now)?;
         if now >= self.next_usage {
@@ -333,7 +346,7 @@ impl Serving {
 
 #[cfg(test)]
 mod tests {
-    use quietmeter_shardmap::{Command, NodeSpec, Topology};
+    use quietmeter_shardmap::{Command, NodeSpec, Restoration, Topology};
 
     use super::*;
 
@@ -346,6 +359,9 @@ mod tests {
         let (mut map, node) = (ShardMap::found(&topology).unwrap(), NodeId(0));
         map.apply(&Command::Start { node, nonce: 7, after: 0 }).unwrap();
         assert!(matches!(End::unseated(&map, node), End::Superseded));
-        assert!(matches!(End::unseated(&map.restored(1000), node), End::LedgerRestored));
+        let map = map.restored(&Restoration { version: 1000, ..Default::default() }).unwrap();
+        for node in [node, NodeId(3)] {
+            assert!(matches!(End::unseated(&map, node), End::LedgerRestored));
+        }
     }
 }

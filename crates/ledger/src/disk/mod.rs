@@ -12,9 +12,9 @@ mod tests;
 mod tree;
 mod trouble;
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
 
 use anyhow::{Context, bail};
 use quietmeter_files::Draft;
@@ -263,11 +263,6 @@ impl Writing {
         self.tree()?.finish()?;
         Ok(format)
     }
-}
-
-pub fn sync_directory_of(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    fs::File::open(path.parent().unwrap_or(&path))?.sync_all()
 }
 
 fn noting_fullness(error: anyhow::Error) -> anyhow::Error {

@@ -37,6 +37,8 @@ fn is_allowed(role: Role, request: &Request) -> bool {
             Command::Start { .. } | Command::CaughtUp { .. } | Command::Closed { .. } => {
                 role == Role::Store
             }
+            Command::Show { .. } => role == Role::Store,
+            Command::WriteOff(_) => role == Role::Operator,
             Command::Add(_) | Command::Drain(_) | Command::Replace { .. } | Command::Vouch(_) => {
                 role == Role::Operator
             }
@@ -125,6 +127,7 @@ async fn change_map(node: &Node, caller: &Identity, command: Command) -> Result<
     let replica = node.replica()?;
     let (about, reports) = match &command {
         Command::Start { node, .. } => (Some(*node), 0),
+        Command::Show { node, showing, .. } => (Some(*node), showing.holdings.len()),
         Command::CaughtUp { member, shards } => (Some(member.node), shards.len()),
         Command::Closed { member, shards } => (Some(member.node), shards.len()),
         Command::Add(spec) => spec.check().map(|()| (None, 0)).map_err(refused)?,
@@ -172,6 +175,7 @@ async fn watch_heads(node: &Node, known: Option<Head>) -> Response {
         return Ok(Answer::Done);
     };
     let state = &applied.state;
+    super::deposit::knows_epoch(state)?;
     let sign = |head| node.config.head_key.sign(&state.deployment, head).to_bytes();
     let signed = state.heads_since(known.as_ref()).flat_map(sign).collect();
     Ok(Answer::Heads { newest: state.head(), signed })
@@ -185,7 +189,7 @@ async fn watch_map(node: &Node, known: Option<Version>) -> Response {
     let state = &applied.state;
     Ok(match known.filter(|known| *known >= state.first_version) {
         Some(known) => Answer::MapDelta(state.map.delta_since(known)),
-        None => Answer::Map(Box::new((*state.map).clone())),
+        None => Answer::Map(Box::new(state.map.for_watchers())),
     })
 }
 

@@ -10,7 +10,7 @@ use crate::disk::Reading;
 use crate::node::Node;
 use crate::payment::Order;
 use crate::peers::{mismatch, refused, unavailable};
-use crate::state::{Change, Offer, Outcome};
+use crate::state::{Change, Offer, Outcome, State};
 
 /// Returns once the deposits are committed, which is before a root holds them.
 pub async fn deposit(
@@ -20,6 +20,7 @@ pub async fn deposit(
     if orders.len() > BATCH {
         return Err(refused(format!("one message holds at most {BATCH} deposits")));
     }
+    knows_epoch(&node.replica()?.applied().state)?;
     let refusals = screen(node, orders).await?;
     let offer = |Order { deposit: Deposit { code, amount }, payment }: &Order| {
         let leaf = Leaf { commitment: code.commitment, amount: *amount };
@@ -33,6 +34,14 @@ pub async fn deposit(
     let mut outcomes = outcomes.into_iter();
     let outcome = |refusal: Option<_>| refusal.map(Err).or_else(|| outcomes.next());
     refusals.into_iter().map(outcome).collect::<Option<_>>().ok_or_else(mismatch)
+}
+
+/// In a backup's epoch, good codes would be refused for good and wallets would be turned away.
+pub fn knows_epoch(state: &State) -> Result<(), Failure> {
+    match state.map.awaits_epoch() {
+        true => Err(unavailable("the restored ledger waits for the store nodes to tell the epoch")),
+        false => Ok(()),
+    }
 }
 
 /// Why each order must stay out of the log, if it must. The limits on amounts are settings, in which
@@ -75,6 +84,7 @@ async fn screen(node: &Node, orders: &[Order]) -> Result<Vec<Option<DepositRefus
 /// Whether `code` is funded, or could be.
 pub async fn check_code(node: &Node, code: DepositCode) -> Result<CodeState, Failure> {
     let current = node.replica()?.agreed().await?;
+    knows_epoch(&current.state)?;
     if !code.is_for(&current.state.deployment) {
         return Ok(CodeState::Unusable(DepositRefusal::OtherDeployment));
     }

@@ -3,31 +3,28 @@
 use std::fs;
 use std::path::Path;
 
-use quietmeter_ledger::{SinceBackup, backup, restore};
-use quietmeter_ledger_client::Deposit;
-use quietmeter_protocol::SignedHead;
+use quietmeter_ledger::{Config, Restored, SinceBackup, backup};
 use quietmeter_shardmap::NodeId;
 use quietmeter_transport::Role;
-use serde_json::json;
 
 use crate::harness::{Cluster, DAY_MS};
 use crate::map::start_store;
+use crate::restore::{list, signed};
 
 /// The file of `ledger-0`, alone, after 300 deposits and one start of `store-0`. Never write it again:
 /// a new format gets a new file beside it.
 const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.redb");
 
-fn list(cluster: &Cluster, numbers: impl IntoIterator<Item = u64>) -> Option<Vec<u8>> {
-    let item = |number| {
-        let Deposit { code, amount } = cluster.deposit(number);
-        json!({ "code": code.to_string(), "nano_dollars": amount })
-    };
-    Some(
-        json!({ "deposits": numbers.into_iter().map(item).collect::<Vec<_>>() }).to_string().into(),
-    )
+/// With no gateway to ask for tiles.
+pub async fn restore(
+    config: &Config,
+    file: &Path,
+    since: &SinceBackup,
+) -> anyhow::Result<Restored> {
+    quietmeter_ledger::restore(config, file, since, async |_| None).await
 }
 
-async fn refusal(cluster: &Cluster, file: &Path, since: SinceBackup) -> String {
+pub async fn refusal(cluster: &Cluster, file: &Path, since: SinceBackup) -> String {
     format!("{:#}", restore(&cluster.config(1), file, &since).await.unwrap_err())
 }
 
@@ -46,17 +43,17 @@ async fn a_restore_keeps_every_head_and_reuses_no_view() {
     let (mut windows, mut maps) =
         (gateway.watch_heads(&cluster.deployment).await, gateway.watch_map().await);
     let seen = windows.borrow().clone();
-    let heads: Vec<u8> = seen.heads().iter().flat_map(SignedHead::to_bytes).collect();
-    let since = |deposits| SinceBackup { heads: heads.clone(), deposits };
+    let since = |deposits| SinceBackup { heads: signed(&seen), deposits, stores: None };
 
     // Twice from one backup, which must not give the same views twice.
     for _ in 0..2 {
         cluster.stop_all().await;
-        assert!(refusal(&cluster, &file, since(None)).await.contains("exists"));
+        assert!(refusal(&cluster, &file, since(vec![])).await.contains("exists"));
         (0..3).for_each(|node| cluster.wipe(node));
-        assert!(refusal(&cluster, &file, since(None)).await.contains("from index 400 on"));
+        let short = refusal(&cluster, &file, since(vec![])).await;
+        assert!(short.contains("10 deposits are missing, the first at index 400"), "{short}");
         let reversed = since(list(&cluster, (400..410).rev()));
-        assert!(refusal(&cluster, &file, reversed).await.contains("check their order"));
+        assert!(refusal(&cluster, &file, reversed).await.contains("is out of order"));
 
         restore(&cluster.config(1), &file, &since(list(&cluster, 390..410))).await.unwrap();
         cluster.start_all();
@@ -107,7 +104,7 @@ async fn nodes_left_over_from_before_a_restore_cannot_overwrite_it() {
     cluster.peers.extend(old);
     // Long enough for the old leader to reach its former follower.
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-    cluster.check(0, 0).await;
+    assert_eq!(cluster.operator_at(0).totals().await.unwrap().deposits, 0);
     cluster.check(1, 5).await;
 }
 

@@ -6,4 +6,5 @@ mod deposits;
 mod harness;
 mod map;
 mod rejoin;
+mod restore;
 mod upgrade;

@@ -14,7 +14,11 @@ use crate::harness::{Cluster, DAY_MS};
 pub async fn start_store(client: &LedgerClient, node: NodeId) -> Member {
     let mut maps = client.watch_map().await;
     let (nonce, after) = (rand::random(), maps.borrow().node(node).unwrap().incarnation);
-    let version = client.change_map(Command::Start { node, nonce, after }).await.unwrap();
+    let start = match maps.borrow().is_restoring() {
+        true => Command::Show { node, nonce, after, showing: Default::default() },
+        false => Command::Start { node, nonce, after },
+    };
+    let version = client.change_map(start).await.unwrap();
     maps.wait_for(|map| map.version() >= version).await.unwrap().started(node, nonce).unwrap()
 }
 

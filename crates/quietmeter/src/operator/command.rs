@@ -83,6 +83,8 @@ pub enum NodeCommand {
     Drain(NamedNode),
     /// Declare that a waiting node's disk is current. If it is not, a promise can break
     Vouch(NamedNode),
+    /// Tell a restored ledger not to wait for a store node. Its disk then counts as lost
+    WriteOff(NamedNode),
 }
 
 impl Command {
@@ -136,7 +138,8 @@ impl Command {
 
 impl NodeCommand {
     async fn run(self) -> Result<()> {
-        let (Self::Add(named) | Self::Drain(named) | Self::Vouch(named)) = &self;
+        let (Self::Add(named) | Self::Drain(named) | Self::Vouch(named) | Self::WriteOff(named)) =
+            &self;
         let Operator { cluster, ledger, .. } = named.at.operator()?;
         let node = cluster.topology.node(&named.name)?;
         let member = async || -> Result<Member> {
@@ -151,6 +154,10 @@ impl NodeCommand {
                 change(Change::Drain(member().await?.node)).await?
             }
             (NodeRole::Store, Self::Vouch(_)) => change(Change::Vouch(member().await?)).await?,
+            (NodeRole::Store, Self::WriteOff(_)) => {
+                change(Change::WriteOff(member().await?.node)).await?
+            }
+            (NodeRole::Ledger, Self::WriteOff(_)) => bail!("drain a ledger node that is gone"),
             (NodeRole::Ledger, Self::Add(_)) => ledger.add_member(node.peer()).await?,
             (NodeRole::Ledger, Self::Drain(_)) => ledger.remove_member(&node.name).await?,
             (NodeRole::Ledger, Self::Vouch(_)) => ledger.vouch_for_member(&node.name).await?,

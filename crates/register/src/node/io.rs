@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use quietmeter_shardmap::NodeId;
+use quietmeter_shardmap::{NodeId, Roster};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -21,11 +21,15 @@ pub(super) struct Io<S> {
     pub me: NodeId,
     /// For reading. Writes go through [`write`](Self::write), so that replies know to wait for them.
     pub storage: S,
+    /// The nodes by whose names views are written down (S15).
+    pub roster: Roster,
     pub outputs: Vec<Output>,
     /// What the node's replicas and its own coordinator send to each other.
     pub loopback: VecDeque<PeerMessage>,
     held: VecDeque<(Barrier, Output)>,
     written: Barrier,
+    /// Writes up to here are to be synced, though no reply may wait for them.
+    urged: Barrier,
     requested: Barrier,
     synced: Barrier,
     random: ChaCha12Rng,
@@ -37,11 +41,13 @@ impl<S: Storage> Io<S> {
             now,
             me,
             storage,
+            roster: Roster::default(),
             outputs: Vec::new(),
             loopback: VecDeque::new(),
             held: VecDeque::new(),
             // What was loaded may be only in the page cache, if the last process was killed.
             written: Barrier(1),
+            urged: Barrier(0),
             requested: Barrier(0),
             synced: Barrier(0),
             random: ChaCha12Rng::from_seed(seed),
@@ -79,12 +85,20 @@ impl<S: Storage> Io<S> {
         }
     }
 
+    /// Has everything written so far synced, even on an idle node.
+    pub fn sync_soon(&mut self) {
+        self.urged = self.written;
+    }
+
     pub fn held(&self) -> usize {
         self.held.len()
     }
 
     pub fn wants_sync(&mut self) -> Option<Barrier> {
-        self.held.back().filter(|(barrier, _)| *barrier > self.requested)?;
+        let awaited = self.held.back().map_or(self.urged, |(barrier, _)| self.urged.max(*barrier));
+        if awaited <= self.requested {
+            return None;
+        }
         self.requested = self.written;
         Some(self.requested)
     }

@@ -1,4 +1,6 @@
-//! What a node asks of the ledger, and what it takes from the map (S7, S9).
+//! What a node asks of the ledger, and what it takes from the map (S7, S9, S15).
+
+mod notes;
 
 use std::sync::Arc;
 
@@ -25,6 +27,11 @@ impl<S: Storage> Node<S> {
     pub fn on_map(&mut self, now: Tick, map: Arc<ShardMap>) {
         if map.version() > self.map.version() {
             self.io.now = now;
+            // A restored ledger may lack this node, or give its number to another.
+            let name = |map: &ShardMap| map.node(self.io.me).map(|node| node.spec.name.clone());
+            if name(&map) != name(&self.map) {
+                self.end();
+            }
             self.coordinator.on_map(map.clone());
             self.map = map;
             self.follow_map();
@@ -40,13 +47,13 @@ impl<S: Storage> Node<S> {
                 self.identity =
                     self.map.started(id, nonce).map_or(self.identity, Identity::Started);
             }
-            Identity::Started(member) if newest != Some(member.incarnation) => {
-                self.identity = Identity::Superseded;
-                self.io.send(Output::Superseded);
-            }
+            Identity::Started(member) if newest != Some(member.incarnation) => self.end(),
             _ => {}
         }
         let me = self.member();
+        if me.is_some() {
+            self.note_roster();
+        }
         for (shard, view) in self.map.shards_of(id) {
             let blank = || Replica::new(now, shard, view.clone(), Saved::default());
             self.replicas.entry(shard).or_insert_with(blank);
@@ -64,11 +71,16 @@ impl<S: Storage> Node<S> {
             let moved_away = me.is_some() && replica.view.seat_of(id).is_none();
             let gone = moved_away && view.seat_of(id).is_none() && view.is_caught_up();
             if gone {
-                self.io.write().drop_shard(shard);
+                self.io.drop_shard(shard);
             }
             !gone
         });
         self.due = now;
+    }
+
+    fn end(&mut self) {
+        self.identity = Identity::Superseded;
+        self.io.send(Output::Superseded);
     }
 
     /// For damage that scrubbing finds.
@@ -123,7 +135,10 @@ impl<S: Storage> Node<S> {
             Identity::Superseded => return Vec::new(),
             Identity::Starting(nonce) => {
                 let after = self.map.node(node).map_or(0, |entry| entry.incarnation);
-                return vec![Command::Start { node, nonce, after }];
+                return vec![match self.map.is_restoring() {
+                    true => Command::Show { node, nonce, after, showing: self.showing().into() },
+                    false => Command::Start { node, nonce, after },
+                }];
             }
         };
         let (mut caught_up, mut closed) = (Vec::new(), Vec::new());

@@ -95,17 +95,18 @@ impl Replica {
         }
     }
 
-    /// S7: takes in a view from the ledger or a peer. Views only rise, and need not be stored,
-    /// because the next process will be given a higher one than any before it.
+    /// S7: takes in a view from the ledger or a peer. Views only rise. The next process will be given
+    /// a higher one than any before it, so one is written down only for a restored ledger (S15).
     pub fn adopt<S: Storage>(&mut self, io: &mut Io<S>, me: Option<Member>, view: &Shard) {
         let (horizon, open) = (self.view.horizon.max(view.horizon), self.view.open || view.open);
-        let changed = view.view_number > self.view.view_number;
+        let changed = view.view_number > self.view.view_number && io.can_note(me, view);
         if changed {
             self.view = view.clone();
         }
         (self.view.horizon, self.view.open) = (horizon, open);
 
         let seat = self.view.seats.iter().find(|seat| Some(seat.member) == me).copied();
+        let seat = seat.filter(|_| io.can_note(me, &self.view));
         let reseated = seat.map(|seat| seat.joined) != self.seat.map(|seat| seat.joined);
         self.seat = seat;
         if reseated {
@@ -117,6 +118,9 @@ impl Replica {
         if changed || reseated {
             self.closing = None;
             self.follow_members(io);
+            if seat.is_some() {
+                io.note_view(self.id, &self.view);
+            }
         }
         match self.role {
             Role::Rejoining if !open => self.finish(io, Role::Founded),

@@ -28,8 +28,9 @@ impl World {
             | Fault::Zombie
             | Fault::FlippedBitInTable
             | Fault::FlippedBitInLog => self.may_damage(node) && self.damage(fault, node, outage),
-            Fault::MoveShard => self.move_shard(node),
-            Fault::Vouch => self.vouch(node),
+            Fault::MoveShard => self.move_shard(node).is_some(),
+            Fault::Vouch => self.vouch(node).is_some(),
+            Fault::LedgerRestore => self.restore_ledger(),
             _ => {
                 self.disturb(fault, node, outage);
                 true
@@ -136,33 +137,33 @@ impl World {
         true
     }
 
-    fn move_shard(&mut self, to: NodeId) -> bool {
+    fn move_shard(&mut self, to: NodeId) -> Option<()> {
         let shard = ShardId(self.dice.below(self.profile.shards as usize) as u32);
         let seat = self.dice.below(self.profile.replicas);
         let from = self.map.shard(shard).expect("it exists").seats[seat].member.node;
         // Damage that has yet to take effect would hit the new seat after it had been counted as sound.
-        let incarnation = self.map.node(to).expect("it exists").incarnation;
+        let incarnation = self.map.node(to)?.incarnation;
         let ailing = self.disk(to).has_rot() || incarnation <= self.machine(to).damaged_at;
         if ailing || self.damaged_beside(shard, from) >= self.profile.budget() {
-            return false;
+            return None;
         }
         let before = self.map.version();
         self.apply(&Command::Replace { shard, from, to });
-        self.map.version() > before
+        (self.map.version() > before).then_some(())
     }
 
-    fn vouch(&mut self, node: NodeId) -> bool {
-        let shards: Vec<ShardId> = self.map.shards_of(node).map(|(shard, _)| shard).collect();
-        let incarnation = self.map.node(node).expect("it exists").incarnation;
+    fn vouch(&mut self, node: NodeId) -> Option<()> {
+        let shards = self.restores.shards_of(node);
+        let incarnation = self.map.node(node)?.incarnation;
         let before = self.map.version();
         if shards.into_iter().all(|shard| !self.is_damaged(shard, node)) {
             self.apply(&Command::Vouch(Member { node, incarnation }));
         }
-        self.map.version() > before
+        (self.map.version() > before).then_some(())
     }
 
     pub(super) fn mark_damaged(&mut self, node: NodeId) {
-        self.machine(node).damaged = self.map.shards_of(node).map(|(shard, _)| shard).collect();
+        self.machine(node).damaged = self.restores.shards_of(node).into_iter().collect();
         self.machine(node).damaged_at = self.map.version();
     }
 
@@ -170,7 +171,7 @@ impl World {
     pub(super) fn note_repairs(&mut self) {
         for (node, machine) in self.nodes().zip(&mut self.machines) {
             machine.damaged.retain(|shard| {
-                let seat = self.map.shard(*shard).and_then(|shard| shard.seat_of(node));
+                let seat = self.restores.seating(*shard).seat_of(node);
                 seat.is_some_and(|s| {
                     s.standing != Standing::CaughtUp || s.member.incarnation <= machine.damaged_at
                 })
@@ -179,26 +180,29 @@ impl World {
     }
 
     fn is_damaged(&mut self, shard: ShardId, node: NodeId) -> bool {
-        let seat = self.map.shard(shard).and_then(|shard| shard.seat_of(node));
+        let seat = self.restores.seating(shard).seat_of(node);
         seat.is_some_and(|seat| seat.standing == Standing::Copying)
             || self.machine(node).damaged.contains(&shard)
             || self.disk(node).has_rot()
     }
 
     fn damaged_beside(&mut self, shard: ShardId, node: NodeId) -> usize {
-        let seats = self.map.shard(shard).expect("it exists").seats.clone();
+        let seats = self.restores.seating(shard).seats.clone();
         let others = seats.iter().map(|seat| seat.member.node).filter(|other| *other != node);
         others.filter(|other| self.is_damaged(shard, *other)).count()
     }
 
-    fn may_damage(&mut self, node: NodeId) -> bool {
-        let shards: Vec<ShardId> = self.map.shards_of(node).map(|(shard, _)| shard).collect();
+    pub(super) fn may_damage(&mut self, node: NodeId) -> bool {
+        let shards = self.restores.shards_of(node);
         shards.into_iter().all(|shard| self.damaged_beside(shard, node) < self.profile.budget())
     }
 
     /// What goes on in the background of a real cluster.
     pub(super) fn chores(&mut self) -> Verdict {
         self.publish_map();
+        if self.profile.faults.contains(&Fault::LedgerRestore) {
+            self.operate();
+        }
         let pid = self.dice.pick(&self.pids());
         self.report_links(pid);
         let node = NodeId(self.dice.below(self.profile.nodes) as u32);

@@ -65,9 +65,14 @@ impl World {
     }
 
     pub(super) fn is_healthy(&mut self) -> bool {
-        let version = self.map.version();
+        self.map.nodes().count() == self.profile.nodes && !self.map.is_restoring() && self.serves()
+    }
+
+    /// Whether the nodes that have been added so far are healthy.
+    pub(super) fn serves(&mut self) -> bool {
+        let (version, listed) = (self.map.version(), self.map.nodes().count());
         self.pids().into_iter().all(|pid| self.process(pid).map_version == version)
-            && self.nodes().all(|node| {
+            && self.nodes().take(listed).all(|node| {
                 self.store(node).is_some_and(|store| store.is_ready() && !store.storage().has_rot())
             })
     }

@@ -4,6 +4,7 @@ mod faults;
 mod healing;
 mod network;
 mod process;
+mod restores;
 mod wallets;
 
 use std::cmp::Reverse;
@@ -13,16 +14,17 @@ use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_register::{Job, Tick};
-use quietmeter_shardmap::{Command, NodeId, NodeSpec, ShardId, ShardMap, Topology, Version};
+use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap, Topology, Version};
 use rustc_hash::FxHasher;
 
 use self::network::Network;
 use self::process::{Input, Pid, Process};
+use self::restores::Restores;
 use self::wallets::{Call, Errand};
 use crate::checker::{Checker, Verdict};
 use crate::dice::Dice;
 use crate::disk::SimDisk;
-use crate::profile::Profile;
+use crate::profile::{Fault, Profile};
 use crate::report::Counts;
 
 #[derive(Debug)]
@@ -30,6 +32,8 @@ enum Event {
     Input(Pid, Input),
     Ledger(Command),
     StartStore(NodeId),
+    /// The process has heard of a restored ledger.
+    Exit(Pid, NodeId),
     EndCall(Box<Call>),
     /// One more fault, at a moment chosen to hurt.
     Ambush,
@@ -62,6 +66,7 @@ pub struct World {
     events: Vec<Option<Event>>,
     network: Network,
     map: Arc<ShardMap>,
+    restores: Restores,
     epoch: Epoch,
     processes: Vec<Option<Process>>,
     machines: Vec<Machine>,
@@ -78,13 +83,11 @@ pub struct World {
 
 impl World {
     pub fn new(profile: Profile, mut dice: Dice, trace: bool) -> Self {
-        let spec = |n: usize| NodeSpec {
-            name: format!("store-{n}"),
-            region: format!("r{}", n % profile.replicas),
-            address: "simulated".into(),
-        };
+        // Where there are restores, the spare nodes join later, and so are missing from some backups.
+        let has_restores = profile.faults.contains(&Fault::LedgerRestore);
+        let founders = if has_restores { profile.replicas } else { profile.nodes };
         let topology = Topology {
-            nodes: (0..profile.nodes).map(spec).collect(),
+            nodes: (0..founders).map(|number| restores::spec(&profile, number)).collect(),
             replicas: profile.replicas as u8,
             shards: Some(profile.shards),
             round_trips: Vec::new(),
@@ -96,9 +99,11 @@ impl World {
             damaged: BTreeSet::new(),
             damaged_at: 0,
         };
+        let map = Arc::new(ShardMap::found(&topology).expect("profiles are valid topologies"));
         Self {
             machines: (0..profile.nodes).map(machine).collect(),
-            map: Arc::new(ShardMap::found(&topology).expect("profiles are valid topologies")),
+            restores: Restores::new(&map),
+            map,
             profile,
             dice,
             now: 0,
@@ -128,7 +133,7 @@ impl World {
         self.schedule(0, Event::Chores);
         // In other runs, founding gets its share of the faults.
         if self.profile.is_mild() || self.dice.percent(80) {
-            self.wait_for("the shards to open", Self::is_healthy)?;
+            self.wait_for("the shards to open", Self::serves)?;
         }
         for event in [Event::Work, Event::Fault, Event::NextEpoch] {
             self.schedule(0, event);
@@ -185,6 +190,12 @@ impl World {
             Event::Input(pid, input) => self.deliver(pid, input)?,
             Event::Ledger(command) => self.apply(&command),
             Event::StartStore(node) => self.start_store(node)?,
+            Event::Exit(pid, node) => {
+                if self.machine(node).running.as_ref().is_ok_and(|running| *running == pid) {
+                    let outage = self.dice.between(0..=self.profile.outage);
+                    self.kill_store(node, outage);
+                }
+            }
             Event::EndCall(call) => self.end_call(*call)?,
             Event::Chores => {
                 self.chores()?;
@@ -218,12 +229,17 @@ impl World {
         {
             return;
         }
+        self.install(map);
+    }
+
+    fn install(&mut self, map: ShardMap) {
         self.counts.horizons += map
             .shards()
             .zip(self.map.shards())
             .filter(|((_, new), (_, old))| new.horizon > old.horizon)
             .count() as u64;
         self.map = Arc::new(map);
+        self.note_seatings();
         self.note_repairs();
         self.publish_map();
     }

@@ -63,7 +63,8 @@ impl World {
 
     pub(super) fn send_to_ledger(&mut self, from: Pid, command: &Command) {
         // A zombie that started again would be a second clone, outside the budget's control.
-        let revives = self.zombies.contains(&from) && matches!(command, Command::Start { .. });
+        let starts = matches!(command, Command::Start { .. } | Command::Show { .. });
+        let revives = starts && self.zombies.contains(&from);
         if self.hears_ledger(from) && !revives {
             for delay in self.fates() {
                 self.schedule(delay, Event::Ledger(command.clone()));

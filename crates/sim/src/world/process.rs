@@ -119,6 +119,10 @@ impl World {
         if self.machine(node).running.is_ok() {
             return Ok(());
         }
+        if self.map.node(node).is_none() {
+            self.schedule(300, Event::StartStore(node));
+            return Ok(());
+        }
         let pid = self.processes.len();
         let disk = std::mem::replace(&mut self.machine(node).running, Ok(pid));
         let disk = disk.expect_err("it did not run");
@@ -246,7 +250,7 @@ impl World {
             Output::Reply(to, reply) => self.send(pid, to as Pid, Input::Reply(node, reply)),
             Output::Peer(to, message) => self.send_to_node(pid, to, Input::Peer(node, message)),
             Output::Ledger(command) => {
-                if let (Command::Start { nonce, .. }, Some(process)) =
+                if let (Command::Start { nonce, .. } | Command::Show { nonce, .. }, Some(process)) =
                     (&command, &mut self.processes[pid])
                 {
                     process.nonce = Some(*nonce);
@@ -259,8 +263,10 @@ impl World {
                 self.mark_damaged(node);
             }
             // A zombie that ignores this must do no harm either.
+            Output::Superseded if self.zombies.contains(&pid) => {}
             Output::Superseded => {
-                assert!(self.zombies.contains(&pid), "a lone process was superseded")
+                assert!(self.restores.outlived_its_ledger(pid), "a lone process was superseded");
+                self.repeat(self.profile.outage.max(1), Event::Exit(pid, node));
             }
         }
     }

@@ -228,7 +228,7 @@ impl World {
 
     pub(super) fn is_expired(&self, number: usize) -> bool {
         let ticket = &self.checker.tickets[number];
-        ticket.is_expired(self.map.shard(ticket.slot.shard).expect("it exists").horizon)
+        ticket.is_expired(self.restores.seating(ticket.slot.shard).horizon)
     }
 
     /// The moment after a promise is made is the best one to try to break it.

@@ -1,0 +1,242 @@
+//! A lost ledger, restored as the manual says, after each thing that can happen since a backup.
+
+mod common;
+
+use std::ffi::OsStr;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use quietmeter::fetch;
+use quietmeter::local::{Program, Shape};
+use quietmeter_deploy::{Cluster, Credit, NodeRole, Store};
+use quietmeter_lab::{CHAT, Testbed, chat, eventually};
+use quietmeter_ledger_client::{CodeState, Deposit};
+use quietmeter_protocol::api::HEADS_PATH;
+use quietmeter_protocol::{Commitment, DepositCode, Element, RefundTicket, SignedHead, Spend};
+use quietmeter_wallet::Request;
+
+const LEDGERS: [&str; 3] = ["ledger-0", "ledger-1", "ledger-2"];
+
+fn quick() -> Shape {
+    let credit = Credit { root_interval: Duration::from_millis(100), ..Credit::default() };
+    Shape { credit, ..Shape::default() }
+}
+
+/// Returns what the command printed, on either stream.
+fn quietmeter(arguments: &[&dyn AsRef<OsStr>]) -> Result<String> {
+    let mut command = Program::at(env!("CARGO_BIN_EXE_quietmeter")).command();
+    let output = command.args(arguments).output()?;
+    let text = String::from_utf8([output.stdout, output.stderr].concat())?;
+    ensure!(output.status.success(), "{text}");
+    Ok(text)
+}
+
+fn node(testbed: &Testbed, verb: &str, name: &str) -> Result<String> {
+    quietmeter(&[&"node", &verb, &"--cluster", &testbed.directory(), &name])
+}
+
+fn back_up(testbed: &Testbed) -> Result<PathBuf> {
+    let file = testbed.scratch("backup");
+    quietmeter(&[&"backup", &"--cluster", &testbed.directory(), &file])?;
+    Ok(file)
+}
+
+fn lose_ledger(testbed: &mut Testbed) -> Result<()> {
+    LEDGERS.iter().for_each(|name| testbed.process(name).kill());
+    Ok(LEDGERS.iter().try_for_each(|name| fs::remove_dir_all(&testbed.process(name).data_dir))?)
+}
+
+/// Restores `ledger-1`, starts the ledger, and starts every store node again but those that are `gone`.
+fn restore(
+    testbed: &mut Testbed,
+    file: &Path,
+    flags: &[&dyn AsRef<OsStr>],
+    gone: &[&str],
+) -> Result<String> {
+    let bundle = testbed.operator.cluster.bundle_path("ledger-1");
+    let data = testbed.process("ledger-1").data_dir.clone();
+    let common: [&dyn AsRef<OsStr>; 6] =
+        [&"restore", &"--bundle", &bundle, &"--data", &data, &file];
+    let said = quietmeter(&[&common[..], flags].concat())?;
+    for process in &mut testbed.processes {
+        if matches!(process.node.role, NodeRole::Store | NodeRole::Ledger) {
+            process.kill();
+            if !gone.contains(&&*process.node.name) {
+                process.start()?;
+            }
+        }
+    }
+    Ok(said)
+}
+
+/// Waits until a gateway shows a root with every deposit so far, and saves its heads.
+async fn save_heads(testbed: &Testbed) -> Result<PathBuf> {
+    let (size, file) = (testbed.operator.ledger.totals().await?.deposits, testbed.scratch("heads"));
+    let deployment = &testbed.operator.cluster.deployment;
+    let has_all = async || {
+        let heads =
+            fetch::get(&format!("{}{HEADS_PATH}", testbed.gateways()[0])).await?.into_body();
+        let newest = heads.rchunks(SignedHead::BYTES).next().unwrap_or_default();
+        let newest = SignedHead::verify(newest, &deployment.id(), &deployment.head_key)?;
+        Ok((newest.head().size == size).then_some(heads))
+    };
+    fs::write(&file, eventually("a gateway has the newest root", has_all).await?)?;
+    Ok(file)
+}
+
+async fn grow(testbed: &mut Testbed) -> Result<()> {
+    let name = testbed.grow(NodeRole::Store)?;
+    node(testbed, "add", &name).map(drop)
+}
+
+async fn until_status_says(testbed: &Testbed, problem: &str) -> Result<()> {
+    let says =
+        async || Ok(testbed.operator.status().await.to_string().contains(problem).then_some(()));
+    eventually(problem, says).await
+}
+
+/// Calls that have run, enough of them for every shard to have some.
+struct Paid(Vec<(Spend, RefundTicket)>);
+
+impl Paid {
+    async fn make(
+        testbed: &Testbed,
+        lanes: &mut [quietmeter_lab::Lane],
+        mark: &str,
+    ) -> Result<Self> {
+        let (body, mut paid) = (chat(&format!("[sim mark={mark}]")), Vec::new());
+        for lane in lanes {
+            let spend = testbed.spend(lane, &body).await?;
+            let ticket = testbed.settle(&testbed.gateways()[0], &spend, &body).await?;
+            lane.redeem(&testbed.mint, &ticket)?;
+            paid.push((spend, ticket));
+        }
+        Ok(Self(paid))
+    }
+
+    async fn check_none_runs_again(&self, testbed: &Testbed, mark: &str) -> Result<()> {
+        let body = chat(&format!("[sim mark={mark}]"));
+        for (spend, ticket) in &self.0 {
+            assert_eq!(testbed.settle(&testbed.gateways()[1], spend, &body).await?, *ticket);
+        }
+        assert_eq!(testbed.runs(mark).await? as usize, self.0.len());
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn old_nodes_that_lost_their_seats_since_the_backup_let_no_spend_run_twice() -> Result<()> {
+    let store = Store { shards: 4.try_into().ok(), ..Store::default() };
+    let mut testbed = common::start(Shape { store, ..quick() }).await;
+    let mut lanes = testbed.lanes(12).await?;
+    let file = back_up(&testbed)?;
+    // Two nodes are replaced while they are down, so their disks keep the shards.
+    for old in ["store-0", "store-1"] {
+        testbed.process(old).kill();
+        grow(&mut testbed).await?;
+        node(&testbed, "drain", old)?;
+        testbed.until_healthy().await?;
+    }
+    let paid = Paid::make(&testbed, &mut lanes, "moved").await?;
+
+    // The second restore is of the same backup, and finds the views that the first one gave.
+    for _ in 0..2 {
+        let heads = save_heads(&testbed).await?;
+        lose_ledger(&mut testbed)?;
+        restore(&mut testbed, &file, &[&"--heads", &heads], &["store-4"])?;
+        until_status_says(&testbed, "until store-4 have shown the restored ledger").await?;
+        testbed.process("store-4").start()?;
+        testbed.until_healthy().await?;
+        paid.check_none_runs_again(&testbed, "moved").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn nodes_added_since_the_backup_keep_their_shards_and_a_lost_one_is_written_off() -> Result<()>
+{
+    let mut testbed = common::start(quick()).await;
+    let mut lanes = testbed.lanes(40).await?;
+    let file = back_up(&testbed)?;
+    for _ in 0..3 {
+        grow(&mut testbed).await?;
+    }
+    let is_even = async || {
+        let status = testbed.operator.status().await;
+        let loads: Vec<_> = status.nodes.iter().filter_map(|node| node.shards).collect();
+        Ok((status.healthy && loads == [6; 6]).then_some(()))
+    };
+    eventually("the new nodes hold half of the seats", is_even).await?;
+    let paid = Paid::make(&testbed, &mut lanes, "grown").await?;
+
+    lose_ledger(&mut testbed)?;
+    let topology = Cluster::topology_path(testbed.directory());
+    restore(&mut testbed, &file, &[&"--topology", &topology], &["store-3"])?;
+    until_status_says(&testbed, "until store-3 have shown the restored ledger").await?;
+    node(&testbed, "write-off", "store-3")?;
+    node(&testbed, "drain", "store-3")?;
+    testbed.until_healthy().await?;
+    paid.check_none_runs_again(&testbed, "grown").await?;
+    Paid::make(&testbed, &mut lanes, "after").await.map(drop)
+}
+
+fn deposit(testbed: &Testbed, number: u64) -> Deposit {
+    let deployment = testbed.operator.cluster.deployment.id();
+    let code = DepositCode::new(&deployment, Commitment(Element::from(number)), 1);
+    Deposit { code, amount: "1".parse().unwrap() }
+}
+
+#[tokio::test]
+async fn a_killed_nodes_file_holds_every_deposit_that_it_confirmed() -> Result<()> {
+    // The second deposit comes just after a root, so no later entry syncs what the node has applied.
+    let credit = Credit { root_interval: Duration::from_secs(5), ..Credit::default() };
+    let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let deposits = [0, 1].map(|number| deposit(&testbed, number));
+    let phases = testbed.operator.ledger.phases().await;
+    let leads =
+        |phase: &Result<_, _>| matches!(phase, Ok(quietmeter_ledger_client::Phase::Leading));
+    let (leader, _) = phases.into_iter().find(|(_, phase)| leads(phase)).expect("one leads");
+    testbed.operator.ledger.deposit(deposits[0]).await?;
+    let last = quietmeter_ledger_client::message::Request::Deposit(vec![deposits[1]]);
+    testbed.operator.ledger.call(&last).await?;
+
+    LEDGERS.iter().for_each(|name| testbed.process(name).kill());
+    let file = testbed.scratch("survivor.redb");
+    fs::rename(testbed.process(&leader).data_dir.join("ledger.redb"), &file)?;
+    lose_ledger(&mut testbed)?;
+    restore(&mut testbed, &file, &[&"--forget-later-heads"], &[])?;
+    testbed.until_healthy().await?;
+    for (index, Deposit { code, amount }) in (0..).zip(deposits) {
+        let state = testbed.operator.ledger.check_code(code).await?;
+        assert_eq!(state, CodeState::Funded { index, amount });
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn forgetting_later_heads_does_not_set_the_epoch_back() -> Result<()> {
+    let credit = Credit { epoch: Duration::from_secs(2), lifetime: 300, ..quick().credit };
+    let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let wallet = testbed.wallet("wallet", "1").await?;
+    let file = back_up(&testbed)?;
+    let later = testbed.head().await?.epoch + 4;
+    let has_turned = async || Ok((testbed.head().await?.epoch >= later).then_some(()));
+    eventually("some epochs pass", has_turned).await?;
+    let call = async || wallet.call(&Request::post(CHAT, chat("hello"))?).await;
+    assert!(call().await?.status.is_success());
+
+    lose_ledger(&mut testbed)?;
+    restore(&mut testbed, &file, &[&"--forget-later-heads"], &[])?;
+    let first =
+        testbed.operator.ledger.clone().with_patience(Duration::from_secs(120)).head().await?;
+    assert!(first.epoch >= later, "{first:?} came after epoch {later}");
+    for name in ["gateway-0", "gateway-1"] {
+        testbed.process(name).kill();
+        testbed.process(name).start()?;
+    }
+    testbed.until_healthy().await?;
+    assert!(call().await?.status.is_success());
+    Ok(())
+}

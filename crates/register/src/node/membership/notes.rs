@@ -1,0 +1,96 @@
+//! S15: what a node writes down so that a restored ledger can learn it again.
+//!
+//! A view is written as it is adopted. Votes, reports and summaries all wait for every earlier write
+//! to be synced, so none of them can leave in a view that a power cut would make the disk forget.
+
+use quietmeter_protocol::Epoch;
+use quietmeter_shardmap::{Holding, Member, NamedView, Roster, Shard, ShardId, Showing};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+use crate::node::io::Io;
+use crate::{Storage, Topic};
+
+/// A note's format. Variants are only ever added, at the end.
+#[derive(Serialize, Deserialize)]
+enum Note<T> {
+    First(T),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Cluster {
+    epoch: Epoch,
+    roster: Roster,
+}
+
+impl<S: Storage> Io<S> {
+    /// A note that a later release wrote counts as none, like an empty disk's.
+    fn note<T: DeserializeOwned>(&self, topic: Topic) -> Option<T> {
+        let Note::First(note) = postcard::from_bytes(self.storage.notes().get(&topic)?).ok()?;
+        Some(note)
+    }
+
+    fn put_note(&mut self, topic: Topic, note: impl Serialize) {
+        let note = postcard::to_stdvec(&Note::First(note)).expect("every field has a known length");
+        self.write().put_note(topic, Some(note));
+    }
+
+    /// Whether `me` could write `view` down. A peer may pass on one with a node that is still unknown
+    /// here, and the ledger will bring both.
+    pub fn can_note(&self, me: Option<Member>, view: &Shard) -> bool {
+        let is_named = view.seats.iter().any(|seat| Some(seat.member) == me);
+        !is_named || view.nodes().all(|node| self.roster.has(node))
+    }
+
+    /// For a view that names this process.
+    pub fn note_view(&mut self, shard: ShardId, view: &Shard) {
+        let view = self.roster.name(view).expect("only a view that can be noted is adopted");
+        self.put_note(Topic::View(shard), view);
+    }
+
+    /// A disk that no longer holds a shard is no witness of it.
+    pub fn drop_shard(&mut self, shard: ShardId) {
+        self.write().put_note(Topic::View(shard), None);
+        self.write().drop_shard(shard);
+    }
+}
+
+impl<S: Storage> Node<S> {
+    /// The ledger's epoch. It is kept so that no restore sets it back.
+    pub fn on_epoch(&mut self, epoch: Epoch) {
+        let noted: Cluster = self.io.note(Topic::Cluster).unwrap_or_default();
+        if epoch > noted.epoch {
+            self.io.put_note(Topic::Cluster, Cluster { epoch, ..noted });
+            self.io.sync_soon();
+        }
+    }
+
+    /// Only for a process that the ledger has started. Before that, a restored ledger's map may lack
+    /// nodes of which this disk has yet to tell it.
+    pub(super) fn note_roster(&mut self) {
+        if !self.io.roster.lists(&self.map) {
+            self.io.roster = self.map.roster();
+            let noted: Cluster = self.io.note(Topic::Cluster).unwrap_or_default();
+            self.io.put_note(Topic::Cluster, Cluster { roster: self.map.roster(), ..noted });
+            self.io.sync_soon();
+        }
+    }
+
+    pub(super) fn showing(&self) -> Showing {
+        let Cluster { epoch, roster } = self.io.note(Topic::Cluster).unwrap_or_default();
+        let viewless = self.map.shards().filter(|(_, shard)| !shard.has_view());
+        let holdings = viewless.filter_map(|(shard, _)| {
+            let view: Option<NamedView> = self.io.note(Topic::View(shard));
+            let replica = self.replicas.get(&shard);
+            let whole_since = replica.and_then(|replica| replica.progress.whole_since);
+            let horizon = replica.map_or(0, |replica| replica.horizon());
+            let holds = view.is_some() || whole_since.is_some();
+            holds.then_some(Holding { shard, view, whole_since, horizon })
+        });
+        // A disk of version 0.2.0 has no note of the epoch, but has spends that were filed under it.
+        let filed = self.replicas.keys().filter_map(|shard| self.io.storage.filed(*shard).pop());
+        let epoch = filed.map(|(epoch, _)| epoch).fold(epoch, Epoch::max);
+        Showing { epoch, roster, holdings: holdings.collect() }
+    }
+}

@@ -1,0 +1,130 @@
+//! Loses the ledger and restores it from an old backup, and plays the operator meanwhile (S15).
+
+use std::sync::Arc;
+
+use quietmeter_shardmap::{Command, NodeId, NodeSpec, Restoration, Shard, ShardId, ShardMap};
+
+use super::World;
+use super::process::Pid;
+use crate::profile::{Profile, Weather};
+
+const MAX_BACKUPS: usize = 3;
+/// More versions than a run uses.
+const LEAP: u64 = 1 << 20;
+
+pub(super) struct Restores {
+    /// The first is from the founding, and stays.
+    backups: Vec<Arc<ShardMap>>,
+    /// Each shard's last view, which is where its records are whatever a restored ledger believes.
+    seatings: Vec<Shard>,
+    /// Processes before this one began under a ledger that has been lost.
+    first_since: Pid,
+    /// Whether the disks have ever been made to look as if version 0.2.0 had written them.
+    had_no_views: bool,
+}
+
+impl Restores {
+    pub fn new(map: &Arc<ShardMap>) -> Self {
+        let seatings = map.shards().map(|(_, shard)| shard.clone()).collect();
+        Self { backups: vec![map.clone()], seatings, first_since: 0, had_no_views: false }
+    }
+
+    pub fn seating(&self, shard: ShardId) -> &Shard {
+        &self.seatings[shard.0 as usize]
+    }
+
+    pub fn shards_of(&self, node: NodeId) -> Vec<ShardId> {
+        let shards = (0..).map(ShardId).zip(&self.seatings);
+        shards.filter(|(_, shard)| shard.seat_of(node).is_some()).map(|(id, _)| id).collect()
+    }
+
+    pub fn outlived_its_ledger(&self, pid: Pid) -> bool {
+        pid < self.first_since
+    }
+}
+
+pub(super) fn spec(profile: &Profile, number: usize) -> NodeSpec {
+    NodeSpec {
+        name: format!("store-{number}"),
+        region: format!("r{}", number % profile.replicas),
+        address: "simulated".into(),
+    }
+}
+
+impl World {
+    pub(super) fn restore_ledger(&mut self) -> bool {
+        // A cluster that has never served is simply founded again. Seats need time to move in between.
+        let is_due = self.dice.percent(if self.map.is_restoring() { 10 } else { 30 });
+        if !is_due || !self.restores.seatings.iter().all(|shard| shard.open) {
+            return false;
+        }
+        // With several shards, a write-off that one needs could be a second fault in another.
+        let may_lack_views = self.profile.shards == 1 && self.profile.weather == Weather::Storm;
+        if may_lack_views && self.dice.percent(15) {
+            self.restores.had_no_views = true;
+            for node in self.nodes() {
+                let outage = self.dice.between(0..=self.profile.outage);
+                self.kill_store(node, outage);
+                self.disk(node).forget_notes();
+            }
+        }
+        let knows_topology = self.restores.had_no_views || self.dice.percent(40);
+        let topology = (0..self.profile.nodes).map(|number| spec(&self.profile, number));
+        let restoration = Restoration {
+            version: self.map.version() + LEAP,
+            topology: knows_topology.then(|| topology.collect()),
+            knows_epoch: true,
+        };
+        let backup = self.restores.backups[self.dice.below(self.restores.backups.len())].clone();
+        self.restores.first_since = self.processes.len();
+        let restored = Arc::unwrap_or_clone(backup).restored(&restoration);
+        self.install(restored.expect("the topology is valid"));
+        true
+    }
+
+    /// Follows the map's views, so that faults are counted against the seats that hold the records.
+    pub(super) fn note_seatings(&mut self) {
+        for (id, shard) in self.map.shards().filter(|(_, shard)| shard.has_view()) {
+            let before = &mut self.restores.seatings[id.0 as usize];
+            for seat in &shard.seats {
+                // A restored ledger may never hear of a move that had hardly begun, and undo it.
+                if before.seat_of(seat.member.node).is_none_or(|old| old.seated != seat.seated) {
+                    self.machines[seat.member.node.0 as usize].damaged.insert(id);
+                }
+            }
+            let horizon = before.horizon.max(shard.horizon);
+            *before = shard.clone();
+            before.horizon = horizon;
+        }
+    }
+
+    /// Nodes join in the order of their numbers, and keep them through a restore.
+    pub(super) fn add_node(&mut self) {
+        let listed = self.map.nodes().count();
+        if listed < self.profile.nodes {
+            self.apply(&Command::Add(spec(&self.profile, listed)));
+        }
+    }
+
+    pub(super) fn operate(&mut self) {
+        if self.dice.percent(20) {
+            let at = 1 + self.dice.below(MAX_BACKUPS);
+            self.restores.backups.truncate(at);
+            self.restores.backups.push(self.map.clone());
+        }
+        if self.healing || self.dice.percent(30) {
+            self.add_node();
+        }
+        if !self.map.is_restoring() {
+            return;
+        }
+        let node = NodeId(self.dice.below(self.profile.nodes) as u32);
+        if self.restores.had_no_views && self.restores.shards_of(node).is_empty() {
+            self.apply(&Command::WriteOff(node));
+        } else if !self.healing && self.dice.percent(30) && self.may_damage(node) {
+            self.note(format_args!("node {node} is written off"));
+            self.mark_damaged(node);
+            self.apply(&Command::WriteOff(node));
+        }
+    }
+}
