@@ -70,6 +70,8 @@ groups:
       - alert: DiskDamaged
         expr: >-
           increase(quietmeter_store_damage_total[1h]) + increase(quietmeter_store_disk_failures_total[1h]) > 0
+          or increase(quietmeter_ledger_damage_total[1h]) > 0
+          or quietmeter_ledger_disputed == 1
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} lost data or failed a write"
@@ -80,6 +82,7 @@ groups:
           or predict_linear(quietmeter_store_disk_free_bytes[2d], 14 * 86400) < 0
           and quietmeter_store_disk_free_bytes < 0.5 * quietmeter_store_disk_size_bytes
           or quietmeter_store_disk_shortage == 1
+          or quietmeter_ledger_disk_free_bytes < 0.15 * quietmeter_ledger_disk_size_bytes
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -87,7 +90,7 @@ groups:
           runbook: docs/runbook.md#diskfilling
       - alert: DiskFull
         expr: >-
-          quietmeter_store_disk_shortage >= 2
+          quietmeter_store_disk_shortage >= 2 or quietmeter_ledger_disk_full == 1
         for: 1m
         labels: {severity: critical}
         annotations:

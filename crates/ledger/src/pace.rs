@@ -114,6 +114,11 @@ fn report(node: &Node, replica: &Replica, ready: &watch::Sender<bool>) {
     });
     ready.send_if_modified(|ready| std::mem::replace(ready, serving) != serving);
 
+    if let Ok(disk) = rustix::fs::statvfs(&node.config.data_dir) {
+        gauge!("quietmeter_ledger_disk_free_bytes").set((disk.f_bavail * disk.f_frsize) as f64);
+        gauge!("quietmeter_ledger_disk_size_bytes").set((disk.f_blocks * disk.f_frsize) as f64);
+    }
+    gauge!("quietmeter_ledger_disputed").set(u8::from(disputed));
     let state = &replica.applied().state;
     gauge!("quietmeter_ledger_leader").set(u8::from(serving && leading));
     gauge!("quietmeter_ledger_format").set(state.format);

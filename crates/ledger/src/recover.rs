@@ -17,7 +17,7 @@ use crate::{Config, serve};
 
 /// Returns when the node can start again. The file must have been closed.
 pub async fn recover(config: &Config, trouble: &Trouble) -> anyhow::Result<()> {
-    counter!("quietmeter_ledger_disk_troubles_total", "kind" => trouble.label()).increment(1);
+    count(Some(trouble));
     gauge!("quietmeter_ledger_leader").set(0);
     match trouble {
         Trouble::Full => return wait_for_room(config).await,
@@ -39,6 +39,13 @@ pub async fn recover(config: &Config, trouble: &Trouble) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Shows the trouble that the node is in, or that it has none.
+pub fn count(trouble: Option<&Trouble>) {
+    let is_full = trouble == Some(&Trouble::Full);
+    gauge!("quietmeter_ledger_disk_full").set(u8::from(is_full));
+    counter!("quietmeter_ledger_damage_total").increment((trouble.is_some() && !is_full).into());
 }
 
 async fn wait_for_room(config: &Config) -> anyhow::Result<()> {

@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::disk::{Applied, Disk, Reading, Trouble};
 use crate::node::Node;
-use crate::recover::recover;
+use crate::recover::{self, recover};
 use crate::replica::Replica;
 use crate::{Config, agree, billing, controller, pace, rejoin, scrub, sealing, serve, upgrade};
 
@@ -79,6 +79,7 @@ async fn live(
             };
         }
     };
+    recover::count(None);
     let alarm = disk.alarm.clone();
     let node = Arc::new(Node::new(config, me, disk));
     tokio::select! {

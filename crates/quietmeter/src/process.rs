@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -22,6 +22,8 @@ pub fn stop_signal() -> io::Result<CancellationToken> {
             stop.cancel();
         });
     }
+    // A limit on the size of files must fail a write, as a full disk does, and not end the process.
+    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
     if std::env::var_os(STOP_WITH_STDIN).is_some() {
         std::thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());

@@ -5,9 +5,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use quietmeter::local::NodeProcess;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rustix::io::Errno;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 pub fn files(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut found = Vec::new();
@@ -34,6 +37,26 @@ pub fn replace(directory: &Path, with: &Path) -> Result<()> {
         fs::copy(&file, copy)?;
     }
     Ok(())
+}
+
+/// Makes every write of a running node fail, as on a full disk, or lets them succeed again. It sets
+/// the process's limit on file size, which unlike a small file system needs no privilege.
+pub fn set_full(process: &mut NodeProcess, full: bool) -> Result<()> {
+    let Some(pid) = process.pid().and_then(|pid| Pid::from_raw(pid.try_into().ok()?)) else {
+        return Ok(());
+    };
+    let usual = getrlimit(Resource::Fsize);
+    let limit = Rlimit { current: if full { Some(0) } else { usual.current }, ..usual };
+    match prlimit(Some(pid), Resource::Fsize, limit) {
+        // It has just ended.
+        Ok(_) | Err(Errno::SRCH) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Whether a ledger node has given up its file since the last call.
+pub fn take_ledger_set_aside(directory: &Path) -> bool {
+    fs::remove_file(directory.join("ledger.damaged")).is_ok()
 }
 
 /// Flips bits where there is data: much of a log or a database is zeros that nothing reads.

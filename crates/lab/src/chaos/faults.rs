@@ -45,6 +45,8 @@ pub struct Faults {
     struck: HashSet<String>,
     /// Told to stop. Any that is still draining when the episode ends is killed.
     terminated: Vec<String>,
+    /// The nodes whose disks have been touched since the cluster was last at rest.
+    damaged: HashSet<String>,
     has_grown: bool,
 }
 
@@ -52,8 +54,18 @@ impl Faults {
     pub fn new(cluster: LocalCluster, network: Network, seed: u64) -> Self {
         let (random, free, damaging) =
             (StdRng::seed_from_u64(seed), Deck::free(), Deck::damaging());
-        let (struck, terminated) = Default::default();
-        Self { cluster, network, random, free, damaging, struck, terminated, has_grown: false }
+        let (struck, terminated, damaged) = Default::default();
+        Self {
+            cluster,
+            network,
+            random,
+            free,
+            damaging,
+            struck,
+            terminated,
+            damaged,
+            has_grown: false,
+        }
     }
 
     /// Leaves the cluster at rest. An error is a cluster that did not get there by itself.
@@ -78,7 +90,7 @@ impl Faults {
             for _ in 0..self.random.random_range(1..=2) {
                 self.episode(history, watch).await?;
             }
-            if damage == Some(Kind::FlipBits(Store)) {
+            if matches!(damage, Some(Kind::FlipBits(_))) {
                 // Rot counts as damage, though `status` cannot know of it until a scrub has come by.
                 until_at_rest(&self.cluster.operator).await?;
                 sleep(3 * SCRUB_INTERVAL).await;
@@ -89,6 +101,7 @@ impl Faults {
             }
             let rest = until_at_rest(&self.cluster.operator).await;
             self.note_crashes(history);
+            self.note_needless_mends(history);
             rest?;
         }
         Ok(())
@@ -114,6 +127,7 @@ impl Faults {
             _ => None,
         };
         record(history, kind, &nodes);
+        self.damaged.extend(nodes.iter().cloned());
         for name in &nodes {
             let data = self.cluster.process(name).data_dir.clone();
             match kind {
@@ -125,12 +139,16 @@ impl Faults {
                     self.kill(name);
                     disk::replace(&data, &data.with_extension("old"))?;
                 }
-                Kind::FlipBits(role) => {
+                // It stays up, and must find the damage and mend it by itself.
+                Kind::FlipBits(Ledger) => {
+                    disk::flip_bits(&data, &mut self.random)?;
+                    self.wait(0.0, 4.0 * SCRUB_INTERVAL.as_secs_f64()).await;
+                }
+                Kind::FlipBits(_) => {
                     self.struck.insert(name.clone());
                     disk::flip_bits(&data, &mut self.random)?;
                     self.wait(0.0, 3.0).await;
-                    // A ledger node reads its whole file only when it starts.
-                    if role == Ledger || self.random.random() {
+                    if self.random.random() {
                         self.kill(name);
                     }
                 }
@@ -224,6 +242,8 @@ impl Faults {
         };
         let nodes = match kind {
             Kind::KillAll => everyone.clone(),
+            Kind::FillDisks(role) if self.random.random() => self.names(&[role]),
+            Kind::FillDisks(role) => self.pick(&[role], 1),
             Kind::IsolateGateway => self.pick(&[Gateway], 1),
             Kind::MajorityDown => self.pick(&[Store], self.names(&[Store]).len() - replicas / 2),
             _ => self.pick(&[Gateway, Store, Ledger], count),
@@ -241,6 +261,7 @@ impl Faults {
                         }
                     });
                 }
+                Kind::FillDisks(_) => disk::set_full(self.cluster.process(name), true)?,
                 Kind::Terminate => {
                     self.struck.insert(name.clone());
                     self.terminated.push(name.clone());
@@ -276,6 +297,7 @@ impl Faults {
 
     fn revive(&mut self, name: &str) -> Result<()> {
         self.cluster.process(name).signal(Signal::CONT);
+        disk::set_full(self.cluster.process(name), false)?;
         if self.struck.remove(name) { self.cluster.process(name).start() } else { Ok(()) }
     }
 
@@ -286,6 +308,17 @@ impl Faults {
                 let line = process.last_log_line();
                 history.record(Event::Trouble(format!("{name} stopped by itself: {line}")));
                 self.struck.insert(name);
+            }
+        }
+    }
+
+    /// A ledger node that gives way does not exit, so only its files show it.
+    fn note_needless_mends(&mut self, history: &Recorder) {
+        let damaged = std::mem::take(&mut self.damaged);
+        for name in self.names(&[Ledger]) {
+            let gave_way = disk::take_ledger_set_aside(&self.cluster.process(&name).data_dir);
+            if gave_way && !damaged.contains(&name) {
+                history.record(Event::Trouble(format!("{name} gave up an intact file")));
             }
         }
     }

@@ -14,6 +14,8 @@ pub enum Kind {
     IsolateGateway,
     MajorityDown,
     KillAll,
+    /// Of one node with this role, or of all at once.
+    FillDisks(NodeRole),
     Wipe(NodeRole),
     RollBack(NodeRole),
     FlipBits(NodeRole),
@@ -25,7 +27,7 @@ pub enum Kind {
     Ambush,
 }
 
-const FREE: [Kind; 11] = {
+const FREE: [Kind; 13] = {
     use Kind::*;
     [
         Kill,
@@ -39,10 +41,12 @@ const FREE: [Kind; 11] = {
         IsolateGateway,
         MajorityDown,
         KillAll,
+        FillDisks(Store),
+        FillDisks(Ledger),
     ]
 };
 
-const DAMAGING: [Kind; 12] = {
+const DAMAGING: [Kind; 13] = {
     use Kind::*;
     [
         Wipe(Store),
@@ -53,6 +57,7 @@ const DAMAGING: [Kind; 12] = {
         FlipBits(Store),
         Wipe(Ledger),
         RollBack(Ledger),
+        FlipBits(Ledger),
         FlipBits(Ledger),
         Abandon,
         Drain,

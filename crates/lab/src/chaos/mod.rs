@@ -28,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 use crate::bench::honest::{self, HonestWallet};
 use crate::{Lane, Mint, eventually};
 use client::Client;
+pub use disk::set_full as set_disk_full;
 use faults::Faults;
 use history::{Event, Recorder};
 use load::Load;

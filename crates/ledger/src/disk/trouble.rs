@@ -31,16 +31,6 @@ impl Trouble {
             _ => Self::Failed(error.to_string()),
         }
     }
-
-    /// As a label of a metric.
-    pub fn label(&self) -> &'static str {
-        match self {
-            Self::Full => "full",
-            Self::Changed(_) => "changed",
-            Self::Failed(_) => "failed",
-            Self::Wrong(_) => "wrong",
-        }
-    }
 }
 
 /// Holds a file's first trouble. Later ones are only its echoes.
