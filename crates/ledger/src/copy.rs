@@ -149,3 +149,63 @@ pub async fn serve_part(disk: &Disk, part: Part) -> Result<Bytes, Failure> {
     let bytes = disk.read(read).await.map_err(unavailable)?;
     bytes.map(Bytes::from).ok_or_else(|| unavailable("this node lacks those deposits"))
 }
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_protocol::{Commitment, Element, Money};
+
+    use super::*;
+    use crate::disk::simulated::{Simulated, unstarted};
+    use crate::scrub::check_deposits;
+    use crate::state::Change;
+
+    /// A node that holds these codes, whatever the rules say, with or without a root over them.
+    async fn holding(codes: &'static [u64], published: bool) -> (Disk, Applied) {
+        let (disk, mut applied) = (Simulated::default().open().unwrap(), unstarted());
+        let write = move |disk: &Writing| {
+            let (mut tree, state) = (disk.tree()?, &mut applied.state);
+            for code in codes {
+                let leaf =
+                    Leaf { commitment: Commitment(Element::from(*code)), amount: Money::MAX };
+                tree.append(&mut state.frontier, &mut state.added.payments, &leaf, None)?;
+            }
+            let (size, root) = (state.frontier.size(), state.frontier.root());
+            if published {
+                state.apply(&Change::Publish { after: 0, size, root }, &mut tree)?;
+            }
+            tree.finish()?;
+            disk.put(&applied).map(|()| applied)
+        };
+        let applied = disk.write(write).await.unwrap();
+        (disk, applied)
+    }
+
+    async fn copy(own: &Disk, (source, target): &(Disk, Applied)) -> Result<(), Failure> {
+        Copier::default().catch_up(own, &target.state, |part| serve_part(source, part)).await
+    }
+
+    #[tokio::test]
+    async fn a_code_that_comes_twice_is_damage_unless_a_root_holds_it() {
+        for published in [false, true] {
+            let (source, (own, _)) =
+                (holding(&[1, 2, 1], published).await, holding(&[], false).await);
+            assert_eq!(copy(&own, &source).await.is_ok(), published);
+            assert_eq!(own.alarm.trouble(), None);
+            let scrubbed = check_deposits(&source.0, || source.1.clone().into()).await;
+            assert_eq!(
+                (scrubbed.is_ok(), source.0.alarm.trouble().is_none()),
+                (published, published)
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_whose_deposits_miss_the_source_s_gives_way_only_to_a_published_root() {
+        for published in [false, true] {
+            let (source, (own, _)) =
+                (holding(&[1, 2, 3], published).await, holding(&[1, 9], false).await);
+            assert!(copy(&own, &source).await.is_err());
+            assert_eq!(matches!(own.alarm.trouble(), Some(Trouble::Wrong(_))), published);
+        }
+    }
+}
