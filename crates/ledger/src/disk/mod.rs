@@ -106,7 +106,8 @@ impl Disk {
         let path = directory.join(FILE_NAME);
         let create = || {
             quietmeter_files::make_private_dir(directory)?;
-            quietmeter_files::restrict(directory)?;
+            // Earlier releases let others read the file. Only its owner can change that.
+            let _ = quietmeter_files::restrict(&path);
             Draft::remove_leftovers(&path)?;
             // Half of a new file, left by a full disk, would count as damage.
             if !path.exists() {

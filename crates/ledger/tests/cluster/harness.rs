@@ -27,6 +27,8 @@ pub struct Cluster {
     pub replace_after: Duration,
     pub deposits: RangeInclusive<Money>,
     pub scrub_interval: Duration,
+    /// Where the first node serves the billing API.
+    pub billing: Option<String>,
     running: Vec<Option<Running>>,
     pub directory: TempDir,
 }
@@ -77,6 +79,7 @@ impl Cluster {
             replace_after: Config::REPLACE_AFTER,
             deposits: Money::ZERO..=Money::MAX,
             scrub_interval: Duration::from_millis(500),
+            billing: None,
             running: Vec::new(),
             directory: TempDir::new().unwrap(),
         };
@@ -112,7 +115,7 @@ impl Cluster {
         Config {
             credentials: self.authority.credentials(name, Role::Ledger).unwrap(),
             listen: address.clone(),
-            billing_listen: None,
+            billing_listen: self.billing.clone().filter(|_| node == 0),
             peers: self.peers.clone(),
             data_dir: self.directory.path().join(name),
             deployment: self.deployment.clone(),
