@@ -107,8 +107,7 @@ pub(crate) fn price(
     let mut most = cost(input.bound, output.beside_input * choices)?;
     if output.bound > output.beside_input {
         // Only the context bounds the output, so the shorter the prompt, the longer the answer.
-        let rest = u64::from(model.context_tokens).saturating_sub(output.bound) * prompts;
-        most = most.max(cost(rest.min(input.bound), output.bound * choices)?);
+        most = most.max(cost(0, output.bound * choices)?);
     }
     let terms = Terms {
         api: route.api,
@@ -232,15 +231,15 @@ fn output(asked: Option<u64>, prompt: u64, model: &Model, cap: &Cap, rule: Rule)
     }
     let (usual, room) =
         (most.min(model.default_output_tokens.into()), context.saturating_sub(prompt));
-    let bound = most.min(context);
+    // An operator's limit must hold, and the rule of `v1/prices` reserves for only the usual cap.
+    let needs_cap = cap.is_required || most < context || (rule == Rule::V1 && usual < context);
     let output = if room >= usual.min(context.div_ceil(2)) {
         capped(usual.min(room))
-    } else if cap.is_required || (rule == Rule::V1 && bound > usual) {
+    } else if needs_cap {
         capped(usual.min(room.max(context.div_ceil(4))))
     } else {
-        Output { cap: None, bound, beside_input: usual.min(bound) }
+        Output { cap: None, bound: context, beside_input: usual.min(context) }
     };
-    // The rule of `v1/prices` reserves for the usual cap, no more and no less.
     if rule == Rule::V1 { Output { beside_input: usual, ..output } } else { output }
 }
 

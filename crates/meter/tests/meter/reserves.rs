@@ -93,6 +93,14 @@ fn a_cap_is_never_raised_or_lost() {
 }
 
 #[test]
+fn no_padding_of_a_prompt_lifts_the_operators_limit() {
+    let model =
+        "[models.m]\ninput = 1\noutput = 4\ncontext_tokens = 8192\nmax_output_tokens = 1000";
+    let body = format!(r#"{{"model":"m"{}}}"#, " ".repeat(9000));
+    assert_eq!(quote_under(model, CHAT, &body).unwrap().added_cap, Some(1000));
+}
+
+#[test]
 fn a_cap_of_the_gateways_own_fits_the_context_and_is_named() {
     assert_eq!(quote_in(200_000, CHAT, json!({})).0.added_cap, Some(4096));
     assert_eq!(quote_in(8192, CHAT, json!({"max_tokens": 9000})).0.added_cap, Some(8192));
