@@ -44,7 +44,7 @@ pub(crate) fn flush(site: &Site, pace: &Pace, batches: &[Batch]) -> Result<Vec<S
         for &(shard, ref memtables) in shards {
             let entries = memtables.iter().flat_map(|memtable| memtable.entries());
             let mut sorted: Vec<_> = entries.map(|(key, entry)| (*key, entry)).collect();
-            let (first, count) = (sorted[0].1.arrival, sorted.len() as u64);
+            let (first, count) = (memtables[0].first_arrival(), sorted.len() as u64);
             sorted.sort_unstable_by_key(|(key, _)| *key);
             let numbered = sorted.into_iter().map(|(key, entry)| {
                 let arrival = if fate == Fate::KeepsOrder { entry.arrival } else { first };

@@ -31,6 +31,11 @@ impl Memtable {
         &self.entries
     }
 
+    /// It must not be empty.
+    pub fn first_arrival(&self) -> u64 {
+        self.entries[0].1.arrival
+    }
+
     pub fn push(&mut self, key: Key, entry: Entry) {
         self.places.insert(key, self.entries.len() as u32);
         self.entries.push((key, entry));

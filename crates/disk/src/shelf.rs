@@ -51,7 +51,7 @@ impl Shelf {
     }
 
     pub fn batches(&self) -> Batches {
-        let first = self.last.first().map(|oldest| oldest.entries()[0].1.arrival);
+        let first = self.last.first().map(|oldest| oldest.first_arrival());
         Batches { closed: self.closed, ordered_from: first.unwrap_or(self.closed.count) }
     }
 
@@ -120,7 +120,11 @@ impl Shelf {
     pub fn find_in_tables(&self, key: Key) -> Result<Option<Settlement>, Damage> {
         // Newest first, since a key that is asked for again is most often a recent one.
         for section in self.sections.iter().rev().filter(|section| section.may_hold(key)) {
-            if let Some(settlement) = section.get(key)? {
+            // Peers show each settlement again some seconds later, often just after its flush.
+            let just_flushed = self.open.last().or(self.last.last()).and_then(|it| it.get(key));
+            if let Some(settlement) =
+                just_flushed.map_or_else(|| section.get(key), |it| Ok(Some(it)))?
+            {
                 return Ok(Some(settlement));
             }
         }
@@ -135,7 +139,12 @@ impl Shelf {
         after: Option<Key>,
         limit: usize,
     ) -> Result<Scan, Damage> {
-        let ordered = self.last.iter().chain(&self.open).map(Arc::as_ref).chain(self.memtables());
+        // In thin traffic a batch is thousands of memtables, of which a peer wants the last.
+        let wanted = [&self.last, &self.open].into_iter().flat_map(|batch| {
+            let is_older = |it: &Arc<Memtable>| it.first_arrival() + it.len() <= arrivals.start;
+            &batch[batch.partition_point(is_older)..]
+        });
+        let ordered = wanted.map(Arc::as_ref).chain(self.memtables());
         let mut streams: Vec<_> =
             ordered.map(|memtable| memtable.stream(&arrivals, after, limit)).collect();
         // Tables repeat what memory has just answered for.

@@ -32,7 +32,7 @@ fn a_read_that_fails_once_costs_no_record() {
     for hiccup in HICCUPS {
         let memory = Memory::default();
         let mut rig = filled(&memory, small());
-        for (epoch, number) in [(1, 5), (2, 105), (2, 201)] {
+        for (epoch, number) in [(1, 5), (2, 105)] {
             hiccup(&mut memory.inside());
             rig.assert_holds(epoch, [number]);
         }

@@ -83,7 +83,9 @@ fn a_key_that_is_live_or_remembered_needs_no_sealed_read() {
         (found.map(|found| found.epoch), memory.inside().reads - before, bound)
     };
 
-    rig.fill(2, 100..300);
+    rig.fill(2, 100..200);
+    rig.fill(2, 200..300);
+    assert_eq!(find(&mut rig, 200, 0..=99), (Some(2), 0, 0), "just flushed");
     assert_eq!(find(&mut rig, 100, 0..=99), (Some(2), 1, 0), "in a table, behind sealed epochs");
     rig.disk.settle(slot(300), &record(300, 2).1);
     assert_eq!(find(&mut rig, 300, 0..=99), (Some(2), 0, 0), "in memory");
