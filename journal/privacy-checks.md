@@ -49,6 +49,8 @@ checks it. The wallet passed the stricter test in five runs of five.
 
 ## Pairing records
 
+This was the first guesser. [A stronger one](arrival-order.md#the-guesser) has replaced it, and the disk no longer keeps this order.
+
 Each guess sorts the records by one field and pairs neighbours. Its share of right pairs is set against 2,000 shuffles of the
 owners. Six wallets, 144 records, and 16% by chance:
 

@@ -6,11 +6,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use quietmeter_disk::{Config, Directory, FileKind, LockedDirectory};
-use quietmeter_register::{Progress, Pruned, Slot};
+use quietmeter_disk::{Config, Directory, FileKind, FileName, LockedDirectory};
+use quietmeter_register::{Progress, Pruned, Slot, Storage};
 use quietmeter_shardmap::{NodeId, ShardId};
 
-use crate::model::{Model, Operation, open_record, summary_of, totals};
+use crate::memory::Memory;
+use crate::model::{Model, Operation, open_record, read_all, summary_of, totals};
 use crate::rig::{self, Rig, record, small};
 
 fn fixtures() -> PathBuf {
@@ -60,24 +61,51 @@ fn write_a_fixture() {
     }
 }
 
+fn copy_of(fixture: &str) -> Memory {
+    let read = |file: std::fs::DirEntry| {
+        let name = FileName::parse(file.file_name().to_str().unwrap()).unwrap();
+        (name, std::fs::read(file.path()).unwrap())
+    };
+    let files = fixtures().join(fixture).read_dir().unwrap().map(Result::unwrap);
+    let memory = Memory::holding(files.map(read).collect());
+    for kind in [FileKind::Log, FileKind::Table, FileKind::Sealed] {
+        assert!(!memory.files(kind).is_empty(), "no {kind:?} in {fixture}");
+    }
+    memory
+}
+
+fn open(memory: &Memory) -> Rig {
+    let mut rig = Rig::open(memory, small());
+    assert_eq!((rig.disk.take_damage(), rig.disk.salvaged()), (vec![], None));
+    rig
+}
+
+/// A copy of a running node of `quietmeter dev --epoch 8s`, with the figures of that cluster's audit.
+#[test]
+fn a_node_that_version_0_2_0_ran_opens_whole_and_keeps_the_order_for_its_peers() {
+    let memory = copy_of("0.2.0");
+    for _ in 0..2 {
+        let (mut rig, mut all) = (open(&memory), Vec::new());
+        let (saved, shelves) = summary_of(&mut rig.disk);
+        for ((shard, epoch), filed) in shelves {
+            let records = read_all(&mut rig.disk, shard, epoch, 0..filed.count, 100).unwrap();
+            for &(key, settlement) in &records {
+                assert_eq!(rig.disk.find(Slot { shard, key }, 0..=99), Ok(Some(settlement)));
+            }
+            all.extend(records);
+        }
+        assert_eq!((totals(&all).count, totals(&all).charged), (38, 2_508_000));
+        assert!(saved.values().all(|saved| saved.progress.whole_since.is_some()));
+        assert!(rig.disk.usage().keeps_order);
+        rig.disk.stop().unwrap();
+    }
+}
+
 #[test]
 fn every_format_so_far_still_opens() {
     let model = Model::after(&[0, 1].map(operations).concat());
-    let formats: Vec<_> =
-        fixtures().read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
-    assert!(!formats.is_empty());
-    for format in formats {
-        let copy = tempfile::tempdir().unwrap();
-        for file in format.read_dir().unwrap().map(Result::unwrap) {
-            std::fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
-        }
-        let directory = Arc::new(LockedDirectory::open(copy.path()).unwrap());
-        let names = directory.list().unwrap();
-        for kind in [FileKind::Log, FileKind::Table, FileKind::Sealed] {
-            assert!(names.iter().any(|name| name.kind == kind), "no {kind:?} in {format:?}");
-        }
-        let mut rig = Rig::try_open(directory, small()).unwrap();
-        assert_eq!((rig.disk.take_damage(), rig.disk.salvaged()), (vec![], None));
+    for format in ["format-1", "format-2"] {
+        let mut rig = open(&copy_of(format));
         assert_eq!(summary_of(&mut rig.disk), model.summary());
         model.check_records(&mut rig.disk).unwrap();
     }

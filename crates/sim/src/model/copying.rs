@@ -12,6 +12,8 @@ pub struct Copying {
     pub keys: u8,
     /// Rollbacks and wipes, of either side.
     pub setbacks: u8,
+    /// Otherwise each settlement closes a batch of its own, and a restart loses nothing.
+    pub batches: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -217,7 +219,9 @@ impl Model for Copying {
         use Step::*;
         steps.extend((0..self.keys).flat_map(|key| [SourceLearns(key), ReaderLearns(key)]));
         steps.extend([SourceSeals, ReaderSeals, Summary, Page]);
-        steps.extend([SourceClosesBatch, SourceRestarts, ReaderRestarts]);
+        if self.batches {
+            steps.extend([SourceClosesBatch, SourceRestarts, ReaderRestarts]);
+        }
         if state.setbacks < self.setbacks {
             steps.extend([SourceRestores, ReaderRestores]);
             if state.source_backup.is_none() && state.reader_backup.is_none() {
@@ -246,6 +250,10 @@ impl Model for Copying {
             }
             Step::Summary => next.go_on(state.source.clone()),
             Step::Page => next.page()?,
+        }
+        if !self.batches {
+            next.source.close_batch();
+            next.source.restart();
         }
         next.reordered |= matches!(step, Step::SourceSeals | Step::SourceRestores);
         next.setbacks += u8::from(matches!(step, Step::SourceRestores | Step::ReaderRestores));

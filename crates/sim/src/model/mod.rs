@@ -84,7 +84,9 @@ pub fn scopes(thorough: bool) -> Vec<(&'static str, Scope)> {
     let chosen = quick.into_iter().chain(slow.into_iter().filter(|_| thorough));
     let mut scopes: Vec<_> = chosen.map(|(name, model)| (name, Scope::Register(model))).collect();
     let keys = if thorough { 3 } else { 2 };
-    scopes.push(("incremental copying", Scope::Copying(Copying { keys, setbacks: 2 })));
+    let copying = |keys, batches| Scope::Copying(Copying { keys, setbacks: 2, batches });
+    scopes.push(("incremental copying", copying(keys, false)));
+    scopes.push(("incremental copying of batches", copying(2, true)));
     scopes
 }
 
