@@ -11,6 +11,7 @@ mod keys;
 mod limits;
 mod load;
 mod public;
+mod ready;
 mod refusal;
 mod stats;
 mod upstream;
@@ -29,10 +30,16 @@ use quietmeter_transport::Credentials;
 use quietmeter_verifier::{Verifier, VerifyingKey};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use front::PublicTls;
-use load::quota::{Quota, Rate};
-pub use upstream::Backend;
+use load::budget::Budget;
+use load::heavy::Heavy;
+use load::quota::Rate;
+pub use upstream::{Backend, BackendPool};
+
+/// The memory that a gateway keeps within, unless its settings say otherwise.
+pub const DEFAULT_MEMORY: usize = 2 << 30;
 
 pub struct Config {
     pub listen: String,
@@ -40,6 +47,8 @@ pub struct Config {
     pub tls: Option<PublicTls>,
     /// The cores that the gateway may use.
     pub threads: usize,
+    /// The bytes that the whole process may take, whatever its callers do.
+    pub memory: usize,
     pub deployment: Deployment,
     pub proving_key: Bytes,
     pub refund_key: RefundKey,
@@ -47,7 +56,8 @@ pub struct Config {
     pub prices: watch::Receiver<Arc<PriceTable>>,
     /// The signed list of relays. A bundle from before there were relays has none.
     pub relays: watch::Receiver<Option<Bytes>>,
-    pub backend: Backend,
+    /// A call goes to the first pool that takes it, and otherwise to the last.
+    pub backends: Vec<BackendPool>,
     pub credentials: Credentials,
     pub ledger: LedgerClient,
     pub store_key: [u8; 32],
@@ -61,18 +71,20 @@ struct Gateway {
     relays: watch::Receiver<Option<Bytes>>,
     window: watch::Receiver<Arc<Window>>,
     keys: keys::Keys,
-    backend: Backend,
+    pools: upstream::Pools,
     verifiers: call::Verifiers,
     refunds: call::Refunds,
     public: public::Public,
-    bodies: Quota,
+    budget: Arc<Budget>,
+    heavy: Heavy,
+    readiness: ready::Readiness,
     free_calls: Rate,
     stats: Arc<stats::Stats>,
 }
 
 /// Serves until `shutdown`, and then lets running calls finish.
 ///
-/// It listens, and is ready, only once it holds the whole root window and the shard map.
+/// It listens, and is ready, only once it holds the whole root window, its newest tiles and the shard map.
 pub async fn run(
     config: Config,
     ready: watch::Sender<bool>,
@@ -88,7 +100,8 @@ pub async fn run(
     let key = VerifyingKey::from_bytes(&deployment.verifying_key)
         .context("the deployment's verifying key cannot be used")?;
     ensure!(key.rows.len() == PUBLIC_INPUTS + 1, "the verifying key is for another circuit");
-    let public = public::Public::new(&deployment, config.proving_key, ledger.clone())?;
+    public::check_proving_key(&deployment, &config.proving_key)?;
+    let pools = upstream::Pools::new(config.backends)?;
     let socket = front::bind(&config.listen).await?;
 
     let verifier = tokio::task::spawn_blocking(move || Verifier::new(&key));
@@ -101,10 +114,12 @@ pub async fn run(
         store.ready().await;
         // A ledger of an older release has no keys, and direct calls need none.
         keys.refresh(&key_source, &deployment).await;
-        anyhow::Ok((window, store))
+        let public =
+            public::Public::start(&deployment, config.proving_key, ledger.clone(), window.clone());
+        anyhow::Ok((public.await?, window, store))
     };
     let Some(joined) = shutdown.run_until_cancelled(join).await else { return Ok(()) };
-    let (window, store) = joined?;
+    let (public, window, store) = joined?;
 
     let (id, stats) = (deployment.id(), Arc::new(stats::Stats::new()));
     let threads = config.threads.max(1);
@@ -117,19 +132,26 @@ pub async fn run(
         relays: config.relays,
         window,
         keys,
-        backend: config.backend,
+        pools,
         public,
-        bodies: Quota::new(limits::BODIES_BYTES),
-        free_calls: Rate::per_second(limits::FREE_CALLS),
+        budget: Budget::new(config.memory, front::connection_limit(), threads),
+        heavy: Heavy::new(threads.div_ceil(2)),
+        readiness: ready::Readiness::default(),
+        free_calls: Rate::per_second(2 * limits::FREE_CALLS),
         stats,
     });
     let listener = front::Listener::start(socket, config.tls, threads, &gateway)?;
     ready.send_replace(true);
     tracing::info!(deployment = %id, "the gateway is ready");
 
-    let following = future::join3(
-        gateway.stats.follow(gateway.window.clone()),
+    // Running calls may still need room while the gateway drains.
+    let budget = gateway.budget.clone();
+    let _keeper = AbortOnDropHandle::new(tokio::spawn(async move { budget.keep().await }));
+    let following = future::join5(
+        gateway.stats.follow(gateway.public.shown.clone()),
         gateway.keys.follow(&key_source, &gateway.deployment),
+        gateway.pools.check(),
+        gateway.readiness.follow(&gateway, &store, &ready),
         listener.follow_load(),
     );
     shutdown.run_until_cancelled(following).await;

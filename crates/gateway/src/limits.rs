@@ -7,8 +7,6 @@ use std::time::Duration;
 pub const HEAD_BYTES: usize = 16 << 10;
 pub const HEADERS: usize = 96;
 pub const BODY_BYTES: usize = 32 << 20;
-/// All request bodies in memory at once, apart from the first [`SMALL_BODY_BYTES`] of each.
-pub const BODIES_BYTES: usize = 1 << 30;
 /// A larger body is hashed and priced off the I/O threads.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// A larger sealed request is opened off the I/O threads.
@@ -21,18 +19,18 @@ pub const STREAMS: u32 = 16_384;
 pub const STREAM_WINDOW: u32 = 1 << 20;
 /// and how much of their replies one write carries.
 pub const GATHERED_FRAME_BYTES: usize = 256 << 10;
+/// Chunk sizes, their extensions and trailers, beyond eight bytes for each byte of content.
+pub const FRAMING_BYTES: usize = HEAD_BYTES;
 /// A reply that has to be read whole to find its usage.
 pub const REPLY_BYTES: usize = 128 << 20;
 /// A reply with a fixed price passes through piece by piece unless it is known to be this short.
-pub const SHORT_REPLY_BYTES: u64 = 1 << 20;
+pub const SHORT_REPLY_BYTES: usize = 1 << 20;
 
 /// For a TLS handshake, and for a request's head from its first byte.
 pub const HEAD_TIME: Duration = Duration::from_secs(10);
 pub const BODY_TIME: Duration = Duration::from_secs(120);
 /// Between requests. Longer than the 60 s after which balancers usually close their end.
 pub const IDLE_TIME: Duration = Duration::from_secs(75);
-/// A connection that has been idle for less is never closed to make room.
-pub const SAFE_IDLE_TIME: Duration = Duration::from_secs(1);
 /// A peer that takes no bytes for this long is gone.
 pub const WRITE_TIME: Duration = Duration::from_secs(60);
 /// How long a refused caller may go on sending before the connection closes under it. One past the
@@ -41,8 +39,26 @@ pub const LINGER_TIME: Duration = Duration::from_secs(2);
 pub const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// The backend's longest silence, which is also how long the official SDKs wait.
 pub const BACKEND_TIME: Duration = Duration::from_secs(600);
-/// Model servers close idle connections after 5 s, and a request that crosses the close is lost.
-pub const POOLED_TIME: Duration = Duration::from_secs(3);
+/// For one server of a pool to take a connection, when another could.
+pub const FAIL_OVER_TIME: Duration = Duration::from_secs(2);
+/// Gunicorn closes idle connections after 2 s, and model servers after 5.
+pub const POOLED_TIME: Duration = Duration::from_millis(1500);
+/// How long a request is kept after it was written, in case it crossed a close,
+pub const CROSSING_TIME: Duration = Duration::from_secs(1);
+/// and the pauses before each look for the proof of that.
+pub const RESET_PAUSES_MS: [u64; 3] = [1, 20, 250];
+/// How often each backend's health is checked, and how long that may take.
+pub const CHECK_PERIOD: Duration = Duration::from_secs(2);
+pub const CHECK_TIME: Duration = Duration::from_secs(5);
+/// A backend that fails so many calls in a row is passed over until its next check.
+pub const FAILURES_IN_A_ROW: usize = 5;
+/// How long a reply is read for its usage after its caller has left.
+pub const READ_ON_TIME: Duration = Duration::from_secs(3600);
+/// How long a backend may take to end its reply after a stream's last event.
+pub const AFTER_LAST_EVENT_TIME: Duration = Duration::from_secs(1);
+/// For each pool's list of its models.
+pub const MODEL_LIST_TIME: Duration = Duration::from_secs(5);
+pub const MODEL_LIST_BYTES: usize = 4 << 20;
 /// After a shutdown begins, for a request that was already on its way.
 pub const LAST_REQUEST_TIME: Duration = Duration::from_millis(250);
 /// After a shutdown begins, for running calls. The store refunds any that are left in full.
@@ -52,8 +68,6 @@ pub const LAST_SETTLEMENTS_TIME: Duration = Duration::from_secs(5);
 
 /// Callers' connections, if the limit on open files allows two descriptors for each.
 pub const CONNECTIONS: usize = 200_000;
-/// Once only one place in so many is free, each new connection closes an idle one.
-pub const CROWDED_SHARE: usize = 8;
 /// Connections past the limit that are kept just long enough to be told so.
 pub const SHED_CONNECTIONS: usize = 128;
 /// Descriptors left for the store, the ledger and the process itself.
@@ -106,13 +120,62 @@ pub const QUEUED_PROOFS: usize = 8 * BATCH;
 pub const QUEUE_TIME: Duration = Duration::from_millis(250);
 
 /// Unpaid requests that wait for the store or the ledger, so that they cannot crowd out paid ones.
-pub const UNPAID_IN_FLIGHT: usize = 1024;
+/// One source gets half.
+pub const UNPAID_IN_FLIGHT: usize = 2048;
 /// Those of them that are look-ups of more than two epochs, which may wait longer (S6).
 pub const WIDE_IN_FLIGHT: usize = UNPAID_IN_FLIGHT / 2;
 /// The epochs that such look-ups span, each second, and the most that one of them counts as.
 pub const LOOK_UP_EPOCHS: u32 = 20_000;
 pub const WIDEST_LOOK_UP: u32 = 400;
-/// Requests to the backend on free routes, each second.
+/// Requests to the backend on free routes, each second, from one source. All together get twice that.
 pub const FREE_CALLS: u32 = 200;
-/// Tiles kept in memory, at 10 KiB each.
-pub const CACHED_TILES: usize = 4096;
+/// How much of its message a refusal keeps. It may quote the request.
+pub const MESSAGE_BYTES: usize = 1024;
+
+/// The part of the memory budget that callers may hold. The rest is for the process itself, the
+/// deposit tree, and what the allocator has yet to hand back.
+pub const COUNTED_SIXTEENTHS: usize = 10;
+/// What a connection is counted as, with its task, its backend's connection and its first
+/// [`UNCOUNTED_BYTES`] of each buffer.
+pub const CONNECTION_BYTES: usize = 12 << 10;
+pub const UNCOUNTED_BYTES: usize = 2 << 10;
+/// What TLS adds, and what it adds until its handshake is over.
+pub const TLS_BYTES: usize = 16 << 10;
+pub const HANDSHAKE_BYTES: usize = 48 << 10;
+/// What HTTP/2 adds, and what each of its streams is counted as.
+pub const MULTIPLEXED_BYTES: usize = 3 * GATHERED_FRAME_BYTES;
+pub const STREAM_BYTES: usize = CONNECTION_BYTES;
+/// What unpacking a reply adds.
+pub const GZIP_BYTES: usize = 128 << 10;
+/// The most that one read of a body adds to it.
+pub const READ_BYTES: usize = 64 << 10;
+/// Whoever holds more leaves the last eighth of the memory to the others.
+pub const LARGE_HOLDING: usize = 192 << 10;
+/// A paid call that has held that much for this long gives way to one that is waiting for memory.
+pub const HOARDING_TIME: Duration = Duration::from_secs(2);
+/// An unpaid caller that is newer than this gives way only in a flood.
+pub const NEW_TIME: Duration = Duration::from_secs(1);
+/// The longest wait for memory, and the longest pause between looks.
+pub const MEMORY_WAIT: Duration = Duration::from_secs(20);
+pub const MEMORY_POLL: Duration = Duration::from_millis(32);
+/// The longest wait for other connections to close.
+pub const CONNECTION_WAIT: Duration = Duration::from_secs(1);
+/// How often sources are forgotten and readiness is reviewed.
+pub const TIDYING_PERIOD: Duration = Duration::from_millis(250);
+/// The shards that are tried before a gateway counts as cut off from the store.
+pub const PROBED_SHARDS: usize = 16;
+
+/// Once an I/O thread has worked this long without a pause,
+pub const TURNS_AFTER: Duration = Duration::from_millis(2);
+/// it does only so many pieces of unpaid work in each round of its tasks.
+pub const TURNS: usize = 16;
+/// What reading an unpaid request costs before it can be made to wait.
+pub const UNPAID_READ: Duration = Duration::from_micros(30);
+/// The reads of a request that need no turn.
+pub const PROMPT_READS: usize = 4;
+/// A source is suspect once its spends that paid nothing outnumber the others by this many.
+pub const WASTED_SPENDS: usize = 16;
+/// The proofs that a source may have in the first queue, for each verifier thread.
+pub const PROMPT_PROOFS: usize = BATCH;
+/// While both queues have work, the second gets one batch in so many.
+pub const SECOND_QUEUE_SHARE: usize = 4;

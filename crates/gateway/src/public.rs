@@ -1,21 +1,26 @@
 //! The routes that need no payment: the deployment, its keys and prices, heads, tiles and refunds.
 
-use std::collections::{HashMap, VecDeque};
 use std::ops::RangeInclusive;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::ensure;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quietmeter_credit::tree::TileId;
-use quietmeter_ledger_client::LedgerClient;
+use quietmeter_ledger_client::{LedgerClient, Window};
+use quietmeter_meter::PriceTable;
+use quietmeter_mirror::Following;
 use quietmeter_protocol::api::{self, Code};
 use quietmeter_protocol::{Deployment, Epoch, Nullifier, SignedHead};
+use quietmeter_seal::OpeningKey;
 use sha2::{Digest, Sha256};
+use tokio::sync::watch;
 
 use crate::front::{Caller, ReplyHead};
 use crate::http::{Header, RequestHead, header};
 use crate::load::quota::Quota;
+use crate::load::source::Source;
 use crate::refusal::{JSON, NO_STORE, Refusal};
 use crate::{Gateway, limits};
 
@@ -28,37 +33,75 @@ const LASTING_BYTES: &[Header] =
 /// A caller is better off trying another gateway than waiting longer for a tile.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 
+/// Every long reply here is shared among its callers, so one who reads slowly holds nothing.
 pub struct Public {
     deployment: Bytes,
     proving_key: Bytes,
-    ledger: LedgerClient,
-    tiles: Mutex<TileCache>,
+    ledger: Ledger,
+    mirror: Following<Arc<Window>>,
+    /// The newest heads whose tiles are held.
+    pub shown: watch::Receiver<Option<Arc<Window>>>,
     tile_fetches: Quota,
+    heads: Kept<Window>,
+    prices: Kept<PriceTable>,
+    prices_v2: Kept<PriceTable>,
+    /// With the key that signed them, which this must not keep from being erased.
+    signed_prices: Mutex<Option<(Weak<OpeningKey>, Bytes, Bytes)>>,
 }
 
-/// Forgets the oldest tile first. Nearly all requests are for the newest few.
-#[derive(Default)]
-struct TileCache {
-    tiles: HashMap<TileId, Bytes>,
-    oldest_first: VecDeque<TileId>,
+/// A reply that is made once for each value of a `T`.
+struct Kept<T>(Mutex<Option<(Arc<T>, Bytes)>>);
+
+impl<T> Kept<T> {
+    fn of(&self, value: &Arc<T>, make: impl FnOnce(&T) -> Bytes) -> Bytes {
+        let mut kept = self.0.lock();
+        kept.take_if(|(old, _)| !Arc::ptr_eq(old, value));
+        kept.get_or_insert_with(|| (value.clone(), make(value))).1.clone()
+    }
+}
+
+#[derive(Clone)]
+struct Ledger(LedgerClient);
+
+impl quietmeter_mirror::Source for Ledger {
+    async fn fetch(&self, id: TileId) -> Result<Bytes, String> {
+        let tile = self.0.tile(&id.to_string()).await.map_err(|error| error.to_string())?;
+        tile.ok_or_else(|| "the ledger has no such tile".into())
+    }
+}
+
+/// Fails at once, where a gateway would otherwise wait for the ledger before it noticed.
+pub fn check_proving_key(deployment: &Deployment, proving_key: &[u8]) -> anyhow::Result<()> {
+    ensure!(
+        Sha256::digest(proving_key)[..] == deployment.proving_key_sha256,
+        "the proving key is not the one that the deployment names"
+    );
+    Ok(())
 }
 
 impl Public {
-    pub fn new(
+    /// Returns once it holds the newest tiles. The older ones follow.
+    pub async fn start(
         deployment: &Deployment,
         proving_key: Bytes,
         ledger: LedgerClient,
+        window: watch::Receiver<Arc<Window>>,
     ) -> anyhow::Result<Self> {
-        ensure!(
-            Sha256::digest(&proving_key)[..] == deployment.proving_key_sha256,
-            "the proving key is not the one that the deployment names"
-        );
+        let ledger = Ledger(ledger.with_patience(LEDGER_PATIENCE));
+        let mirror = Following::start(window, |window| *window.newest(), ledger.clone());
+        let mut shown = mirror.covered();
+        shown.wait_for(Option::is_some).await?;
         Ok(Self {
             deployment: serde_json::to_vec(deployment)?.into(),
             proving_key,
-            ledger: ledger.with_patience(LEDGER_PATIENCE),
-            tiles: Mutex::default(),
+            ledger,
+            mirror,
+            shown,
             tile_fetches: Quota::new(limits::UNPAID_IN_FLIGHT),
+            heads: Kept(None.into()),
+            prices: Kept(None.into()),
+            prices_v2: Kept(None.into()),
+            signed_prices: None.into(),
         })
     }
 
@@ -69,17 +112,19 @@ impl Public {
         caller: &mut impl Caller,
     ) -> Result<(), Refusal> {
         let unknown = || Refusal::new(Code::UnknownRoute, "a gateway has no such route of its own");
-        let mut ticket = None;
+        let prices = || self.prices_v2.of(&gateway.prices.borrow(), |it| it.to_json_v2().into());
+        let (source, mut ticket) = (caller.holder().source().clone(), None);
         let (headers, body) = match request.target.as_str() {
-            _ if request.method != "GET" => return Err(unknown()),
+            _ if !matches!(&*request.method, "GET" | "HEAD") => return Err(unknown()),
             api::DEPLOYMENT_PATH => (FRESH_JSON, self.deployment.clone()),
             api::PROVING_KEY_PATH => (FRESH_BYTES, self.proving_key.clone()),
-            api::PRICES_PATH => (FRESH_JSON, gateway.prices.borrow().to_json().into()),
-            api::PRICES_V2_PATH => (FRESH_JSON, gateway.prices.borrow().to_json_v2().into()),
+            api::PRICES_PATH => {
+                (FRESH_JSON, self.prices.of(&gateway.prices.borrow(), |it| it.to_json().into()))
+            }
+            api::PRICES_V2_PATH => (FRESH_JSON, prices()),
             api::RELAYS_PATH => (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(unknown)?),
             api::SIGNED_PRICES_PATH => {
-                let prices = gateway.prices.borrow().to_json_v2();
-                (FRESH_BYTES, gateway.keys.current()?.sign_prices(prices.as_ref()).into())
+                (FRESH_BYTES, self.signed(gateway.keys.current()?, prices()))
             }
             api::SEALING_KEYS_PATH => {
                 (FRESH_BYTES, gateway.keys.current()?.public().document().to_vec().into())
@@ -88,12 +133,12 @@ impl Public {
                 (OHTTP_KEYS, gateway.keys.current()?.public().to_ohttp_keys().into())
             }
             api::HEADS_PATH => {
-                let window = gateway.window.borrow();
-                (FRESH_BYTES, window.heads().iter().flat_map(SignedHead::to_bytes).collect())
+                let window = self.shown.borrow().clone().expect("it was there at the start");
+                let all = |it: &Window| it.heads().iter().flat_map(SignedHead::to_bytes).collect();
+                (FRESH_BYTES, self.heads.of(&window, all))
             }
             target if let Some(name) = target.strip_prefix(api::TILES_PATH) => {
-                let size = gateway.window.borrow().newest().size;
-                (LASTING_BYTES, self.tile(name, size).await?)
+                (LASTING_BYTES, self.tile(name, gateway, &source).await?)
             }
             target => {
                 let question = target.strip_prefix(api::REFUNDS_PATH).ok_or_else(unknown)?;
@@ -103,8 +148,8 @@ impl Public {
                 })?;
                 let not_spent =
                     || Refusal::new(Code::NotSpent, "no such spend is filed in those epochs");
-                ticket =
-                    Some(gateway.refunds.find(nullifier, epochs).await?.ok_or_else(not_spent)?);
+                let found = gateway.refunds.find(nullifier, epochs, caller.holder()).await?;
+                ticket = Some(found.ok_or_else(not_spent)?);
                 (FRESH_JSON, serde_json::json!({"refund_ticket": ticket}).to_string().into())
             }
         };
@@ -112,36 +157,31 @@ impl Public {
         Ok(())
     }
 
-    async fn tile(&self, name: &str, tree_size: u64) -> Result<Bytes, Refusal> {
+    fn signed(&self, key: Arc<OpeningKey>, prices: Bytes) -> Bytes {
+        let mut kept = self.signed_prices.lock();
+        kept.take_if(|(by, of, _)| {
+            by.as_ptr() != Arc::as_ptr(&key) || of.as_ptr() != prices.as_ptr()
+        });
+        let sign = || (Arc::downgrade(&key), prices.clone(), key.sign_prices(&prices).into());
+        kept.get_or_insert_with(sign).2.clone()
+    }
+
+    /// Only a tile that the mirror has yet to fetch, or has no room for, comes from the ledger.
+    async fn tile(&self, name: &str, gateway: &Gateway, source: &Source) -> Result<Bytes, Refusal> {
         let id: TileId = name
             .parse()
             .map_err(|_| Refusal::new(Code::UnknownRoute, "that is not a tile's name"))?;
-        if let Some(tile) = self.tiles.lock().tiles.get(&id) {
-            return Ok(tile.clone());
+        if let Some(tile) = self.mirror.tile(id) {
+            return Ok(tile);
         }
-        let unseen =
-            || Refusal::new(Code::RootUnknown, "this gateway has seen no root with that tile yet");
-        if id.min_size() > tree_size {
-            return Err(unseen());
+        if id.min_size() > gateway.window.borrow().newest().size {
+            let unseen = "this gateway has seen no root with that tile yet";
+            return Err(Refusal::new(Code::RootUnknown, unseen));
         }
-        let _room = self.tile_fetches.one().ok_or_else(Refusal::overloaded)?;
-        let tile = self.ledger.tile(&id.to_string()).await.map_err(|_| {
+        let _room = self.tile_fetches.one(&source.look_ups).ok_or_else(Refusal::overloaded)?;
+        quietmeter_mirror::Source::fetch(&self.ledger, id).await.map_err(|_| {
             Refusal::new(Code::RootUnknown, "this gateway cannot reach the ledger for that tile")
-        })?;
-        let tile = tile.ok_or_else(unseen)?;
-        self.tiles.lock().insert(id, tile.clone());
-        Ok(tile)
-    }
-}
-
-impl TileCache {
-    fn insert(&mut self, id: TileId, tile: Bytes) {
-        if self.tiles.insert(id, tile).is_none() {
-            self.oldest_first.push_back(id);
-        }
-        if self.oldest_first.len() > limits::CACHED_TILES {
-            self.oldest_first.pop_front().and_then(|oldest| self.tiles.remove(&oldest));
-        }
+        })
     }
 }
 

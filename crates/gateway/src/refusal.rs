@@ -7,10 +7,10 @@ use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail};
 use quietmeter_protocol::{DecodeError, Money, RefundTicket};
 use quietmeter_store_client::Unavailable;
 
-use crate::Gateway;
 use crate::call::Unfit;
 use crate::front::{Caller, ReplyHead};
 use crate::http::{Fault, Header, header};
+use crate::{Gateway, limits};
 
 pub const JSON: Header = header("content-type", "application/json");
 pub const NO_STORE: Header = header("cache-control", "no-store");
@@ -21,15 +21,26 @@ pub struct Refusal {
     message: Cow<'static, str>,
     price: Option<Money>,
     ticket: Option<Box<RefundTicket>>,
+    is_worth_a_new_call: bool,
 }
 
 impl Refusal {
     pub fn new(code: Code, message: impl Into<Cow<'static, str>>) -> Self {
-        Self { code, message: message.into(), price: None, ticket: None }
+        let mut message = message.into();
+        if message.len() > limits::MESSAGE_BYTES {
+            let kept = &message[..message.floor_char_boundary(limits::MESSAGE_BYTES)];
+            message = format!("{kept}...").into();
+        }
+        Self { code, message, price: None, ticket: None, is_worth_a_new_call: false }
     }
 
     pub fn with(self, ticket: Option<RefundTicket>) -> Self {
         Self { ticket: ticket.map(Box::new), ..self }
+    }
+
+    /// The ticket is spent, but the same request may well succeed with another.
+    pub fn worth_a_new_call(self) -> Self {
+        Self { is_worth_a_new_call: true, ..self }
     }
 
     pub fn overloaded() -> Self {
@@ -72,6 +83,7 @@ impl Refusal {
         gateway.stats.refused(self.code);
         let advice = match self.code.retryable() {
             true => header("retry-after", "1"),
+            false if self.is_worth_a_new_call => header("x-should-retry", "true"),
             // The SDKs would otherwise send a 409 or a 502 again, with a ticket that is spent.
             false => header("x-should-retry", "false"),
         };

@@ -1,7 +1,7 @@
 //! The gateway's metrics. Labels come from closed lists, and no figure is about one call (P1).
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_ledger_client::Window;
@@ -9,8 +9,6 @@ use quietmeter_meter::{Basis, Charge};
 use quietmeter_protocol::Money;
 use quietmeter_protocol::api::Code;
 use tokio::sync::watch;
-
-use crate::load::quota::Rate;
 
 /// The upper bounds, in milliseconds, by which admissions are counted.
 const ADMISSION_MS: [u64; 6] = [5, 10, 25, 100, 250, 1000];
@@ -48,7 +46,6 @@ impl Waits {
 
 pub struct Stats {
     pub connections: Gauge,
-    pub connection_limit: Gauge,
     pub dropped_connections: Counter,
     /// Those that take new requests.
     pub io_threads: Gauge,
@@ -69,7 +66,6 @@ pub struct Stats {
     calls: [Counter; Basis::ALL.len()],
     capped: Counter,
     refusals: [Counter; Code::ALL.len()],
-    backend_warnings: Rate,
 }
 
 impl Stats {
@@ -83,7 +79,6 @@ impl Stats {
         };
         Self {
             connections: gauge!("quietmeter_gateway_connections"),
-            connection_limit: gauge!("quietmeter_gateway_connection_limit"),
             dropped_connections: counter!("quietmeter_gateway_dropped_connections_total"),
             io_threads: gauge!("quietmeter_gateway_io_threads"),
             proofs: counter!("quietmeter_gateway_proofs_total"),
@@ -101,7 +96,6 @@ impl Stats {
             calls: Basis::ALL.map(calls),
             capped: counter!("quietmeter_gateway_capped_charges_total"),
             refusals: Code::ALL.map(refusals),
-            backend_warnings: Rate::per_second(1),
         }
     }
 
@@ -116,24 +110,13 @@ impl Stats {
         self.refusals[code as usize].increment(1);
     }
 
-    pub fn backend_unreachable(&self, error: &std::io::Error) {
-        if self.backend_warnings.allows(Instant::now()) {
-            tracing::warn!(%error, "cannot reach the backend");
-        }
-    }
-
-    pub fn key_refused(&self) {
-        if self.backend_warnings.allows(Instant::now()) {
-            tracing::warn!("the backend refuses the gateway's key");
-        }
-    }
-
-    /// Keeps the gauges of the newest head current. It never returns.
-    pub async fn follow(&self, mut window: watch::Receiver<Arc<Window>>) {
+    /// Keeps the gauges of the newest head that wallets are shown current. It never returns.
+    pub async fn follow(&self, mut window: watch::Receiver<Option<Arc<Window>>>) {
         loop {
-            let newest = *window.borrow_and_update().newest();
-            gauge!("quietmeter_gateway_root_height").set(newest.height as f64);
-            gauge!("quietmeter_gateway_epoch").set(newest.epoch);
+            if let Some(newest) = window.borrow_and_update().as_deref().map(Window::newest) {
+                gauge!("quietmeter_gateway_root_height").set(newest.height as f64);
+                gauge!("quietmeter_gateway_epoch").set(newest.epoch);
+            }
             if window.changed().await.is_err() {
                 return std::future::pending().await;
             }

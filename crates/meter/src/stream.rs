@@ -151,6 +151,11 @@ impl StreamMeter {
         least.nanos() * 5 >= most.nanos() * 4
     }
 
+    /// The memory that it holds for an event that is not whole yet.
+    pub fn held_bytes(&self) -> usize {
+        self.splitter.pending()
+    }
+
     /// Whether the first token has passed.
     pub fn is_past_first_token(&self) -> bool {
         self.tally.events > 0

@@ -46,6 +46,11 @@ pub const OHTTP_KEYS_TYPE: &str = "application/ohttp-keys";
 pub const REFUND_HEADER: &str = "quietmeter-refund";
 /// The reply header that gives the output cap, if the gateway added it or lowered the caller's.
 pub const CAP_HEADER: &str = "quietmeter-output-cap";
+/// With the value [`ESTIMATED`], says that the backend did not count all that was charged for.
+pub const CHARGE_HEADER: &str = "quietmeter-charge";
+pub const ESTIMATED: &str = "estimated";
+/// The line that says so in an event stream, just before the refund ticket's.
+pub const ESTIMATE_COMMENT: &str = ": quietmeter-charge estimated";
 /// With the value 1, asks a balancer for any gateway but that of the spend's sector.
 pub const DETOUR_HEADER: &str = "quietmeter-detour";
 /// How the comment line that carries a refund ticket in an event stream begins.

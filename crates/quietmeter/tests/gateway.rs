@@ -64,6 +64,9 @@ async fn without_a_majority_the_backend_sees_nothing() -> Result<()> {
         assert!(reply.headers().contains_key("retry-after"));
     }
     assert_eq!(testbed.all_runs().await?, 0);
+    let readyz = format!("http://{}/readyz", testbed.process("gateway-0").node.admin);
+    let says_so = async || Ok((fetch::get(&readyz).await?.status() == 503).then_some(()));
+    eventually("the gateway is not ready", says_so).await?;
 
     for name in ["store-0", "store-1"] {
         testbed.process(name).start()?;
@@ -122,18 +125,47 @@ async fn a_gateway_out_of_connections_refuses_before_it_claims() -> Result<()> {
     let (spend, gateway) = (testbed.spend(&mut lane, &body).await?, testbed.gateways().remove(0));
 
     // Half the descriptors are spare, and each caller needs two of the rest.
-    let address = testbed.process("gateway-0").node.address.to_string();
-    let crowd =
-        try_join_all((0..600 / 4).map(|_| tokio::net::TcpStream::connect(&address))).await?;
+    let node = testbed.process("gateway-0").node.clone();
+    let (address, readyz) = (node.address.to_string(), format!("http://{}/readyz", node.admin));
+    let until_readyz = async |status: u16| {
+        let says = async || Ok((fetch::get(&readyz).await?.status() == status).then_some(()));
+        eventually("/readyz tells the truth", says).await
+    };
+    let (mut crowd, wait) = (Vec::new(), "[sim delay=1h]");
+    let terms = Terms { head: testbed.head().await?, reserve: "1".parse()?, split: false };
+    for mut lane in testbed.lanes(600 / 4).await? {
+        let spend = lane.spend(&testbed.mint, terms, "/echo", wait.as_bytes()).to_authorization();
+        let mut socket = tokio::net::TcpStream::connect(&address).await?;
+        let head = format!(
+            "POST /echo HTTP/1.1\r\ncontent-type: application/json\r\nauthorization: {spend}"
+        );
+        let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{wait}", wait.len());
+        tokio::io::AsyncWriteExt::write_all(&mut socket, request.as_bytes()).await?;
+        // One at a time, until one is turned away. The cluster's relay may hold a few places.
+        let is_answered = || socket.try_read(&mut [0]).is_ok();
+        let runs = async || anyhow::Ok(testbed.all_runs().await? > crowd.len() as u64);
+        let fate =
+            async || Ok(if is_answered() { Some(false) } else { runs().await?.then_some(true) });
+        if eventually("it runs or is refused", fate).await? {
+            crowd.push(socket);
+        }
+    }
+    let running = crowd.len() as u64;
+    assert!((140..=150).contains(&running), "{running}");
+    until_readyz(503).await?;
     let mut silent = tokio::net::TcpStream::connect(&address).await?;
     let reply = fetch::pay(&format!("{gateway}{CHAT}"), &spend, &body).await?;
     assert_eq!(fetch::refusal(&reply), Some(Code::Overloaded));
     let unasked = tokio::io::AsyncReadExt::read(&mut silent, &mut [0]).await?;
     assert_eq!(unasked, 0, "a refusal that comes before its request breaks HTTP clients");
-    assert_eq!((testbed.all_runs().await?, testbed.operator.audit().await?.open_claims), (0, 0));
+    assert_eq!(
+        (testbed.all_runs().await?, testbed.operator.audit().await?.open_claims),
+        (running, running)
+    );
     drop(crowd);
+    until_readyz(200).await?;
     testbed.settle(&gateway, &spend, &body).await?;
-    assert_eq!(testbed.all_runs().await?, 1);
+    assert_eq!(testbed.all_runs().await?, running + 1);
     Ok(())
 }
 

@@ -1,21 +1,22 @@
 //! Runs the backend for a cleared call, passes its reply on, and settles by the published rules.
+//!
+//! A metered stream goes on in [`super::stream`].
 
-use std::io::Write;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::FutureExt;
-use quietmeter_meter::{Charge, Flow, StreamMeter};
+use futures_util::future::OptionFuture;
+use quietmeter_meter::{Api, Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
 use quietmeter_protocol::RefundTicket;
-use quietmeter_protocol::api::{Code, REFUND_COMMENT};
+use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED};
+use tokio::time::{sleep_until, timeout_at};
 
-use super::gather::Gather;
 use super::refunds::Payment;
 use crate::front::{Caller, Ending, ReplyHead};
-use crate::http::{Body, Fault, Header, header};
-use crate::load::pace;
-use crate::load::quota::Share;
+use crate::http::{Fault, Header, header};
+use crate::load::holder::Holder;
 use crate::refusal::{JSON, Refusal};
-use crate::upstream::{Answer, Pool};
+use crate::upstream::{Answer, Delivery, Kept, Outgoing, Pool, Tried};
 use crate::{Gateway, limits};
 
 /// Keeps a proxy in front of the gateway from delivering a stream in one lump.
@@ -24,12 +25,22 @@ const UNBUFFERED: [Header; 2] =
 
 pub struct Forward<'a, C> {
     pub gateway: &'a Gateway,
-    pub pool: &'a Pool,
+    pub kept: &'a Kept,
+    pub holder: &'a Holder,
     pub caller: &'a mut C,
+    /// Once the caller has left: when reading on for the backend's count must end.
+    pub reads_on_until: Option<tokio::time::Instant>,
+}
+
+/// What the quote says about the reply.
+pub struct Expected {
+    pub kind: Kind,
+    pub added_cap: Option<u64>,
+    pub unlisted_calls: Option<Box<UnlistedCalls>>,
 }
 
 /// Why a reply stopped short.
-enum Stop {
+pub enum Stop {
     HungUp,
     Backend(Fault),
 }
@@ -38,112 +49,197 @@ impl<C: Caller> Forward<'_, C> {
     /// The built-in route.
     pub async fn do_nothing(mut self, payment: Payment<'_>) {
         let charge = payment.tariff.whole(&[]);
-        self.deliver(200, &[JSON], b"{}", payment, charge).await;
+        self.deliver(200, vec![JSON], b"{}", payment, charge).await;
     }
 
-    pub async fn run(mut self, request: Vec<u8>, memory: Share<'_>, payment: Payment<'_>) {
-        let started = Instant::now();
-        let wire = match self.pool.connection(&self.gateway.backend).await {
-            Ok(wire) => wire,
-            Err(error) => {
-                self.gateway.stats.backend_unreachable(&error);
-                return self.fail("the backend could not be reached".into(), payment).await;
-            }
+    pub async fn run(
+        mut self,
+        pool: &Pool,
+        request: Box<Outgoing>,
+        expected: Expected,
+        payment: Payment<'_>,
+    ) {
+        // Boxed, so that an open stream does not carry the state of this phase.
+        let Some((mut answer, payment)) = Box::pin(self.ask(pool, request, payment)).await else {
+            return;
         };
-        if self.caller.hung_up().now_or_never().is_some() {
-            // The backend has seen nothing yet.
-            let charge = payment.tariff.failed();
-            return drop(payment.settle(charge));
-        }
-        let answer = self.unless_hung_up(Answer::to(request, wire, memory)).await;
-        let mut answer = match answer {
-            Ok(answer) => answer,
-            Err(stop) => return self.stopped(stop, payment).await,
-        };
-        self.gateway.stats.backend.count(1, started.elapsed());
-        for (_, value) in &mut answer.head.headers {
-            self.gateway.backend.mask.answer(value.to_mut());
-        }
-        let head = &answer.head;
-        let is_short =
-            matches!(head.body, Body::Length(bytes) if bytes <= limits::SHORT_REPLY_BYTES);
+        let head = &mut answer.head;
+        let cap = expected.added_cap.filter(|_| head.is_success());
+        head.headers
+            .extend(cap.map(|cap| (CAP_HEADER.into(), cap.to_string().into_bytes().into())));
+        let is_stream = head.is_success()
+            && payment.tariff.is_stream(head.header("content-type").unwrap_or_default());
         match StreamMeter::new(payment.tariff) {
-            _ if head.status == 401 => {
-                // The caller cannot fix this, and such replies often quote a part of the key.
-                self.gateway.stats.key_refused();
-                self.fail("the backend refused the gateway's key".into(), payment).await;
-            }
-            Some(meter) if head.is_success() && head.is_event_stream => {
-                self.metered_stream(answer, meter, payment).await;
-            }
-            None if head.is_success() && !is_short => self.pass_through(answer, payment).await,
-            _ => self.whole(answer, payment).await,
+            Some(meter) if is_stream => self.metered_stream(answer, meter, payment).await,
+            _ => Box::pin(self.unmetered(answer, is_stream, expected, payment)).await,
         }
     }
 
-    /// Dropping `work` closes the connection to the backend, which cancels the call there.
-    async fn unless_hung_up<T>(
+    /// Gets as far as the head of a reply. `None` means that the call has been ended and settled.
+    async fn ask<'p>(
+        &mut self,
+        pool: &Pool,
+        request: Box<Outgoing>,
+        payment: Payment<'p>,
+    ) -> Option<(Answer, Payment<'p>)> {
+        let (started, mut tried, tariff) = (Instant::now(), Tried::default(), payment.tariff);
+        let link = loop {
+            let Some(mut link) = self.kept.link(pool, &mut tried).await else {
+                let refusal = Refusal::new(Code::BackendFailed, "no backend could be reached");
+                self.refuse(refusal.worth_a_new_call(), tariff.undelivered(), payment).await;
+                return None;
+            };
+            if self.reads_on_until.is_some() || self.caller.hung_up().now_or_never().is_some() {
+                // No backend has seen anything yet.
+                drop(payment.settle(tariff.failed()));
+                return None;
+            }
+            match self.attend(link.send(&request, &mut tried), tariff.on_hang_up()).await {
+                Ok(Delivery::Missed) => {}
+                Ok(Delivery::Sent) => break Ok(link),
+                Err(stop) => break Err(stop),
+            }
+        };
+        let has_body = request.head.method != "HEAD";
+        drop(request);
+        let answer = match link {
+            Ok(link) => self.attend(link.answer(has_body), tariff.on_hang_up()).await,
+            Err(stop) => Err(stop),
+        };
+        match answer {
+            Err(stop) => self.stopped(stop, payment).await,
+            Ok(answer) if answer.head.status == 401 => {
+                drop(answer);
+                // The caller cannot fix this, and such replies often quote a part of the key.
+                let refusal =
+                    Refusal::new(Code::BackendFailed, "the backend refused the gateway's key");
+                self.refuse(refusal, tariff.failed(), payment).await;
+            }
+            Ok(answer) => {
+                self.gateway.stats.backend.count(1, started.elapsed());
+                return Some((answer, payment));
+            }
+        }
+        None
+    }
+
+    /// Waits for `work` on the backend, and does as `on_hang_up` says if the caller leaves or has left.
+    /// Dropping the connection that `work` uses cancels the call at the backend.
+    pub(super) async fn attend<T>(
         &mut self,
         work: impl Future<Output = Result<T, Fault>>,
+        on_hang_up: HangUp,
     ) -> Result<T, Stop> {
-        tokio::select! {
-            biased;
-            // What has already arrived may hold the usage, which beats any estimate.
-            done = work => done.map_err(Stop::Backend),
-            () = self.caller.hung_up() => Err(Stop::HungUp),
+        let holder = self.holder;
+        let mut work = std::pin::pin!(async move {
+            tokio::select! {
+                biased;
+                () = holder.must_stop() => Err(Stop::Backend(Fault::NoRoom)),
+                done = work => done.map_err(Stop::Backend),
+            }
+        });
+        if self.reads_on_until.is_none() {
+            tokio::select! {
+                biased;
+                // What has already arrived may hold the usage, which beats any estimate.
+                done = &mut work => return done,
+                () = self.caller.hung_up() => {}
+            }
         }
+        let until = self.caller_has_left();
+        if on_hang_up == HangUp::Cancel || until < tokio::time::Instant::now() {
+            return Err(Stop::HungUp);
+        }
+        Box::pin(timeout_at(until, work)).await.unwrap_or(Err(Stop::HungUp))
+    }
+
+    pub(super) fn caller_has_left(&mut self) -> tokio::time::Instant {
+        let until = || tokio::time::Instant::now() + limits::READ_ON_TIME;
+        *self.reads_on_until.get_or_insert_with(until)
     }
 
     /// Settles a call that stopped before the caller was sent anything.
     async fn stopped(&mut self, stop: Stop, payment: Payment<'_>) {
-        match stop {
-            Stop::HungUp => {
-                let charge = payment.tariff.abandoned();
-                drop(payment.settle(charge));
-            }
-            Stop::Backend(fault) => {
-                self.fail(format!("the backend's reply failed: {fault}"), payment).await
-            }
-        }
+        let tariff = payment.tariff;
+        let Stop::Backend(fault) = stop else { return drop(payment.settle(tariff.abandoned())) };
+        let refusal =
+            Refusal::new(Code::BackendFailed, format!("the backend's reply failed: {fault}"));
+        let may_pass = matches!(fault, Fault::Closed | Fault::NoRoom);
+        let refusal = if may_pass { refusal.worth_a_new_call() } else { refusal };
+        self.refuse(refusal, tariff.failed(), payment).await
     }
 
-    async fn fail(&mut self, message: String, payment: Payment<'_>) {
-        let charge = payment.tariff.failed();
+    async fn refuse(&mut self, refusal: Refusal, charge: Charge, payment: Payment<'_>) {
         let ticket = payment.settle_now(charge).await;
-        Refusal::new(Code::BackendFailed, message)
-            .with(ticket)
-            .send(self.gateway, self.caller)
-            .await;
+        refusal.with(ticket).send(self.gateway, self.caller).await;
     }
 
-    async fn whole(&mut self, mut answer: Answer, payment: Payment<'_>) {
-        let mut body = match self.unless_hung_up(answer.whole()).await {
-            Ok(body) => body,
-            Err(stop) => {
-                drop(answer);
-                return self.stopped(stop, payment).await;
+    /// Any reply but a metered stream. As much of it is read first as its charge depends on.
+    async fn unmetered(
+        &mut self,
+        mut answer: Answer,
+        is_stream: bool,
+        Expected { kind, unlisted_calls, .. }: Expected,
+        payment: Payment<'_>,
+    ) {
+        let (tariff, is_success) = (payment.tariff, answer.head.is_success());
+        let is_short = answer.length().is_some_and(|it| it <= limits::SHORT_REPLY_BYTES as u64);
+        let enough = match kind {
+            _ if !is_success || is_short || tariff.counts_tokens() => usize::MAX,
+            _ if unlisted_calls.is_some() && !is_stream => usize::MAX,
+            // An error that turns a whole batch away is short.
+            Kind::Paid(Api::JsonRpc) if !is_stream => limits::SHORT_REPLY_BYTES,
+            // A head alone is no answer.
+            _ => 1,
+        };
+        let (mut body, mut memory, mut decoder) =
+            (Vec::new(), self.holder.memory(), self.holder.memory());
+        decoder.set(answer.decoder_bytes());
+        let collected = answer.collect(&mut body, enough, &mut memory);
+        if let Err(stop) = self.attend(collected, tariff.on_hang_up()).await {
+            drop((answer, body, memory));
+            return self.stopped(stop, payment).await;
+        }
+        if !answer.is_done() {
+            let ticket = payment.settle_now(tariff.whole(&[])).await;
+            self.begin_open(&mut answer, ticket);
+            memory.set(body.len() + limits::READ_BYTES);
+            return self.pass_on(answer, body, None).await;
+        }
+        let (mask, is_long) = (answer.mask().clone(), body.len() > limits::SHORT_REPLY_BYTES);
+        let head = self.kept.put(answer);
+        let meter = move || {
+            if !is_success {
+                mask.error(&mut body);
+                return (tariff.failed(), body);
             }
-        };
-        let (head, mask) = (self.pool.put(answer), &self.gateway.backend.mask);
-        let charge = if head.is_success() {
             mask.answer(&mut body);
-            payment.tariff.whole(&body)
-        } else {
-            mask.error(&mut body);
-            payment.tariff.failed()
+            (tariff.whole(&body), unlisted_calls.map(|calls| calls.answer(&body)).unwrap_or(body))
         };
-        self.deliver(head.status, &head.headers, &body, payment, charge).await;
+        let (charge, body) = if is_long {
+            self.gateway.heavy.run(self.holder.source(), meter).await
+        } else {
+            meter()
+        };
+        // A batch of notifications has no reply, but its unknown methods may.
+        let status = if head.status == 204 && !body.is_empty() { 200 } else { head.status };
+        self.deliver(status, head.headers, &body, payment, charge).await;
     }
 
     /// Sends a whole reply. A caller that takes trailers gets it without waiting for the store.
     async fn deliver(
         &mut self,
         status: u16,
-        headers: &[Header],
+        mut headers: Vec<Header>,
         body: &[u8],
         payment: Payment<'_>,
         charge: Charge,
     ) {
+        if self.reads_on_until.is_some() {
+            return drop(payment.settle(charge));
+        }
+        headers.extend(charge.is_estimate().then_some(header(CHARGE_HEADER, ESTIMATED)));
+        let headers = &headers;
         let trails = self.caller.takes_trailers() && !payment.is_free() && !body.is_empty();
         if !trails {
             let ticket = payment.settle_now(charge).await;
@@ -156,102 +252,38 @@ impl<C: Caller> Forward<'_, C> {
         }
     }
 
-    /// A long or open-ended reply at a fixed price, which is due as soon as the status is known.
-    async fn pass_through(&mut self, mut answer: Answer, payment: Payment<'_>) {
-        let charge = payment.tariff.whole(&[]);
-        let ticket = payment.settle_now(charge).await;
-        self.begin_open(&mut answer, ticket);
-        let (mut held, mut next) = (Vec::new(), answer.arrived().map_err(Stop::Backend));
-        while let Ok(data) = next {
-            held.extend(data);
-            let unsure = self.gateway.backend.mask.answer(&mut held);
+    /// Sends `held` and then the rest of a settled reply, unread. With a `deadline` the caller has its
+    /// whole answer already, so the reply ends in good order whatever the backend does.
+    pub(super) async fn pass_on(
+        &mut self,
+        mut answer: Answer,
+        mut held: Vec<u8>,
+        deadline: Option<tokio::time::Instant>,
+    ) {
+        loop {
+            let unsure = answer.mask().answer(&mut held);
             if answer.is_done() {
-                self.pool.put(answer);
+                self.kept.put(answer);
                 return self.caller.end(&held, None).await;
             }
             let rest = held.split_off(held.len() - unsure);
             if self.caller.send(&std::mem::replace(&mut held, rest)).await.is_err() {
                 return;
             }
-            next = self.unless_hung_up(answer.next()).await;
-        }
-    }
-
-    async fn metered_stream(
-        &mut self,
-        mut answer: Answer,
-        mut meter: StreamMeter,
-        payment: Payment<'_>,
-    ) {
-        self.begin_open(&mut answer, None);
-        let last = self.pass_events(&mut answer, &mut meter).await;
-        let ticket = payment.settle(meter.charge());
-        let Some(mut last) = last else { return };
-        // A backend that was cut off must stop now, and not once the store has answered.
-        let answer = meter.has_ended().then_some(answer);
-        let mut ending = Vec::new();
-        if let Some(ticket) = ticket.await {
-            // No blank line follows: one SDK takes a comment that stands alone for an empty event.
-            _ = writeln!(ending, "{REFUND_COMMENT}{ticket}");
-        }
-        if let Some(mut answer) = answer {
-            // By now the end of the body has usually arrived, and the connection can be used again.
-            answer.skip_arrived();
-            self.pool.put(answer);
-        }
-        self.gateway.backend.mask.answer(&mut last);
-        ending.append(&mut last);
-        self.caller.end(&ending, None).await;
-    }
-
-    /// Passes events on until the last, which it returns. `None` means that the caller hung up.
-    async fn pass_events(
-        &mut self,
-        answer: &mut Answer,
-        meter: &mut StreamMeter,
-    ) -> Option<Vec<u8>> {
-        let mut next = answer.arrived().map_err(Stop::Backend);
-        let mut gather = None;
-        let problem = loop {
-            let data = match next {
-                Ok(data) => data,
-                Err(Stop::HungUp) => return None,
-                Err(Stop::Backend(fault)) => break format!("the backend's stream failed: {fault}"),
+            let next = tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(deadline.map(sleep_until)) => None,
+                next = self.attend(answer.next(), HangUp::Cancel) => next.ok(),
             };
-            let (bytes, mut events) = (data.len(), Vec::with_capacity(data.len()));
-            let flow = meter.feed(&data, &mut events);
-            drop(data);
-            self.gateway.backend.mask.answer(&mut events);
-            self.caller.send(&events).await.ok()?;
-            drop(events);
-            match flow {
-                Flow::Ended(last) => return Some(last),
-                Flow::Overrun => break "the backend went past the output cap".into(),
-                Flow::Oversized => break "an event from the backend is too long".into(),
-                Flow::More if answer.is_done() => return Some(meter.finish()),
-                Flow::More => {}
+            match next {
+                Some(data) => held.extend(data),
+                None if deadline.is_some() => return self.caller.end(&held, None).await,
+                None => return,
             }
-            if meter.is_past_first_token() {
-                let now = Instant::now();
-                let gather = gather.get_or_insert(Gather::new(now));
-                self.pause(gather.pause(bytes, now, pace::gather_time())).await;
-            }
-            next = self.unless_hung_up(answer.next()).await;
-        };
-        meter.broken();
-        self.gateway.stats.refused(Code::BackendFailed);
-        Some(Refusal::new(Code::BackendFailed, problem).as_event())
-    }
-
-    /// Ends early if the caller leaves. What the backend has sent by then is still read and metered.
-    async fn pause(&mut self, time: Duration) {
-        // Timers count whole milliseconds, so a shorter pause would be stretched.
-        if time >= Duration::from_millis(1) {
-            _ = tokio::time::timeout(time, self.caller.hung_up()).await;
         }
     }
 
-    fn begin_open(&mut self, answer: &mut Answer, ticket: Option<RefundTicket>) {
+    pub(super) fn begin_open(&mut self, answer: &mut Answer, ticket: Option<RefundTicket>) {
         let mut headers = std::mem::take(&mut answer.head.headers);
         headers.extend(UNBUFFERED);
         let head = ReplyHead { status: answer.head.status, headers: &headers, ticket };

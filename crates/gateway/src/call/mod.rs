@@ -1,121 +1,201 @@
 //! The life of a request: quote, admit, verify and claim, forward, settle.
 //!
-//! A call runs to its end in one task that nothing cancels, so settling outlives the caller.
+//! A call runs to its end in one task that nothing cancels between its claim and its settlement, so
+//! settling outlives the caller.
 
 mod admit;
 mod batches;
 mod forward;
 mod gather;
+mod models;
 mod refunds;
 mod signer;
+mod stream;
 mod verify;
 
 use std::sync::Arc;
 
 use quietmeter_ledger_client::Window;
-use quietmeter_meter::{Api, Kind, PriceTable, Quote, QuoteError};
+use quietmeter_meter::{Api, Kind, Quote, QuoteError, Tariff};
 use quietmeter_protocol::api::{BUILT_IN_PATH, Code, OHTTP_KEYS_PATH, OWN_PATHS};
-use quietmeter_protocol::{DeploymentId, Element, Root, Spend, request_digest};
-use quietmeter_store_client::{ClaimOutcome, Claimed};
+use quietmeter_protocol::{Element, Root, Spend, request_digest};
+use quietmeter_store_client::{ClaimOutcome, Claimed, Unavailable};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 pub use admit::Unfit;
-use forward::Forward;
+use forward::{Expected, Forward};
 use refunds::Payment;
 pub use refunds::Refunds;
 use signer::Signer;
 pub use verify::Verifiers;
 
-use crate::front::{Caller, Request};
+use crate::front::{Caller, ReplyHead, Request};
+use crate::load::holder::{Holder, Paying};
 use crate::load::pace;
-use crate::refusal::Refusal;
-use crate::upstream::Pool;
+use crate::refusal::{JSON, Refusal};
+use crate::upstream::{Kept, Outgoing, Pool};
 use crate::{Gateway, limits};
 
 /// A request that may go ahead.
 struct Cleared<'a> {
-    request: Request<'a>,
-    quote: Quote,
+    request: Box<Outgoing>,
+    pool: &'a Pool,
+    expected: Expected,
+    tariff: Tariff,
     /// `None` on a free route.
-    claimed: Option<Claimed>,
+    claimed: Option<(Claimed, Paying)>,
 }
 
 /// What the calls of one I/O thread share.
 pub struct Context {
     pub gateway: Arc<Gateway>,
-    pub pool: Pool,
+    pub kept: Kept,
     signer: Signer,
 }
 
 impl Context {
     pub fn start(gateway: &Arc<Gateway>, runtime: &Handle) -> Self {
         let signer = Signer::start(gateway.clone(), runtime);
-        Self { gateway: gateway.clone(), pool: Pool::default(), signer }
+        Self { gateway: gateway.clone(), kept: Kept::new(&gateway.pools), signer }
     }
 }
 
 /// Answers one request.
-pub async fn serve(context: &Context, request: Request<'_>, caller: &mut impl Caller) {
-    let gateway = &context.gateway;
+pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller) {
+    let (Context { gateway, kept, signer }, holder) = (context, &caller.holder().clone());
     // Boxed, so that an open stream does not carry the state of the phases before it.
-    match Box::pin(clear(gateway, request, caller)).await {
-        Ok(Some(cleared)) => forward(context, caller, cleared).await,
-        Ok(None) => {}
-        Err(refusal) => refusal.send(gateway, caller).await,
+    let cleared = match Box::pin(clear(context, request, holder, caller)).await {
+        Ok(Some(cleared)) => cleared,
+        Ok(None) => return,
+        Err(refusal) => return refusal.send(gateway, caller).await,
+    };
+    let Cleared { request, pool, expected, tariff, claimed } = cleared;
+    let (claimed, _paying) = claimed.unzip();
+    let payment = Payment { signer, stats: &gateway.stats, holder, claimed, tariff };
+    let forward = Forward { gateway, kept, holder, caller, reads_on_until: None };
+    if expected.kind == Kind::BuiltIn {
+        drop(request);
+        return Box::pin(forward.do_nothing(payment)).await;
     }
+    forward.run(pool, request, expected, payment).await;
 }
 
 /// Everything before the backend. `None` means that the gateway has answered by itself.
 async fn clear<'a>(
-    gateway: &Gateway,
-    request: Request<'a>,
+    context: &'a Context,
+    mut request: Request,
+    holder: &Holder,
     caller: &mut impl Caller,
 ) -> Result<Option<Cleared<'a>>, Refusal> {
-    let arrived = Instant::now();
-    let target = &request.head.target;
-    if (target.starts_with(OWN_PATHS) && target != BUILT_IN_PATH) || target == OHTTP_KEYS_PATH {
-        return gateway.public.answer(gateway, &request.head, caller).await.map(|()| None);
+    let (gateway, source, target) = (&context.gateway, holder.source(), &request.head.target);
+    let is_own =
+        (target.starts_with(OWN_PATHS) && target != BUILT_IN_PATH) || target == OHTTP_KEYS_PATH;
+    let (arrived, spend) = (Instant::now(), request.head.spend.take().filter(|_| !is_own));
+    if spend.is_none() || source.is_suspect() {
+        holder.turn().await;
     }
-    if request.head.spend.is_some() && pace::is_swamped().await {
+    if is_own {
+        let Request { head, .. } = { request };
+        return gateway.public.answer(gateway, &head, caller).await.map(|()| None);
+    }
+    if spend.is_some() && pace::is_swamped().await {
         return Err(Refusal::overloaded());
     }
-    let (mut request, quote, digest) = quote(gateway, request).await;
-    let (quote, claimed) = match (quote, request.head.spend.take()) {
-        (Ok(quote), _) if quote.kind == Kind::Free => {
-            if !gateway.free_calls.allows(arrived.into_std()) {
+    let (mut request, quote, digest) =
+        quote(gateway, request, spend.as_ref().and_then(|it| it.as_deref().ok())).await?;
+    let (quote, claimed) = match (quote, spend) {
+        (Ok(quote), spend) if quote.kind == Kind::Free => {
+            spend.inspect(|_| source.wasted());
+            let now = arrived.into_std();
+            if !source.free_calls.allows(now) || !gateway.free_calls.allows(now) {
                 return Err(Refusal::new(Code::RateLimited, "too many unpaid requests"));
+            }
+            // Many servers know no `HEAD`. The front leaves the body out.
+            if request.head.method == "HEAD" {
+                request.head.method = "GET".into();
             }
             (quote, None)
         }
+        (Err(ref error), None) if let Some(reply) = error.rpc_reply() => {
+            drop(request.body);
+            request.memory.set(reply.len());
+            caller.reply(ReplyHead { status: 200, headers: &[JSON], ticket: None }, reply).await;
+            return Ok(None);
+        }
         (quote, None) => return Err(Refusal::unpaid(quote)),
         (quote, Some(spend)) => {
-            let (quote, claimed) = pay(gateway, spend?, quote, digest).await?;
+            let paid = async { pay(gateway, spend?, quote, digest, holder).await }.await;
+            // A gateway that is in trouble itself must not hold that against its callers.
+            let is_ours =
+                |it: &Refusal| matches!(it.code, Code::Overloaded | Code::ShardUnavailable);
+            let (quote, claimed) =
+                paid.inspect_err(|it| _ = (!is_ours(it)).then(|| source.wasted()))?;
             gateway.stats.admission.count(1, arrived.elapsed());
             (quote, Some(claimed))
         }
     };
-    Ok(Some(Cleared { request, quote, claimed }))
+    let Quote { kind, model, tariff, edited_body, added_cap, unlisted_calls, .. } = quote;
+    let Request { head, body, mut memory } = request;
+    let body = edited_body.unwrap_or(body);
+    memory.set(body.capacity());
+    let is_json = !matches!(kind, Kind::Free | Kind::Paid(Api::PerCall));
+    let request = Box::new(Outgoing { head, is_json, body, _memory: memory });
+    let path = request.head.target.split('?').next().unwrap_or_default();
+    if kind == Kind::Free && request.head.method == "GET" && path == models::PATH {
+        Box::pin(models::answer(context, &request, caller)).await;
+        return Ok(None);
+    }
+    let in_path = path.strip_prefix(models::PATH).and_then(|rest| rest.strip_prefix('/'));
+    let pool = gateway.pools.choose(model.as_deref().or(in_path), path);
+    let expected = Expected { kind, added_cap, unlisted_calls: unlisted_calls.map(Box::new) };
+    Ok(Some(Cleared { request, pool, expected, tariff, claimed }))
 }
 
 /// The request's price and its digest (C7).
-async fn quote<'a>(
+async fn quote(
     gateway: &Gateway,
-    Request { head, body, memory }: Request<'a>,
-) -> (Request<'a>, Result<Quote, QuoteError>, Element) {
-    let (prices, id): (Arc<PriceTable>, DeploymentId) =
-        (gateway.prices.borrow().clone(), gateway.id);
-    let is_small = body.len() <= limits::SMALL_BODY_BYTES;
+    mut request: Request,
+    spend: Option<&Spend>,
+) -> Result<(Request, Result<Quote, QuoteError>, Element), Refusal> {
+    let (prices, id) = (gateway.prices.borrow().clone(), gateway.id);
+    let (reserve, needs_model) =
+        (spend.map(|it| it.claim.reserve), gateway.pools.depend_on_models());
+    let (source, length) = (request.memory.holder().source().clone(), request.body.len());
+    // The quote may hold an edited copy of the body.
+    if !request.memory.grow_to(request.body.capacity() + length).await {
+        return Err(Refusal::overloaded());
+    }
     let work = move || {
+        let Request { head, body, .. } = &request;
+        let (method, target) = (&head.method, &head.target);
+        let mut quote = match reserve {
+            Some(reserve) => prices.quote_paid(method, target, body, reserve),
+            None => prices.quote(method, target, body),
+        };
+        if let Ok(Quote { kind: Kind::Paid(Api::PerCall), model, .. }) = &mut quote
+            && needs_model
+        {
+            *model = model_in(body);
+        }
         let headers = head.forwarded.each_ref().map(Vec::as_slice);
-        let digest = request_digest(&id, &head.method, &head.target, headers, &body);
-        (prices.quote(&head.method, &head.target, &body), digest, head, body)
+        let digest = request_digest(&id, method, target, headers, body);
+        (request, quote, digest)
     };
-    let (quote, digest, head, body) = match is_small {
-        true => work(),
-        false => tokio::task::spawn_blocking(work).await.expect("quoting does not panic"),
-    };
-    (Request { head, body, memory }, quote, digest)
+    Ok(if length <= limits::SMALL_BODY_BYTES {
+        work()
+    } else {
+        gateway.heavy.run(&source, work).await
+    })
+}
+
+/// A route with one price reads no body, but counting a prompt's tokens must reach that model's pool.
+fn model_in(body: &[u8]) -> Option<Box<str>> {
+    #[derive(serde::Deserialize)]
+    struct Named {
+        model: Box<str>,
+    }
+    serde_json::from_slice(body).ok().map(|Named { model }| model)
 }
 
 /// The spend's root (C8). A new head reaches the gateways a few milliseconds apart, and a wallet may
@@ -141,45 +221,38 @@ async fn pay(
     spend: Box<Spend>,
     quote: Result<Quote, QuoteError>,
     digest: Element,
-) -> Result<(Quote, Claimed), Refusal> {
-    let claim = spend.claim;
+    holder: &Holder,
+) -> Result<(Quote, (Claimed, Paying)), Refusal> {
+    let (claim, source) = (spend.claim, holder.source());
     let is_built_in = quote.as_ref().is_ok_and(|quote| quote.kind == Kind::BuiltIn);
     let admitted = admit(gateway, &spend, is_built_in).await;
     // A spend that cannot be served now may have been served before, under an older root or older
     // prices. Its owner needs the refund ticket then, and not the advice to pay again.
     let refusal = match (admitted, quote) {
         (Ok(root), Ok(quote)) if quote.price <= claim.reserve => {
-            match gateway.verifiers.verify_and_claim(spend, root, digest).await? {
-                Ok(ClaimOutcome::Won(claimed)) => return Ok((quote, claimed)),
+            let paying = holder.paying();
+            let outcome = gateway.verifiers.verify_and_claim(spend, root, digest, source).await?;
+            gateway.readiness.store_answered(!matches!(outcome, Err(Unavailable::NoMajority)));
+            match outcome {
+                Ok(ClaimOutcome::Won(claimed)) => {
+                    paying.won();
+                    return Ok((quote, (claimed, paying)));
+                }
                 Ok(ClaimOutcome::InProgress) => return Err(Refusal::in_progress()),
                 Ok(ClaimOutcome::Settled(refund)) => {
+                    drop(paying);
+                    holder.turn().await;
                     return Err(gateway.refunds.already_spent(&refund));
                 }
                 Err(unavailable) => Refusal::from(unavailable),
             }
         }
         (Ok(root), quote) => {
-            gateway.verifiers.verify(spend, root, digest).await?;
+            gateway.verifiers.verify(spend, root, digest, source).await?;
             Refusal::unpaid(quote)
         }
         (Err(unfit @ Unfit::Stale(_)), _) => unfit.into(),
         (Err(unfit), _) => return Err(unfit.into()),
     };
-    Err(gateway.refunds.unless_spent(&claim, refusal).await)
-}
-
-async fn forward(context: &Context, caller: &mut impl Caller, cleared: Cleared<'_>) {
-    let Context { gateway, pool, signer } = context;
-    let Cleared { request, quote: Quote { kind, tariff, edited_body, .. }, claimed } = cleared;
-    let payment = Payment::new(signer, &gateway.stats, claimed, tariff);
-    let forward = Forward { gateway, pool, caller };
-    if kind == Kind::BuiltIn {
-        drop(request);
-        return forward.do_nothing(payment).await;
-    }
-    let is_json = !matches!(kind, Kind::Free | Kind::Paid(Api::PerCall));
-    let Request { head, body, memory } = request;
-    let outgoing = gateway.backend.request(&head, is_json, &edited_body.unwrap_or(body));
-    drop(head);
-    forward.run(outgoing, memory, payment).await;
+    Err(gateway.refunds.unless_spent(&claim, refusal, holder).await)
 }

@@ -1,7 +1,7 @@
 //! Settles calls, finds earlier settlements, and signs the refund tickets of both (C9).
 
 use std::ops::RangeInclusive;
-
+use std::sync::atomic::AtomicUsize;
 use std::time::Instant;
 
 use quietmeter_credit::RefundKey;
@@ -12,6 +12,7 @@ use quietmeter_store_client::{Claimed, Haste, LookUp, StoreClient};
 
 use super::signer::Signer;
 use crate::limits;
+use crate::load::holder::Holder;
 use crate::load::quota::{Quota, Rate, Share};
 use crate::refusal::Refusal;
 use crate::stats::Stats;
@@ -51,31 +52,38 @@ impl Refunds {
         &self,
         nullifier: Nullifier,
         epochs: RangeInclusive<Epoch>,
+        holder: &Holder,
     ) -> Result<Option<RefundTicket>, Refusal> {
         let span = (epochs.end() - epochs.start()).saturating_add(1);
-        let _wide_room = (span > 2).then(|| self.admit_wide(span)).transpose()?;
-        let _room = self.look_ups.one().ok_or_else(Refusal::overloaded)?;
-        match self.store.look_up(nullifier, epochs).await? {
+        let held = &holder.source().look_ups;
+        let wide_room = (span > 2).then(|| self.admit_wide(span, held)).transpose()?;
+        let room = self.look_ups.one(held).ok_or_else(Refusal::overloaded)?;
+        let found = self.store.look_up(nullifier, epochs).await;
+        drop((wide_room, room));
+        // The store answers in bursts, and a signature is dear.
+        holder.turn().await;
+        match found? {
             LookUp::NotFound => Ok(None),
             LookUp::InProgress => Err(Refusal::in_progress()),
             LookUp::Settled(refund) => Ok(Some(self.sign(&refund))),
         }
     }
 
-    fn admit_wide(&self, span: Epoch) -> Result<Share<'_>, Refusal> {
+    fn admit_wide<'a>(&'a self, span: Epoch, held: &'a AtomicUsize) -> Result<Share<'a>, Refusal> {
         let cost = span.min(limits::WIDEST_LOOK_UP);
-        let room = self.wide_look_ups.one();
+        let room = self.wide_look_ups.one(held);
         room.filter(|_| self.wide_epochs.allows_many(Instant::now(), cost))
             .ok_or_else(|| Refusal::new(Code::RateLimited, "too many look-ups of many epochs"))
     }
 
     /// A final `refusal` tells the caller that nothing was spent, so it is given only once the store
     /// agrees (C8).
-    pub async fn unless_spent(&self, claim: &Claim, refusal: Refusal) -> Refusal {
+    pub async fn unless_spent(&self, claim: &Claim, refusal: Refusal, holder: &Holder) -> Refusal {
         if refusal.code.retryable() {
             return refusal;
         }
-        match self.find(claim.nullifier, claim.epoch.saturating_sub(1)..=claim.epoch).await {
+        match self.find(claim.nullifier, claim.epoch.saturating_sub(1)..=claim.epoch, holder).await
+        {
             Ok(None) => refusal,
             Ok(Some(ticket)) => Refusal::already_spent(ticket),
             Err(unknown) => unknown,
@@ -85,23 +93,15 @@ impl Refunds {
 
 /// A call that has yet to be settled. Settling consumes it, so nothing is billed twice.
 pub struct Payment<'a> {
-    signer: &'a Signer,
-    stats: &'a Stats,
+    pub signer: &'a Signer,
+    pub stats: &'a Stats,
+    pub holder: &'a Holder,
     /// `None` on a free route.
-    claimed: Option<Claimed>,
+    pub claimed: Option<Claimed>,
     pub tariff: Tariff,
 }
 
 impl<'a> Payment<'a> {
-    pub fn new(
-        signer: &'a Signer,
-        stats: &'a Stats,
-        claimed: Option<Claimed>,
-        tariff: Tariff,
-    ) -> Self {
-        Self { signer, stats, claimed, tariff }
-    }
-
     pub fn is_free(&self) -> bool {
         self.claimed.is_none()
     }
@@ -129,6 +129,7 @@ impl<'a> Payment<'a> {
             let amount = charge.amount.min(reserve);
             claimed.settle_with(amount, haste)
         });
+        self.holder.settled();
         async move {
             let ticket = signer.ticket(settling?, haste).await;
             if ticket.is_none() {

@@ -1,7 +1,12 @@
 //! Verifies proofs in batches, on threads of their own, and claims those that hold.
+//!
+//! There are two queues. Each source has a few batches' room in the first. What it sends beyond that
+//! goes in the second, as does everything from a source whose spends mostly pay nothing. So neither
+//! false proofs nor one busy relay can fill the queue that everybody else is in.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, Thread};
 use std::time::Instant;
 
@@ -14,18 +19,23 @@ use quietmeter_verifier::Verifier;
 use tokio::sync::oneshot;
 
 use super::batches::Batches;
-use crate::limits::QUEUED_PROOFS;
+use crate::limits::{PROMPT_PROOFS, QUEUED_PROOFS, SECOND_QUEUE_SHARE};
 use crate::load::pace;
+use crate::load::source::Source;
 use crate::refusal::Refusal;
 use crate::stats::Stats;
 
 pub struct Verifiers {
     queue: Arc<Mutex<Queue>>,
     stats: Arc<Stats>,
+    /// Each source's room in the first queue.
+    allowance: usize,
 }
 
 struct Queue {
-    batches: Batches<Job>,
+    batches: [Batches<Job>; 2],
+    /// How many batches have been taken.
+    taken: usize,
     /// Only the last is woken. Its cache is the warmest, and threads that the load does not need sleep on.
     sleepers: Vec<Thread>,
     is_closed: bool,
@@ -36,6 +46,7 @@ struct Job {
     root: Root,
     digest: Element,
     wants_claim: bool,
+    source: Arc<Source>,
     queued: Instant,
     /// Dropped if the proof is false.
     verified: oneshot::Sender<Option<Claiming>>,
@@ -53,18 +64,19 @@ impl Verifiers {
         store: &StoreClient,
         stats: &Arc<Stats>,
     ) -> io::Result<Self> {
-        let batches = Batches::new(threads * QUEUED_PROOFS, Instant::now());
-        let queue = Arc::new(Mutex::new(Queue { batches, sleepers: Vec::new(), is_closed: false }));
-        let verifiers = Self { queue, stats: stats.clone() };
+        let batches = [(); 2].map(|()| Batches::new(threads * QUEUED_PROOFS, Instant::now()));
+        let queue = Queue { batches, taken: 0, sleepers: Vec::new(), is_closed: false };
+        let (queue, allowance) = (Arc::new(Mutex::new(queue)), threads * PROMPT_PROOFS);
+        let verifiers = Self { queue, stats: stats.clone(), allowance };
         let verifier = Arc::new(verifier);
         for _ in 0..threads {
             let (queue, verifier) = (verifiers.queue.clone(), verifier.clone());
             let (store, stats) = (store.clone(), stats.clone());
             thread::Builder::new().name("verify".into()).spawn(move || {
-                while let Some(batch) = next_batch(&queue) {
+                while let Some((which, batch)) = next_batch(&queue) {
                     let (proofs, started) = (batch.len(), Instant::now());
                     check(&verifier, &store, &stats, batch);
-                    queue.lock().batches.verified(proofs, started.elapsed());
+                    queue.lock().batches[which].verified(proofs, started.elapsed());
                 }
             })?;
         }
@@ -76,8 +88,9 @@ impl Verifiers {
         spend: Box<Spend>,
         root: Root,
         digest: Element,
+        source: &Arc<Source>,
     ) -> Result<(), Refusal> {
-        self.submit(spend, root, digest, false).await.map(drop)
+        self.submit(spend, root, digest, source, false).await.map(drop)
     }
 
     /// The claim leaves from the verifier's thread, with the rest of its batch.
@@ -86,8 +99,9 @@ impl Verifiers {
         spend: Box<Spend>,
         root: Root,
         digest: Element,
+        source: &Arc<Source>,
     ) -> Result<Result<ClaimOutcome, Unavailable>, Refusal> {
-        let claiming = self.submit(spend, root, digest, true).await?;
+        let claiming = self.submit(spend, root, digest, source, true).await?;
         let Claiming { outcome, since } = claiming.expect("the job asked for a claim");
         let outcome = outcome.await;
         self.stats.claim.count(1, since.elapsed());
@@ -99,10 +113,12 @@ impl Verifiers {
         spend: Box<Spend>,
         root: Root,
         digest: Element,
+        source: &Arc<Source>,
         wants_claim: bool,
     ) -> Result<Option<Claiming>, Refusal> {
         let (verified, verdict) = oneshot::channel();
-        self.push(Job { spend, root, digest, wants_claim, queued: Instant::now(), verified })?;
+        let (source, queued) = (source.clone(), Instant::now());
+        self.push(Job { spend, root, digest, wants_claim, source, queued, verified })?;
         self.stats.proofs.increment(1);
         verdict.await.map_err(|_| {
             Refusal::new(Code::InvalidSpend, "the proof is false, or was made for another request")
@@ -110,11 +126,34 @@ impl Verifiers {
     }
 
     fn push(&self, job: Job) -> Result<(), Refusal> {
-        let (queued, mut queue) = (job.queued, self.queue.lock());
-        if queue.batches.push(job, queued, pace::is_busy()).ok_or_else(Refusal::overloaded)? {
+        let (queued, source, mut queue) = (job.queued, job.source.clone(), self.queue.lock());
+        let is_second = source.is_suspect() || source.proofs.load(Relaxed) >= self.allowance;
+        let is_due = queue.batches[usize::from(is_second)].push(job, queued, pace::is_busy());
+        let is_due = is_due.ok_or_else(Refusal::overloaded)?;
+        source.proofs.fetch_add(usize::from(!is_second), Relaxed);
+        if is_due {
             wake_one(queue);
         }
         Ok(())
+    }
+}
+
+impl Queue {
+    fn due(&self) -> Option<Instant> {
+        self.batches.iter().filter_map(Batches::due).min()
+    }
+
+    /// A batch that is due, and which queue it is from.
+    fn take(&mut self, now: Instant) -> Option<(usize, Vec<Job>)> {
+        let order = if self.taken.is_multiple_of(SECOND_QUEUE_SHARE) { [1, 0] } else { [0, 1] };
+        let is_due = |which: &usize| self.batches[*which].due().is_some_and(|due| due <= now);
+        let which = order.into_iter().find(is_due)?;
+        let batch = self.batches[which].take();
+        if which == 0 {
+            batch.iter().for_each(|job| _ = job.source.proofs.fetch_sub(1, Relaxed));
+        }
+        self.taken += 1;
+        Some((which, batch))
     }
 }
 
@@ -132,17 +171,17 @@ fn wake_one(queue: MutexGuard<Queue>) {
     sleeper.inspect(Thread::unpark);
 }
 
-fn next_batch(queue: &Mutex<Queue>) -> Option<Vec<Job>> {
+fn next_batch(queue: &Mutex<Queue>) -> Option<(usize, Vec<Job>)> {
     let (me, mut queue) = (thread::current(), queue.lock());
     while !queue.is_closed {
-        let wait = queue.batches.due().map(|due| due.saturating_duration_since(Instant::now()));
-        if wait.is_some_and(|wait| wait.is_zero()) {
-            let batch = queue.batches.take();
-            if queue.batches.due().is_some() {
+        let now = Instant::now();
+        if let Some(batch) = queue.take(now) {
+            if queue.due().is_some() {
                 wake_one(queue);
             }
             return Some(batch);
         }
+        let wait = queue.due().map(|due| due.saturating_duration_since(now));
         queue.sleepers.push(me.clone());
         MutexGuard::unlocked(&mut queue, || wait.map_or_else(thread::park, thread::park_timeout));
         queue.sleepers.retain(|sleeper| sleeper.id() != me.id());

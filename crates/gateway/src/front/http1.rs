@@ -10,13 +10,20 @@ use super::{Caller, Ending, ReplyHead, Upload};
 use crate::call::Context;
 use crate::http::{Body, Fault, RequestHead, Wire, push_header};
 use crate::limits;
+use crate::load::holder::{Holder, Memory};
 use crate::refusal::Refusal;
 
 /// A longer body is written from where it lies, and not copied behind its head.
 const COPIED_BYTES: usize = 64 << 10;
+/// So much of it is written in one turn.
+const WRITTEN_BYTES: usize = 256 << 10;
 
 pub struct Connection {
     pub wire: Wire,
+    holder: Holder,
+    /// For what has been read and not consumed, the request's head, and what is being written.
+    memory: Memory,
+    head_bytes: usize,
     /// Written by the next flush, so that a head and a body share one packet.
     queued: Vec<u8>,
     /// What remains of the request's body.
@@ -38,9 +45,12 @@ enum Length {
 }
 
 impl Connection {
-    pub fn new(wire: Wire) -> Self {
+    pub fn new(wire: Wire, holder: Holder) -> Self {
         Self {
             wire,
+            memory: holder.memory(),
+            holder,
+            head_bytes: 0,
             queued: Vec::new(),
             body: Body::Length(0),
             keep_alive: true,
@@ -60,14 +70,30 @@ impl Connection {
         }
         // Closing without the last chunk is how the caller learns that a reply is not whole.
         self.keep_alive &= !self.is_replying;
+        self.head_bytes = 0;
+        self.count_memory(0);
+        self.holder.renew();
     }
 
     async fn read_head(&mut self) -> Result<RequestHead, Fault> {
         // Until a head has parsed, there is no telling where the next one would start.
         self.turn_away();
         self.takes_body = true;
-        let (head, framing) =
-            self.wire.read_head(Instant::now() + limits::HEAD_TIME, RequestHead::parse).await?;
+        self.holder.renew();
+        let (deadline, mut reads) = (Instant::now() + limits::HEAD_TIME, 1);
+        let ((head, framing), bytes) = loop {
+            if let Some(head) = self.wire.take_head(RequestHead::parse)? {
+                break head;
+            }
+            self.count_memory(0);
+            reads += 1;
+            if reads > limits::PROMPT_READS {
+                self.holder.turn().await;
+            }
+            self.wire.fill(deadline).await?;
+        };
+        self.head_bytes = bytes;
+        self.count_memory(0);
         self.body = framing.body;
         self.keep_alive &= framing.keep_alive;
         self.expects_continue = framing.expects_continue;
@@ -83,7 +109,18 @@ impl Connection {
     }
 
     pub async fn close(&mut self) {
-        self.wire.close(!self.body.is_done()).await;
+        let deadline = Instant::now() + limits::LINGER_TIME;
+        // Closing a socket that has unread bytes resets it, and the caller may lose our last reply.
+        let mut lingers = self.wire.close(deadline).await.is_ok() && !self.body.is_done();
+        while lingers {
+            self.holder.turn().await;
+            lingers = self.wire.discard(deadline).await.is_ok() && Instant::now() < deadline;
+        }
+    }
+
+    fn count_memory(&mut self, writing: usize) {
+        let buffers = [self.wire.unread(), self.head_bytes, writing];
+        self.memory.set(buffers.iter().map(|it| it.saturating_sub(limits::UNCOUNTED_BYTES)).sum());
     }
 
     fn queue_head(&mut self, head: ReplyHead, length: Length) {
@@ -120,6 +157,9 @@ impl Connection {
     }
 
     async fn queue_piece(&mut self, data: &[u8]) -> Result<(), Fault> {
+        if !self.takes_body {
+            return Ok(());
+        }
         // An empty chunk would end the reply.
         if data.is_empty() || !self.takes_chunks {
             return self.queue(data).await;
@@ -137,12 +177,19 @@ impl Connection {
             return Ok(());
         }
         self.flush().await?;
-        self.write(bytes).await
+        for piece in bytes.chunks(WRITTEN_BYTES) {
+            self.holder.turn().await;
+            self.write(piece).await?;
+        }
+        Ok(())
     }
 
     async fn flush(&mut self) -> Result<(), Fault> {
         let queued = std::mem::take(&mut self.queued);
-        self.write(&queued).await
+        self.count_memory(queued.len());
+        let written = self.write(&queued).await;
+        self.count_memory(0);
+        written
     }
 
     async fn write(&mut self, bytes: &[u8]) -> Result<(), Fault> {
@@ -163,11 +210,17 @@ impl Upload for Connection {
         if std::mem::take(&mut self.expects_continue) {
             self.wire.write(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
         }
-        self.wire.read_body(&mut self.body, body, deadline).await
+        let read = self.wire.read_body(&mut self.body, body, deadline).await;
+        self.count_memory(0);
+        read
     }
 }
 
 impl Caller for Connection {
+    fn holder(&self) -> &Holder {
+        &self.holder
+    }
+
     fn takes_trailers(&self) -> bool {
         self.takes_trailers
     }
@@ -199,7 +252,7 @@ impl Caller for Connection {
         if self.queue_piece(piece).await.is_err() {
             return;
         }
-        if self.takes_chunks {
+        if self.takes_chunks && self.takes_body {
             self.queued.extend_from_slice(b"0\r\n");
             if let Some(ticket) = trailer {
                 push_header(&mut self.queued, REFUND_HEADER, ticket.to_string());

@@ -18,6 +18,7 @@ use super::{Caller, Ending, ReplyHead, Upload};
 use crate::call::Context;
 use crate::http::{Fault, RequestHead, Wire, takes_trailers};
 use crate::limits;
+use crate::load::holder::{Holder, Memory};
 use crate::refusal::Refusal;
 
 /// Whether the connection begins as HTTP/2 does. No method of HTTP/1.1 is called `PRI`.
@@ -29,9 +30,12 @@ pub async fn is_spoken(wire: &mut Wire) -> bool {
 pub async fn serve(
     context: &Arc<Context>,
     wire: Wire,
+    holder: &Holder,
     tasks: &TaskTracker,
     draining: &CancellationToken,
 ) {
+    let mut buffers = holder.memory();
+    buffers.set(limits::MULTIPLEXED_BYTES);
     let (socket, unread) = wire.into_parts();
     let (from_relay, mut to_relay) = tokio::io::split(socket);
     // The library flushes after each frame of any size. Through a pipe, one write carries them all.
@@ -56,7 +60,14 @@ pub async fn serve(
                 () = draining.cancelled(), if !is_closing => None,
             };
             match next {
-                Some(next) => drop(tasks.spawn(answer(context.clone(), next?.ok()?))),
+                Some(next) => {
+                    let (request, holder) = (next?.ok()?, holder.stream());
+                    tasks.spawn(holder.clone().unless_evicted(answer(
+                        context.clone(),
+                        holder,
+                        request,
+                    )));
+                }
                 None if is_closing && !connection.has_streams() => return Some(()),
                 None if draining.is_cancelled() || !connection.has_streams() => {
                     connection.graceful_shutdown();
@@ -76,6 +87,7 @@ pub async fn serve(
 
 async fn answer(
     context: Arc<Context>,
+    holder: Holder,
     (request, respond): (http::Request<RecvStream>, SendResponse<Bytes>),
 ) {
     let (parts, body) = request.into_parts();
@@ -91,6 +103,8 @@ async fn answer(
         is_read: body.is_end_stream(),
         takes_trailers: takes_trailers(&headers),
         takes_body: parts.method != "HEAD",
+        buffered: holder.memory(),
+        holder,
         body,
         respond,
         reply: None,
@@ -105,6 +119,9 @@ async fn answer(
 
 /// One request. Dropping it before its reply has ended resets the stream.
 struct Stream {
+    holder: Holder,
+    /// What the library holds of its body, or of its reply.
+    buffered: Memory,
     body: RecvStream,
     respond: SendResponse<Bytes>,
     /// Once the head has been sent.
@@ -121,9 +138,11 @@ impl Stream {
         while !bytes.is_empty() || is_last {
             reply.reserve_capacity(bytes.len().min(limits::SEALED_PIECE_BYTES));
             while reply.capacity() == 0 && !bytes.is_empty() {
+                self.buffered.set(limits::SEALED_PIECE_BYTES);
                 let room = timeout(limits::WRITE_TIME, poll_fn(|cx| reply.poll_capacity(cx))).await;
                 room.map_err(|_| Fault::TimedOut)?.and_then(Result::ok).ok_or(Fault::Closed)?;
             }
+            self.buffered.set(0);
             let next;
             (next, bytes) = bytes.split_at(bytes.len().min(reply.capacity()));
             let ends = is_last && bytes.is_empty();
@@ -151,11 +170,17 @@ impl Upload for Stream {
         self.is_read = data.is_none();
         let data = data.unwrap_or_default();
         body.extend_from_slice(&data);
-        self.body.flow_control().release_capacity(data.len()).map_err(|_| Fault::Closed)
+        self.body.flow_control().release_capacity(data.len()).map_err(|_| Fault::Closed)?;
+        self.buffered.set(self.body.flow_control().used_capacity());
+        Ok(())
     }
 }
 
 impl Caller for Stream {
+    fn holder(&self) -> &Holder {
+        &self.holder
+    }
+
     fn takes_trailers(&self) -> bool {
         self.takes_trailers
     }
@@ -170,7 +195,7 @@ impl Caller for Stream {
 
     async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {
         self.begin(head, Ending::Plain);
-        self.end(if self.takes_body { body } else { &[] }, None).await;
+        self.end(body, None).await;
     }
 
     fn begin(&mut self, head: ReplyHead<'_>, _: Ending) {
@@ -186,10 +211,11 @@ impl Caller for Stream {
     }
 
     async fn send(&mut self, piece: &[u8]) -> Result<(), Fault> {
-        self.write(piece, false).await
+        self.write(if self.takes_body { piece } else { &[] }, false).await
     }
 
     async fn end(&mut self, piece: &[u8], trailer: Option<RefundTicket>) {
+        let piece = if self.takes_body { piece } else { &[] };
         let written = self.write(piece, trailer.is_none()).await;
         if let (Ok(()), Some(ticket), Some(reply)) = (written, trailer, &mut self.reply) {
             let name = http::HeaderName::from_static(REFUND_HEADER);

@@ -54,8 +54,7 @@ impl Listener {
         // The answer to a caller's hello also acknowledges it, which saves a packet.
         #[cfg(target_os = "linux")]
         rustix::net::sockopt::set_tcp_quickack(&listener, workers.tls.is_none())?;
-        let (accepting, draining) =
-            (accept(listener, workers.clone()), workers.idle.draining.clone());
+        let (accepting, draining) = (accept(listener, workers.clone()), workers.draining.clone());
         workers.tasks.spawn(draining.run_until_cancelled_owned(accepting));
         Ok(Self { workers: workers.clone(), _stop_threads: stop_threads })
     }
@@ -67,14 +66,14 @@ impl Listener {
 
     /// Stops accepting, and waits for every running call.
     pub async fn drain(self) {
-        self.workers.idle.draining.cancel();
+        self.workers.draining.cancel();
         self.workers.tasks.close();
         self.workers.tasks.wait().await;
     }
 }
 
 /// Raises the limit on open files as far as allowed, and works out how many callers fit in it.
-fn connection_limit() -> usize {
+pub fn connection_limit() -> usize {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
@@ -82,14 +81,12 @@ fn connection_limit() -> usize {
 }
 
 async fn accept(listener: TcpListener, workers: Arc<Workers>) {
-    let (limit, mut backoff, stats) =
-        (connection_limit(), Backoff::default(), &workers.gateway.stats);
-    stats.connection_limit.set(limit as f64);
+    let (mut backoff, Gateway { budget, stats, .. }) = (Backoff::default(), &*workers.gateway);
     // Handshakes in a row on one thread find their tables in its cache, and wake no other thread.
     let in_a_row = if workers.tls.is_some() { limits::HANDSHAKES_IN_A_ROW } else { 1 };
     for count in (0..usize::MAX).cycle() {
-        let socket = match listener.accept().await {
-            Ok((socket, _)) => socket,
+        let (socket, from) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -98,17 +95,15 @@ async fn accept(listener: TcpListener, workers: Arc<Workers>) {
             }
         };
         backoff.reset();
-        let open = workers.connections();
-        if open >= limit - limit / limits::CROWDED_SHARE {
-            workers.idle.make_room();
-        }
-        if open >= limit + limits::SHED_CONNECTIONS {
+        // Those who come meanwhile wait in the kernel's queue.
+        let is_excess = !budget.room_to_connect().await;
+        if is_excess && budget.connections_over() >= Some(limits::SHED_CONNECTIONS) {
             stats.dropped_connections.increment(1);
             continue;
         }
         // A socket is polled by the runtime that registered it, which so far is the first thread's.
         if let Ok(socket) = socket.into_std() {
-            workers.serve(socket, count / in_a_row, open >= limit);
+            workers.serve((socket, from.ip()), count / in_a_row, is_excess);
         }
     }
 }

@@ -16,23 +16,23 @@ use quietmeter_protocol::api::SEALED_PATH;
 use quietmeter_seal::sealed_limit;
 use tokio::time::Instant;
 
-pub use listen::{Listener, bind};
+pub use listen::{Listener, bind, connection_limit};
 pub use tls::PublicTls;
 
 use crate::call::{self, Context};
 use crate::http::{Fault, Header, RequestHead};
-use crate::load::quota::Share;
+use crate::limits;
+use crate::load::holder::{Holder, Memory};
 use crate::refusal::Refusal;
-use crate::{Gateway, limits};
 
 const TOO_LARGE: Fault = Fault::TooLarge { what: "the body, in bytes,", limit: limits::BODY_BYTES };
 
 /// A request that has arrived whole.
-pub struct Request<'a> {
+pub struct Request {
     pub head: RequestHead,
     pub body: Vec<u8>,
     /// What the body takes of the gateway's memory.
-    pub memory: Share<'a>,
+    pub memory: Memory,
 }
 
 /// What a reply says before its body.
@@ -54,6 +54,9 @@ pub enum Ending {
 /// [`Caller::send`] and then [`Caller::end`]. A reply that is begun and not ended reaches the caller
 /// as a broken one.
 pub trait Caller: Send {
+    /// What everything that is held for this request is counted against.
+    fn holder(&self) -> &Holder;
+
     /// Whether a refund ticket may follow the body.
     fn takes_trailers(&self) -> bool;
 
@@ -95,36 +98,50 @@ trait Upload: Caller {
 /// Reads the rest of a request and answers it.
 async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
     let gateway = &context.gateway;
-    let is_sealed = head.method == "POST" && head.target == SEALED_PATH;
+    let is_sealed = head.method == "POST" && is_sealed_path(&head.target);
     let limit = match is_sealed {
         true => sealed_limit(limits::HEAD_BYTES + limits::BODY_BYTES),
         false => limits::BODY_BYTES,
     };
-    match read(gateway, head, limit, caller).await {
+    match read(head, limit, caller).await {
         Ok(request) if is_sealed => sealed::serve(context, request, caller).await,
         Ok(request) => call::serve(context, request, caller).await,
         Err(refusal) => refusal.send(gateway, caller).await,
     }
 }
 
-async fn read<'a>(
-    gateway: &'a Gateway,
+/// A relay that is a plain proxy passes on the sector that a wallet appends for it.
+fn is_sealed_path(target: &str) -> bool {
+    let rest = target.strip_prefix(SEALED_PATH).map(str::as_bytes);
+    matches!(rest, Some([] | [b'/', b'0'..=b'9', b'0'..=b'9']))
+}
+
+/// The one place where any front reads a body.
+async fn read(
     head: RequestHead,
     limit: usize,
     caller: &mut impl Upload,
-) -> Result<Request<'a>, Refusal> {
-    if caller.declared_length() > Some(limit as u64) {
+) -> Result<Request, Refusal> {
+    let most = caller.declared_length().map_or(limit, |length| length as usize);
+    if most > limit {
         return Err(TOO_LARGE.into());
     }
-    let (mut body, mut memory) = (Vec::new(), gateway.bodies.nothing());
-    let deadline = Instant::now() + limits::BODY_TIME;
+    let (mut body, mut memory) = (Vec::new(), caller.holder().memory());
+    let (deadline, mut reads) = (Instant::now() + limits::BODY_TIME, 0);
     while !caller.is_read() {
+        reads += 1;
+        if reads > limits::PROMPT_READS {
+            caller.holder().turn().await;
+        }
+        // Room follows what has arrived and not what was declared, or a head alone could claim it.
+        let ahead = limits::READ_BYTES.min(body.len()).min(most.saturating_sub(body.len()));
+        if !memory.reserve(&mut body, ahead, most).await {
+            return Err(Refusal::overloaded());
+        }
         caller.read(&mut body, deadline).await?;
+        memory.set(body.capacity());
         if body.len() > limit {
             return Err(TOO_LARGE.into());
-        }
-        if !memory.grow_to(body.len().saturating_sub(limits::SMALL_BODY_BYTES)) {
-            return Err(Refusal::overloaded());
         }
     }
     Ok(Request { head, body, memory })

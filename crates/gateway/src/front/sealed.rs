@@ -9,6 +9,7 @@ use quietmeter_seal::{Error, ReplyWriter, key_id};
 use super::{Caller, Ending, ReplyHead, Request, TOO_LARGE};
 use crate::call::{self, Context};
 use crate::http::{Fault, Header, RequestHead, header, takes_trailers};
+use crate::load::holder::{Holder, Memory};
 use crate::load::pace;
 use crate::refusal::{NO_STORE, Refusal};
 use crate::{Gateway, limits};
@@ -23,10 +24,10 @@ const OUTER_HEADERS: [Header; 4] = [
 const OUTER: ReplyHead = ReplyHead { status: 200, headers: &OUTER_HEADERS, ticket: None };
 
 /// Opens a request and answers it.
-pub async fn serve(context: &Context, outer: Request<'_>, caller: &mut impl Caller) {
+pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) {
     let (gateway, Request { body, memory, .. }) = (&context.gateway, outer);
     // Boxed, so that an open stream does not carry the state of this phase.
-    let (inner, writer) = match Box::pin(open(gateway, body)).await {
+    let ((inner, writer), memory) = match Box::pin(open(gateway, body, memory)).await {
         Ok(opened) => opened,
         Err(refusal) => return refusal.send(gateway, caller).await,
     };
@@ -38,6 +39,9 @@ pub async fn serve(context: &Context, outer: Request<'_>, caller: &mut impl Call
     };
     let takes_body = method != "HEAD";
     drop((method, target, headers));
+    if !head.as_ref().is_ok_and(|head| head.spend.is_some()) {
+        caller.holder().source().wasted();
+    }
     let mut sealed = Sealed { outer: caller, writer: Some(writer), takes_trailers, takes_body };
     match head.and_then(|head| (body.len() <= limits::BODY_BYTES).then_some(head).ok_or(TOO_LARGE))
     {
@@ -49,15 +53,21 @@ pub async fn serve(context: &Context, outer: Request<'_>, caller: &mut impl Call
 async fn open(
     gateway: &Gateway,
     sealed: Vec<u8>,
-) -> Result<(quietmeter_seal::Request, ReplyWriter), Refusal> {
+    memory: Memory,
+) -> Result<((quietmeter_seal::Request, ReplyWriter), Memory), Refusal> {
+    // Only opening it shows whether it pays.
+    let holder = memory.holder().clone();
+    if holder.source().is_suspect() {
+        holder.turn().await;
+    }
     if pace::is_swamped().await {
         return Err(Refusal::overloaded());
     }
-    let key = gateway.keys.with_id(key_id(&sealed)?).ok_or(Error::Altered)?;
-    Ok(match sealed.len() <= limits::SMALL_SEALED_BYTES {
-        true => key.open(sealed),
-        false => tokio::task::spawn_blocking(move || key.open(sealed)).await.expect("no panic"),
-    }?)
+    let key = key_id(&sealed).and_then(|id| gateway.keys.with_id(id).ok_or(Error::Altered));
+    let is_small = sealed.len() <= limits::SMALL_SEALED_BYTES;
+    let open = move || Ok::<_, Error>((key?.open(sealed)?, memory));
+    let opened = if is_small { open() } else { gateway.heavy.run(holder.source(), open).await };
+    Ok(opened.inspect_err(|_| holder.source().wasted())?)
 }
 
 impl From<Error> for Refusal {
@@ -104,6 +114,10 @@ fn ticket_field(ticket: &str) -> (&str, &[u8]) {
 }
 
 impl<C: Caller> Caller for Sealed<'_, C> {
+    fn holder(&self) -> &Holder {
+        self.outer.holder()
+    }
+
     fn takes_trailers(&self) -> bool {
         self.takes_trailers
     }
@@ -127,7 +141,8 @@ impl<C: Caller> Caller for Sealed<'_, C> {
         self.outer.begin(OUTER, Ending::Plain);
     }
 
-    async fn send(&mut self, mut piece: &[u8]) -> Result<(), Fault> {
+    async fn send(&mut self, piece: &[u8]) -> Result<(), Fault> {
+        let mut piece = if self.takes_body { piece } else { &[] };
         // Once at least, since an empty piece sends the head.
         loop {
             let next;
@@ -141,7 +156,7 @@ impl<C: Caller> Caller for Sealed<'_, C> {
     }
 
     async fn end(&mut self, piece: &[u8], trailer: Option<RefundTicket>) {
-        let sealed = self.last_bytes(piece, trailer);
+        let sealed = self.last_bytes(if self.takes_body { piece } else { &[] }, trailer);
         self.outer.end(&sealed, None).await;
     }
 }

@@ -58,8 +58,14 @@ impl PublicTls {
         config.into()
     }
 
-    pub(crate) async fn accept(&self, socket: TcpStream) -> std::io::Result<Socket> {
+    /// `turn` is awaited between the caller's hello and the costly answer to it.
+    pub(crate) async fn accept(
+        &self,
+        socket: TcpStream,
+        turn: impl Future<Output = std::io::Result<()>>,
+    ) -> std::io::Result<Socket> {
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        turn.await?;
         pace::count_read();
         let config = self.0.load().for_groups(hello.client_hello().named_groups().unwrap_or(&[]));
         let stream = hello.into_stream(config).await?;
@@ -127,7 +133,7 @@ mod tests {
             let (caller, _served) = tokio::try_join!(
                 TlsConnector::from(Arc::new(config))
                     .connect("localhost".try_into().unwrap(), socket),
-                tls.accept(listener.accept().await.unwrap().0)
+                tls.accept(listener.accept().await.unwrap().0, async { Ok(()) })
             )
             .unwrap();
             let session = caller.get_ref().1;

@@ -4,6 +4,7 @@
 //! connection moves to the thread that [`Spread`] names.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,44 +12,42 @@ use std::time::Duration;
 
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::http1::Connection;
-use super::http2;
-use super::idle::Idle;
+use super::{http2, idle};
 use crate::http::{Socket, Wire};
-use crate::load::pace;
+use crate::load::holder::Holder;
 use crate::load::spread::Spread;
+use crate::load::{pace, turns};
 use crate::refusal::Refusal;
 use crate::{Gateway, PublicTls, call, limits};
 
 pub struct Workers {
     pub gateway: Arc<Gateway>,
     pub tls: Option<PublicTls>,
-    pub idle: Idle,
+    pub draining: CancellationToken,
     pub tasks: TaskTracker,
     all: Vec<Worker>,
     spread: Spread,
-    connections: AtomicUsize,
     /// How many connections have spoken HTTP/2.
     multiplexed: AtomicUsize,
 }
 
 struct Worker {
     context: Arc<call::Context>,
-    /// Turns to begin a handshake.
-    handshakes: Semaphore,
     runtime: Handle,
-    idle: Idle,
+    /// One of its own, which its connections can wait on without sharing a lock.
+    draining: CancellationToken,
     calls: AtomicUsize,
 }
 
 /// A connection's place among those that are open.
 struct Place {
     workers: Arc<Workers>,
+    holder: Holder,
     number: usize,
     thread: usize,
 }
@@ -61,14 +60,13 @@ impl Workers {
         gateway: &Arc<Gateway>,
         stop: &CancellationToken,
     ) -> io::Result<Self> {
-        let idle = Idle::default();
+        let draining = CancellationToken::new();
         let start_one = |_| {
             let runtime = pace::runtime()?;
             let worker = Worker {
                 context: call::Context::start(gateway, runtime.handle()).into(),
-                handshakes: Semaphore::new(limits::HANDSHAKES_IN_A_ROW),
                 runtime: runtime.handle().clone(),
-                idle: idle.for_another_thread(),
+                draining: draining.child_token(),
                 calls: 0.into(),
             };
             let stopped = stop.clone().cancelled_owned();
@@ -81,10 +79,9 @@ impl Workers {
             all: (0..threads).map(start_one).collect::<io::Result<_>>()?,
             gateway: gateway.clone(),
             tls,
-            idle,
+            draining,
             tasks: TaskTracker::new(),
             spread: Spread::new(threads),
-            connections: 0.into(),
             multiplexed: 0.into(),
         })
     }
@@ -92,10 +89,6 @@ impl Workers {
     /// That of the thread which takes requests at any load.
     pub fn first_runtime(&self) -> &Handle {
         &self.all[0].runtime
-    }
-
-    pub fn connections(&self) -> usize {
-        self.connections.load(Relaxed)
     }
 
     pub async fn follow_load(&self) {
@@ -107,17 +100,32 @@ impl Workers {
             self.spread.review((worked() - before).div_duration_f64(since.elapsed()));
             self.gateway.stats.io_threads.set(self.spread.width() as f64);
             // A thread that takes no requests would keep them for good.
-            self.all.iter().for_each(|worker| worker.context.pool.close_expired());
+            self.all.iter().for_each(|worker| worker.context.kept.close_expired());
         }
     }
 
     /// Connections with the same number share a thread. An excess one is only told so.
-    pub fn serve(self: &Arc<Self>, socket: std::net::TcpStream, number: usize, is_excess: bool) {
-        self.connections.fetch_add(1, Relaxed);
+    pub fn serve(
+        self: &Arc<Self>,
+        (socket, from): (std::net::TcpStream, IpAddr),
+        number: usize,
+        is_excess: bool,
+    ) {
         self.gateway.stats.connections.increment(1);
-        let place = Place { workers: self.clone(), number, thread: self.spread.thread_of(number) };
-        let runtime = &self.all[place.thread].runtime;
-        self.tasks.spawn_on(place.begin(socket, is_excess), runtime);
+        let bytes = limits::CONNECTION_BYTES + self.tls.as_ref().map_or(0, |_| limits::TLS_BYTES);
+        let (holder, thread) =
+            (self.gateway.budget.connection(from, bytes), self.spread.thread_of(number));
+        Place { workers: self.clone(), holder, number, thread }
+            .spawn(|it| it.begin(socket, is_excess));
+    }
+}
+
+/// Counts a call for as long as it runs on a thread.
+struct Running<'a>(&'a AtomicUsize);
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -126,10 +134,17 @@ impl Place {
         &self.workers.all[self.thread]
     }
 
+    /// Runs the rest of the connection's life on its thread.
+    fn spawn<F: Future<Output = ()> + Send + 'static>(self, life: impl FnOnce(Self) -> F) {
+        let (workers, thread) = (self.workers.clone(), self.thread);
+        let life = self.holder.clone().unless_evicted(life(self));
+        workers.tasks.spawn_on(life, &workers.all[thread].runtime);
+    }
+
     async fn begin(self, socket: std::net::TcpStream, is_excess: bool) {
         // Boxed, or a handshake's state would count in the size of every connection's task.
         let Some(socket) = Box::pin(self.open(socket)).await else { return };
-        let mut caller = Connection::new(Wire::new(socket));
+        let mut caller = Connection::new(Wire::new(socket), self.holder.clone());
         if is_excess {
             // A client that reads a reply before it has asked reports a broken connection.
             let has_asked = caller.wire.fill(Instant::now() + limits::LINGER_TIME).await.is_ok();
@@ -149,22 +164,24 @@ impl Place {
             return TcpStream::from_std(socket).ok().map(Socket::Left);
         };
         self.notice_strain();
-        let turn = timeout(limits::HANDSHAKE_QUEUE_TIME, self.worker().handshakes.acquire()).await;
-        if turn.is_err() {
-            self.workers.gateway.stats.dropped_connections.increment(1);
-            return None;
-        }
+        let mut memory = self.holder.memory();
+        memory.set(limits::HANDSHAKE_BYTES);
+        // Running calls go first.
+        let turn = async {
+            let turn = turns::for_handshake(self.holder.source());
+            let turn = timeout(limits::HANDSHAKE_QUEUE_TIME, turn).await;
+            Ok(turn.inspect_err(|_| self.workers.gateway.stats.dropped_connections.increment(1))?)
+        };
         let socket = TcpStream::from_std(socket).ok()?;
-        // Running calls go first. The poll in between also finds this caller's first bytes, which
-        // would otherwise wait out the thread's next pause.
+        // The poll in between finds this caller's first bytes, which would otherwise wait out the
+        // thread's next pause.
         tokio::task::yield_now().await;
-        drop(turn);
-        timeout(limits::HEAD_TIME, tls.accept(socket)).await.ok()?.ok()
+        timeout(limits::HEAD_TIME, tls.accept(socket, turn)).await.ok()?.ok()
     }
 
     async fn converse(self, mut caller: Connection) {
         let (workers, worker) = (&self.workers, self.worker());
-        while caller.keep_alive && worker.idle.wait(&mut caller.wire).await {
+        while caller.keep_alive && idle::wait(&mut caller.wire, &worker.draining).await {
             if http2::is_spoken(&mut caller.wire).await {
                 return self.multiplex(caller.wire);
             }
@@ -173,10 +190,10 @@ impl Place {
             if thread != self.thread && caller.wire.move_to(&workers.all[thread].runtime).is_ok() {
                 return self.go_on_at(thread, caller);
             }
-            caller.keep_alive &= !worker.idle.draining.is_cancelled();
+            caller.keep_alive &= !worker.draining.is_cancelled();
             worker.calls.fetch_add(1, Relaxed);
+            let _running = Running(&worker.calls);
             caller.serve(&worker.context).await;
-            worker.calls.fetch_sub(1, Relaxed);
         }
         caller.close().await;
     }
@@ -188,18 +205,15 @@ impl Place {
         if wire.move_to(&workers.all[thread].runtime).is_ok() {
             self.thread = thread;
         }
-        let runtime = &workers.all[self.thread].runtime;
-        let serve = async move {
-            let (worker, tasks) = (self.worker(), &self.workers.tasks);
-            http2::serve(&worker.context, wire, tasks, &worker.idle.draining).await
-        };
-        workers.tasks.spawn_on(serve, runtime);
+        self.spawn(async |it| {
+            let (worker, tasks) = (it.worker(), &it.workers.tasks);
+            http2::serve(&worker.context, wire, &it.holder, tasks, &worker.draining).await
+        });
     }
 
     fn go_on_at(mut self, thread: usize, caller: Connection) {
         self.thread = thread;
-        let workers = self.workers.clone();
-        workers.tasks.spawn_on(self.converse(caller), &workers.all[thread].runtime);
+        self.spawn(|it| it.converse(caller));
     }
 
     fn notice_strain(&self) {
@@ -214,6 +228,5 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         self.workers.gateway.stats.connections.decrement(1);
-        self.workers.connections.fetch_sub(1, Relaxed);
     }
 }

@@ -53,7 +53,6 @@ pub struct BackendHead {
     pub status: u16,
     /// Those among [`RETURNED_HEADERS`].
     pub headers: Vec<Header>,
-    pub is_event_stream: bool,
     pub body: Body,
     pub keep_alive: bool,
 }
@@ -75,6 +74,11 @@ impl RequestHead {
             if value.iter().any(|&byte| byte.is_ascii_control() && byte != b'\t') {
                 return Err(Fault::Malformed("a header holds a control character"));
             }
+        }
+        // The digest does not cover this header, so the backend cannot be told how to read the body.
+        if headers.named("content-encoding").any(|coding| !coding.eq_ignore_ascii_case(b"identity"))
+        {
+            return Err(Fault::Malformed("a body with a Content-Encoding is not taken; unpack it"));
         }
         let spend = headers.only("authorization")?.and_then(Spend::from_authorization);
         let spend = spend.map(|spend| spend.map(Box::new));
@@ -128,13 +132,16 @@ impl BackendHead {
         let head = Self {
             status,
             headers: returned,
-            is_event_stream: headers.lists("content-type", "text/event-stream"),
             body,
             keep_alive: is_modern
                 && body != Body::UntilClose
                 && !headers.lists("connection", "close"),
         };
         Ok(Some((head, length)))
+    }
+
+    pub fn header(&self, name: &str) -> Option<&[u8]> {
+        self.headers.iter().find(|(it, _)| it == name).map(|(_, value)| &**value)
     }
 
     pub fn is_success(&self) -> bool {
@@ -236,7 +243,7 @@ mod tests {
             Quietmeter-Refund: c\r\nContent-Type: Text/Event-Stream; charset=utf-8\r\n\r\n";
         let (head, _) = BackendHead::parse(reply).unwrap().unwrap();
         assert_eq!(head.headers, [header("content-type", "Text/Event-Stream; charset=utf-8")]);
-        assert!(head.is_event_stream && head.body == Body::UntilClose && !head.keep_alive);
+        assert!(head.body == Body::UntilClose && !head.keep_alive);
     }
 
     proptest! {

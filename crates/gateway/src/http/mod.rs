@@ -20,6 +20,8 @@ pub enum Fault {
     Closed,
     #[error("it took too long")]
     TimedOut,
+    #[error("the gateway is short of memory")]
+    NoRoom,
     #[error("{0}")]
     Malformed(&'static str),
     #[error("{what} is over the limit of {limit}")]

@@ -19,7 +19,7 @@ use crate::limits;
 use crate::load::pace;
 
 thread_local! {
-    static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);
+    static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; limits::READ_BYTES]);
 }
 
 pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -27,13 +27,16 @@ pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 pub struct Wire {
     socket: Socket,
     unread: Vec<u8>,
+    /// What the present body has spent on framing, and not made up for with content.
+    framing: usize,
     /// Fires at or before the current deadline. Setting a timer for every read would cost more.
     alarm: Pin<Box<Sleep>>,
 }
 
 impl Wire {
     pub fn new(socket: Socket) -> Self {
-        Self { socket, unread: Vec::new(), alarm: Box::pin(tokio::time::sleep(limits::HEAD_TIME)) }
+        let alarm = Box::pin(tokio::time::sleep(limits::HEAD_TIME));
+        Self { socket, unread: Vec::new(), framing: 0, alarm }
     }
 
     /// Has `runtime` watch the socket and keep its time from now on. An error changes nothing.
@@ -64,46 +67,52 @@ impl Wire {
         self.unread.starts_with(prefix)
     }
 
-    pub fn has_unread(&self) -> bool {
-        !self.unread.is_empty()
+    /// How many bytes have arrived and are not consumed.
+    pub fn unread(&self) -> usize {
+        self.unread.len()
     }
 
-    /// Waits for more bytes. Dropping the future loses none.
+    /// Waits for more bytes, and takes no more than a head's worth. Dropping the future loses none.
     pub async fn fill(&mut self, deadline: Instant) -> Result<(), Fault> {
-        poll_fn(|cx| match self.poll_fill(cx) {
+        self.fill_up_to(limits::HEAD_BYTES, deadline).await
+    }
+
+    async fn fill_up_to(&mut self, most: usize, deadline: Instant) -> Result<(), Fault> {
+        poll_fn(|cx| match self.poll_fill(cx, most) {
             Poll::Pending => self.poll_deadline(cx, deadline),
             filled => filled,
         })
         .await
     }
 
-    /// Reads until `parse` finds a whole head, and consumes the length that it gives.
-    pub async fn read_head<T>(
+    /// Consumes a head, if `parse` finds that a whole one has arrived. Returns it with its length.
+    pub fn take_head<T>(
         &mut self,
-        deadline: Instant,
         parse: impl Fn(&[u8]) -> Result<Option<(T, usize)>, Fault>,
-    ) -> Result<T, Fault> {
-        loop {
-            if let Some((head, length)) =
-                parse(&self.unread[..self.unread.len().min(limits::HEAD_BYTES)])?
-            {
-                self.consume(length);
-                return Ok(head);
+    ) -> Result<Option<(T, usize)>, Fault> {
+        let head = parse(&self.unread[..self.unread.len().min(limits::HEAD_BYTES)])?;
+        match &head {
+            Some((_, length)) => self.consume(*length),
+            None if self.unread.len() < limits::HEAD_BYTES => {}
+            None => {
+                let limit = limits::HEAD_BYTES;
+                return Err(Fault::TooLarge { what: "the head, in bytes,", limit });
             }
-            if self.unread.len() >= limits::HEAD_BYTES {
-                return Err(Fault::TooLarge {
-                    what: "the head, in bytes,",
-                    limit: limits::HEAD_BYTES,
-                });
-            }
-            self.fill(deadline).await?;
         }
+        self.framing = 0;
+        Ok(head)
     }
 
     /// Appends the part of `body` that has already arrived to `data`.
     pub fn take_body(&mut self, body: &mut Body, data: &mut Vec<u8>) -> Result<(), Fault> {
+        let before = data.len();
         let used = body.decode(&self.unread, data)?;
         self.consume(used);
+        self.framing = (self.framing + used).saturating_sub(9 * (data.len() - before));
+        if self.framing > limits::FRAMING_BYTES {
+            let what = "the length of the trailers and chunk extensions, in bytes,";
+            return Err(Fault::TooLarge { what, limit: limits::FRAMING_BYTES });
+        }
         Ok(())
     }
 
@@ -120,7 +129,7 @@ impl Wire {
             if data.len() > before || body.is_done() {
                 return Ok(());
             }
-            match self.fill(deadline).await {
+            match self.fill_up_to(limits::READ_BYTES, deadline).await {
                 Err(Fault::Closed) => return body.closed(),
                 filled => filled?,
             }
@@ -155,7 +164,7 @@ impl Wire {
     pub async fn closed(&mut self) {
         poll_fn(|cx| {
             while self.unread.len() < limits::HEAD_BYTES {
-                if ready!(self.poll_fill(cx)).is_err() {
+                if ready!(self.poll_fill(cx, limits::HEAD_BYTES - self.unread.len())).is_err() {
                     return Poll::Ready(());
                 }
             }
@@ -166,34 +175,44 @@ impl Wire {
 
     /// Whether the peer is known to have sent nothing since its last message, not even a close.
     pub fn is_quiet(&mut self) -> bool {
-        !self.has_unread() && self.poll_fill(&mut Context::from_waker(Waker::noop())).is_pending()
+        let mut nobody = Context::from_waker(Waker::noop());
+        self.unread.is_empty() && self.poll_fill(&mut nobody, limits::HEAD_BYTES).is_pending()
     }
 
     /// Holds back what is written until [`Self::close`], so that the end of a reply, the end of TLS
     /// and the end of TCP leave in one packet and not three.
     pub fn hold_until_close(&self) {
         #[cfg(target_os = "linux")]
-        let _ = rustix::net::sockopt::set_tcp_cork(
-            match &self.socket {
-                Either::Left(socket) => socket,
-                Either::Right(tls) => tls.get_ref().0,
-            },
-            true,
-        );
+        let _ = rustix::net::sockopt::set_tcp_cork(self.tcp(), true);
     }
 
-    /// Closes our end. With `linger`, goes on reading for a moment: closing a socket that has
-    /// unread bytes resets the connection, and the peer may lose our last reply.
-    pub async fn close(&mut self, linger: bool) {
-        let deadline = Instant::now() + limits::LINGER_TIME;
-        let shut = poll_fn(|cx| match Pin::new(&mut self.socket).poll_shutdown(cx) {
+    /// After the peer has closed: whether what we wrote reached it only afterwards. Its kernel then
+    /// answers with a reset, and a reset that follows a close is reported as a broken pipe.
+    pub fn was_written_too_late(&self) -> bool {
+        matches!(self.tcp().take_error(), Ok(Some(error)) if error.kind() == io::ErrorKind::BrokenPipe)
+    }
+
+    /// Closes our end.
+    pub async fn close(&mut self, deadline: Instant) -> Result<(), Fault> {
+        poll_fn(|cx| match Pin::new(&mut self.socket).poll_shutdown(cx) {
             Poll::Pending => self.poll_deadline(cx, deadline),
             Poll::Ready(shut) => Poll::Ready(shut.map_err(|_| Fault::Closed)),
-        });
-        if shut.await.is_ok() && linger {
-            while Instant::now() < deadline && self.fill(deadline).await.is_ok() {
-                self.unread.clear();
-            }
+        })
+        .await
+    }
+
+    /// Waits for more bytes, and drops them with all that are unread.
+    pub async fn discard(&mut self, deadline: Instant) -> Result<(), Fault> {
+        self.unread = Vec::new();
+        let filled = self.fill_up_to(limits::READ_BYTES, deadline).await;
+        self.unread = Vec::new();
+        filled
+    }
+
+    fn tcp(&self) -> &TcpStream {
+        match &self.socket {
+            Either::Left(socket) => socket,
+            Either::Right(tls) => tls.get_ref().0,
         }
     }
 
@@ -201,9 +220,9 @@ impl Wire {
         self.unread = self.unread[length..].to_vec();
     }
 
-    fn poll_fill(&mut self, cx: &mut Context) -> Poll<Result<(), Fault>> {
+    fn poll_fill(&mut self, cx: &mut Context, most: usize) -> Poll<Result<(), Fault>> {
         LANDING.with_borrow_mut(|landing| {
-            let mut landing = ReadBuf::new(landing);
+            let mut landing = ReadBuf::new(&mut landing[..most]);
             let read = ready!(Pin::new(&mut self.socket).poll_read(cx, &mut landing));
             pace::count_read();
             self.unread.extend_from_slice(landing.filled());

@@ -1,5 +1,11 @@
-//! How much work the gateway takes on, and on which threads.
+//! How much work the gateway takes on, whose, and on which threads.
 
+pub mod budget;
+pub mod heavy;
+pub mod holder;
 pub mod pace;
 pub mod quota;
+pub mod source;
 pub mod spread;
+pub mod turns;
+mod victims;

@@ -12,19 +12,27 @@ use quietmeter_transport::Load;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::limits::{BACKLOG, BUSY_READS, CATCHING_UP_TIME, GATHER_TIME, POLL_GAP, READS_IN_A_ROW};
+use crate::limits::{
+    BACKLOG, BUSY_READS, CATCHING_UP_TIME, GATHER_TIME, POLL_GAP, READS_IN_A_ROW, UNPAID_READ,
+};
 
 thread_local! {
     /// Since the thread last ran out of work.
     static READS: Cell<u32> = const { Cell::new(0) };
     /// The part of [`GATHER_TIME`] that the thread's load called for at that moment.
     static GATHER: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// How many pieces of unpaid work have ever asked for a turn.
+    static UNPAID: Cell<u32> = const { Cell::new(0) };
     /// When the thread last stopped waiting for its sockets.
     static POLLED: Cell<Instant> = Cell::new(Instant::now());
 }
 
 pub fn count_read() {
     READS.set(READS.get().saturating_add(1));
+}
+
+pub fn count_unpaid() {
+    UNPAID.set(UNPAID.get().wrapping_add(1));
 }
 
 /// The longest that a stream's events may gather on this thread. It is next to nothing on a quiet one.
@@ -48,9 +56,10 @@ pub async fn is_swamped() -> bool {
     if READS.get() < READS_IN_A_ROW || time_without_pause() < CATCHING_UP_TIME {
         return false;
     }
-    let before = time_worked();
+    let (before, unpaid) = (time_worked(), UNPAID.get());
     tokio::task::yield_now().await;
-    time_worked() - before > BACKLOG
+    // Unpaid requests that arrive all at once lengthen one round, and then wait for their turns.
+    time_worked() - before > BACKLOG + UNPAID_READ * UNPAID.get().wrapping_sub(unpaid)
 }
 
 /// By the wall clock, a stall of the machine would look like work.

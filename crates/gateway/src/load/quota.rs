@@ -6,47 +6,32 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// So many of something at a time.
+/// So many of something at a time, of which no source may hold more than is still free. One source
+/// can thus take half, and however many are greedy, some is left for a newcomer.
 pub struct Quota {
     used: AtomicUsize,
     limit: usize,
 }
 
-/// A part of a quota, given back when dropped.
-pub struct Share<'a> {
-    quota: &'a Quota,
-    amount: usize,
-}
+/// One of a quota, given back when dropped.
+pub struct Share<'a>([&'a AtomicUsize; 2]);
 
 impl Quota {
     pub fn new(limit: usize) -> Self {
         Self { used: AtomicUsize::new(0), limit }
     }
 
-    pub fn nothing(&self) -> Share<'_> {
-        Share { quota: self, amount: 0 }
-    }
-
-    pub fn one(&self) -> Option<Share<'_>> {
-        let mut share = self.nothing();
-        share.grow_to(1).then_some(share)
-    }
-}
-
-impl Share<'_> {
-    /// False if the quota is used up. The share should then be dropped.
-    pub fn grow_to(&mut self, amount: usize) -> bool {
-        let more = amount.saturating_sub(self.amount);
-        self.amount += more;
-        more == 0 || self.quota.used.fetch_add(more, Relaxed) + more <= self.quota.limit
+    /// `held` counts what the caller's source has of this quota.
+    pub fn one<'a>(&'a self, held: &'a AtomicUsize) -> Option<Share<'a>> {
+        let share = Share([&self.used, held]);
+        let [used, held] = share.0.map(|count| count.fetch_add(1, Relaxed));
+        (used + held < self.limit).then_some(share)
     }
 }
 
 impl Drop for Share<'_> {
     fn drop(&mut self) {
-        if self.amount > 0 {
-            self.quota.used.fetch_sub(self.amount, Relaxed);
-        }
+        self.0.iter().for_each(|count| _ = count.fetch_sub(1, Relaxed));
     }
 }
 
@@ -60,6 +45,11 @@ pub struct Rate {
 impl Rate {
     pub fn per_second(events: u32) -> Self {
         Self { gap: Duration::from_secs(1) / events, busy_until: Mutex::new(Instant::now()) }
+    }
+
+    /// Whether it allows as much as a new one would.
+    pub fn is_rested(&self, now: Instant) -> bool {
+        *self.busy_until.lock() <= now
     }
 
     pub fn allows(&self, now: Instant) -> bool {
@@ -83,12 +73,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_refused_share_gives_everything_back() {
-        let quota = Quota::new(10);
-        let (mut first, mut second) = (quota.nothing(), quota.nothing());
-        assert!(first.grow_to(6) && second.grow_to(4) && !second.grow_to(5));
-        drop(second);
-        assert!(first.grow_to(10) && quota.one().is_none());
+    fn greedy_sources_leave_room_for_another() {
+        let (quota, sources) = (Quota::new(64), [(); 4].map(|()| AtomicUsize::new(0)));
+        let all = |held| (0..100).filter_map(|_| quota.one(held)).collect::<Vec<_>>();
+        let shares = sources.each_ref().map(all);
+        assert_eq!(shares.each_ref().map(Vec::len), [32, 16, 8, 4]);
+        drop(shares);
+        assert_eq!(all(&sources[3]).len(), 32);
     }
 
     #[test]

@@ -5,7 +5,6 @@ use memchr::memmem::Finder;
 /// A shorter key, such as `none`, also turns up in honest answers, which must arrive intact.
 const UNMISTAKABLE_BYTES: usize = 12;
 
-#[derive(Clone)]
 pub struct Mask(Option<Finder<'static>>);
 
 impl Mask {

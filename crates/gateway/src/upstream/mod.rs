@@ -1,136 +1,14 @@
-//! The backend: its address and key, the request that it is sent, and connections to it.
+//! Where calls go: pools of backends, connections to them, and their replies.
 
+mod answer;
+mod backend;
+mod link;
 mod mask;
 mod pool;
+mod server;
 
-use std::io::Write;
-use std::sync::Arc;
-
-use anyhow::{Context, ensure};
-use quietmeter_protocol::FORWARDED_HEADERS;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, RootCertStore};
-use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
-
-use mask::Mask;
-pub(crate) use pool::{Answer, Pool};
-
-use crate::http::{RequestHead, Socket, Wire, push_header};
-
-/// Where paid calls go. It has no `Debug`, because it holds the key.
-#[derive(Clone)]
-pub struct Backend {
-    /// `host:port`.
-    address: String,
-    /// The `Host` header.
-    authority: String,
-    /// Goes before every path.
-    prefix: String,
-    tls: Option<(TlsConnector, ServerName<'static>)>,
-    key: Option<String>,
-    /// `None` sends the key as a bearer token.
-    key_header: Option<http::HeaderName>,
-    pub(crate) mask: Mask,
-}
-
-impl Backend {
-    /// `url` may end in a path that goes before each route's. A final `/v1`, as SDKs are given, is
-    /// left off, since routes begin with it. HTTPS trusts the system's certificates.
-    pub fn new(url: &str, api_key: Option<String>) -> anyhow::Result<Self> {
-        const FORM: &str = "the backend's URL is http:// or https://, a host, and perhaps a path";
-        let url: http::Uri = url.trim().parse().context(FORM)?;
-        let (scheme, host) = url.scheme_str().zip(url.host()).context(FORM)?;
-        let authority = url.authority().context(FORM)?.to_string();
-        let plain = !authority.contains('@') && url.query().is_none();
-        ensure!(matches!(scheme, "http" | "https") && plain, FORM);
-        let key = api_key.map(|key| key.trim().to_owned()).filter(|key| !key.is_empty());
-        ensure!(
-            key.iter().flat_map(|key| key.bytes()).all(|byte| byte.is_ascii_graphic()),
-            "the backend's key has a space, a line break or a character outside ASCII"
-        );
-        let port = url.port_u16().unwrap_or(if scheme == "https" { 443 } else { 80 });
-        let path = url.path().trim_end_matches('/');
-        let mut backend = Self {
-            address: format!("{host}:{port}"),
-            authority,
-            prefix: path.strip_suffix("/v1").unwrap_or(path).into(),
-            tls: None,
-            mask: Mask::new(key.as_deref()),
-            key,
-            key_header: None,
-        };
-        if scheme == "https" {
-            let name =
-                ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).context(FORM)?;
-            backend.tls = Some((connector(rustls_native_certs::load_native_certs().certs)?, name));
-        }
-        Ok(backend)
-    }
-
-    /// Sends the bare key in this header, such as Anthropic's `x-api-key`.
-    pub fn with_key_header(self, name: &str) -> anyhow::Result<Self> {
-        let name = name.parse().context("the backend's key header is not a header name")?;
-        Ok(Self { key_header: Some(name), ..self })
-    }
-
-    /// Trusts only the certificates in `pem`, for a backend with a private authority.
-    pub fn trusting(self, pem: &str) -> anyhow::Result<Self> {
-        let roots: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
-        let roots = roots.ok().filter(|roots| !roots.is_empty());
-        let roots = roots.context("the backend's authority is not a PEM certificate")?;
-        let (_, name) = self.tls.context("only an https:// backend has a certificate to trust")?;
-        Ok(Self { tls: Some((connector(roots)?, name)), ..self })
-    }
-
-    /// The whole request. Nothing of the caller's is in it that the digest does not cover.
-    pub(crate) fn request(&self, head: &RequestHead, is_json: bool, body: &[u8]) -> Vec<u8> {
-        let mut out = Vec::with_capacity(512 + body.len());
-        _ = write!(out, "{} {}{} HTTP/1.1\r\n", head.method, self.prefix, head.target);
-        push_header(&mut out, "host", &self.authority);
-        // A compressed reply could be neither metered nor searched for the key.
-        push_header(&mut out, "accept-encoding", "identity");
-        match (&self.key, &self.key_header) {
-            (Some(key), Some(name)) => push_header(&mut out, name.as_str(), key),
-            (Some(key), None) => _ = write!(out, "authorization: Bearer {key}\r\n"),
-            (None, _) => {}
-        }
-        for (name, value) in FORWARDED_HEADERS.into_iter().zip(&head.forwarded) {
-            if is_json && name == "content-type" {
-                // As a form or in another charset, the body would not be the one that was priced.
-                push_header(&mut out, name, "application/json");
-            } else if !value.is_empty() {
-                push_header(&mut out, name, value);
-            }
-        }
-        if !body.is_empty() || head.method != "GET" {
-            _ = write!(out, "content-length: {}\r\n", body.len());
-        }
-        out.extend_from_slice(b"\r\n");
-        out.extend_from_slice(body);
-        out
-    }
-
-    async fn connect(&self) -> std::io::Result<Wire> {
-        let socket = TcpStream::connect(&self.address).await?;
-        socket.set_nodelay(true)?;
-        Ok(Wire::new(match &self.tls {
-            None => Socket::Left(socket),
-            Some((tls, name)) => {
-                Socket::Right(Box::new(tls.connect(name.clone(), socket).await?.into()))
-            }
-        }))
-    }
-}
-
-fn connector(certificates: Vec<CertificateDer<'static>>) -> anyhow::Result<TlsConnector> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
-    let config =
-        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-    Ok(Arc::new(config).into())
-}
+pub(crate) use answer::Answer;
+pub use backend::Backend;
+pub(crate) use link::{Delivery, Kept, Outgoing, Tried};
+pub use pool::BackendPool;
+pub(crate) use pool::{Pool, Pools};

@@ -1,117 +1,154 @@
-//! Kept connections to the backend, and a reply as it arrives on one.
+//! Which pool of backends a call belongs to, and which of its servers is asked.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::time::Instant;
+use futures_util::future::join_all;
 
 use super::Backend;
-use crate::http::{BackendHead, Fault, Wire};
+use super::server::Server;
 use crate::limits;
-use crate::load::quota::Share;
 
-/// One I/O thread's idle connections to the backend, oldest first.
-#[derive(Default)]
-pub(crate) struct Pool(Mutex<VecDeque<(Wire, Instant)>>);
+/// Backends of which any can take the pool's calls.
+#[derive(Clone)]
+pub struct BackendPool {
+    /// For metrics and logs.
+    pub name: String,
+    /// At least one.
+    pub servers: Vec<Backend>,
+    /// The models that it takes, or all if there are none. A final `*` stands for any ending.
+    pub models: Vec<String>,
+    /// Likewise the paths that it takes.
+    pub routes: Vec<String>,
+    /// A path that answers 2xx on a healthy server. Without one, a check only connects.
+    pub health: Option<String>,
+    pub check_period: Duration,
+}
 
-/// A reply whose body is still to be read. Dropping it closes the connection, which is how HTTP/1.1
-/// tells a backend to stop.
-pub(crate) struct Answer {
-    pub head: BackendHead,
-    wire: Wire,
+impl BackendPool {
+    /// One that takes every call.
+    pub fn new(name: impl Into<String>, servers: Vec<Backend>) -> Self {
+        let (models, routes, health) = Default::default();
+        Self {
+            name: name.into(),
+            servers,
+            models,
+            routes,
+            health,
+            check_period: limits::CHECK_PERIOD,
+        }
+    }
+}
+
+/// A call goes to the first that takes it, and otherwise to the last.
+pub(crate) struct Pools(Vec<Pool>);
+
+pub(crate) struct Pool {
+    models: Vec<String>,
+    routes: Vec<String>,
+    servers: Vec<Arc<Server>>,
+    /// Where the next search begins, so that servers with equal loads take turns.
+    turn: AtomicUsize,
+}
+
+fn any_matches(patterns: &[String], name: &str) -> bool {
+    let matches = |it: &String| it.strip_suffix('*').map_or(it == name, |it| name.starts_with(it));
+    patterns.iter().any(matches)
+}
+
+impl Pools {
+    pub fn new(pools: Vec<BackendPool>) -> anyhow::Result<Self> {
+        let is_filled = !pools.is_empty() && pools.iter().all(|pool| !pool.servers.is_empty());
+        anyhow::ensure!(is_filled, "a gateway needs a pool of backends, and each pool a server");
+        let mut numbers = 0..;
+        let start = |pool: BackendPool| {
+            let servers = pool.servers.iter().zip(&mut numbers);
+            let servers = servers.map(|(it, number)| Server::new(it.clone(), number, &pool).into());
+            Pool {
+                servers: servers.collect(),
+                models: pool.models,
+                routes: pool.routes,
+                turn: 0.into(),
+            }
+        };
+        Ok(Self(pools.into_iter().map(start).collect()))
+    }
+
+    pub fn all(&self) -> &[Pool] {
+        &self.0
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = &Arc<Server>> {
+        self.0.iter().flat_map(|pool| &pool.servers)
+    }
+
+    pub fn depend_on_models(&self) -> bool {
+        self.0.iter().any(|pool| !pool.models.is_empty())
+    }
+
+    pub fn choose(&self, model: Option<&str>, path: &str) -> &Pool {
+        let takes = |pool: &&Pool| {
+            (pool.models.is_empty() || model.is_some_and(|it| any_matches(&pool.models, it)))
+                && (pool.routes.is_empty() || any_matches(&pool.routes, path))
+        };
+        self.0.iter().find(takes).or(self.0.last()).expect("there is a pool")
+    }
+
+    /// Whether some call that names `model` can reach `pool`.
+    pub fn sends(&self, model: &str, pool: &Pool) -> bool {
+        let path = pool.routes.first().map_or("", |route| route.trim_end_matches('*'));
+        std::ptr::eq(self.choose(Some(model), path), pool)
+    }
+
+    /// Checks every server's health. It never returns.
+    pub async fn check(&self) {
+        join_all(self.servers().map(|server| server.keep_checking())).await;
+    }
 }
 
 impl Pool {
-    pub async fn connection(&self, backend: &Backend) -> std::io::Result<Wire> {
-        if let Some(wire) = self.take() {
-            return Ok(wire);
-        }
-        // A handshake's state would otherwise count in the size of every call's task.
-        Box::pin(tokio::time::timeout(limits::CONNECT_TIME, backend.connect())).await?
-    }
-
-    pub fn close_expired(&self) {
-        let (mut idle, now) = (self.0.lock(), Instant::now());
-        while idle.pop_front_if(|(_, expires)| *expires < now).is_some() {}
-    }
-
-    fn take(&self) -> Option<Wire> {
-        self.close_expired();
-        let mut idle = self.0.lock();
-        std::iter::from_fn(|| idle.pop_back())
-            .find_map(|(mut wire, _)| wire.is_quiet().then_some(wire))
-    }
-
-    /// Keeps the connection if its reply has arrived to the end.
-    pub fn put(&self, answer: Answer) -> BackendHead {
-        let mut idle = self.0.lock();
-        if answer.head.keep_alive
-            && answer.head.body.is_done()
-            && idle.len() < limits::POOLED_CONNECTIONS
-        {
-            idle.push_back((answer.wire, Instant::now() + limits::POOLED_TIME));
-        }
-        answer.head
+    /// The healthiest and then least loaded server that is not among `tried`, and whether there is
+    /// another after it. One that is down is still tried last, since the call would fail anyway.
+    pub(super) fn pick(&self, tried: &[usize]) -> Option<(&Arc<Server>, bool)> {
+        let (start, count) = match self.servers.len() {
+            1 => (0, 1),
+            count => (self.turn.fetch_add(1, Relaxed) % count, count),
+        };
+        let in_turn = self.servers[start..].iter().chain(&self.servers[..start]);
+        let untried = in_turn.filter(|server| !tried.contains(&server.number));
+        Some((untried.min_by_key(|server| server.rank())?, tried.len() + 1 < count))
     }
 }
 
-impl Answer {
-    /// Sends `request` once. It is never sent again, because the backend may have run it.
-    pub async fn to(request: Vec<u8>, mut wire: Wire, memory: Share<'_>) -> Result<Self, Fault> {
-        // A backend that refuses a long body early has still sent a reply that is worth reading.
-        if let Err(Fault::TimedOut) = wire.write(&request).await {
-            return Err(Fault::TimedOut);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_goes_to_the_first_pool_that_takes_both_its_model_and_its_route() {
+        let pool = |models: &[&str], routes: &[&str]| BackendPool {
+            models: models.iter().map(|it| it.to_string()).collect(),
+            routes: routes.iter().map(|it| it.to_string()).collect(),
+            ..BackendPool::new("a", vec![Backend::new("http://127.0.0.1:1", None).unwrap()])
+        };
+        let pools =
+            [pool(&["a", "b-*"], &["/x"]), pool(&["a"], &[]), pool(&[], &["/y/*"]), pool(&[], &[])];
+        let pools = Pools::new(pools.into()).unwrap();
+        for (model, path, expected) in [
+            (Some("b-1"), "/x", 0),
+            (Some("a"), "/y/1", 1),
+            (Some("b-1"), "/y/1", 2),
+            (None, "/y/", 2),
+            (None, "/x", 3),
+            (Some("ab"), "/x", 3),
+        ] {
+            assert_eq!(pools.choose(model, path).servers[0].number, expected, "{model:?} {path}");
         }
-        drop((request, memory));
-        let deadline = Instant::now() + limits::BACKEND_TIME;
-        loop {
-            let head = wire.read_head(deadline, BackendHead::parse).await?;
-            if head.status >= 200 {
-                return Ok(Self { head, wire });
-            }
-        }
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.head.body.is_done()
-    }
-
-    /// The part of the body that has arrived, without waiting.
-    pub fn arrived(&mut self) -> Result<Vec<u8>, Fault> {
-        let mut data = Vec::new();
-        self.wire.take_body(&mut self.head.body, &mut data)?;
-        Ok(data)
-    }
-
-    /// Discards what has reached the socket, without waiting.
-    pub fn skip_arrived(&mut self) {
-        if !self.is_done() && !self.wire.is_quiet() {
-            self.head.keep_alive &= self.arrived().is_ok();
-        }
-    }
-
-    /// Waits for more of the body. It is empty only at the end.
-    pub async fn next(&mut self) -> Result<Vec<u8>, Fault> {
-        let mut data = Vec::new();
-        self.append_to(&mut data).await?;
-        Ok(data)
-    }
-
-    pub async fn whole(&mut self) -> Result<Vec<u8>, Fault> {
-        let mut body = Vec::new();
-        while !self.is_done() {
-            self.append_to(&mut body).await?;
-            if body.len() > limits::REPLY_BYTES {
-                return Err(Fault::TooLarge {
-                    what: "the reply, in bytes,",
-                    limit: limits::REPLY_BYTES,
-                });
-            }
-        }
-        Ok(body)
-    }
-
-    async fn append_to(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {
-        self.wire.read_body(&mut self.head.body, data, Instant::now() + limits::BACKEND_TIME).await
+        let reached =
+            |model| pools.all().iter().map(|it| pools.sends(model, it)).collect::<Vec<_>>();
+        assert_eq!(reached("a"), [true, true, false, false]);
+        assert_eq!(reached("c"), [false, false, true, true]);
     }
 }

@@ -142,7 +142,7 @@ impl Reply {
     }
 
     pub fn body_without_ticket(&self) -> String {
-        self.body.split_inclusive('\n').filter(|line| !line.starts_with(REFUND_COMMENT)).collect()
+        self.body.split_inclusive('\n').filter(|line| !line.starts_with(": quietmeter-")).collect()
     }
 }
 

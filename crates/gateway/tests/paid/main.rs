@@ -3,7 +3,11 @@
 mod cheats;
 mod client;
 mod metering;
+mod pools;
+mod replies;
 mod rig;
+mod script;
 mod sealed;
 mod serving;
+mod stopped;
 mod threads;

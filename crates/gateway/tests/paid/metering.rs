@@ -1,7 +1,7 @@
 //! What callers get and pay when the backend, or they themselves, behave well or badly.
 
 use quietmeter_backend::expected;
-use quietmeter_gateway::Backend;
+use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::api::{BUILT_IN_PATH, REFUND_COMMENT};
 use serde_json::json;
 
@@ -118,13 +118,8 @@ async fn a_backend_error_arrives_intact_and_costs_the_base_fee() {
         assert_eq!((reply.status, &reply.body), (status, &direct(&rig, &call).await.body));
         assert_eq!(rig.charge(&reply), BASE_FEE);
     }
-    let unreachable =
-        Backend::new(&format!("http://{}", rig.backend.address.replace("7020", "7021")), None);
-    let unreachable = rig.gateway_with(unreachable.unwrap(), None).await;
-    for (prompt, gateway) in
-        [("[sim fail=drop]", &gateway), ("[sim fail=401]", &gateway), ("", &unreachable)]
-    {
-        let reply = rig.pay(Call::chat(prompt)).to(gateway).await;
+    for prompt in ["[sim fail=drop]", "[sim fail=401]"] {
+        let reply = rig.pay(Call::chat(prompt)).to(&gateway).await;
         assert_eq!((reply.refusal(), rig.charge(&reply)), ("502 backend_failed".into(), BASE_FEE));
     }
 }
@@ -150,6 +145,8 @@ async fn a_stream_that_breaks_overruns_or_reports_nothing_follows_its_rule() {
 async fn hanging_up_stops_the_backend_and_is_billed_at_any_gateway() {
     let (rig, gateway) = Rig::start().await;
     let other = rig.gateway().await;
+    let cancels = PriceTable::from_toml(&format!("{SAMPLE_PRICES}on_hang_up = \"cancel\""));
+    rig.prices.send_replace(cancels.unwrap().into());
     for (directive, stream, output) in [("[sim pace=1h]", true, 0), ("[sim delay=1h]", false, 0)] {
         let call = rig.pay(Call::model(CHAT, directive, stream));
         let mut socket = send_raw(&gateway, &call.bytes()).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quietmeter_credit::{PUBLIC_INPUTS, RefundKey, RefundPublicKey, public_inputs};
 use quietmeter_forge::Forger;
-use quietmeter_gateway::{Backend, PublicTls};
+use quietmeter_gateway::{Backend, BackendPool, PublicTls};
 use quietmeter_ledger_client::{Deposit, LedgerClient, Peer};
 use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::*;
@@ -178,13 +178,25 @@ impl Rig {
     }
 
     pub async fn gateway_with(&self, backend: Backend, tls: Option<PublicTls>) -> Node {
+        // A test that plays the backend would take a check's connection for a call's.
+        let check_period = Duration::from_hours(1);
+        let pool = BackendPool { check_period, ..BackendPool::new("default", vec![backend]) };
+        self.gateway_to(vec![pool], |config| config.tls = tls).await
+    }
+
+    pub async fn gateway_to(
+        &self,
+        backends: Vec<BackendPool>,
+        change: impl FnOnce(&mut quietmeter_gateway::Config),
+    ) -> Node {
         let port = self.next_port.fetch_add(1, Ordering::Relaxed);
         let listen = format!("{}:{port}", self.host);
         let credentials =
             self.authority.credentials(&format!("gateway-{port}"), Role::Gateway).unwrap();
-        let config = quietmeter_gateway::Config {
+        let mut config = quietmeter_gateway::Config {
             listen: listen.clone(),
             threads: 3,
+            memory: quietmeter_gateway::DEFAULT_MEMORY,
             deployment: self.deployment.clone(),
             proving_key: PROVING_KEY.into(),
             refund_key: RefundKey::from_seed(&SEED),
@@ -192,10 +204,11 @@ impl Rig {
             relays: watch::channel(None).1,
             ledger: LedgerClient::new(credentials.clone(), self.peers.clone()),
             store_key: SEED,
-            tls,
-            backend,
+            tls: None,
+            backends,
             credentials,
         };
+        change(&mut config);
         Node::start(&listen, |ready, stop| quietmeter_gateway::run(config, ready, stop))
             .ready()
             .await

@@ -11,14 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::client::{CHAT, Call, Reply, connect_with_tls, raw, read_until, send_raw};
 use crate::rig::*;
-
-/// A gateway in front of a socket on which the test plays the backend.
-async fn scripted(rig: &Rig) -> (Node, TcpListener) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}/base/", listener.local_addr().unwrap());
-    let backend = Backend::new(&url, Some(format!("{BACKEND_KEY}\r\n"))).unwrap();
-    (rig.gateway_with(backend, None).await, listener)
-}
+use crate::script::scripted;
 
 #[tokio::test]
 async fn the_backend_learns_nothing_of_the_caller_nor_the_caller_of_the_key() {

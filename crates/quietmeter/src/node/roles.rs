@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, anyhow};
 use quietmeter_backend::Behaviour;
 use quietmeter_deploy::{Bundle, NodeRole, Tls, files};
-use quietmeter_gateway::{Backend, PublicTls};
+use quietmeter_gateway::{Backend, BackendPool, PublicTls};
 use quietmeter_ledger_client::LedgerClient;
 use quietmeter_transport::Credentials;
 use tokio::sync::watch;
@@ -64,7 +64,8 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         refund_key: bundle.refund_key()?,
         prices,
         relays,
-        backend,
+        backends: vec![BackendPool::new("default", vec![backend])],
+        memory: quietmeter_gateway::DEFAULT_MEMORY,
         ledger: LedgerClient::new(credentials.clone(), bundle.settings.ledger.clone()),
         credentials,
         store_key: *bundle.store_key()?,

@@ -1,0 +1,150 @@
+//! A model's event stream, metered as it passes, and read on if its caller leaves too early to tell.
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use quietmeter_meter::{Flow, HangUp, StreamMeter};
+use quietmeter_protocol::api::{Code, ESTIMATE_COMMENT, REFUND_COMMENT};
+
+use super::forward::{Forward, Stop};
+use super::gather::Gather;
+use super::refunds::Payment;
+use crate::front::Caller;
+use crate::http::header;
+use crate::limits;
+use crate::load::pace;
+use crate::refusal::Refusal;
+use crate::upstream::Answer;
+
+const EVENT_STREAM: &str = "text/event-stream";
+
+/// How a stream came to its end.
+enum End {
+    /// With the backend's own last event, which the refund ticket goes before.
+    Last(Vec<u8>),
+    Broken(String),
+    /// The caller has left, and there is no more to learn.
+    Cancelled,
+}
+
+impl<C: Caller> Forward<'_, C> {
+    pub(super) async fn metered_stream(
+        &mut self,
+        mut answer: Answer,
+        mut meter: StreamMeter,
+        payment: Payment<'_>,
+    ) {
+        // Under any other label, a wallet would not look for the ticket and the app would get it.
+        if !answer
+            .head
+            .header("content-type")
+            .is_some_and(|it| it.starts_with(EVENT_STREAM.as_bytes()))
+        {
+            answer.head.headers.retain(|(name, _)| name != "content-type");
+            answer.head.headers.push(header("content-type", EVENT_STREAM));
+        }
+        self.begin_open(&mut answer, None);
+        let end = self.pass_events(&mut answer, &mut meter).await;
+        if matches!(end, End::Broken(_)) {
+            meter.broken();
+            self.gateway.stats.refused(Code::BackendFailed);
+        }
+        let charge = meter.charge();
+        let ticket = payment.settle(charge);
+        drop(meter);
+        // A backend that was cut off must stop now, and not once the store has answered.
+        let (mut last, answer) = match end {
+            End::Last(last) if self.reads_on_until.is_none() => (last, Some(answer)),
+            End::Broken(cause) if self.reads_on_until.is_none() => {
+                drop(answer);
+                (Refusal::new(Code::BackendFailed, cause).as_event(), None)
+            }
+            _ => return,
+        };
+        // No blank line follows: one SDK takes a comment that stands alone for an empty event.
+        let mut ending = Vec::new();
+        if charge.is_estimate() {
+            _ = writeln!(ending, "{ESTIMATE_COMMENT}");
+        }
+        if let Some(ticket) = ticket.await {
+            _ = writeln!(ending, "{REFUND_COMMENT}{ticket}");
+        }
+        ending.append(&mut last);
+        let mut memory = self.holder.memory();
+        memory.set(ending.capacity().saturating_sub(limits::UNCOUNTED_BYTES));
+        let Some(mut answer) = answer else { return self.caller.end(&ending, None).await };
+        // By now the end of the body has usually arrived, and the connection can be used again.
+        ending.extend(answer.reached().unwrap_or_default());
+        let deadline = tokio::time::Instant::now() + limits::AFTER_LAST_EVENT_TIME;
+        Box::pin(self.pass_on(answer, ending, Some(deadline))).await;
+    }
+
+    async fn pass_events(&mut self, answer: &mut Answer, meter: &mut StreamMeter) -> End {
+        let mut next = answer.arrived().map_err(Stop::Backend);
+        let (mut gather, mut memory) = (None, self.holder.memory());
+        let mut count = |bytes: usize, answer: &Answer| {
+            memory.set(bytes.saturating_sub(limits::UNCOUNTED_BYTES) + answer.decoder_bytes())
+        };
+        loop {
+            let data = match next {
+                Ok(data) => data,
+                Err(Stop::HungUp) => return End::Cancelled,
+                Err(Stop::Backend(fault)) => {
+                    return End::Broken(format!("the backend's stream failed: {fault}"));
+                }
+            };
+            let (bytes, mut events) = (data.len(), Vec::with_capacity(data.len()));
+            let flow = meter.feed(&data, &mut events);
+            drop(data);
+            count(meter.held_bytes() + events.len(), answer);
+            answer.mask().answer(&mut events);
+            self.send_events(&events).await;
+            drop(events);
+            count(meter.held_bytes(), answer);
+            match flow {
+                Flow::Ended(last) => return End::Last(last),
+                Flow::Overrun => return End::Broken("the backend went past the output cap".into()),
+                Flow::Oversized => {
+                    return End::Broken("an event from the backend is too long".into());
+                }
+                Flow::More if answer.is_done() => return End::Last(meter.finish()),
+                Flow::More => {}
+            }
+            if meter.is_past_first_token() && self.reads_on_until.is_none() {
+                let now = Instant::now();
+                let gather = gather.get_or_insert(Gather::new(now));
+                self.pause(gather.pause(bytes, now, pace::gather_time())).await;
+            }
+            // The meter is asked only once the caller has left, which keeps it off an event's path.
+            let had_left = self.reads_on_until.is_some();
+            let on_hang_up = if had_left { meter.on_hang_up() } else { HangUp::Cancel };
+            next = match self.attend(answer.next(), on_hang_up).await {
+                Err(Stop::HungUp) if !had_left => Ok(Vec::new()),
+                next => next,
+            };
+        }
+    }
+
+    /// A caller that cannot be sent them, or holds up too much by not reading, counts as having left.
+    async fn send_events(&mut self, events: &[u8]) {
+        if self.reads_on_until.is_none() {
+            let is_sent = tokio::select! {
+                biased;
+                sent = self.caller.send(events) => sent.is_ok(),
+                () = self.holder.must_stop() => false,
+            };
+            if !is_sent {
+                self.holder.has_let_go();
+                self.caller_has_left();
+            }
+        }
+    }
+
+    /// Ends early if the caller leaves. What the backend has sent by then is still read and metered.
+    async fn pause(&mut self, time: Duration) {
+        // Timers count whole milliseconds, so a shorter pause would be stretched.
+        if time >= Duration::from_millis(1) {
+            _ = tokio::time::timeout(time, self.caller.hung_up()).await;
+        }
+    }
+}

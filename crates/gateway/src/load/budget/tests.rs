@@ -1,0 +1,92 @@
+use tokio::task::JoinHandle;
+
+use super::*;
+
+const MIB: usize = 1 << 20;
+
+fn start(connections: usize) -> Arc<Budget> {
+    let budget = Budget::new(160 * MIB / limits::COUNTED_SIXTEENTHS * 16, connections, 1);
+    let kept = budget.clone();
+    tokio::spawn(async move { kept.keep().await });
+    budget
+}
+
+fn connect(budget: &Arc<Budget>, source: u8) -> Holder {
+    budget.connection([127, 0, 0, source].into(), 1000)
+}
+
+/// Holds `bytes` at `standing` until it is evicted or told to stop.
+fn hold(holder: Holder, bytes: usize, standing: Standing) -> JoinHandle<()> {
+    tokio::spawn(async move {
+        let work = async {
+            let paying = (standing != Standing::Unpaid).then(|| holder.paying());
+            paying.iter().filter(|_| standing != Standing::Claiming).for_each(|it| it.won());
+            if standing == Standing::Delivering {
+                holder.settled();
+            }
+            let mut memory = holder.memory();
+            assert!(memory.grow_to(bytes).await);
+            holder.must_stop().await;
+        };
+        holder.clone().unless_evicted(work).await;
+    })
+}
+
+fn gone(tasks: &[JoinHandle<()>]) -> usize {
+    tasks.iter().filter(|task| task.is_finished()).count()
+}
+
+async fn a_while() {
+    sleep(Duration::from_secs(5)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn memory_comes_from_the_unpaid_first_and_then_from_paid_hoarders() {
+    let budget = start(1000);
+    let holding = |count, bytes, standing| -> Vec<_> {
+        (0..count).map(|_| hold(connect(&budget, 1), bytes, standing)).collect()
+    };
+    let streams = holding(100, 100 << 10, Standing::Running);
+    let claiming = holding(1, 20 * MIB, Standing::Claiming);
+    let (unpaid, slow) =
+        (holding(5, 9 * MIB, Standing::Unpaid), holding(6, 10 * MIB, Standing::Delivering));
+    a_while().await;
+    assert_eq!(gone(&unpaid), 0, "nothing is short");
+
+    let (first, second) = (connect(&budget, 1), connect(&budget, 1));
+    let (_paying, mut memory) = (first.paying(), first.memory());
+    assert!(memory.grow_to(25 * MIB).await);
+    assert_eq!((gone(&unpaid), gone(&slow)), (4, 0));
+    let (_paying, mut memory) = (second.paying(), second.memory());
+    assert!(memory.grow_to(40 * MIB).await);
+    assert_eq!((gone(&slow), gone(&streams), gone(&claiming)), (3, 0, 0));
+    assert!(!memory.grow_to(150 * MIB).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_stays_while_one_of_its_streams_pays() {
+    let budget = start(32);
+    let relay = connect(&budget, 1);
+    let stream = hold(relay.stream(), 0, Standing::Running);
+    let relay = hold(relay, 0, Standing::Unpaid);
+    a_while().await;
+    let mut flood = Vec::new();
+    for _ in 0..200 {
+        assert!(budget.room_to_connect().await);
+        flood.push(hold(connect(&budget, 1), 0, Standing::Unpaid));
+    }
+    assert!(gone(&flood) >= 200 - 32 && gone(&[relay, stream]) == 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_is_full_of_paid_calls_says_so_and_gets_everything_back() {
+    let budget = start(32);
+    let calls: Vec<_> =
+        (0..32).map(|_| hold(connect(&budget, 1), MIB, Standing::Running)).collect();
+    a_while().await;
+    assert!(budget.is_exhausted() && !budget.room_to_connect().await && gone(&calls) == 0);
+    calls.iter().for_each(JoinHandle::abort);
+    a_while().await;
+    assert!(!budget.is_exhausted() && budget.accounts.lock().is_empty());
+    assert_eq!(budget.memory.used.load(Relaxed) + budget.connections.used.load(Relaxed), 0);
+}

@@ -1,0 +1,332 @@
+//! One connection's or one stream's share of the [`Budget`].
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures_util::task::AtomicWaker;
+use tokio::time::{Instant, sleep};
+
+use super::budget::Budget;
+use super::source::Source;
+use super::turns;
+use crate::limits;
+
+/// Where a holder's request stands, which decides whether it may be dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It has no request, or one that has paid nothing so far.
+    Unpaid,
+    /// Its nullifier may be being claimed. Nothing may interrupt that.
+    Claiming,
+    /// It is paid for and not settled. It may be asked to stop, and then settles first.
+    Running,
+    /// It is settled, and its reply is on its way.
+    Delivering,
+    /// It was `Running`, and has been asked to stop.
+    Stopping,
+    /// It is dropped as soon as its task runs.
+    Evicted,
+}
+
+impl Standing {
+    const ALL: [Self; 6] = [
+        Self::Unpaid,
+        Self::Claiming,
+        Self::Running,
+        Self::Delivering,
+        Self::Stopping,
+        Self::Evicted,
+    ];
+
+    pub(super) fn is_leaving(self) -> bool {
+        matches!(self, Self::Stopping | Self::Evicted)
+    }
+}
+
+/// The part of a holder that the budget looks at.
+pub(super) struct Account {
+    pub source: Arc<Source>,
+    is_connection: bool,
+    bytes: AtomicUsize,
+    standing: AtomicU8,
+    /// When its present request or wait began, in the budget's milliseconds.
+    since: AtomicU64,
+    /// Of a connection that carries many requests at once: those that have come as far as a claim.
+    paying_streams: AtomicUsize,
+    task: AtomicWaker,
+}
+
+impl Account {
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    pub fn connections(&self) -> usize {
+        self.is_connection.into()
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.bytes() > limits::LARGE_HOLDING
+    }
+
+    pub fn age(&self, now: Duration) -> Duration {
+        now.saturating_sub(Duration::from_millis(self.since.load(Relaxed)))
+    }
+
+    pub fn standing(&self) -> Standing {
+        Standing::ALL[usize::from(self.standing.load(SeqCst))]
+    }
+
+    pub fn is_unpaid(&self) -> bool {
+        self.standing() == Standing::Unpaid && self.paying_streams.load(Relaxed) == 0
+    }
+
+    /// False if it no longer stands at `from`.
+    pub fn evict(&self, from: Standing) -> bool {
+        let to = if from == Standing::Running { Standing::Stopping } else { Standing::Evicted };
+        let is_evicted =
+            self.standing.compare_exchange(from as u8, to as u8, SeqCst, SeqCst).is_ok();
+        self.task.wake();
+        is_evicted
+    }
+}
+
+/// Clones are the same holder, and belong to one task.
+#[derive(Clone)]
+pub struct Holder(Arc<Entry>);
+
+struct Entry {
+    budget: Arc<Budget>,
+    account: Arc<Account>,
+    key: usize,
+    /// The connection that carries this stream.
+    parent: Option<Holder>,
+}
+
+/// Bytes that are counted against a holder until this is dropped.
+pub struct Memory {
+    holder: Holder,
+    bytes: usize,
+}
+
+/// Marks a request as one that is paying, until this is dropped.
+pub struct Paying(Holder);
+
+impl Holder {
+    pub(super) fn new(
+        budget: Arc<Budget>,
+        source: Arc<Source>,
+        parent: Option<Self>,
+        bytes: usize,
+    ) -> Self {
+        let account = Arc::new(Account {
+            source,
+            is_connection: parent.is_none(),
+            bytes: 0.into(),
+            standing: (Standing::Unpaid as u8).into(),
+            since: 0.into(),
+            paying_streams: 0.into(),
+            task: AtomicWaker::new(),
+        });
+        let key = budget.accounts.lock().insert(account.clone());
+        let holder = Self(Arc::new(Entry { budget, account, key, parent }));
+        holder.renew();
+        holder.count(bytes);
+        holder
+    }
+
+    /// The holder of one of the many requests that this connection carries at once.
+    pub fn stream(&self) -> Self {
+        self.renew();
+        let (budget, source) = (self.0.budget.clone(), self.source().clone());
+        Self::new(budget, source, Some(self.clone()), limits::STREAM_BYTES)
+    }
+
+    pub fn source(&self) -> &Arc<Source> {
+        &self.0.account.source
+    }
+
+    /// Its age counts from now.
+    pub fn renew(&self) {
+        self.0.account.since.store(self.0.budget.started.elapsed().as_millis() as u64, Relaxed);
+    }
+
+    /// Comes before each piece of work that nobody has paid for.
+    pub async fn turn(&self) {
+        turns::for_work(self.source()).await;
+    }
+
+    /// Nothing so far.
+    pub fn memory(&self) -> Memory {
+        Memory { holder: self.clone(), bytes: 0 }
+    }
+
+    /// Comes before a claim. An eviction that has not been carried out yet is called off.
+    pub fn paying(&self) -> Paying {
+        self.stand(Standing::Claiming);
+        self.0.parent.iter().for_each(|it| _ = it.0.account.paying_streams.fetch_add(1, Relaxed));
+        Paying(self.clone())
+    }
+
+    /// The request's charge has been decided, so dropping it would cost only its reply.
+    pub fn settled(&self) {
+        if matches!(self.0.account.standing(), Standing::Running | Standing::Stopping) {
+            self.stand(Standing::Delivering);
+        }
+    }
+
+    /// Runs all that is done for this holder. `None` means that it was evicted part of the way,
+    /// which never happens between a claim and its settlement.
+    pub fn unless_evicted<F: Future>(self, work: F) -> impl Future<Output = Option<F::Output>> {
+        let mut work = Box::pin(work);
+        poll_fn(move |cx| match self.poll_standing(cx, Standing::Evicted) {
+            // A stream began to pay while its connection was being picked.
+            Poll::Ready(()) if self.0.account.paying_streams.load(Relaxed) > 0 => {
+                self.stand(Standing::Unpaid);
+                work.as_mut().poll(cx).map(Some)
+            }
+            Poll::Ready(()) => Poll::Ready(None),
+            Poll::Pending => work.as_mut().poll(cx).map(Some),
+        })
+    }
+
+    /// Resolves when a running call must stop and settle, because it holds too much.
+    pub async fn must_stop(&self) {
+        poll_fn(|cx| self.poll_standing(cx, Standing::Stopping)).await
+    }
+
+    /// A running call has dropped what it was holding, so it need not stop after all.
+    pub fn has_let_go(&self) {
+        if self.0.account.standing() == Standing::Stopping {
+            self.renew();
+            self.stand(Standing::Running);
+        }
+    }
+
+    fn poll_standing(&self, cx: &Context, awaited: Standing) -> Poll<()> {
+        self.0.account.task.register(cx.waker());
+        if self.0.account.standing() == awaited { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    fn stand(&self, standing: Standing) {
+        self.0.account.standing.store(standing as u8, SeqCst);
+    }
+
+    fn count(&self, more: usize) {
+        let Entry { budget, account, .. } = &*self.0;
+        let was_large = account.is_large();
+        account.bytes.fetch_add(more, Relaxed);
+        if !was_large && account.is_large() && account.standing() == Standing::Running {
+            self.renew();
+        }
+        if budget.memory.used.fetch_add(more, Relaxed) + more > budget.memory.high() {
+            budget.want(0);
+        }
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.budget.accounts.lock().remove(self.key);
+        self.budget.memory.used.fetch_sub(self.account.bytes(), Relaxed);
+        self.budget.connections.used.fetch_sub(self.account.connections(), Relaxed);
+    }
+}
+
+impl Paying {
+    /// The claim has been won.
+    pub fn won(&self) {
+        self.0.source().paid();
+        self.0.renew();
+        self.0.stand(Standing::Running);
+    }
+}
+
+impl Drop for Paying {
+    fn drop(&mut self) {
+        let Entry { account, parent, .. } = &*self.0.0;
+        if account.standing() != Standing::Evicted {
+            self.0.stand(Standing::Unpaid);
+        }
+        if let Some(parent) = parent {
+            parent.renew();
+            parent.0.account.paying_streams.fetch_sub(1, Relaxed);
+        }
+    }
+}
+
+impl Memory {
+    pub fn holder(&self) -> &Holder {
+        &self.holder
+    }
+
+    /// Counts bytes that are held already, or gives some back.
+    pub fn set(&mut self, bytes: usize) {
+        let Entry { budget, account, .. } = &*self.holder.0;
+        if bytes > self.bytes {
+            self.holder.count(bytes - self.bytes);
+        } else if bytes < self.bytes {
+            account.bytes.fetch_sub(self.bytes - bytes, Relaxed);
+            budget.memory.used.fetch_sub(self.bytes - bytes, Relaxed);
+        }
+        self.bytes = bytes;
+    }
+
+    /// Waits for room to hold `bytes` in all. False if none came within [`limits::MEMORY_WAIT`].
+    pub async fn grow_to(&mut self, bytes: usize) -> bool {
+        // Boxed, or a timer would count in the size of every task.
+        let fits = self.fits(bytes) || Box::pin(self.until_fits(bytes)).await;
+        if fits {
+            self.set(bytes.max(self.bytes));
+        }
+        fits
+    }
+
+    /// Waits for room for `buffer` to take `more` bytes without growing by itself. Its size doubles,
+    /// up to `most` if that is enough.
+    pub async fn reserve(&mut self, buffer: &mut Vec<u8>, more: usize, most: usize) -> bool {
+        let needed = buffer.len() + more;
+        if needed <= buffer.capacity() {
+            return true;
+        }
+        let size = (2 * buffer.capacity()).min(most).max(needed);
+        // While the bytes move, both the old buffer and the new one are held.
+        let fits = self.grow_to(buffer.capacity() + size).await;
+        if fits {
+            buffer.reserve_exact(size - buffer.len());
+            self.set(size);
+        }
+        fits
+    }
+
+    fn fits(&self, bytes: usize) -> bool {
+        let (Entry { budget, account, .. }, more) =
+            (&*self.holder.0, bytes.saturating_sub(self.bytes));
+        let is_large = account.bytes() + more > limits::LARGE_HOLDING;
+        let ceiling = if is_large { budget.memory.high() } else { budget.memory.limit() };
+        more == 0 || budget.memory.used.load(Relaxed) + more <= ceiling
+    }
+
+    async fn until_fits(&self, bytes: usize) -> bool {
+        let (since, mut pause) = (Instant::now(), Duration::from_millis(1));
+        while !self.fits(bytes) {
+            if since.elapsed() > limits::MEMORY_WAIT {
+                return false;
+            }
+            self.holder.0.budget.want(bytes - self.bytes);
+            pause = limits::MEMORY_POLL.min(2 * pause);
+            sleep(pause).await;
+        }
+        true
+    }
+}
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}

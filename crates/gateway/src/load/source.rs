@@ -1,0 +1,107 @@
+//! What the gateway remembers of an address while it is calling: a few counts, in memory only (P1).
+//!
+//! Behind a balancer or a relay many users share one. So being the heaviest source never refuses
+//! anyone by itself. It only decides who waits, or gives way, when something has run short.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::quota::Rate;
+use crate::limits;
+
+pub struct Source {
+    /// Its places in the threads' queues for [turns](super::turns).
+    pub(super) turns: Semaphore,
+    /// Its places in the queue for [heavy](super::heavy) work.
+    pub(super) heavy: Semaphore,
+    /// Its proofs in the verifiers' first queue.
+    pub proofs: AtomicUsize,
+    /// Its look-ups that wait for the store or the ledger.
+    pub look_ups: AtomicUsize,
+    pub free_calls: Rate,
+    /// By how many its recent spends that paid nothing outnumber those that paid.
+    waste: AtomicUsize,
+}
+
+impl Source {
+    /// Counts a spend or a seal that cost the gateway work and paid nothing.
+    pub fn wasted(&self) {
+        self.waste.fetch_add(1, Relaxed);
+    }
+
+    pub fn paid(&self) {
+        _ = self.waste.fetch_update(Relaxed, Relaxed, |waste| waste.checked_sub(1));
+    }
+
+    /// Whether most of its spends have lately paid nothing, so that the next waits as if unpaid.
+    pub fn is_suspect(&self) -> bool {
+        self.waste.load(Relaxed) > limits::WASTED_SPENDS
+    }
+
+    /// Lets its waste fade, and says whether anything is still counted against it.
+    fn fade(&self, now: Instant) -> bool {
+        let halve = |waste| (waste > 0).then_some(waste / 2);
+        self.waste.fetch_update(Relaxed, Relaxed, halve).is_ok() || !self.free_calls.is_rested(now)
+    }
+}
+
+pub struct Sources {
+    /// By a keyed hash, so that no address is kept.
+    known: Mutex<HashMap<u64, Arc<Source>>>,
+    key: RandomState,
+    threads: usize,
+}
+
+impl Sources {
+    pub fn new(threads: usize) -> Self {
+        Self { known: Mutex::default(), key: RandomState::new(), threads }
+    }
+
+    pub fn of(&self, address: IpAddr) -> Arc<Source> {
+        let name = match address.to_canonical() {
+            // One subscriber has a whole /64.
+            IpAddr::V6(address) => self.key.hash_one(address.to_bits() >> 64),
+            address => self.key.hash_one(address),
+        };
+        let new = || Source {
+            turns: Semaphore::new(self.threads * limits::TURNS),
+            heavy: Semaphore::new(self.threads.div_ceil(2)),
+            proofs: 0.into(),
+            look_ups: 0.into(),
+            free_calls: Rate::per_second(limits::FREE_CALLS),
+            waste: 0.into(),
+        };
+        self.known.lock().entry(name).or_insert_with(|| new().into()).clone()
+    }
+
+    /// Forgets each source that has no connection and nothing counted against it.
+    pub fn forget_gone(&self) {
+        let now = Instant::now();
+        self.known.lock().retain(|_, it| it.fade(now) || Arc::strong_count(it) > 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_subscriber_is_one_source_and_is_forgotten_once_it_has_left() {
+        let sources = Sources::new(1);
+        let of = |address: &str| sources.of(address.parse().unwrap());
+        assert!(Arc::ptr_eq(&of("2001:db8::1"), &of("2001:db8::ffff:2")));
+        assert!(Arc::ptr_eq(&of("192.0.2.1"), &of("::ffff:192.0.2.1")));
+        assert!(!Arc::ptr_eq(&of("::ffff:192.0.2.1"), &of("::ffff:192.0.2.2")));
+        let _calling = of("192.0.2.1");
+        sources.forget_gone();
+        assert_eq!(sources.known.lock().len(), 1);
+    }
+}

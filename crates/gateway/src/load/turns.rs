@@ -1,0 +1,39 @@
+//! Unpaid work on an I/O thread that has no time to spare.
+//!
+//! In each round of its tasks, such a thread does all of its paid work and a few pieces of unpaid
+//! work. A flood therefore makes the flood wait, and never lengthens a round by much. Each source
+//! has only so many places in the queue, so one that opens more connections gets no more turns.
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+
+use super::pace;
+use super::source::Source;
+use crate::limits;
+
+thread_local! {
+    static WORK: Arc<Semaphore> = Semaphore::new(limits::TURNS).into();
+    static HANDSHAKES: Arc<Semaphore> = Semaphore::new(limits::HANDSHAKES_IN_A_ROW).into();
+}
+
+/// Returns when a piece of unpaid work may be done, which is at once on a thread that has time.
+pub async fn for_work(source: &Source) {
+    if pace::time_without_pause() > limits::TURNS_AFTER {
+        pace::count_unpaid();
+        // Boxed, or the queues' state would count in the size of every connection's task.
+        Box::pin(take(source, WORK.with(Arc::clone))).await;
+    }
+}
+
+/// Returns when a TLS handshake may begin.
+pub async fn for_handshake(source: &Source) {
+    take(source, HANDSHAKES.with(Arc::clone)).await;
+}
+
+async fn take(source: &Source, turns: Arc<Semaphore>) {
+    let _place = source.turns.acquire().await;
+    let _turn = turns.acquire().await;
+    // Tokio runs every other task, and polls the sockets, before it comes back to this one.
+    tokio::task::yield_now().await;
+}

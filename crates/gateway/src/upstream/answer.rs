@@ -1,0 +1,151 @@
+//! A backend's reply as it arrives, unpacked if it is gzip.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use flate2::write::MultiGzDecoder;
+use tokio::time::Instant;
+
+use super::link::Link;
+use super::mask::Mask;
+use crate::http::{BackendHead, Body, Fault};
+use crate::limits::{self, READ_BYTES};
+use crate::load::holder::Memory;
+
+const BAD_GZIP: Fault = Fault::Malformed("its gzip encoding is broken");
+
+/// A reply whose body is still to be read. Dropping it closes the connection, which is how HTTP/1.1
+/// tells a backend to stop.
+pub(crate) struct Answer {
+    pub head: BackendHead,
+    link: Link,
+    /// Until the last byte has been unpacked.
+    gzip: Option<Box<Gzip>>,
+}
+
+/// The gateway asks for no encoding, but some servers pack their replies all the same.
+struct Gzip {
+    decoder: MultiGzDecoder<Vec<u8>>,
+    packed: Vec<u8>,
+}
+
+impl Answer {
+    pub(super) fn new(mut head: BackendHead, link: Link) -> Self {
+        let is_gzip = head.header("content-encoding").is_some_and(|coding| {
+            [&b"gzip"[..], b"x-gzip"].iter().any(|it| coding.eq_ignore_ascii_case(it))
+        });
+        let gzip = (is_gzip && !head.body.is_done()).then(|| {
+            head.headers.retain(|(name, _)| name != "content-encoding");
+            Gzip { decoder: MultiGzDecoder::new(Vec::new()), packed: Vec::new() }.into()
+        });
+        let mask = &link.server.0.backend.mask;
+        head.headers.iter_mut().for_each(|(_, value)| _ = mask.answer(value.to_mut()));
+        Self { head, link, gzip }
+    }
+
+    pub(super) fn into_parts(self) -> (BackendHead, Link) {
+        (self.head, self.link)
+    }
+
+    /// Hides the key of the server that this came from.
+    pub fn mask(&self) -> &Arc<Mask> {
+        &self.link.server.0.backend.mask
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.head.body.is_done() && self.gzip.is_none()
+    }
+
+    /// The length of the body, if the backend has declared it.
+    pub fn length(&self) -> Option<u64> {
+        match self.head.body {
+            Body::Length(bytes) if self.gzip.is_none() => Some(bytes),
+            _ => None,
+        }
+    }
+
+    /// What unpacking takes of the gateway's memory.
+    pub fn decoder_bytes(&self) -> usize {
+        self.gzip.as_ref().map_or(0, |_| limits::GZIP_BYTES)
+    }
+
+    /// The part of the body that has been read from the socket, without waiting.
+    pub fn arrived(&mut self) -> Result<Vec<u8>, Fault> {
+        let mut data = Vec::new();
+        let packed = self.gzip.as_mut().map_or(&mut data, |gzip| &mut gzip.packed);
+        self.link.wire.take_body(&mut self.head.body, packed)?;
+        self.unpack(&mut data)?;
+        Ok(data)
+    }
+
+    /// The same, after one look at the socket.
+    pub fn reached(&mut self) -> Result<Vec<u8>, Fault> {
+        if !self.is_done() {
+            self.link.wire.is_quiet();
+        }
+        self.arrived()
+    }
+
+    /// Waits for more of the body. It is empty only at the end.
+    pub async fn next(&mut self) -> Result<Vec<u8>, Fault> {
+        let mut data = Vec::new();
+        self.append_to(&mut data).await?;
+        Ok(data)
+    }
+
+    /// Reads on into `body` until the reply is whole, or `body` has `enough`.
+    pub async fn collect(
+        &mut self,
+        body: &mut Vec<u8>,
+        enough: usize,
+        memory: &mut Memory,
+    ) -> Result<(), Fault> {
+        const LIMIT: usize = limits::REPLY_BYTES;
+        while !self.is_done() && body.len() < enough {
+            // All at once if the length is known, so that no two replies wait on each other's half.
+            let left = self.length().map(|left| left.min(LIMIT as u64 + 1) as usize);
+            let ahead = left.unwrap_or(body.len().min(2 * READ_BYTES)).min(enough - body.len());
+            if body.len() + ahead.min(left.unwrap_or(0)) > LIMIT {
+                return Err(Fault::TooLarge { what: "the reply, in bytes,", limit: LIMIT });
+            }
+            if !memory.reserve(body, ahead, LIMIT).await {
+                return Err(Fault::NoRoom);
+            }
+            self.append_to(body).await?;
+            memory.set(body.capacity());
+        }
+        Ok(())
+    }
+
+    async fn append_to(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {
+        let (before, deadline) = (data.len(), Instant::now() + limits::BACKEND_TIME);
+        while data.len() == before && !self.is_done() {
+            let (wire, body) = (&mut self.link.wire, &mut self.head.body);
+            match &mut self.gzip {
+                None => wire.read_body(body, data, deadline).await?,
+                Some(gzip) if gzip.packed.is_empty() => {
+                    wire.read_body(body, &mut gzip.packed, deadline).await?;
+                }
+                // No socket is read, so nothing else would let the thread's other calls run.
+                Some(_) => tokio::task::yield_now().await,
+            }
+            self.unpack(data)?;
+        }
+        Ok(())
+    }
+
+    /// Stops after about one read's worth, since a few bytes can stand for a great many.
+    fn unpack(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {
+        let Some(Gzip { decoder, packed }) = self.gzip.as_deref_mut() else { return Ok(()) };
+        let mut rest = &packed[..];
+        while !rest.is_empty() && decoder.get_ref().len() < READ_BYTES / 2 {
+            rest = &rest[decoder.write(rest).ok().filter(|used| *used > 0).ok_or(BAD_GZIP)?..];
+        }
+        *packed = rest.to_vec();
+        let is_over = packed.is_empty() && self.head.body.is_done();
+        if is_over { decoder.try_finish() } else { decoder.flush() }.map_err(|_| BAD_GZIP)?;
+        data.extend(std::mem::take(decoder.get_mut()));
+        self.gzip.take_if(|_| is_over);
+        Ok(())
+    }
+}

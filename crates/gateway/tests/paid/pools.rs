@@ -1,0 +1,164 @@
+//! Several backends: which one a call goes to, and what happens when one fails.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use quietmeter_gateway::{Backend, BackendPool};
+use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
+use quietmeter_testkit::until;
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use crate::client::{CHAT, Call, read_until, send_raw};
+use crate::rig::*;
+use crate::script::*;
+
+const PONG: &str = "HTTP/1.1 200 OK\r\ncontent-length: 4\r\n\r\npong";
+
+/// A backend whose key is its name, and whose answers say both. Its health is `status`.
+async fn named(name: &'static str, status: watch::Receiver<u16>) -> Backend {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let answer = move |mut socket: TcpStream, status: u16| async move {
+        let head = read_until(&mut socket, "\r\n\r\n").await;
+        let status = if head.starts_with("GET /health") { status } else { 200 };
+        let has_key = head.contains(&format!("Bearer {name}\r\n"));
+        let body =
+            json!({"by": name, "has_key": has_key, "data": [{"id": name}, {"id": "secret"}]})
+                .to_string();
+        let reply = format!(
+            "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        _ = socket.write_all(reply.as_bytes()).await;
+        _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
+    };
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(answer(socket, *status.borrow()));
+        }
+    });
+    Backend::new(&url, Some(name.into())).unwrap()
+}
+
+/// An address that stays taken, and refuses every connection.
+fn dead() -> (Backend, tokio::net::TcpSocket) {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    (Backend::new(&format!("http://{}", socket.local_addr().unwrap()), None).unwrap(), socket)
+}
+
+fn pool(servers: Vec<Backend>) -> BackendPool {
+    BackendPool { check_period: Duration::from_hours(1), ..BackendPool::new("pool", servers) }
+}
+
+#[tokio::test]
+async fn a_call_goes_to_the_pool_of_its_model_or_route_and_the_list_is_of_what_is_on_sale() {
+    let (rig, _) = Rig::start().await;
+    let model =
+        |name| format!("[models.{name}]\ninput = \"$1\"\noutput = \"$1\"\ncontext_tokens = 999\n");
+    let prices = [SAMPLE_PRICES.into(), model("big"), model("rest")].concat();
+    rig.prices.send_replace(PriceTable::from_toml(&prices).unwrap().into());
+    let well = || watch::channel(200).1;
+    let pools = vec![
+        BackendPool { models: vec!["bi*".into()], ..pool(vec![named("big", well()).await]) },
+        BackendPool { routes: vec!["/echo".into()], ..pool(vec![named("echo", well()).await]) },
+        pool(vec![named("rest", well()).await]),
+    ];
+    let gateway = rig.gateway_to(pools, |_| ()).await;
+    for (target, model, expected) in [
+        (CHAT, "big", "big"),
+        (CHAT, "sim", "rest"),
+        ("/v1/messages/count_tokens", "big", "big"),
+        ("/echo", "sim", "echo"),
+    ] {
+        let reply = rig.pay(Call::post(target, json!({"model": model}))).to(&gateway).await.json();
+        assert_eq!((&reply["by"], &reply["has_key"]), (&json!(expected), &json!(true)));
+    }
+    assert_eq!(Call::get("/v1/models/big").to(&gateway).await.json()["by"], "big");
+    let list = Call::get("/v1/models").to(&gateway).await.json();
+    let ids: Vec<_> = list["data"].as_array().unwrap().iter().map(|it| &it["id"]).collect();
+    assert_eq!(ids, ["big", "rest", "sim"]);
+}
+
+#[tokio::test]
+async fn a_dead_or_sick_server_gets_no_calls_and_gets_them_again_once_it_is_well() {
+    let (rig, _) = Rig::start().await;
+    let ((health, status), (dead, _taken)) = (watch::channel(200), dead());
+    let servers = vec![dead, named("a", status).await, named("b", watch::channel(200).1).await];
+    let check_period = Duration::from_millis(20);
+    let pool = BackendPool { health: Some("/health".into()), check_period, ..pool(servers) };
+    let gateway = rig.gateway_to(vec![pool], |_| ()).await;
+    let served_by_a = async || {
+        let calls = [(); 8].map(|()| rig.pay(Call::post("/echo", "")));
+        let replies = join_all(calls.iter().map(|call| call.to(&gateway))).await;
+        assert!(replies.iter().all(|reply| reply.status == 200));
+        replies.iter().any(|reply| reply.json()["by"] == "a")
+    };
+    assert!(served_by_a().await);
+    health.send_replace(503);
+    until("it is passed over", async || !served_by_a().await).await;
+    health.send_replace(200);
+    until("it is used again", served_by_a).await;
+}
+
+#[tokio::test]
+async fn the_least_loaded_server_gets_the_call_and_one_that_may_have_run_is_not_repeated() {
+    let (rig, _) = Rig::start().await;
+    let slow = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", slow.local_addr().unwrap());
+    let servers =
+        vec![Backend::new(&url, None).unwrap(), named("quick", watch::channel(200).1).await];
+    let gateway = rig.gateway_to(vec![pool(servers)], |_| ()).await;
+    let call = rig.pay(Call::post("/echo", "stuck"));
+    let (reply, ()) = tokio::join!(call.to(&gateway), async {
+        let (mut socket, _) = soon(slow.accept()).await.unwrap();
+        read_request(&mut socket).await;
+        for _ in 0..6 {
+            assert_eq!(rig.pay(Call::post("/echo", "")).to(&gateway).await.json()["by"], "quick");
+        }
+    });
+    assert_eq!((reply.refusal(), rig.charge(&reply)), ("502 backend_failed".into(), BASE_FEE));
+    assert_eq!(reply.headers["x-should-retry"], "true");
+}
+
+#[tokio::test]
+async fn a_call_that_reaches_no_backend_costs_nothing() {
+    let ((rig, _), (first, _taken), (second, _also_taken)) = (Rig::start().await, dead(), dead());
+    let gateway = rig.gateway_to(vec![pool(vec![first, second])], |_| ()).await;
+    let reply = rig.pay(Call::chat("")).to(&gateway).await;
+    assert_eq!((reply.refusal(), rig.charge(&reply)), ("502 backend_failed".into(), 0));
+    assert_eq!(Call::get("/v1/models").to(&gateway).await.json()["data"][0]["id"], "sim");
+}
+
+/// The backend closes each connection about when the next request leaves, and so on both sides of it.
+#[tokio::test]
+async fn a_request_that_crosses_a_close_runs_once_or_is_worth_a_new_call() {
+    let stage = Stage::start("").await;
+    let (runs, count) = watch::channel(0);
+    let Stage { rig, gateway, listener } = stage;
+    tokio::spawn(async move {
+        for round in 0.. {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            read_request(&mut socket).await;
+            runs.send_modify(|runs| *runs += 1);
+            socket.write_all(PONG.as_bytes()).await.unwrap();
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(round % 16)).await;
+                drop(socket);
+            });
+        }
+    });
+    let (mut caller, mut served) = (send_raw(&gateway, "").await, 0);
+    for _ in 0..200 {
+        caller.write_all(rig.pay(Call::post("/echo", "ping")).bytes().as_bytes()).await.unwrap();
+        let head = read_until(&mut caller, "\r\n\r\n").await;
+        let is_served = head.starts_with("HTTP/1.1 200");
+        assert!(is_served || head.contains("x-should-retry: true"), "{head}");
+        read_until(&mut caller, if is_served { "pong" } else { "}}" }).await;
+        served += u32::from(is_served);
+    }
+    assert_eq!(*count.borrow(), served);
+}

@@ -1,0 +1,158 @@
+//! What a call costs when its caller leaves or its backend fails.
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::client::{CHAT, Call, read_until, send_raw};
+use crate::rig::*;
+use crate::script::*;
+
+fn chat(content: Value, stream: bool) -> Call {
+    let messages = json!([{"role": "user", "content": content}]);
+    Call::post(
+        CHAT,
+        json!({"model": "sim", "max_tokens": 40_000, "stream": stream, "messages": messages}),
+    )
+}
+
+fn photo() -> Value {
+    let url = format!("data:image/jpeg;base64,{}", "A".repeat(1_000_000));
+    json!([{"type": "image_url", "image_url": {"url": url}}])
+}
+
+fn long_prompt() -> Value {
+    "text ".repeat(20_000).into()
+}
+
+impl Stage {
+    /// Sends `first`, and has the caller leave once it has seen `seen`. Returns the backend's end.
+    async fn leave(&self, call: &Call, first: &str, seen: &str) -> TcpStream {
+        let bytes = call.bytes();
+        let (mut caller, (mut backend, _)) =
+            tokio::join!(send_raw(&self.gateway, &bytes), self.request());
+        backend.write_all(first.as_bytes()).await.unwrap();
+        read_until(&mut caller, seen).await;
+        drop(caller);
+        // This takes a proof's time, in which the gateway sees the caller go.
+        assert_eq!(call.to(&self.gateway).await.status, 409);
+        backend
+    }
+
+    async fn charged(&self, call: &Call) -> u64 {
+        self.rig.charge(&self.rig.refund(&self.gateway, call).await)
+    }
+}
+
+#[tokio::test]
+async fn a_stream_whose_work_is_not_known_is_read_on_and_costs_what_the_backend_reports() {
+    let stage = Stage::start("").await;
+    let zeros = event(json!({
+        "choices": [{"index": 0, "delta": {"content": "word"}}],
+        "usage": {"prompt_tokens": 0, "completion_tokens": 0},
+    }));
+    let usage = |input: u64, cached: u64, output: u64| json!({"prompt_tokens": input, "completion_tokens": output, "prompt_tokens_details": {"cached_tokens": cached}});
+    for (content, piece, usage, price) in [
+        (photo(), token(), usage(1100, 0, 200), 1_901_000),
+        (long_prompt(), token(), usage(20_000, 19_800, 200), 2_981_000),
+        ("think".into(), token(), usage(10, 0, 30_200), 120_811_000),
+        ("zeros".into(), zeros, usage(10, 0, 600), 2_411_000),
+    ] {
+        let call = stage.rig.pay(chat(content, true));
+        let mut backend =
+            stage.leave(&call, &(STREAM_HEAD.to_owned() + &piece.repeat(5)), "word").await;
+        backend.write_all((piece.repeat(195) + &ending(usage)).as_bytes()).await.unwrap();
+        assert_eq!(stage.charged(&call).await, price);
+    }
+}
+
+#[tokio::test]
+async fn a_whole_reply_is_waited_for_though_its_caller_has_left() {
+    let stage = Stage::start("").await;
+    let call = stage.rig.pay(chat(photo(), false));
+    let mut backend = stage.leave(&call, "", "").await;
+    let reply =
+        json!({"choices": [{}], "usage": {"prompt_tokens": 1100, "completion_tokens": 200}});
+    backend.write_all(ok("application/json", reply).as_bytes()).await.unwrap();
+    drop(backend);
+    assert_eq!(stage.charged(&call).await, 1_901_000);
+}
+
+#[tokio::test]
+async fn a_stream_is_cancelled_at_once_when_its_work_is_known_or_the_operator_says_so() {
+    let counted = |output: u64| {
+        let usage = json!({"prompt_tokens": 1100, "completion_tokens": output, "cached_tokens": 0});
+        event(
+            json!({"choices": [{"index": 0, "delta": {"content": format!("<{output}>")}}], "usage": usage}),
+        )
+    };
+    for (setting, first, seen, price) in [
+        (r#"stream_usage = "continuous""#, (1..=5).map(counted).collect(), "<5>", 1_121_000),
+        (r#"on_hang_up = "cancel""#, token(), "word", 5_000),
+    ] {
+        let stage = Stage::start(setting).await;
+        let call = stage.rig.pay(chat(photo(), true));
+        let mut backend = stage.leave(&call, &format!("{STREAM_HEAD}{first}"), seen).await;
+        assert_eq!(soon(backend.read(&mut [0])).await.unwrap(), 0, "the backend is told to stop");
+        assert_eq!(stage.charged(&call).await, price, "{setting}");
+    }
+}
+
+#[tokio::test]
+async fn a_backend_that_breaks_while_it_is_read_on_is_billed_in_the_callers_favour() {
+    let stage = Stage::start("").await;
+    let call = stage.rig.pay(chat(photo(), true));
+    let head = "HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\ncontent-length: 9999\r\n\r\n";
+    drop(stage.leave(&call, &(head.to_owned() + &token().repeat(5)), "word").await);
+    assert_eq!(stage.charged(&call).await, BASE_FEE + 5 * 4000);
+}
+
+#[tokio::test]
+async fn a_call_that_fails_before_any_output_costs_the_base_fee() {
+    let stage = Stage::start("").await;
+    let (json, stream) =
+        (|body| ok("application/json", body), |body| ok("text/event-stream", body));
+    let error = r#"{"jsonrpc":"2.0","id":null,"error":{"code":-32005,"message":"busy"}}"#;
+    let role = event(r#"{"choices":[{"index":0,"delta":{"role":"assistant","content":""}}]}"#);
+    let batch: Vec<_> =
+        (0..100).map(|id| json!({"jsonrpc": "2.0", "id": id, "method": "sim_work"})).collect();
+    let batch = Call::post("/rpc", json!(batch));
+    let chunked = "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n";
+    for (index, (call, reply)) in [
+        (chat("hello".into(), false), json(error)),
+        (chat(photo(), false), json(error)),
+        (chat(long_prompt(), true), stream(role.clone() + &event(error))),
+        (chat(long_prompt(), true), stream(role + "data: {\"choices\":[{\"del")),
+        (chat(long_prompt(), true), stream(event(r#"{"object":"error","message":"no"}"#))),
+        (batch.clone(), json(error)),
+        (batch, format!("{chunked}{:x}\r\n{error}\r\n0\r\n\r\n", error.len())),
+        (Call::post("/echo", "a"), chunked.into()),
+        (Call::post("/echo", "a"), "HTTP/1.1 200 OK\r\ncontent-length: 9000000\r\n\r\n".into()),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        assert_eq!(stage.charge(call, reply).await, BASE_FEE, "case {index}");
+    }
+}
+
+#[tokio::test]
+async fn an_estimate_is_shown_as_one_and_a_count_is_not() {
+    let stage = Stage::start("").await;
+    let usage = json!({"prompt_tokens": 1, "completion_tokens": 1});
+    let answer = |usage| json!({"choices": [{"message": {"content": "word"}}], "usage": usage});
+    for (usage, is_estimate) in [(usage, false), (Value::Null, true)] {
+        let whole = ok("application/json", answer(usage.clone()));
+        let (reply, _) = stage.exchange(chat("hello".into(), false), whole).await;
+        assert_eq!(
+            reply.headers.get("quietmeter-charge").is_some_and(|it| it == "estimated"),
+            is_estimate
+        );
+        let stream = ok("text/event-stream", token() + &ending(usage));
+        let (reply, _) = stage.exchange(chat("hello".into(), true), stream).await;
+        assert_eq!(
+            reply.body.contains(": quietmeter-charge estimated\n: quietmeter-refund "),
+            is_estimate
+        );
+    }
+}
