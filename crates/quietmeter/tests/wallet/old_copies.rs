@@ -58,7 +58,9 @@ async fn balance_notices_that_a_copy_has_been_used_or_is_in_use() -> Result<()> 
     let charge = pay(&other, "by the copy").await?.charge.nanos();
     assert_eq!(original.balance().await?.balance, before - charge);
 
-    let call = tokio::spawn(async move { pay(&other, "[sim mark=copy delay=9m]").await });
+    // At a fixed price, so that hanging up ends the call.
+    let stuck = Request::post("/echo", "[sim mark=copy delay=9m]")?;
+    let call = tokio::spawn(async move { other.call(&stuck).await.map(drop) });
     until_runs(&testbed, "copy", 1).await?;
     let during = tokio::time::timeout(Duration::from_secs(120), original.balance()).await??;
     assert!(!during.current && !during.exhaustive);

@@ -31,8 +31,10 @@ async fn sixty_three_calls_pass_one_that_is_stuck() -> Result<()> {
     let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
     let mut calls = JoinSet::new();
     let mut start = || {
-        let url = url.clone();
-        calls.spawn(async move { post(&url, &chat("[sim mark=long delay=9m]"), &[]).await });
+        // At a fixed price, so that hanging up ends the call.
+        let stuck =
+            http::Request::post(format!("{url}/echo")).body("[sim mark=long delay=9m]".into());
+        calls.spawn(fetch::send(stuck.unwrap()));
     };
     start();
     until_runs(&testbed, "long", 1).await?;
