@@ -5,11 +5,10 @@ use std::time::Instant;
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, StatusCode};
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use quietmeter_protocol::{Money, RefundTicket};
 use tokio::time::sleep;
 
+use crate::cut_off::CapWatch;
 use crate::deliver::Sent;
 use crate::desk::Lease;
 use crate::error::{Error, Result};
@@ -17,7 +16,7 @@ use crate::events::TicketFilter;
 use crate::gateways::{Found, ticket_in};
 use crate::lanes::Settled;
 use crate::limits;
-use crate::net::describe;
+use crate::net::Body;
 use crate::rpc::{Ids, Restorer};
 use crate::wallet::Wallet;
 
@@ -25,7 +24,7 @@ use crate::wallet::Wallet;
 pub(crate) struct Reply {
     pub head: http::response::Parts,
     pub start: Bytes,
-    pub rest: Option<Incoming>,
+    pub rest: Option<Body>,
 }
 
 /// What a call cost.
@@ -48,9 +47,10 @@ pub struct Answer {
     pub headers: HeaderMap,
     wallet: Wallet,
     start: Bytes,
-    rest: Option<Incoming>,
+    rest: Option<Body>,
     filter: Option<TicketFilter>,
     restorer: Option<Restorer>,
+    cap: Option<CapWatch>,
     payment: Payment,
     /// Keeps the lane of a paid call until its refund is saved.
     lease: Option<Lease>,
@@ -71,6 +71,7 @@ impl Answer {
         let mut answer = Self {
             status: reply.head.status,
             filter: is_event_stream(&reply.head.headers).then(TicketFilter::default),
+            cap: CapWatch::new(&reply.head.headers),
             headers: reply.head.headers,
             wallet: wallet.clone(),
             start: reply.start,
@@ -119,14 +120,13 @@ impl Answer {
                     return Err(Error::Interrupted("the gateway fell silent".into()));
                 }
             };
-            let ticket = match frame {
-                Some(Err(cause)) => return Err(Error::Interrupted(describe(cause))),
+            let ticket = match frame.map_err(Error::Interrupted)? {
                 None => {
                     self.start = self.filter.take().map(TicketFilter::finish).unwrap_or_default();
                     self.rest = None;
                     None
                 }
-                Some(Ok(frame)) => match (frame.into_data(), &mut self.filter) {
+                Some(frame) => match (frame.into_data(), &mut self.filter) {
                     (Ok(data), Some(filter)) => {
                         let ticket;
                         (self.start, ticket) = filter.feed(&data);
@@ -141,6 +141,12 @@ impl Answer {
             };
             // Saved before the end of the answer is passed on, so the next call finds the lane free.
             self.offered(ticket).await;
+        }
+        if let Some(CapWatch { tokens, .. }) = self.cap.take_if(|cap| cap.is_cut_in(&self.start)) {
+            self.wallet.options.say(format_args!(
+                "the answer was cut off at {tokens} tokens, a cap that the provider set because the \
+                 request named none or a higher one"
+            ));
         }
         Ok(Some(std::mem::take(&mut self.start)))
     }

@@ -1,10 +1,14 @@
 //! Paying for a request: pricing it, getting a lane for it, and spending.
 
+use std::sync::Arc;
 use std::time::Instant;
 
-use http::Method;
-use quietmeter_meter::{Api, Kind, PriceTable};
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use http::{Method, Response};
+use quietmeter_meter::{Api, Kind, Quote, QuoteError};
 use quietmeter_protocol::{Money, Spend};
+use serde::de::IgnoredAny;
 use tokio::time::{sleep, timeout};
 
 use crate::answer::{Answer, Reply, has_media_type};
@@ -15,10 +19,11 @@ use crate::gateways::{refusal_in, stranger};
 use crate::jobs::Next;
 use crate::lanes::{Demand, Plan, Purpose, Scene, Step, Totals};
 use crate::pacing::{Patience, Tally};
-use crate::request::Request;
+use crate::request::{JSON, Request};
 use crate::round::Miss;
 use crate::state::{State, now};
 use crate::wallet::Wallet;
+use crate::way::Hop;
 use crate::{heads, limits};
 
 impl Wallet {
@@ -31,16 +36,21 @@ impl Wallet {
         let mut request = request.with_plain_headers();
         if request.method == Method::HEAD {
             request.method = Method::GET;
-            return match prices.quote_for(&request)?.0 {
+            return match request.quote(&prices)?.kind {
                 Kind::Free => Ok(self.call_free(&request).await?.without_body()),
                 _ => Err(Error::Input("HEAD is only for free routes".into())),
             };
         }
-        let kind = prices.quote_for(&request)?.0;
+        let kind = match request.quote(&prices) {
+            Ok(quote) => quote.kind,
+            Err(cause) => return self.refuse_unpriced(cause).await,
+        };
         // The provider writes the price table, so it alone must not decide what is removed.
         if matches!(kind, Kind::Paid(api) if api.counts_tokens()) || request.is_for_a_model() {
+            let is_sold =
+                |field: &str| prices.allows(request.method.as_str(), &request.target, field);
             let dropped;
-            (request, dropped) = request.without_identifying_fields(&self.options, |_| false)?;
+            (request, dropped) = request.without_identifying_fields(&self.options, is_sold)?;
             for field in dropped {
                 self.mention(format!(
                     "not sending the field {field}, which could identify you (--allow-field sends it)"
@@ -55,6 +65,14 @@ impl Wallet {
             }
             _ => self.call_paid(&request).await,
         }
+    }
+
+    /// A JSON-RPC client expects to hear of an unknown method in JSON-RPC.
+    async fn refuse_unpriced(&self, cause: QuoteError) -> Result<Answer> {
+        let Some(reply) = cause.rpc_reply() else { return Err(cause.into()) };
+        let (mut head, start) = Response::new(Bytes::copy_from_slice(reply)).into_parts();
+        head.headers.insert(CONTENT_TYPE, JSON);
+        Ok(Answer::new(self, Reply { head, start, rest: None }, None).await)
     }
 
     async fn call_paid(&self, request: &Request) -> Result<Answer> {
@@ -92,7 +110,7 @@ impl Wallet {
 
     /// A spend that pays for exactly `request`, for someone else to send within ten minutes.
     pub async fn sign(&self, request: &Request) -> Result<Spend> {
-        if self.with_key(self.up_to_date()).await?.quote_for(request)?.0 == Kind::Free {
+        if request.quote(&*self.with_key(self.up_to_date()).await?)?.kind == Kind::Free {
             return Err(Error::Input("this route is free, so there is nothing to sign".into()));
         }
         let mut patience = Patience::default();
@@ -112,30 +130,39 @@ impl Wallet {
         Ok(tokio::try_join!(biased; self.prover(), work)?.1)
     }
 
-    /// A free answer has no refund ticket to show where it came from. So whatever gave it must also
-    /// show signed heads, which a captive portal cannot.
     async fn call_free(&self, request: &Request) -> Result<Answer> {
-        let Self(inner) = self;
-        let ask = |gateway| async move {
-            let sent = request.to_http(None);
-            let (reply, _) = tokio::try_join!(
-                inner.gateways.exchange(&gateway, sent, limits::DOCUMENT_BYTES),
-                heads::shown_by(&inner.gateways, &gateway, &inner.identity.deployment),
-            )?;
-            let (head, start) = reply.into_parts();
-            if let Some(refusal) = refusal_in(&start).filter(|refusal| refusal.retryable) {
-                return Err(Miss::Refused(refusal, None));
+        let ask = |hop: Hop| async move {
+            let reply = self.gateways.exchange(&hop, request.to_http(None), limits::DOCUMENT_BYTES);
+            let reply = match hop.relay {
+                Some(_) => reply.await?,
+                None => self.unless_a_strangers(&hop, reply).await?,
+            };
+            match refusal_in(reply.body()).filter(|refusal| refusal.retryable) {
+                Some(refusal) => Err(Miss::Refused(refusal, None)),
+                None => Ok(reply.into_parts()),
             }
-            // Heads may have come from behind a balancer that answered the request itself.
-            let is_a_page = has_media_type(&head.headers, "text/html") && !head.status.is_success();
-            let is_json = || serde_json::from_slice::<serde::de::IgnoredAny>(&start).is_ok();
-            if is_a_page || head.status.is_server_error() && !is_json() {
-                return Err(stranger(head.status).into());
-            }
-            Ok(Reply { head, start, rest: None })
         };
-        let reply = self.gateways.shuffled()?.first(ask).await?;
-        Ok(Answer::new(self, reply, None).await)
+        let (head, start) = self.gateways.shuffled()?.first(ask).await?;
+        Ok(Answer::new(self, Reply { head, start, rest: None }, None).await)
+    }
+
+    /// A free answer that is not sealed has nothing to show where it came from. So whatever gave it
+    /// must also show signed heads, which a captive portal cannot.
+    async fn unless_a_strangers(
+        &self,
+        from: &Hop,
+        reply: impl Future<Output = Result<Response<Bytes>, Miss>>,
+    ) -> Result<Response<Bytes>, Miss> {
+        let heads = heads::shown_by(&self.gateways, from, &self.identity.deployment);
+        let (reply, _) = tokio::try_join!(reply, heads)?;
+        // Heads may have come from behind a balancer that answered the request itself.
+        let is_a_page =
+            has_media_type(reply.headers(), "text/html") && !reply.status().is_success();
+        let is_json = || serde_json::from_slice::<IgnoredAny>(reply.body()).is_ok();
+        if is_a_page || reply.status().is_server_error() && !is_json() {
+            return Err(stranger(reply.status()).into());
+        }
+        Ok(reply)
     }
 
     /// Splits, merges, renews and waits until a lane can pay. Returns its step and the base fee.
@@ -157,13 +184,16 @@ impl Wallet {
                     continue;
                 }
             };
-            let price =
-                match quoted.take().filter(|(table, _)| std::sync::Arc::ptr_eq(table, &prices)) {
-                    Some((_, price)) => price,
-                    None => prices.quote_for(request)?.1,
-                };
-            let (fee, tier) = (prices.base_fee(), self.reserve_for(price)?);
-            quoted = Some((prices, price));
+            let cost = match quoted.take().filter(|(table, _)| Arc::ptr_eq(table, &prices)) {
+                Some((_, cost)) => cost,
+                None => {
+                    let quote = request.quote(&prices)?;
+                    self.check_consent(&prices, request, &quote).await?;
+                    Cost::of(&quote)
+                }
+            };
+            let (price, fee, tier) = (cost.price, prices.base_fee(), self.reserve_for(cost)?);
+            quoted = Some((prices, cost));
             let digest = request.digest(&self.identity.id);
             let demand =
                 Demand { price, tier, digest, since, shares, queue: 0, prepared: Vec::new() };
@@ -196,7 +226,7 @@ impl Wallet {
                     match search {
                         Search::NotBegun => {}
                         Search::Awaiting => sleep(limits::DEPOSIT_MOMENT).await,
-                        Search::Over => return Err(self.shortfall(&*self.snapshot().await?, price)),
+                        Search::Over => return Err(self.shortfall(&*self.snapshot().await?, cost)),
                     }
                     // A slow look tells only of the moment at which it began.
                     let may_yet_come = began.elapsed() < limits::DEPOSIT_DELAY;
@@ -212,16 +242,17 @@ impl Wallet {
     }
 
     /// The public tier for `price` (P2), or the price itself where no tier will do.
-    fn reserve_for(&self, price: Money) -> Result<Money> {
-        self.check_cap(price)?;
-        let tier = self.identity.deployment.tier_for(price);
-        Ok(tier.filter(|tier| self.check_cap(*tier).is_ok()).unwrap_or(price))
+    fn reserve_for(&self, Cost { price, is_mostly_output }: Cost) -> Result<Money> {
+        if let Some(cap) = self.options.max_call.filter(|cap| price > *cap) {
+            return Err(Error::CallCap { price, cap, is_mostly_output });
+        }
+        let is_allowed = |tier: &Money| self.options.max_call.is_none_or(|cap| *tier <= cap);
+        Ok(self.identity.deployment.tier_for(price).filter(is_allowed).unwrap_or(price))
     }
 
     /// Built-in calls are capped too, since the provider names their fee.
-    pub(crate) fn check_cap(&self, price: Money) -> Result<()> {
-        let exceeded = self.options.max_call.filter(|cap| price > *cap);
-        exceeded.map_or(Ok(()), |cap| Err(Error::CallCap { price, cap }))
+    pub(crate) fn check_cap(&self, fee: Money) -> Result<()> {
+        self.reserve_for(Cost { price: fee, is_mostly_output: false }).map(drop)
     }
 
     pub(crate) fn decide(&self, state: &State, scene: &Scene, demand: &Demand) -> Result<Plan> {
@@ -244,11 +275,19 @@ impl Wallet {
         Ok(state.lanes.plan(&Demand { tier, queue, prepared, ..*demand }, scene))
     }
 
-    fn shortfall(&self, state: &State, price: Money) -> Error {
+    fn shortfall(&self, state: &State, Cost { price, is_mostly_output }: Cost) -> Error {
         let lifetime = self.identity.deployment.lifetime();
         let Totals { balance, pending, expired, out_of_reach, .. } =
             state.lanes.totals(state.deposits.epoch(), lifetime);
-        let shortfall = Shortfall { price, balance, pending, expired, out_of_reach, lifetime };
+        let shortfall = Shortfall {
+            price,
+            is_mostly_output,
+            balance,
+            pending,
+            expired,
+            out_of_reach,
+            lifetime,
+        };
         Error::InsufficientFunds(shortfall)
     }
 
@@ -261,20 +300,22 @@ impl Wallet {
     }
 }
 
+/// The most that a call can cost, and whether a lower output cap would help much.
+#[derive(Clone, Copy)]
+struct Cost {
+    price: Money,
+    is_mostly_output: bool,
+}
+
+impl Cost {
+    fn of(Quote { price, output_price, .. }: &Quote) -> Self {
+        Self { price: *price, is_mostly_output: 2 * output_price.nanos() > price.nanos() }
+    }
+}
+
 /// How far a call that lacks the money has got in looking for a deposit.
 enum Search {
     NotBegun,
     Awaiting,
     Over,
-}
-
-trait Quotes {
-    fn quote_for(&self, request: &Request) -> Result<(Kind, Money)>;
-}
-
-impl Quotes for PriceTable {
-    fn quote_for(&self, request: &Request) -> Result<(Kind, Money)> {
-        let quote = self.quote(request.method.as_str(), &request.target, &request.body)?;
-        Ok((quote.kind, quote.price))
-    }
 }

@@ -10,7 +10,7 @@ use quietmeter_protocol::{DeploymentId, Dollars, Money};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::error::explain_expiry;
-use crate::{Balance, Entry, Event, Options, Proxy, Request, Setup, Wallet};
+use crate::{Balance, Entry, Event, Options, Price, Proxy, Request, Setup, Status, Wallet};
 
 const SPOT_CHECK: &str = "a spot check found no other copy of this wallet at work. If you restored \
     a disk snapshot or used a copy, only `balance --catch-up` is sure to be right";
@@ -27,6 +27,7 @@ pub struct Args {
 #[derive(Debug, clap::Subcommand)]
 enum Command {
     /// Make a wallet for the deployment behind these gateways
+    #[command(mut_arg("gateways", |urls| urls.required(true)))]
     Init {
         #[command(flatten)]
         route: RouteArgs,
@@ -34,13 +35,29 @@ enum Command {
         #[arg(long, value_name = "ID")]
         deployment: Option<DeploymentId>,
     },
-    /// Use these gateways of the same deployment from now on
+    /// Change how the wallet reaches its deployment. What is not named stays as it is
+    #[command(arg_required_else_help = true)]
     Gateways {
         #[command(flatten)]
         route: RouteArgs,
-        /// Drop the SOCKS5 proxy and the CA that were set before
+        /// Drop the SOCKS5 proxy, the CA and the choice of relay that were set before
         #[arg(long)]
         afresh: bool,
+    },
+    /// Show how calls travel, and who can see this machine's address
+    Status {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show the provider's prices beside those that you accepted
+    Prices {
+        /// Agree to them. A price that has more than doubled is refused until you do
+        #[arg(long)]
+        accept: bool,
+        /// Print a JSON array, in nano-dollars
+        #[arg(long)]
+        json: bool,
     },
     /// Print a new code for the operator to fund
     DepositCode,
@@ -96,9 +113,16 @@ enum Command {
 
 #[derive(Debug, clap::Args)]
 struct RouteArgs {
-    #[arg(required = true, value_name = "URL")]
+    /// The provider's gateways
+    #[arg(value_name = "URL")]
     gateways: Vec<String>,
-    /// Make every connection through this SOCKS5 proxy, such as Tor's
+    /// Go through this relay in place of those that the deployment names. May be repeated
+    #[arg(long, value_name = "URL")]
+    relay: Vec<String>,
+    /// Use no relay. The provider then sees this machine's address with every call
+    #[arg(long, conflicts_with = "relay")]
+    direct: bool,
+    /// Make every connection through this SOCKS5 proxy, such as Tor's, in place of a relay
     #[arg(long, value_name = "HOST:PORT")]
     socks5: Option<String>,
     /// Trust the certificates in this PEM file in place of the system's
@@ -133,7 +157,8 @@ struct LimitArgs {
 
 impl RouteArgs {
     fn setup(self, deployment: Option<DeploymentId>) -> Setup {
-        Setup { gateways: self.gateways, deployment, socks5: self.socks5, ca_file: self.ca }
+        let Self { gateways, relay, direct, socks5, ca } = self;
+        Setup { gateways, deployment, relays: relay, direct, socks5, ca_file: ca }
     }
 }
 
@@ -176,6 +201,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     match args.command {
         Command::Init { route, deployment } => {
             let wallet = Wallet::init_with(dir, route.setup(deployment), options).await?;
+            say(&wallet.status()?.summary());
             say(&format!(
                 "made a wallet in {}. Back it up, then fund a code from `deposit-code`",
                 dir.display()
@@ -183,7 +209,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             print(format_args!("deployment {}", wallet.deployment_id()))
         }
         Command::Gateways { route, afresh } => {
-            Ok(Wallet::reroute(dir, route.setup(None), afresh, options).await?)
+            Wallet::reroute(dir, route.setup(None), afresh, options.clone()).await?;
+            say(&Wallet::open_unchecked(dir, options)?.status()?.summary());
+            Ok(())
+        }
+        Command::Status { json } => show_status(&open(options)?.status()?, json),
+        Command::Prices { accept, json } => {
+            show_prices(&open(options)?.price_list(accept).await?, json)?;
+            if accept {
+                say("these prices are accepted");
+            }
+            Ok(())
         }
         Command::DepositCode => print(open(options)?.deposit_code().await?),
         Command::Balance { json, catch_up } => {
@@ -346,6 +382,30 @@ fn print_balance(balance: Balance, json: bool) -> anyhow::Result<()> {
             "expires {}, unless a call, `serve` or `renew` runs before then",
             time(at)
         ))
+    })
+}
+
+fn show_status(status: &Status, json: bool) -> anyhow::Result<()> {
+    if json {
+        return print(serde_json::to_string(status)?);
+    }
+    print(format_args!("deployment {}", status.deployment))?;
+    print(format_args!("gateways {}", status.gateways.join(" ")))?;
+    status.relay_list.iter().try_for_each(|list| print(format_args!("relay list {list}")))?;
+    print(status.summary())
+}
+
+fn show_prices(prices: &[Price], json: bool) -> anyhow::Result<()> {
+    if json {
+        return print(serde_json::to_string(prices)?);
+    }
+    prices.iter().try_for_each(|Price { name, amount, accepted }| {
+        let change = match accepted {
+            Some(accepted) if accepted == amount => String::new(),
+            Some(accepted) => format!(" (was {accepted})"),
+            None => " (new)".into(),
+        };
+        print(format_args!("{:<14} {name}{change}", Dollars(amount.nanos().into())))
     })
 }
 

@@ -5,22 +5,23 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode};
-use hyper::body::Incoming;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{Code, DETOUR_HEADER, ErrorDetail};
 use quietmeter_protocol::{Claim, Money, RefundTicket, Spend};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::answer::{Reply, is_event_stream};
 use crate::error::{Error, Result};
-use crate::gateways::{Found, Gateway, read_body, refusal_in, retry_after, stranger, ticket_in};
+use crate::gateways::{Channel, Found, refusal_in, retry_after, stranger, ticket_in};
 use crate::lanes::{Draft, Purpose, Settled, Step};
 use crate::limits;
-use crate::net::Connection;
+use crate::net::{Body, Pulse};
 use crate::request::Request;
 use crate::round::Miss;
+use crate::sealed::Authentic;
 use crate::state::now;
 use crate::wallet::Wallet;
+use crate::way::Hop;
 
 /// A spend that has been saved and has left.
 #[derive(Clone, Copy)]
@@ -60,6 +61,9 @@ impl Wallet {
         else {
             return Ok(None);
         };
+        if !draft.purpose.is_call() {
+            self.check_fee(fee, step, draft.purpose).await?;
+        }
         let spend = self.prove(&state, &draft, request.digest(&self.identity.id)).await?;
         Ok(Some((draft, spend)))
     }
@@ -139,8 +143,8 @@ impl Delivery<'_> {
             let mut round = wallet.gateways.for_spend(sent.claim.nullifier)?;
             while let Some(gateway) = &round.next() {
                 // The disk and the handshake take their time side by side.
-                let (saved, connection) =
-                    tokio::join!(self.save(), wallet.gateways.connect(gateway));
+                let connect = wallet.gateways.connect(gateway, self.request.body.len());
+                let (saved, connection) = tokio::join!(self.save(), connect);
                 if !saved? {
                     return Ok(Outcome::Overtaken);
                 }
@@ -152,7 +156,7 @@ impl Delivery<'_> {
                     }
                 };
                 self.stage = self.stage.max(Stage::Refused);
-                // A balancer would otherwise send each repeat to the gateway that let it down.
+                // A balancer or a relay would otherwise send each repeat to the gateway that let it down.
                 let detour =
                     offered_to.iter().filter(|to| **to == gateway.address).count() % 2 == 1;
                 offered_to.push(gateway.address.clone());
@@ -200,6 +204,7 @@ impl Delivery<'_> {
                 return Ok(Outcome::Settled(settled));
             }
             if self.in_doubt() && began.elapsed() > limits::SETTLE_TIME {
+                wallet.options.say(round.error());
                 return Err(Error::Unsettled);
             }
             let pause = round.pause().unwrap_or(limits::LOOK_AGAIN);
@@ -257,17 +262,18 @@ impl Delivery<'_> {
         note.await
     }
 
-    async fn offer(&self, gateway: &Gateway, connection: Connection, detour: bool) -> Heard {
+    async fn offer(&self, gateway: &Hop, channel: Channel<'_>, detour: bool) -> Heard {
         let mut request = self.request.to_http(Some(&self.spend));
         if detour {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
         }
         // While this call runs, a proof can be prepared on another lane for the next.
         self.wallet.desk.notify();
+        let (pulse, sector) = (channel.pulse(), self.spend.claim.nullifier.sector());
         let reply = tokio::select! {
             biased;
-            reply = connection.send(request) => reply,
-            cause = self.watch(gateway) => Err(cause.to_owned()),
+            reply = channel.send(request, Some(sector)) => reply,
+            cause = self.watch(gateway, pulse) => Err(cause.to_owned()),
         };
         match reply {
             Ok(reply) => self.understand(gateway, reply).await.unwrap_or_else(Heard::Silence),
@@ -276,13 +282,17 @@ impl Delivery<'_> {
     }
 
     /// A whole answer may take minutes, so silence alone proves nothing. This returns when the
-    /// store shows that no answer is coming, as when the gateway is frozen or cut off.
-    async fn watch(&self, gateway: &Gateway) -> &'static str {
+    /// store shows that no answer is coming, as when the gateway or relay is frozen or cut off.
+    async fn watch(&self, gateway: &Hop, pulse: Pulse) -> &'static str {
         let upload = Duration::from_secs(self.request.body.len() as u64 / limits::SLOW_UPLOAD);
         let Claim { nullifier, epoch, .. } = self.spend.claim;
-        let mut pause = limits::SILENCE + upload;
+        sleep(upload).await;
+        // A relay that answers no ping is suspect at once, and new calls go to another.
+        if timeout(limits::SILENCE, pulse.lost(gateway.hedge)).await.is_ok() {
+            gateway.failed();
+        }
+        let mut pause = limits::SILENCE;
         loop {
-            sleep(pause).await;
             match self
                 .wallet
                 .gateways
@@ -296,25 +306,27 @@ impl Delivery<'_> {
                 }
                 Ok(Found::InProgress) | Err(_) => pause = (2 * pause).min(6 * limits::SILENCE),
             }
+            sleep(pause).await;
         }
     }
 
     /// Tells the backend's answers, which come with a refund ticket, from the gateway's own
     /// refusals and from the words of anything that is no gateway.
-    async fn understand(&self, from: &Gateway, reply: Response<Incoming>) -> Result<Heard, String> {
-        let (head, mut body) = reply.into_parts();
+    async fn understand(&self, from: &Hop, reply: Response<Body>) -> Result<Heard, String> {
+        let (mut head, body) = reply.into_parts();
+        let is_authentic = head.extensions.get::<Authentic>().is_some();
         let ticket = ticket_in(&head.headers);
         let ticket_follows =
             head.headers.contains_key(http::header::TRAILER) || is_event_stream(&head.headers);
         let may_be_a_replay = head.status == StatusCode::CONFLICT;
         if ticket_follows
             || ticket.is_some() && !may_be_a_replay
-            || head.status.is_success() && self.was_accepted_at(from).await
+            || head.status.is_success() && (is_authentic || self.was_accepted_at(from).await)
         {
             return Ok(Heard::Answer(Reply { head, start: Bytes::new(), rest: Some(body) }));
         }
-        let start = read_body(&mut body, limits::DOCUMENT_BYTES).await?;
-        Ok(match (ticket, refusal_in(&start)) {
+        let start = body.whole(&mut head, limits::DOCUMENT_BYTES).await?;
+        Ok(match (ticket_in(&head.headers), refusal_in(&start)) {
             (Some(ticket), Some(detail)) if detail.code == Code::AlreadySpent => {
                 Heard::Spent(ticket)
             }
@@ -326,7 +338,7 @@ impl Delivery<'_> {
 
     /// A 200 without a ticket is a captive portal's, unless a balancer took the ticket out. Then the
     /// store has the spend, which no earlier offer can have put there.
-    async fn was_accepted_at(&self, gateway: &Gateway) -> bool {
+    async fn was_accepted_at(&self, gateway: &Hop) -> bool {
         let Claim { nullifier, epoch, .. } = self.spend.claim;
         let found = self.wallet.gateways.look_up_besides(Some(gateway), nullifier, (epoch, epoch));
         !self.in_doubt() && matches!(found.await, Ok(Found::InProgress | Found::Settled(_)))

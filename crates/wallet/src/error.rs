@@ -78,6 +78,12 @@ pub enum Error {
     )]
     PriceRise { what: String, was: Money, now: Money },
 
+    #[error(
+        "this deployment names no relay, so its gateways would see this machine's address with \
+         every call. Name a relay with `--relay URL`, go through Tor with `--socks5 HOST:PORT`, or \
+         accept that with `--direct`"
+    )]
+    NoRelay,
     #[error("no gateway could be used ({0})")]
     Distrusted(String),
     #[error("no gateway could be used ({0}). Check the network and try again")]
@@ -103,6 +109,13 @@ pub enum Error {
          catches up. The signed head is {signed}. `quietmeter wallet repair` forgets it"
     )]
     HeadAhead { held: String, shown: String, signed: String },
+    #[error(
+        "the sealing key has changed out of turn more than {} times in an hour, which sorts users \
+         into small groups, so the wallet has stopped spending. If the provider can account for \
+         it, as by restarts of its ledger, start the wallet again",
+        limits::KEY_BREAKS
+    )]
+    KeyBreaks,
     #[error("the deposit tree on offer cannot be used, so nothing is spent under it: {0}")]
     Tree(String),
     #[error("the gateway's refund ticket is refused: {0}. The spend stays pending")]
@@ -113,9 +126,10 @@ pub enum Error {
     #[error("{0}")]
     InsufficientFunds(Shortfall),
     #[error(
-        "this call could cost {price}, above the cap of {cap} for one call. Lower its output limit, or raise --max-call"
+        "this call could cost {price}, above the cap of {cap} for one call. Raise --max-call{}",
+        cheaper(*.is_mostly_output)
     )]
-    CallCap { price: Money, cap: Money },
+    CallCap { price: Money, cap: Money, is_mostly_output: bool },
     #[error("this call could cost {price}, and {} of today's cap of {cap} is spent. Wait for midnight UTC, or raise --max-day", Dollars((*.spent).into()))]
     DayCap { price: Money, spent: u64, cap: Money },
     #[error(
@@ -159,6 +173,10 @@ fn file_advice(cause: &io::Error) -> &'static str {
     }
 }
 
+fn cheaper(is_mostly_output: bool) -> &'static str {
+    if is_mostly_output { ", or lower the call's output limit" } else { "" }
+}
+
 fn advice(detail: &ErrorDetail) -> &'static str {
     if detail.retryable { ". Try again later" } else { "" }
 }
@@ -167,6 +185,8 @@ fn advice(detail: &ErrorDetail) -> &'static str {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shortfall {
     pub price: Money,
+    /// Most of the price is for output, so a lower output cap would help.
+    pub is_mostly_output: bool,
     pub balance: u64,
     pub pending: u64,
     pub expired: u64,
@@ -176,7 +196,8 @@ pub struct Shortfall {
 
 impl std::fmt::Display for Shortfall {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { price, balance, pending, expired, out_of_reach, lifetime } = *self;
+        let Self { price, is_mostly_output, balance, pending, expired, out_of_reach, lifetime } =
+            *self;
         let dollars = |nanos: u64| Dollars(nanos.into());
         write!(
             f,
@@ -198,7 +219,8 @@ impl std::fmt::Display for Shortfall {
         }
         write!(
             f,
-            ". Deposit to a new code from `quietmeter wallet deposit-code`, or lower the call's output limit"
+            ". Deposit to a new code from `quietmeter wallet deposit-code`{}",
+            cheaper(is_mostly_output)
         )
     }
 }

@@ -1,4 +1,4 @@
-//! The unpaid requests that a wallet makes, and the choice of gateway for every request.
+//! Requests to the deployment's gateways, direct or sealed, and the unpaid ones among them.
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
@@ -8,103 +8,76 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use http::header::RETRY_AFTER;
-use http::{HeaderMap, Response, StatusCode};
-use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
+use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
-use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail, REFUND_HEADER, REFUNDS_PATH};
-use quietmeter_protocol::{Epoch, Nullifier, RefundTicket, Sector};
-use rand::seq::SliceRandom;
+use quietmeter_protocol::api::{
+    Code, ErrorBody, ErrorDetail, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH,
+};
+use quietmeter_protocol::{Deployment, DeploymentId, Epoch, Nullifier, RefundTicket, Sector};
+use quietmeter_seal::{SealingKey, key_period};
 use tokio::time::{sleep, timeout};
 
-use crate::error::{Error, Result};
-use crate::files::{Files, Name, failed};
+use crate::error::Result;
+use crate::files::{Files, Name};
 use crate::identity::Identity;
-use crate::limits;
-use crate::net::{Address, Connection, Connector, describe};
+use crate::keyring::Keyring;
+use crate::net::{Body, Connection, Pulse, describe};
 use crate::round::{Miss, Round};
 use crate::route::Route;
-use crate::wallet::Options;
+use crate::state::now;
+use crate::wallet::{Options, blocking};
+use crate::way::{Hop, Way};
+use crate::{limits, sealed};
 
-#[derive(Clone)]
-pub(crate) struct Gateway {
-    pub address: Arc<Address>,
-    connector: Arc<Connector>,
-    connect_time: Duration,
-    /// Shared by all the names of one URL.
-    failed_at: Arc<Mutex<Option<Instant>>>,
-}
-
-impl Gateway {
-    /// Puts this gateway last for a while.
-    pub fn failed(&self) {
-        *self.failed_at.lock() = Some(Instant::now());
-    }
-}
-
-/// A [`Route`], ready for use.
-struct Way {
-    route: Route,
-    /// For each URL its one gateway, or a gateway for each sector.
-    urls: Vec<Vec<Gateway>>,
-    connector: Arc<Connector>,
-    hedge: Duration,
-}
-
-impl Way {
-    fn new(route: &Route, options: &Options) -> Result<Self> {
-        if route.gateways.is_empty() {
-            return Err(Error::Input("name at least one gateway's URL".into()));
-        }
-        let connector = Arc::new(Connector::new(route, options)?);
-        let names = |url: &String| {
-            let failed_at = Arc::default();
-            let gateway = |address| Gateway {
-                address: Arc::new(address),
-                connector: connector.clone(),
-                connect_time: limits::CONNECT_TIME,
-                failed_at: Arc::clone(&failed_at),
-            };
-            Ok(Address::all_of(url)?.into_iter().map(gateway).collect())
-        };
-        let urls = route.gateways.iter().map(names).collect::<Result<_>>()?;
-        let hedge = if route.socks5.is_some() { limits::PROXIED_HEDGE } else { limits::HEDGE };
-        Ok(Self { route: route.clone(), urls, connector, hedge })
-    }
-
-    /// The sector picks a name within a URL, and never the URL: which sectors a gateway got would
-    /// show the length and order of this wallet's list (P2). Its own name is tried even if it has
-    /// just failed, or a provider could mark a wallet's next spends by failing one request.
-    fn in_order(&self, sector: Option<Sector>) -> Vec<Gateway> {
-        let mut urls: Vec<_> = self.urls.iter().collect();
-        urls.shuffle(&mut rand::rng());
-        urls.sort_by_cached_key(|names| {
-            names[0].failed_at.lock().filter(|at| at.elapsed() < limits::SHUNNED)
-        });
-        let connect_time = limits::CONNECT_TIME.min(limits::OWN_SECTOR_HEDGES * self.hedge);
-        let mut order = Vec::new();
-        for names in urls {
-            let own = sector.map(Sector::number).filter(|_| names.len() > 1);
-            let start = rand::random_range(0..names.len());
-            let spread = limits::SECTOR_OFFSETS.iter().take(names.len());
-            let others = spread.map(|by| (start + by) % names.len()).filter(|at| Some(*at) != own);
-            let hurried = own.map(|at| Gateway { connect_time, ..names[at].clone() });
-            order.extend(hurried.into_iter().chain(others.map(|at| names[at].clone())).enumerate());
-        }
-        // Every URL's first name comes before any second one, since a whole region may be down.
-        order.sort_by_key(|(round, _)| *round);
-        order.into_iter().map(|(_, next)| next).collect()
-    }
-}
-
-/// Tells one version of the `wallet` file from the next.
-type Stamp = (u64, i64, i64);
+/// Tells one version of the files that hold the route from the next.
+type Stamp = [Option<(u64, i64, i64)>; 2];
 
 pub(crate) struct Gateways {
     /// The wallet whose stored route is followed, if it exists yet.
     files: Option<Files>,
     way: Mutex<(Option<Stamp>, Arc<Way>)>,
+    /// Once the deployment is known.
+    sealing: Option<Sealing>,
+    /// When the list of relays was last asked for. It is held meanwhile.
+    pub list_fetched: tokio::sync::Mutex<Option<Instant>>,
     options: Options,
+}
+
+struct Sealing {
+    id: DeploymentId,
+    head_key: [u8; 32],
+    keys: Mutex<Keyring>,
+}
+
+/// Takes one request to a gateway: sealed to `key` if it leads through a relay.
+pub(crate) struct Channel<'a> {
+    gateways: &'a Gateways,
+    connection: Connection,
+    key: Option<Arc<SealingKey>>,
+}
+
+impl Channel<'_> {
+    pub fn pulse(&self) -> Pulse {
+        self.connection.pulse()
+    }
+
+    /// An error leaves open whether a gateway got the request.
+    pub async fn send(
+        self,
+        request: Request<Bytes>,
+        sector: Option<Sector>,
+    ) -> Result<Response<Body>, String> {
+        let Some(key) = self.key else { return self.connection.send(request).await };
+        let is_large = request.body().len() > limits::LARGE_UPLOAD;
+        let seal = move || sealed::seal(&key, request, sector);
+        let (outer, reader) = if is_large { blocking(seal).await } else { seal() };
+        sealed::open(self.connection.send(outer).await?, reader).await.map_err(|unanswered| {
+            if unanswered.wants_a_new_key {
+                self.gateways.sealing().keys.lock().doubt();
+            }
+            unanswered.cause
+        })
+    }
 }
 
 /// What the store knows about a nullifier.
@@ -129,40 +102,58 @@ pub(crate) fn retry_after(headers: &HeaderMap) -> Duration {
     Duration::from_secs(seconds.unwrap_or(1).clamp(1, 5))
 }
 
-pub(crate) async fn read_body(body: &mut Incoming, limit: usize) -> Result<Bytes, String> {
-    let mut bytes = Vec::new();
-    let stalled = |_| "the reply stalled".to_owned();
-    while let Some(frame) = timeout(limits::READ_TIME, body.frame()).await.map_err(stalled)? {
-        bytes.extend(frame.map_err(describe)?.data_ref().map_or(&[][..], |data| data));
-        if bytes.len() > limit {
-            return Err(format!("the reply is over {limit} bytes"));
-        }
+/// Waits for a whole reply. A hurried try ends as soon as its relay has stopped answering.
+async fn whole(
+    hop: &Hop,
+    pulse: Pulse,
+    reply: impl Future<Output = Result<Response<Body>, String>>,
+    limit: usize,
+) -> Result<Response<Bytes>, Miss> {
+    let read = async {
+        let replied = timeout(limits::READ_TIME, reply).await;
+        let (mut head, body) = replied.map_err(|_| "it did not reply")??.into_parts();
+        let body = body.whole(&mut head, limit).await?;
+        Ok(Response::from_parts(head, body))
+    };
+    tokio::select! {
+        biased;
+        reply = read => reply,
+        () = pulse.lost(hop.hedge), if hop.is_hurried => Err("it has stopped answering".into()),
     }
-    Ok(bytes.into())
 }
 
 impl Gateways {
-    pub fn new(route: &Route, options: &Options) -> Result<Self> {
-        let way = Mutex::new((None, Arc::new(Way::new(route, options)?)));
-        Ok(Self { files: None, way, options: options.clone() })
+    /// Without a `deployment`, nothing can be sealed.
+    pub fn new(route: &Route, deployment: Option<&Deployment>, options: &Options) -> Result<Self> {
+        let sealing = deployment.map(|deployment| Sealing {
+            id: deployment.id(),
+            head_key: deployment.head_key,
+            keys: Mutex::new(Keyring::new(key_period(deployment))),
+        });
+        let way = Mutex::new((None, Arc::new(Way::new(route, None, options)?)));
+        let (list_fetched, options) = (Default::default(), options.clone());
+        Ok(Self { files: None, way, sealing, list_fetched, options })
     }
 
-    /// Takes `route` until another process stores a different one in `files`.
-    pub fn following(files: &Files, route: &Route, options: &Options) -> Result<Self> {
-        Ok(Self { files: Some(files.clone()), ..Self::new(route, options)? })
+    /// Takes the route of `identity` until a different one is stored in `files`.
+    pub fn following(files: &Files, identity: &Identity, options: &Options) -> Result<Self> {
+        let fixed = Self::new(&identity.route, Some(&identity.deployment), options)?;
+        Ok(Self { files: Some(files.clone()), ..fixed })
     }
 
     /// The route that is stored now. An owner who has just chosen a proxy must not be seen without it.
-    fn way(&self) -> Result<Arc<Way>> {
+    pub fn way(&self) -> Result<Arc<Way>> {
         let mut known = self.way.lock();
         if let Some(files) = &self.files {
-            let path = files.path(Name::Wallet);
-            let found = std::fs::metadata(&path).map_err(failed("read", &path))?;
-            let stamp = Some((found.ino(), found.ctime(), found.ctime_nsec()));
+            let stamp = |name| {
+                let found = std::fs::metadata(files.path(name)).ok()?;
+                Some((found.ino(), found.ctime(), found.ctime_nsec()))
+            };
+            let stamp = Some([Name::Wallet, Name::Public].map(stamp));
             if stamp != known.0 {
-                let route = Identity::load(files)?.route;
+                let route = Identity::load(files)?.route_in_force(files);
                 if route != known.1.route {
-                    known.1 = Arc::new(Way::new(&route, &self.options)?);
+                    known.1 = Arc::new(Way::new(&route, Some(&known.1), &self.options)?);
                 }
                 known.0 = stamp;
             }
@@ -170,7 +161,7 @@ impl Gateways {
         Ok(known.1.clone())
     }
 
-    /// In random order, since a favourite would mark this wallet's calls. Failed ones come last.
+    /// The hops to try for a request that is no spend.
     pub fn shuffled(&self) -> Result<Round> {
         Ok(Round::new(self.way()?.in_order(None)))
     }
@@ -180,38 +171,83 @@ impl Gateways {
         Ok(Round::new(self.way()?.in_order(Some(nullifier.sector()))))
     }
 
-    pub async fn connect(&self, to: &Gateway) -> Result<Connection, Miss> {
+    async fn open(&self, to: &Hop, bytes: usize) -> Result<Connection, Miss> {
         if !self.way().is_ok_and(|way| Arc::ptr_eq(&way.connector, &to.connector)) {
             return Err("the wallet's route has changed".into());
         }
-        let in_time = timeout(to.connect_time, to.connector.connect(&to.address)).await;
-        in_time.unwrap_or_else(|_| Err("connecting timed out".into()))
+        let open = async {
+            match &to.relay {
+                Some(pool) => pool.connection(bytes).await,
+                None => to.connector.connect(&to.address).await,
+            }
+        };
+        timeout(to.connect_time(), open)
+            .await
+            .unwrap_or_else(|_| Err("connecting timed out".into()))
     }
 
+    /// For a request whose body has so many `bytes`. Nothing of it has left when this fails.
+    pub async fn connect(&self, to: &Hop, bytes: usize) -> Result<Channel<'_>, Miss> {
+        let key = match to.relay {
+            Some(_) => Some(self.key(to).await?),
+            None => None,
+        };
+        let connection = self.open(to, bytes + limits::LEAST_SEALED_BYTES).await?;
+        Ok(Channel { gateways: self, connection, key })
+    }
+
+    /// A request for a gateway itself, with its whole reply.
     pub async fn exchange(
         &self,
-        with: &Gateway,
-        request: http::Request<Full<Bytes>>,
+        with: &Hop,
+        request: Request<Bytes>,
         limit: usize,
     ) -> Result<Response<Bytes>, Miss> {
-        let connection = self.connect(with).await?;
-        let replied = timeout(limits::READ_TIME, connection.send(request)).await;
-        let (head, mut body) = replied.map_err(|_| "it did not reply")??.into_parts();
-        Ok(Response::from_parts(head, read_body(&mut body, limit).await?))
+        let channel = self.connect(with, 0).await?;
+        whole(with, channel.pulse(), channel.send(request, None), limit).await
     }
 
-    async fn get(
-        &self,
-        from: &Gateway,
-        target: &str,
-        limit: usize,
-    ) -> Result<Response<Bytes>, Miss> {
-        let request = http::Request::get(target).body(Full::default()).map_err(describe)?;
-        self.exchange(from, request, limit).await
+    fn sealing(&self) -> &Sealing {
+        self.sealing.as_ref().expect("only a known deployment is sent sealed requests")
     }
 
-    /// The body of a public document.
-    pub async fn fetch(&self, from: &Gateway, target: &str, limit: usize) -> Result<Bytes, Miss> {
+    async fn offered_key(&self, relay: &Hop) -> Result<SealingKey, Miss> {
+        let Sealing { id, head_key, .. } = self.sealing();
+        let signed = self.fetch(relay, SEALING_KEYS_PATH, limits::REFUSAL_BYTES).await?;
+        let key = SealingKey::verify(&signed, id, head_key);
+        Ok(key.map_err(|cause| format!("its sealing key is refused: {cause}"))?)
+    }
+
+    fn adopt(&self, offered: Vec<SealingKey>) -> Arc<SealingKey> {
+        let (key, oddity) = self.sealing().keys.lock().adopt(offered, now());
+        oddity.into_iter().for_each(|note| self.options.say(note));
+        key
+    }
+
+    /// The key in use, which is fetched from `relay` only if the schedule has not kept it fresh.
+    pub async fn key(&self, relay: &Hop) -> Result<Arc<SealingKey>, Miss> {
+        let current = self.sealing().keys.lock().current(now());
+        match current {
+            Some(key) => Ok(key),
+            None => Ok(self.adopt(vec![self.offered_key(relay).await?])),
+        }
+    }
+
+    pub fn is_recent(&self, key: &SealingKey) -> bool {
+        self.sealing().keys.lock().is_recent(key.number())
+    }
+
+    /// Takes the newest key of two relays, if requests are sealed.
+    pub async fn renew_key(&self) -> Result<()> {
+        if !self.way()?.route.is_relayed() {
+            return Ok(());
+        }
+        self.adopt(self.ask(2, |relay| async move { self.offered_key(&relay).await }).await?);
+        self.sealing().keys.lock().check(now())
+    }
+
+    /// The body of a public document. A relay gives it from its cache, so the caller must check it (R5).
+    pub async fn fetch(&self, from: &Hop, target: &str, limit: usize) -> Result<Bytes, Miss> {
         let found = self.fetch_if_known(from, target, limit).await?;
         found.ok_or_else(|| format!("it does not have {target}").into())
     }
@@ -219,7 +255,7 @@ impl Gateways {
     /// The same, or `None` from a gateway of a release that does not have it.
     pub async fn fetch_if_known(
         &self,
-        from: &Gateway,
+        from: &Hop,
         target: &str,
         limit: usize,
     ) -> Result<Option<Bytes>, Miss> {
@@ -228,7 +264,9 @@ impl Gateways {
         let deadline =
             Instant::now() + if alone { limits::DEPOSIT_DELAY } else { limits::DEPOSIT_MOMENT };
         loop {
-            let (asked, reply) = (Instant::now(), self.get(from, target, limit).await?);
+            let (asked, connection) = (Instant::now(), self.open(from, 0).await?);
+            let reply =
+                whole(from, connection.pulse(), connection.send(get(target)?), limit).await?;
             if reply.status() == StatusCode::OK {
                 return Ok(Some(reply.into_body()));
             }
@@ -236,33 +274,38 @@ impl Gateways {
             match refusal.code {
                 Code::UnknownRoute => return Ok(None),
                 Code::RootUnknown if asked < deadline => sleep(limits::DEPOSIT_MOMENT).await,
-                _ => return Err(refusal.message.into()),
+                // It may be a relay's, which could put anything on the owner's terminal.
+                _ => return Err(refusal.message.escape_debug().to_string().into()),
             }
         }
     }
 
-    /// Asks until `wanted` gateways have answered, or one has and the others are slow.
-    /// A gateway that hangs costs one [`limits::HEDGE`] and no more.
-    pub async fn ask<T, F>(&self, wanted: usize, question: impl Fn(Gateway) -> F) -> Result<Vec<T>>
+    /// Asks until `wanted` hops have answered, or one has and the others are slow.
+    /// One that hangs costs one [`limits::HEDGE`] and no more.
+    pub async fn ask<T, F>(&self, wanted: usize, question: impl Fn(Hop) -> F) -> Result<Vec<T>>
     where
         F: Future<Output = Result<T, Miss>>,
     {
-        let (hedge, mut round) = (self.way()?.hedge, self.shuffled()?);
-        let put = |gateway: Gateway| {
+        let (way, mut round) = (self.way()?, self.shuffled()?);
+        // A relay's second try is no second opinion.
+        let wanted = if way.route.is_relayed() { wanted.min(way.urls.len()) } else { wanted };
+        let hedge = way.urls[0][0].hedge;
+        let put = |gateway: Hop| {
             let answer = question(gateway.clone());
             async move { (gateway, answer.await) }
         };
         let mut slow: Vec<_> = round.by_ref().take(wanted).collect();
         let mut asked: FuturesUnordered<_> = slow.iter().cloned().map(&put).collect();
-        let mut answers = Vec::new();
+        let (mut answers, mut heard) = (Vec::new(), Vec::new());
         while answers.len() < wanted && !asked.is_empty() {
             match timeout(hedge, asked.next()).await {
                 Ok(Some((gateway, answer))) => {
                     slow.retain(|other| other.address != gateway.address);
                     match answer {
                         Ok(answer) => {
-                            *gateway.failed_at.lock() = None;
+                            gateway.answered();
                             answers.push(answer);
+                            heard.push(gateway);
                             continue;
                         }
                         Err(miss) => round.missed(&gateway, miss),
@@ -271,12 +314,15 @@ impl Gateways {
                 _ if !answers.is_empty() => break,
                 _ => {}
             }
-            if let Some(gateway) = round.next() {
+            if let Some(gateway) = round.next_unless(|next| {
+                next.relay.is_some()
+                    && (slow.iter().chain(&heard)).any(|it| it.address == next.address)
+            }) {
                 slow.push(gateway.clone());
                 asked.push(put(gateway));
             }
         }
-        slow.iter().for_each(Gateway::failed);
+        slow.iter().for_each(Hop::failed);
         if answers.is_empty() { Err(round.error()) } else { Ok(answers) }
     }
 
@@ -288,13 +334,13 @@ impl Gateways {
     /// The same, but asks `suspect` only if no other gateway answers.
     pub async fn look_up_besides(
         &self,
-        suspect: Option<&Gateway>,
+        suspect: Option<&Hop>,
         nullifier: Nullifier,
         (first, last): (Epoch, Epoch),
     ) -> Result<Found> {
         let target = &format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", nullifier.0);
         let ask = |gateway| async move {
-            let reply = self.get(&gateway, target, limits::REFUSAL_BYTES).await?;
+            let reply = self.exchange(&gateway, get(target)?, limits::REFUSAL_BYTES).await?;
             if let Some(ticket) = ticket_in(reply.headers()) {
                 return Ok(Found::Settled(ticket));
             }
@@ -324,55 +370,6 @@ pub(crate) fn stranger(status: StatusCode) -> String {
     format!("it answered {status}, as no Quietmeter gateway would")
 }
 
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use quietmeter_protocol::Element;
-
-    use super::*;
-
-    fn gateways(urls: &[&str]) -> Gateways {
-        let gateways = urls.iter().map(|url| url.to_string()).collect();
-        Gateways::new(&Route { gateways, socks5: None, ca_pem: None }, &Options::default()).unwrap()
-    }
-
-    fn tried(gateways: &Gateways, sector: u8) -> Vec<String> {
-        let bytes = std::array::from_fn(|at| if at == 1 { sector << 2 } else { 0 });
-        let order = gateways.for_spend(Nullifier(Element::from_bytes(bytes).unwrap()));
-        order.unwrap().map(|gateway| gateway.address.url.clone()).collect()
-    }
-
-    #[test]
-    fn a_spend_tries_its_own_sector_and_then_both_halves_whatever_has_failed() {
-        let gateways = gateways(&["http://g{sector}"]);
-        gateways.way().unwrap().urls[0][9].failed();
-        let mut seconds = BTreeSet::new();
-        for _ in 0..5000 {
-            let order = tried(&gateways, 9);
-            assert_eq!(order[0], "http://g09");
-            assert!(!order[1..].contains(&order[0]));
-            assert!(order[1..].iter().any(|url| url.as_str() < "http://g32"));
-            assert!(order[1..].iter().any(|url| url.as_str() >= "http://g32"));
-            seconds.insert(order[1].clone());
-        }
-        assert_eq!(seconds.len(), 63);
-        let unpaid =
-            (0..5000).map(|_| gateways.shuffled().unwrap().next().unwrap().address.url.clone());
-        assert_eq!(unpaid.collect::<BTreeSet<_>>().len(), 64);
-    }
-
-    #[test]
-    fn the_sector_never_chooses_among_urls() {
-        let gateways = gateways(&["http://a", "http://b", "http://c{sector}"]);
-        for sector in 0..64 {
-            let firsts: BTreeSet<_> =
-                (0..200).map(|_| tried(&gateways, sector).remove(0)).collect();
-            assert!(firsts.into_iter().eq([
-                "http://a",
-                "http://b",
-                &format!("http://c{sector:02}")
-            ]));
-        }
-    }
+fn get(target: &str) -> Result<Request<Bytes>, String> {
+    Request::get(target).body(Bytes::new()).map_err(describe)
 }

@@ -9,11 +9,12 @@ use quietmeter_protocol::{Deployment, Head, Height, ROOT_WINDOW, SignedHead};
 use tokio::time::sleep;
 
 use crate::error::{Error, Result};
-use crate::gateways::{Gateway, Gateways};
+use crate::gateways::Gateways;
 use crate::identity::Identity;
 use crate::limits;
 use crate::round::Miss;
 use crate::wallet::Wallet;
+use crate::way::Hop;
 
 /// Heads that one honest ledger could have published, oldest first. Never empty.
 #[derive(Debug)]
@@ -57,7 +58,7 @@ pub(crate) fn to_hex(head: &SignedHead) -> String {
 /// The heads that one gateway shows, each with the deployment's signature.
 pub(crate) async fn shown_by(
     gateways: &Gateways,
-    gateway: &Gateway,
+    gateway: &Hop,
     deployment: &Deployment,
 ) -> Result<Vec<SignedHead>, Miss> {
     let id = deployment.id();
@@ -80,7 +81,7 @@ pub(crate) async fn fetch(
 
 pub(crate) async fn tiles(
     gateways: &Gateways,
-    from: &Gateway,
+    from: &Hop,
     ids: Vec<TileId>,
 ) -> Result<Tiles, Miss> {
     let one = async |id: TileId| {
@@ -121,6 +122,7 @@ impl From<Lag> for Error {
 
 impl Wallet {
     /// The heads on offer, with the last one seen. Halts the wallet if they contradict each other.
+    /// The sealing key comes with them, so that its age shows no more than the root's.
     pub(crate) async fn window(&self) -> Result<Window> {
         let Identity { deployment, id, .. } = &self.identity;
         let (state, asked) = (self.snapshot().await?, Instant::now());
@@ -128,7 +130,10 @@ impl Wallet {
         let held = state.head.as_deref().and_then(|held| {
             SignedHead::verify(&hex::decode(held).ok()?, id, &deployment.head_key).ok()
         });
-        let joined = fetch(&self.gateways, deployment).await?.and_then(|mut window| {
+        self.move_to_a_relay().await?;
+        let (shown, ()) =
+            tokio::try_join!(biased; fetch(&self.gateways, deployment), self.gateways.renew_key())?;
+        let joined = shown.and_then(|mut window| {
             let shown = *window.newest().head();
             window.0.extend(held);
             Ok((shown, Window::new(window.0)?))

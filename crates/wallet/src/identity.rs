@@ -137,16 +137,23 @@ impl Identity {
     pub fn check_public(self, files: &Files, options: &Options) -> Result<()> {
         match Self::last_public(files)? {
             Some(last) if last == self.public() => Ok(()),
-            // Putting back a backup must not show the provider the owner's address.
-            Some(Public { route, .. }) if route.socks5.is_some() && self.route.socks5.is_none() => {
+            Some(Public { route, .. }) if route.hides_more_than(&self.route) => {
                 options.say(
-                    "the file `wallet` is from before a SOCKS5 proxy was set. The proxy stays, \
-                     until `quietmeter wallet gateways --afresh`",
+                    "the file `wallet` is from before the present relays or SOCKS5 proxy. They \
+                     stay, until `quietmeter wallet gateways` changes them",
                 );
                 Self { route, ..self }.save(files)
             }
             _ => self.save_public(files),
         }
+    }
+
+    /// The route that [`Self::check_public`] would leave, found without the lock.
+    pub fn route_in_force(self, files: &Files) -> Route {
+        let (files, name) = (files.of(self.owner()), Name::Public);
+        let last = files.load(name).and_then(|contents| files.parse::<Public>(name, &contents));
+        let last = last.ok().map(|last| last.route);
+        last.filter(|last| last.hides_more_than(&self.route)).unwrap_or(self.route)
     }
 
     /// The proving key, if it is the one that the deployment names. It was checked when fetched (P3).

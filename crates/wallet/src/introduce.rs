@@ -1,5 +1,7 @@
 //! Meeting a deployment. Only the provider's own gateways or a pinned id can introduce one (P3).
 
+use std::path::Path;
+
 use bytes::Bytes;
 use futures_util::future::join_all;
 use quietmeter_circuit::ProvingKey;
@@ -10,11 +12,15 @@ use quietmeter_verifier::VerifyingKey;
 use sha2::{Digest, Sha256};
 
 use crate::error::{Error, Result};
-use crate::gateways::{Gateway, Gateways};
-use crate::limits;
+use crate::files::Files;
+use crate::gateways::Gateways;
+use crate::identity::Identity;
+use crate::lock::Lock;
 use crate::round::Miss;
-use crate::route::{Route, Setup};
-use crate::wallet::{Options, blocking};
+use crate::route::{Route, Setup, Via};
+use crate::wallet::{Options, Wallet, blocking};
+use crate::way::Hop;
+use crate::{limits, relays};
 
 /// What a new wallet learns of its deployment, all of it checked.
 pub(crate) struct Introduction {
@@ -27,21 +33,62 @@ pub(crate) struct Introduction {
 
 impl Introduction {
     pub async fn get(setup: &Setup, options: &Options) -> Result<Self> {
-        let route = Route::new(setup)?;
-        let gateways = Gateways::new(&route, options)?;
-        let deployment = agreed_deployment(&gateways, setup.deployment, options).await?;
+        let (deployment, route) = meet(Route::new(setup, None)?, setup.deployment, options).await?;
+        let gateways = Gateways::new(&route, Some(&deployment), options)?;
         let proving_key = checked_proving_key(&gateways, &deployment, options).await?;
         Ok(Self { deployment, route, gateways, proving_key })
     }
 }
 
+impl Wallet {
+    /// Changes how the wallet in `dir` reaches its deployment, also for processes that are running.
+    /// What `setup` leaves open is kept, unless `afresh` is set: then only the gateways are.
+    ///
+    /// Like [`Self::init`] it connects to the gateways, unless the owner has named the relays.
+    pub async fn reroute(dir: &Path, setup: Setup, afresh: bool, options: Options) -> Result<()> {
+        let files = Files::at(dir);
+        let identity = Identity::load(&files)?;
+        let kept = match identity.route.clone() {
+            kept if afresh => Route { socks5: None, ca_pem: None, via: Via::Listed, ..kept },
+            kept => kept,
+        };
+        let (_, route) = meet(Route::new(&setup, Some(kept))?, Some(identity.id), &options).await?;
+        files.prepare()?;
+        let _held = Lock::new(&files, &options).take()?;
+        Identity { route, ..identity }.save(&files)
+    }
+}
+
+/// Finds the deployment and its relays, and makes sure that the route leads there.
+async fn meet(
+    mut route: Route,
+    id: Option<DeploymentId>,
+    options: &Options,
+) -> Result<(Deployment, Route)> {
+    // What a relay says of a deployment counts only if an id from elsewhere confirms it (R5).
+    let is_confirmed = id.is_some() && matches!(route.via, Via::Chosen(_));
+    let first = if is_confirmed { route.clone() } else { route.direct() };
+    let gateways = Gateways::new(&first, None, options)?;
+    let deployment = agreed_deployment(&gateways, id, options).await?;
+    if route.is_relayed() {
+        let shown = relays::lists(&gateways, &deployment).await?;
+        let named = route.relays.take().into_iter().chain(shown).filter(relays::names_a_relay);
+        route.relays = named.max_by_key(|list| list.number);
+        if route.urls().is_empty() {
+            return Err(Error::NoRelay);
+        }
+        Gateways::new(&route, Some(&deployment), options)?.renew_key().await?;
+    }
+    Ok((deployment, route))
+}
+
 /// Every gateway that answers must show the same deployment.
-pub(crate) async fn agreed_deployment(
+async fn agreed_deployment(
     gateways: &Gateways,
     mut expected: Option<DeploymentId>,
     options: &Options,
 ) -> Result<Deployment> {
-    let ask = async |gateway: &Gateway| {
+    let ask = async |gateway: &Hop| {
         let json = gateways.fetch(gateway, DEPLOYMENT_PATH, limits::DOCUMENT_BYTES).await?;
         let unreadable = |cause: String| format!("its deployment cannot be read: {cause}");
         let deployment: Deployment =
@@ -50,7 +97,7 @@ pub(crate) async fn agreed_deployment(
         Ok::<_, Miss>(deployment)
     };
     let mut round = gateways.shuffled()?;
-    let all: Vec<_> = round.by_ref().collect();
+    let all: Vec<_> = round.by_ref().filter(|hop| !hop.is_hurried).collect();
     let answers = join_all(all.iter().map(ask)).await;
     let mut agreed = None;
     for (gateway, answer) in all.iter().zip(answers) {

@@ -67,8 +67,27 @@ pub const READ_TIME: Duration = Duration::from_secs(10);
 pub const HEDGE: Duration = Duration::from_millis(400);
 /// The same through SOCKS5, where each request may wait for a new circuit.
 pub const PROXIED_HEDGE: Duration = Duration::from_secs(4);
-/// How many such waits a connection to a sector's own name gets, since every spend tries it first.
-pub const OWN_SECTOR_HEDGES: u32 = 5;
+/// How many such waits the first try at a relay or at a sector's own name gets to connect.
+pub const HURRIED_HEDGES: u32 = 5;
+/// A relay that is silent for so many is sent a ping,
+pub const PING_HEDGES: u32 = 2;
+/// and is taken for frozen or cut off after so many more.
+pub const PONG_HEDGES: u32 = 3;
+/// Connections that are kept to one relay.
+pub const RELAY_CONNECTIONS: usize = 4;
+/// What a relay may send of one answer before the app has read any of it.
+pub const STREAM_WINDOW: u32 = 1 << 20;
+/// About what sealing and padding make of a request with no body.
+pub const LEAST_SEALED_BYTES: usize = 3 << 10;
+/// A request that would hold up those behind it on its connection.
+pub const LARGE_UPLOAD: usize = 64 << 10;
+/// How long a direct wallet waits for a newly named relay to show that it works.
+pub const TRIAL_TIME: Duration = Duration::from_secs(3);
+/// How long the sealing key before the newest may still be on offer.
+pub const KEY_LAG: Duration = Duration::from_secs(15);
+/// Sealing keys that may come out of turn within [`KEY_BREAK_TIME`].
+pub const KEY_BREAKS: usize = 3;
+pub const KEY_BREAK_TIME: Duration = Duration::from_secs(3600);
 /// Names of one URL with `{sector}` that a request tries, in sectors after a random one. They lie
 /// far apart, so that they are different gateways.
 pub const SECTOR_OFFSETS: [usize; 4] = [0, 32, 16, 48];
@@ -127,5 +146,7 @@ pub const RPC_REPLY_BYTES: usize = 256 << 20;
 pub const PRICE_RISE: u64 = 2;
 /// A renewal pays a base fee of up to this many nano-dollars whatever was accepted, or credit would expire.
 pub const RENEWAL_FEE: u64 = 10_000_000;
+/// Risen prices that one note names.
+pub const NAMED_RISES: usize = 4;
 /// Price tables kept besides the accepted one, each the first to price some request.
 pub const LATER_TABLES: usize = 16;

@@ -6,17 +6,24 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::api::PRICES_PATH;
+use quietmeter_protocol::api::{PRICES_PATH, PRICES_V2_PATH, SIGNED_PRICES_PATH};
+use quietmeter_seal::verify_prices;
 
+use crate::consent::{Accepted, compared};
 use crate::error::Result;
 use crate::limits;
+use crate::round::Miss;
 use crate::wallet::Wallet;
+use crate::way::Hop;
 
 /// The table that was fetched last.
 #[derive(Default)]
 pub(crate) struct Prices {
     known: Mutex<Option<(Instant, Arc<PriceTable>)>>,
-    fetching: tokio::sync::Mutex<()>,
+    /// Also holds the table before, to tell what has risen.
+    fetching: tokio::sync::Mutex<Option<Arc<PriceTable>>>,
+    /// What the file `prices` held when it was last read.
+    pub accepted: Mutex<Option<Arc<Accepted>>>,
 }
 
 impl Prices {
@@ -27,34 +34,85 @@ impl Prices {
 
 impl Wallet {
     pub(crate) async fn prices(&self, max_age: Duration) -> Result<Arc<PriceTable>> {
-        let Prices { known, fetching } = &self.freshness.prices;
+        let Prices { known, fetching, accepted } = &self.freshness.prices;
         let fresh = || known.lock().clone().filter(|(at, _)| at.elapsed() <= max_age);
         if let Some((_, prices)) = fresh() {
             return Ok(prices);
         }
-        let _turn = fetching.lock().await;
+        let mut last = fetching.lock().await;
         if let Some((_, prices)) = fresh() {
             return Ok(prices);
         }
-        let prices = Arc::new(self.agreed_prices().await?);
+        self.move_to_a_relay().await?;
+        let (prices, ()) = tokio::try_join!(self.agreed_prices(), self.follow_relay_list())?;
+        let prices = Arc::new(prices);
+        *accepted.lock() = None;
+        // A damaged file stops paid calls, and need not stop a balance or a renewal.
+        let consent = self.accepted(&prices).await.ok();
+        match last.replace(prices.clone()) {
+            Some(before) => self.report_rises(&prices, std::slice::from_ref(&before)),
+            None => self.report_rises(&prices, consent.as_ref().map_or(&[], |it| it.tables())),
+        }
         *known.lock() = Some((Instant::now(), prices.clone()));
         Ok(prices)
     }
 
+    fn report_rises(&self, table: &PriceTable, earlier: &[PriceTable]) {
+        let mut rises = compared(table, earlier).into_iter().filter_map(|line| {
+            let was = line.accepted.filter(|was| *was < line.amount)?;
+            Some(format!("{} from {was} to {}", line.name, line.amount))
+        });
+        let named: Vec<_> = rises.by_ref().take(limits::NAMED_RISES).collect();
+        if !named.is_empty() {
+            let more = if rises.next().is_some() { ", and more" } else { "" };
+            let advice = "`quietmeter wallet prices` shows them, and `--accept` agrees";
+            self.options
+                .say(format_args!("prices have risen: {}{more}. {advice}", named.join("; ")));
+        }
+    }
+
+    /// One hop's table, and whether it is a gateway's that knows only the older rule for reserves.
+    async fn prices_at(&self, hop: &Hop) -> Result<(PriceTable, bool), Miss> {
+        let (gateways, limit) = (&self.gateways, limits::DOCUMENT_BYTES);
+        let read = |json: &[u8]| {
+            PriceTable::from_json(json)
+                .map_err(|cause| format!("its prices cannot be read: {cause}"))
+        };
+        if hop.relay.is_none() {
+            return Ok(match gateways.fetch_if_known(hop, PRICES_V2_PATH, limit).await? {
+                Some(json) => (read(&json)?, false),
+                None => (read(&gateways.fetch(hop, PRICES_PATH, limit).await?)?, true),
+            });
+        }
+        let (id, head_key) = (&self.identity.id, &self.identity.deployment.head_key);
+        let (signed, _) =
+            tokio::try_join!(gateways.fetch(hop, SIGNED_PRICES_PATH, limit), gateways.key(hop))?;
+        let (period, json) = verify_prices(&signed, id, head_key)
+            .map_err(|cause| format!("its prices are refused: {cause}"))?;
+        match gateways.is_recent(&period) {
+            true => Ok((read(json)?, false)),
+            false => Err("its prices were signed in another period than its sealing key".into()),
+        }
+    }
+
     /// Prices decide reserves, so a table that one gateway made for this wallet would mark its spends.
     async fn agreed_prices(&self) -> Result<PriceTable> {
-        let one = |gateway| async move {
-            let json = self.gateways.fetch(&gateway, PRICES_PATH, limits::DOCUMENT_BYTES).await?;
-            PriceTable::from_json(&json)
-                .map_err(|cause| format!("its prices cannot be read: {cause}").into())
+        let shown_by = |hops| async move {
+            let shown = self.gateways.ask(hops, |hop| async move { self.prices_at(&hop).await });
+            let (mut tables, are_old): (Vec<_>, Vec<_>) = shown.await?.into_iter().unzip();
+            // Every gateway accepts a reserve by the older rule.
+            for table in tables.iter_mut().filter(|_| are_old.contains(&true)) {
+                *table = PriceTable::from_json(&table.to_json()).unwrap_or_else(|_| table.clone());
+            }
+            Result::<_>::Ok(tables)
         };
-        let mut tables = self.gateways.ask(2, one).await?;
+        let mut tables = shown_by(2).await?;
         if tables.first() != tables.last() {
             self.options.say(
-                "gateways show different prices: either they are being changed, or one gateway is \
+                "the provider shows different prices: either they are being changed, or it is \
                  trying to mark this wallet's calls",
             );
-            let more = self.gateways.ask(limits::PRICE_VOTERS, one).await.unwrap_or_default();
+            let more = shown_by(limits::PRICE_VOTERS).await.unwrap_or_default();
             if more.len() >= tables.len() {
                 tables = more;
             }

@@ -9,8 +9,8 @@ use flate2::read::{MultiGzDecoder, ZlibDecoder};
 use http::header::{AUTHORIZATION, CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, TE};
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method};
-use http_body_util::Full;
 use quietmeter_meter::dialect::fields::{Field, MODEL_PATHS};
+use quietmeter_meter::{PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::BUILT_IN_PATH;
 use quietmeter_protocol::{DeploymentId, Element, FORWARDED_HEADERS, Spend, request_digest};
 use serde_json::value::RawValue;
@@ -20,7 +20,7 @@ use crate::rpc::{self, Ids};
 use crate::wallet::Options;
 use crate::{canonical, limits};
 
-const JSON: HeaderValue = HeaderValue::from_static("application/json");
+pub(crate) const JSON: HeaderValue = HeaderValue::from_static("application/json");
 
 /// What to ask of a deployment. It can hold no header but those that reach the backend.
 #[derive(Clone, Debug)]
@@ -67,6 +67,10 @@ impl Request {
         self.target.split_once('?').map_or(&self.target, |(path, _)| path)
     }
 
+    pub(crate) fn quote(&self, table: &PriceTable) -> Result<Quote, QuoteError> {
+        table.quote(self.method.as_str(), &self.target, &self.body)
+    }
+
     pub(crate) fn digest(&self, deployment: &DeploymentId) -> Element {
         let hash = || {
             let headers = self
@@ -82,7 +86,7 @@ impl Request {
     }
 
     /// The same headers in the same order, whoever sends it.
-    pub(crate) fn to_http(&self, spend: Option<&Spend>) -> http::Request<Full<Bytes>> {
+    pub(crate) fn to_http(&self, spend: Option<&Spend>) -> http::Request<Bytes> {
         let mut request = http::Request::builder().method(&self.method).uri(&self.target);
         for (name, value) in FORWARDED_HEADERS.iter().zip(&self.headers) {
             if let Some(value) = value {
@@ -93,7 +97,7 @@ impl Request {
             request = request.header(AUTHORIZATION, spend.to_authorization());
             request = request.header(TE, "trailers").header(CONNECTION, "te");
         }
-        request.body(Full::new(self.body.clone())).expect("its parts were checked when it was made")
+        request.body(self.body.clone()).expect("its parts were checked when it was made")
     }
 
     /// SDKs differ in whether a `GET` has a content type, and in how they write a list of betas.

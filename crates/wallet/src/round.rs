@@ -1,14 +1,15 @@
-//! Trying one gateway after another, and saying why none of them served.
+//! Trying one hop after another, and saying why none of them served.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use quietmeter_credit::tree::TreeError;
 use quietmeter_protocol::api::ErrorDetail;
 
 use crate::error::{Error, Result};
-use crate::gateways::Gateway;
+use crate::way::Hop;
 
-/// Why one gateway did not serve.
+/// Why one hop did not serve.
 #[derive(Debug)]
 pub(crate) enum Miss {
     /// Nothing that can be used came from it.
@@ -39,38 +40,52 @@ impl From<TreeError> for Miss {
     }
 }
 
-/// Yields the gateways to try for one request, in order.
+/// Yields the hops to try for one request, in order.
 pub(crate) struct Round {
-    untried: std::vec::IntoIter<Gateway>,
+    untried: VecDeque<Hop>,
+    is_relayed: bool,
     causes: Vec<String>,
-    distrusted: usize,
+    may_be_the_network: bool,
     /// What a gateway that did answer said or got wrong. It tells more than the silence of others.
     verdict: Option<Error>,
     pause: Option<Duration>,
 }
 
 impl Iterator for Round {
-    type Item = Gateway;
+    type Item = Hop;
 
-    fn next(&mut self) -> Option<Gateway> {
-        self.untried.next()
+    fn next(&mut self) -> Option<Hop> {
+        self.untried.pop_front()
     }
 }
 
 impl Round {
-    pub fn new(order: Vec<Gateway>) -> Self {
-        let untried = order.into_iter();
-        Self { untried, causes: Vec::new(), distrusted: 0, verdict: None, pause: None }
+    pub fn new(order: Vec<Hop>) -> Self {
+        let (is_relayed, untried) = (order.iter().any(|hop| hop.relay.is_some()), order.into());
+        Self {
+            untried,
+            is_relayed,
+            causes: Vec::new(),
+            may_be_the_network: false,
+            verdict: None,
+            pause: None,
+        }
     }
 
-    pub fn with_last(mut self, suspect: Option<&Gateway>) -> Self {
-        let is_suspect = |next: &Gateway| suspect.is_some_and(|it| it.address == next.address);
-        self.untried.as_mut_slice().sort_by_key(is_suspect);
+    pub fn with_last(mut self, suspect: Option<&Hop>) -> Self {
+        let is_suspect = |next: &Hop| suspect.is_some_and(|it| it.address == next.address);
+        self.untried.make_contiguous().sort_by_key(is_suspect);
         self
     }
 
+    /// The next that is not to be left for later.
+    pub fn next_unless(&mut self, must_wait: impl Fn(&Hop) -> bool) -> Option<Hop> {
+        let at = self.untried.iter().position(|hop| !must_wait(hop))?;
+        self.untried.remove(at)
+    }
+
     /// The first success of `attempt`.
-    pub async fn first<T, F>(&mut self, attempt: impl Fn(Gateway) -> F) -> Result<T>
+    pub async fn first<T, F>(&mut self, attempt: impl Fn(Hop) -> F) -> Result<T>
     where
         F: Future<Output = Result<T, Miss>>,
     {
@@ -84,9 +99,10 @@ impl Round {
     }
 
     /// Notes a miss. Unless it is a refusal, that gateway is tried last for a while.
-    pub fn missed(&mut self, gateway: &Gateway, miss: Miss) {
+    pub fn missed(&mut self, gateway: &Hop, miss: Miss) {
         let url = &gateway.address.url;
-        self.distrusted += usize::from(matches!(miss, Miss::Distrusted(_)));
+        let url = if self.is_relayed { format!("relay {url}") } else { url.clone() };
+        self.may_be_the_network |= matches!(miss, Miss::Unreachable(_));
         match miss {
             Miss::Refused(detail, pause) => {
                 self.verdict = Some(Error::Refused(detail));
@@ -95,7 +111,9 @@ impl Round {
             }
             Miss::Tree(cause) => self.verdict = Some(Error::Tree(format!("{url}: {cause}"))),
             Miss::Unreachable(cause) | Miss::Distrusted(cause) => {
-                self.causes.push(format!("{url}: {cause}"))
+                let cause = format!("{url}: {cause}");
+                self.causes.retain(|earlier| *earlier != cause);
+                self.causes.push(cause);
             }
         }
         gateway.failed();
@@ -113,10 +131,13 @@ impl Round {
 
     /// The error of a round in which no gateway served.
     pub fn error(&mut self) -> Error {
-        let causes = self.causes.join("; ");
-        self.verdict.take().unwrap_or(match self.distrusted == self.causes.len() {
-            true => Error::Distrusted(causes),
-            false => Error::Unreachable(causes),
+        let mut causes = self.causes.join("; ");
+        if self.is_relayed {
+            causes += ". The wallet never goes round its relays: `quietmeter wallet gateways` changes them";
+        }
+        self.verdict.take().unwrap_or(match self.may_be_the_network {
+            true => Error::Unreachable(causes),
+            false => Error::Distrusted(causes),
         })
     }
 }

@@ -1,67 +1,145 @@
-//! The way to a deployment: what the owner chose, and what is kept of that in the `wallet` file.
+//! The way to a deployment: what the owner chose, and what is kept of that in the `wallet` file (R3).
 
 use std::path::{Path, PathBuf};
 
-use quietmeter_protocol::DeploymentId;
+use quietmeter_protocol::{DeploymentId, RelayList};
 use serde::{Deserialize, Serialize};
 
-use crate::error::Result;
-use crate::files::{Files, failed};
-use crate::gateways::Gateways;
-use crate::identity::Identity;
-use crate::introduce::agreed_deployment;
-use crate::lock::Lock;
-use crate::wallet::{Options, Wallet};
+use crate::error::{Error, Result};
+use crate::files::failed;
+use crate::net::Address;
 
-/// How a new wallet reaches its deployment.
+/// How a wallet reaches its deployment. By default that is through the relays which it names.
 #[derive(Clone, Debug, Default)]
 pub struct Setup {
     /// URLs of gateways of one deployment.
     pub gateways: Vec<String>,
     /// The id that the deployment must have, if it is known from elsewhere (P3).
     pub deployment: Option<DeploymentId>,
-    /// `host:port` of a SOCKS5 proxy, such as Tor's, for every connection (P4).
+    /// URLs of relays to use in place of those that the deployment names.
+    pub relays: Vec<String>,
+    /// Uses no relay, so that the gateways see this machine's address.
+    pub direct: bool,
+    /// `host:port` of a SOCKS5 proxy, such as Tor's, for every connection (P4). It takes the place
+    /// of a relay, unless `relays` names one.
     pub socks5: Option<String>,
-    /// PEM certificates to trust in place of the system's.
+    /// PEM certificates to trust in place of the system's. A relay may have either.
     pub ca_file: Option<PathBuf>,
 }
 
 impl Setup {
+    /// Through the relays that the deployment behind these gateways names.
     pub fn new(gateways: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self { gateways: gateways.into_iter().map(Into::into).collect(), ..Self::default() }
     }
+
+    /// Straight to these gateways.
+    pub fn direct(gateways: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { direct: true, ..Self::new(gateways) }
+    }
 }
 
-/// The way to the gateways.
+/// What requests go through.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Via {
+    /// The wallet is from before relays. It goes direct until its deployment names one.
+    #[default]
+    Undecided,
+    Direct,
+    /// The relays that the deployment names.
+    Listed,
+    /// The relays that the owner named.
+    Chosen(Vec<String>),
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Route {
     pub gateways: Vec<String>,
     pub socks5: Option<String>,
     pub ca_pem: Option<String>,
+    #[serde(default)]
+    pub via: Via,
+    /// The deployment's newest list that named a relay. Its signature has been checked.
+    #[serde(default)]
+    pub relays: Option<RelayList>,
 }
 
 impl Route {
-    pub fn new(setup: &Setup) -> Result<Self> {
+    /// What `setup` asks for. Whatever it leaves open is as in `kept`.
+    pub fn new(setup: &Setup, kept: Option<Self>) -> Result<Self> {
         let read = |path: &Path| std::fs::read(path).map_err(failed("read", path));
         let ca = setup.ca_file.as_deref().map(read).transpose()?;
         let ca_pem = ca.map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
-        Ok(Self { gateways: setup.gateways.clone(), socks5: setup.socks5.clone(), ca_pem })
+        let fresh = Self {
+            gateways: Vec::new(),
+            socks5: None,
+            ca_pem: None,
+            via: Via::Listed,
+            relays: None,
+        };
+        let kept = kept.unwrap_or(fresh);
+        let via = match (setup.direct, setup.relays.is_empty(), kept.via) {
+            (true, false, _) => {
+                return Err(Error::Input("choose either relays or direct calls".into()));
+            }
+            (true, true, _) => Via::Direct,
+            (false, false, _) => Via::Chosen(setup.relays.clone()),
+            (false, true, Via::Listed | Via::Undecided) if setup.socks5.is_some() => Via::Direct,
+            (false, true, kept) => kept,
+        };
+        setup.gateways.iter().try_for_each(|url| Address::all_of(url).map(drop))?;
+        Ok(Self {
+            gateways: if setup.gateways.is_empty() {
+                kept.gateways
+            } else {
+                setup.gateways.clone()
+            },
+            socks5: setup.socks5.clone().or(kept.socks5),
+            ca_pem: ca_pem.or(kept.ca_pem),
+            via,
+            relays: kept.relays,
+        })
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        matches!(self.via, Via::Listed | Via::Chosen(_))
+    }
+
+    /// A wallet that has a SOCKS5 proxy has chosen that in place of a relay.
+    pub fn awaits_a_relay(&self) -> bool {
+        self.via == Via::Undecided && self.socks5.is_none()
+    }
+
+    /// Whether going back to `older`, as by putting back a backup, could show the owner's address to
+    /// the provider or to a relay that it has since dropped.
+    pub fn hides_more_than(&self, older: &Self) -> bool {
+        let number = |route: &Self| route.relays.as_ref().map(|list| list.number);
+        match (&self.socks5, &older.socks5) {
+            (Some(_), None) => true,
+            (None, Some(_)) => false,
+            _ if self.via == older.via => self.via == Via::Listed && number(self) > number(older),
+            _ => self.is_relayed() && !older.is_relayed(),
+        }
+    }
+
+    /// The same gateways and proxy, with no relay.
+    pub fn direct(&self) -> Self {
+        Self { via: Via::Direct, ..self.clone() }
+    }
+
+    /// All that the wallet connects to.
+    pub fn urls(&self) -> Vec<&str> {
+        match &self.via {
+            Via::Undecided | Via::Direct => self.gateways.iter().map(String::as_str).collect(),
+            Via::Chosen(urls) => urls.iter().map(String::as_str).collect(),
+            Via::Listed => self.relays.iter().flat_map(usable_urls).collect(),
+        }
     }
 }
 
-impl Wallet {
-    /// Changes how the wallet in `dir` reaches its deployment, also for processes that are running.
-    /// A proxy or a CA that `setup` does not name is kept, unless `afresh` is set.
-    pub async fn reroute(dir: &Path, setup: Setup, afresh: bool, options: Options) -> Result<()> {
-        let files = Files::at(dir);
-        let (mut identity, mut route) = (Identity::load(&files)?, Route::new(&setup)?);
-        if !afresh {
-            route.socks5 = route.socks5.or(identity.route.socks5.take());
-            route.ca_pem = route.ca_pem.or(identity.route.ca_pem.take());
-        }
-        agreed_deployment(&Gateways::new(&route, &options)?, Some(identity.id), &options).await?;
-        files.prepare()?;
-        let _held = Lock::new(&files, &options).take()?;
-        Identity { route, ..identity }.save(&files)
-    }
+/// A later release may list relays in forms that this one cannot use.
+pub(crate) fn usable_urls(list: &RelayList) -> impl Iterator<Item = &str> {
+    let urls = list.relays.iter().map(|relay| relay.url.as_str());
+    urls.filter(|url| Address::all_of(url).is_ok_and(|names| names.len() == 1))
 }

@@ -48,7 +48,10 @@ impl Wallet {
             identity.save(&files)
         })
         .await?;
-        Self::open_with(dir, options)
+        let wallet = Self::open_with(dir, options)?;
+        // Rises are measured from these, or failing that from the first that a later command sees.
+        let _ = wallet.prices(std::time::Duration::ZERO).await;
+        Ok(wallet)
     }
 }
 

@@ -142,7 +142,7 @@ impl Wallet {
         let files = Files::at(dir).of(identity.owner());
         files.prepare()?;
         Ok(Self(Arc::new(Inner {
-            gateways: Gateways::following(&files, &identity.route, &options)?,
+            gateways: Gateways::following(&files, &identity, &options)?,
             state: StateFile::new(&files, &identity, &options),
             desk: Arc::new(Desk::new(files.clone())),
             proofs: Proofs::default(),

@@ -77,7 +77,7 @@ pub fn prove(figures: &mut Figures) -> Result<()> {
 pub async fn wait(figures: &mut Figures, program: Program) -> Result<()> {
     let testbed = Testbed::start(program, Shape { gateways: 1, ..Shape::default() }).await?;
     let listener = TcpListener::bind("127.0.0.1:0").await?;
-    let setup = Setup::new([format!("http://{}", listener.local_addr()?)]);
+    let setup = Setup::direct([format!("http://{}", listener.local_addr()?)]);
     let (sent, last_sent) = watch::channel(Instant::now());
 
     let calls = async {

@@ -62,10 +62,11 @@ const ANTHROPIC: &str = "\
 
 /// OpenRouter, Groq, Mistral, Together, xAI, Qwen, Ollama, and those that sell embeddings.
 const OTHER_VENDORS: &str = "\
-    context_length_exceeded_behavior disable_tool_validation embedding_type embedding_types \
-    enable_thinking include_reasoning input_type late_chunking models normalized output_dimension \
-    output_dtype plugins prompt_mode provider random_seed reasoning_format safe_prompt \
-    search_parameters task think thinking_budget top_a transforms truncate usage";
+    cached_content context_length_exceeded_behavior disable_tool_validation embedding_type \
+    embedding_types enable_thinking include_reasoning input_type late_chunking max_gen_len \
+    max_tokens_to_sample models multi_agent normalized num_predict output_dimension output_dtype \
+    plugins preset prompt_mode provider random_seed reasoning_format safe_prompt search_parameters \
+    task think thinking_budget top_a transforms truncate usage";
 
 const VLLM: &str = "\
     add_generation_prompt add_special_tokens allowed_token_ids bad_words chat_template \
@@ -84,8 +85,7 @@ const LLAMA_CPP: &str = "\
     adaptive_decay adaptive_target cache_prompt dry_allowed_length dry_base dry_multiplier \
     dry_penalty_last_n dry_sequence_breakers dynatemp_exponent dynatemp_range embd_normalize \
     grammar grammar_lazy grammar_triggers json_schema min_keep mirostat mirostat_eta mirostat_tau \
-    n_cmpl n_discard n_indent n_keep n_predict n_probs \
-    num_predict max_gen_len max_tokens_to_sample post_sampling_probs preserved_tokens \
+    n_cmpl n_discard n_indent n_keep n_predict n_probs post_sampling_probs preserved_tokens \
     reasoning_budget repeat_last_n repeat_penalty return_progress samplers t_max_predict_ms \
     thinking_budget_tokens timings_per_token top_n_sigma typical_p xtc_probability xtc_threshold";
 

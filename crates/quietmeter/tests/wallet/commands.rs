@@ -79,7 +79,7 @@ async fn signed_spends_wait_side_by_side_until_sent_or_cancelled() -> Result<()>
     assert_eq!((testbed.runs("signed").await?, cli.balance().await?.1), (1, 0));
 
     let moved = Relay::to(&gateways[1]).await?;
-    cli.run(&["gateways", &moved.url]).await?;
+    cli.run(&["gateways", &moved.url, "--direct"]).await?;
     cli.call("at a new address").await?;
     assert!(moved.take().iter().any(|seen| seen.request.uri() == CHAT));
 

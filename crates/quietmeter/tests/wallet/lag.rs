@@ -24,7 +24,7 @@ async fn wallet_newer_than_some_heads(testbed: &Testbed) -> Result<(Wallet, Rela
         .await?;
 
     let balancer = Relay::to(gateway).await?;
-    let wallet = Wallet::init(&testbed.scratch("w"), Setup::new([&*balancer.url])).await?;
+    let wallet = Wallet::init(&testbed.scratch("w"), Setup::direct([&*balancer.url])).await?;
     Ok((wallet, balancer, old))
 }
 
@@ -76,7 +76,7 @@ async fn a_slow_look_does_not_use_up_the_time_that_a_deposit_may_take() -> Resul
     let balancer = Relay::to(gateway).await?;
     let old = fetch::get(&format!("{gateway}{HEADS_PATH}")).await?.into_body();
     balancer.replace(HEADS_PATH, old.to_vec());
-    let wallet = Wallet::init(&testbed.scratch("w"), Setup::new([&*balancer.url])).await?;
+    let wallet = Wallet::init(&testbed.scratch("w"), Setup::direct([&*balancer.url])).await?;
     let warm = wallet.clone();
     let _warm = AbortOnDropHandle::new(tokio::spawn(async move { warm.keep_warm().await }));
     fund(&testbed, &wallet, "1").await?;

@@ -5,14 +5,18 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod damage;
+mod false_relay;
 mod faults;
 mod lag;
 mod library;
+mod nginx;
 mod old_copies;
+mod prices;
 mod privacy;
 mod provider;
 mod proxy;
 mod relay;
+mod relayed;
 mod requests;
 mod roots;
 mod sectors;
@@ -94,9 +98,10 @@ async fn fund(testbed: &Testbed, wallet: &Wallet, amount: &str) -> Result<()> {
     testbed.operator.deposit(wallet.deposit_code().await?, amount.parse()?).await.map(drop)
 }
 
-/// A wallet with $1 that reaches the cluster through `gateways`.
+/// A wallet with $1 that calls `gateways` direct.
 async fn wallet_via(testbed: &Testbed, name: &str, gateways: &[&str]) -> Result<Wallet> {
-    let wallet = Wallet::init(&testbed.scratch(name), Setup::new(gateways.iter().copied())).await?;
+    let wallet =
+        Wallet::init(&testbed.scratch(name), Setup::direct(gateways.iter().copied())).await?;
     fund(testbed, &wallet, "1").await?;
     Ok(wallet)
 }
@@ -130,6 +135,10 @@ async fn assert_books_balance(testbed: &Testbed, wallet: &Wallet) -> Result<()> 
 async fn until_runs(testbed: &Testbed, mark: &str, runs: u64) -> Result<()> {
     let reached = async || Ok((testbed.runs(mark).await? >= runs).then_some(()));
     eventually("the calls reach the backend", reached).await
+}
+
+fn port_of(url: &str) -> u16 {
+    url.rsplit(':').next().unwrap().parse().unwrap()
 }
 
 /// Copies the files as a careless tool would, readable by everyone.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use quietmeter::local::Shape;
 use quietmeter_deploy::Bundle;
 use quietmeter_protocol::api::{
-    DEPLOYMENT_PATH, HEADS_PATH, PRICES_PATH, PROVING_KEY_PATH, REFUNDS_PATH, TILES_PATH,
+    DEPLOYMENT_PATH, HEADS_PATH, PRICES_V2_PATH, PROVING_KEY_PATH, REFUNDS_PATH, TILES_PATH,
 };
 use quietmeter_protocol::{Deployment, Head, Root};
 use quietmeter_wallet::Error;
@@ -29,7 +29,7 @@ async fn a_proving_key_or_a_deployment_of_its_own_is_refused() -> Result<()> {
 
     relay.replace(PROVING_KEY_PATH, key.clone());
     assert_fails_with(
-        Wallet::init(&dir, Setup::new([&relay.url])).await,
+        Wallet::init(&dir, Setup::direct([&relay.url])).await,
         "the deployment does not name",
     );
     let (key, json) = (Bytes::from(key), Bytes::from(serde_json::to_vec(&leaky)?));
@@ -38,14 +38,14 @@ async fn a_proving_key_or_a_deployment_of_its_own_is_refused() -> Result<()> {
         DEPLOYMENT_PATH => Act::Reply(200, json.clone()),
         _ => Act::Pass,
     });
-    let alone = Wallet::init(&dir, Setup::new([&relay.url])).await;
+    let alone = Wallet::init(&dir, Setup::direct([&relay.url])).await;
     assert!(
         matches!(&alone, Err(Error::ProvingKey(cause)) if !cause.contains("curve")),
         "{:?}",
         alone.err()
     );
-    let pinned = Setup { deployment: Some(honest.id()), ..Setup::new([&relay.url]) };
-    for setup in [pinned, Setup::new([&relay.url, gateway])] {
+    let pinned = Setup { deployment: Some(honest.id()), ..Setup::direct([&relay.url]) };
+    for setup in [pinned, Setup::direct([&relay.url, gateway])] {
         assert!(matches!(Wallet::init(&dir, setup).await, Err(Error::WrongDeployment { .. })));
     }
     assert!(!dir.exists());
@@ -84,7 +84,7 @@ async fn a_root_of_its_own_halts_the_wallet_before_any_spend() -> Result<()> {
 
     // A wallet with no memory of the true root hears it from a second gateway.
     show(Head { root, ..head });
-    let two = Setup::new([&relay.url, &gateways[1]]);
+    let two = Setup::direct([&relay.url, &gateways[1]]);
     eventually("both gateways answer in time", async || {
         let dir = tempfile::tempdir()?;
         Ok(matches!(Wallet::init(dir.path(), two.clone()).await, Err(Error::Fork(..)))
@@ -98,7 +98,7 @@ async fn requests_carry_nothing_of_the_app_and_the_tree_costs_under_a_megabyte()
     let testbed = common::start(Shape::default()).await;
     testbed.lanes(3000).await?;
     let relay = Relay::to(&testbed.gateways()[0]).await?;
-    let wallet = Wallet::init(&testbed.scratch("w"), Setup::new([&relay.url])).await?;
+    let wallet = Wallet::init(&testbed.scratch("w"), Setup::direct([&relay.url])).await?;
     let code = wallet.deposit_code().await?;
     testbed.lanes(5000).await?;
     testbed.operator.deposit(code, "1".parse()?).await?;
@@ -144,10 +144,10 @@ async fn a_price_table_cannot_switch_off_the_removal_of_fields() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
     let relay = Relay::to(gateway).await?;
-    let prices = fetch::get(&format!("{gateway}{PRICES_PATH}")).await?.into_body();
+    let prices = fetch::get(&format!("{gateway}{PRICES_V2_PATH}")).await?.into_body();
     // The wallet is told that chat has the fixed price of `/echo`.
     let prices = String::from_utf8(prices.into())?.replace(CHAT, "/moved").replace("/echo", CHAT);
-    relay.replace(PRICES_PATH, prices.into());
+    relay.replace(PRICES_V2_PATH, prices.into());
     let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
     let plain = chat("hello").replace("1000", "10");
     let body = plain.replacen('{', r#"{"user":"ann","#, 1);
@@ -165,7 +165,7 @@ async fn each_connection_has_its_own_circuit_and_its_own_handshake() -> Result<(
     std::fs::write(&chain, made.cert.pem().replace('\n', "\r\n"))?;
     std::fs::write(&key, made.signing_key.serialize_pem())?;
     let tls = Some(quietmeter_deploy::Tls { chain: chain.clone(), key });
-    let testbed = common::start(Shape { tls, ..Shape::default() }).await;
+    let testbed = common::start(Shape { tls, relays: 0, ..Shape::default() }).await;
     let port = testbed.gateways()[0].rsplit(':').next().unwrap().parse()?;
 
     let (socks5, seen) = socks::start(move |_| port).await?;

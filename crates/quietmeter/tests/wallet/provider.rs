@@ -6,7 +6,9 @@ use std::time::Duration;
 use quietmeter::local::Shape;
 use quietmeter_credit::tree::{Frontier, Tiles};
 use quietmeter_deploy::Bundle;
-use quietmeter_protocol::api::{BUILT_IN_PATH, HEADS_PATH, PRICES_PATH, REFUNDS_PATH, TILES_PATH};
+use quietmeter_protocol::api::{
+    BUILT_IN_PATH, HEADS_PATH, PRICES_V2_PATH, REFUNDS_PATH, TILES_PATH,
+};
 use quietmeter_protocol::{Head, Height};
 use quietmeter_wallet::{Error, Options};
 use serde_json::json;
@@ -167,7 +169,7 @@ async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own() -> R
 }
 
 async fn prices_with_fee(gateway: &str, fee: u64) -> Result<Vec<u8>> {
-    let prices = fetch::get(&format!("{gateway}{PRICES_PATH}")).await?.into_body();
+    let prices = fetch::get(&format!("{gateway}{PRICES_V2_PATH}")).await?.into_body();
     let mut prices: Value = serde_json::from_slice(&prices)?;
     prices["base_fee"] = fee.into();
     Ok(prices.to_string().into())
@@ -180,7 +182,7 @@ async fn a_gateway_with_prices_of_its_own_is_outvoted_and_reported() -> Result<(
     let gateway = &testbed.gateways()[0];
     let (odd, plain) = (Relay::to(gateway).await?, Relay::to(gateway).await?);
     wallet_via(&testbed, "w", &[&odd.url, &plain.url]).await?;
-    odd.replace(PRICES_PATH, prices_with_fee(gateway, FEE + 7).await?);
+    odd.replace(PRICES_V2_PATH, prices_with_fee(gateway, FEE + 7).await?);
 
     eventually("both gateways answer in time", async || {
         let said = Arc::new(Mutex::new(String::new()));
@@ -223,7 +225,7 @@ async fn a_base_fee_above_the_owners_cap_is_not_paid() -> Result<()> {
     };
     tokio::select! { outcome = unsent => panic!("{outcome:?}"), out = pending => out? }
 
-    relay.replace(PRICES_PATH, prices_with_fee(gateway, DOLLAR / 2).await?);
+    relay.replace(PRICES_V2_PATH, prices_with_fee(gateway, DOLLAR / 2).await?);
     let options = Options { max_call: Some("0.1".parse()?), ..Options::default() };
     let capped = Wallet::open_with(&testbed.scratch("w"), options)?;
     assert!(matches!(capped.cancel().await, Err(Error::CallCap { .. })));

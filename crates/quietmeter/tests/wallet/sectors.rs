@@ -11,6 +11,7 @@ use quietmeter_protocol::api::Code;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
+use super::nginx::Nginx;
 use super::*;
 
 const GATEWAYS: usize = 3;
@@ -71,50 +72,21 @@ async fn a_url_with_a_sector_leads_each_spend_to_its_gateway_or_past_it() -> Res
     assert_books_balance(&testbed, &wallet).await
 }
 
-struct Nginx {
-    url: String,
-    directory: PathBuf,
-    _process: Child,
-}
-
-impl Nginx {
-    /// With the logs that a stock installation has, and a header that many add.
-    async fn start(testbed: &Testbed) -> Result<Self> {
-        let (directory, routing) =
-            (testbed.scratch("nginx"), testbed.operator.cluster.routing_path("r0"));
-        let port = quietmeter::local::reserve_ports(testbed.directory(), 1)?[0];
-        let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
-        let settings = format!(
-            "daemon off; master_process off; pid nginx.pid; error_log error.log; events {{}}
-            http {{
-                access_log access.log; {temporary}
-                proxy_set_header X-Real-IP $remote_addr;
-                include {routing}/nginx-http.conf;
-                server {{ listen 127.0.0.1:{port}; include {routing}/nginx-server.conf; }}
-            }}",
-            temporary = temporary.map(|kind| format!("{kind}_temp_path temporary;")).concat(),
-            routing = routing.display(),
-        );
-        quietmeter_deploy::files::write(&directory.join("nginx.conf"), settings)?;
-        let mut command = Command::new("nginx");
-        command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(&directory);
-        let (mut process, url) =
-            (command.kill_on_drop(true).spawn()?, format!("http://127.0.0.1:{port}"));
-        eventually("nginx listens", async || {
-            ensure!(process.try_wait()?.is_none(), "nginx has stopped");
-            Ok(tokio::net::TcpStream::connect(("127.0.0.1", port)).await.ok())
-        })
-        .await?;
-        // From here on, a request or an answer that nginx tries to put on disk fails.
-        fs::remove_dir(directory.join("temporary"))?;
-        Ok(Self { url, directory, _process: process })
-    }
-
-    fn assert_no_logs(&self) {
-        for log in ["access.log", "error.log"] {
-            assert_eq!(fs::read_to_string(self.directory.join(log)).unwrap(), "");
-        }
-    }
+/// With the settings that `provision` wrote, and a header that many add.
+async fn balancer(testbed: &Testbed) -> Result<Nginx> {
+    let routing = testbed.operator.cluster.routing_path("r0");
+    let routing = routing.display();
+    let settings = |port| {
+        format!(
+            "proxy_set_header X-Real-IP $remote_addr;
+            include {routing}/nginx-http.conf;
+            server {{ listen 127.0.0.1:{port}; include {routing}/nginx-server.conf; }}"
+        )
+    };
+    let nginx = Nginx::start(testbed, settings).await?;
+    // From here on, a request or an answer that nginx tries to put on disk fails.
+    fs::remove_dir(nginx.directory.join("temporary"))?;
+    Ok(nginx)
 }
 
 /// It is no spend, but has a sector where a spend does.
@@ -128,7 +100,7 @@ fn token(sector: Sector) -> String {
 #[ignore = "needs nginx: tests/outside/nginx/run"]
 async fn nginx_routes_by_sector_and_changes_nothing_but_who_is_calling() -> Result<()> {
     let mut testbed = one_region().await;
-    let nginx = Nginx::start(&testbed).await?;
+    let nginx = balancer(&testbed).await?;
     let mut expected = vec![0.0; GATEWAYS];
     for sector in Sector::all() {
         post(&nginx.url, &chat("hello"), &[("authorization", &token(sector))]).await?;
@@ -185,7 +157,7 @@ async fn nginx_sends_no_spend_twice_whatever_its_method() -> Result<()> {
     for method in ["GET", "HEAD", "PUT", "DELETE", "OPTIONS", "PATCH", "POST"] {
         // A new one, which has yet to mark the gateway as failed.
         _ = fs::remove_dir_all(testbed.scratch("nginx"));
-        let nginx = Nginx::start(&testbed).await?;
+        let nginx = balancer(&testbed).await?;
         let request = http::Request::builder().method(method).uri(format!("{}/echo", nginx.url));
         let request = request.header("authorization", token(Sector::all().next().unwrap()));
         let (reply, _) = tokio::try_join!(fetch::send(request.body(Bytes::new())?), dying())?;
@@ -198,7 +170,7 @@ async fn nginx_sends_no_spend_twice_whatever_its_method() -> Result<()> {
 #[ignore = "needs nginx: tests/outside/nginx/run"]
 async fn nginx_gets_calls_past_a_gateway_that_is_stopped_killed_or_frozen() -> Result<()> {
     let mut testbed = one_region().await;
-    let nginx = Nginx::start(&testbed).await?;
+    let nginx = balancer(&testbed).await?;
     let wallet = wallet_via(&testbed, "w", &[&nginx.url]).await?;
     let mut calls = 0;
     for (gateway, signal) in [Signal::TERM, Signal::KILL, Signal::STOP].into_iter().enumerate() {

@@ -14,10 +14,6 @@ use super::*;
 
 const PAGE: &str = "<html>Sign in to use this network</html>";
 
-fn port_of(url: &str) -> u16 {
-    url.rsplit(':').next().unwrap().parse().unwrap()
-}
-
 #[tokio::test]
 async fn the_page_of_something_that_is_no_gateway_never_reaches_the_app() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
@@ -112,8 +108,12 @@ async fn a_proxy_that_the_environment_names_is_used_or_refused() -> Result<()> {
         Ok(said)
     };
     let (http, heads) = http_proxy(port).await?;
-    run("HTTPS_PROXY", format!("http://ann:pw@{http}"), &["init", "http://gateway.invalid"])
-        .await?;
+    run(
+        "HTTPS_PROXY",
+        format!("http://ann:pw@{http}"),
+        &["init", "http://gateway.invalid", "--direct"],
+    )
+    .await?;
     let head = heads.lock().unwrap()[0].clone();
     assert!(head.starts_with("CONNECT gateway.invalid:80 ") && head.contains("Basic YW5uOnB3"));
 
@@ -140,7 +140,8 @@ async fn a_certificate_from_openssl_req_works_or_its_flaw_is_named() -> Result<(
         anyhow::Ok(quietmeter_deploy::Tls { chain, key: key_file })
     };
     let (own, other) = (make("own")?, make("other")?);
-    let testbed = common::start(Shape { tls: Some(own.clone()), ..Shape::default() }).await;
+    let testbed =
+        common::start(Shape { tls: Some(own.clone()), relays: 0, ..Shape::default() }).await;
     let port = port_of(&testbed.gateways()[0]);
     let (socks5, _) = socks::start(move |_| port).await?;
     let cli = Cli(testbed.scratch("w"));

@@ -1,19 +1,23 @@
-//! One connection for each request, with nothing about it that another one shares (P2, P4).
+//! Connections. One to a gateway carries a single request and shares nothing with any other, and
+//! those to a relay are kept (P2, P4).
 
 mod address;
+mod body;
+mod kept;
 mod proxy;
 mod tls;
 
 use bytes::Bytes;
-use http::HeaderValue;
 use http::header::HOST;
+use http::{HeaderValue, Request, Response};
 use http_body_util::Full;
-use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(crate) use self::address::Address;
+pub(crate) use self::body::Body;
+pub(crate) use self::kept::{Pool, Pulse};
 use self::proxy::Proxies;
 use self::tls::Tls;
 use crate::error::Result;
@@ -30,7 +34,10 @@ pub(crate) struct Connector {
 }
 
 /// Good for one request.
-pub(crate) struct Connection(SendRequest<Full<Bytes>>, HeaderValue);
+pub(crate) enum Connection {
+    Single(SendRequest<Full<Bytes>>, HeaderValue),
+    Kept(kept::Stream),
+}
 
 /// Why a connection or a request failed, for a person to read.
 pub(crate) fn describe(error: impl std::error::Error + Send + Sync + 'static) -> String {
@@ -41,27 +48,48 @@ impl Connector {
     pub fn new(route: &Route, options: &Options) -> Result<Self> {
         let variable = |name: &str| std::env::var(name).ok();
         let proxies = Proxies::new(route.socks5.clone(), variable, options);
-        Ok(Self { proxies, tls: Tls::new(route.ca_pem.as_deref())? })
+        Ok(Self { proxies, tls: Tls::new(route.ca_pem.as_deref(), route.is_relayed())? })
+    }
+
+    /// The variable that names the proxy for `to`, if the environment's is used.
+    pub fn proxy_variable(&self, to: &Address) -> Result<Option<&'static str>, String> {
+        Ok(self.proxies.named_for(to)?.map(|(variable, _)| variable))
+    }
+
+    /// A stream, and whether TLS has agreed on HTTP/2 for it.
+    async fn reach(&self, to: &Address) -> Result<(Box<dyn Io>, bool), Miss> {
+        let stream = self.proxies.reach(to).await?;
+        if to.tls { self.tls.secure(stream, to).await } else { Ok((stream, false)) }
     }
 
     pub async fn connect(&self, to: &Address) -> Result<Connection, Miss> {
-        let mut stream = self.proxies.reach(to).await?;
-        if to.tls {
-            stream = self.tls.secure(stream, to).await?;
-        }
-        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(describe)?;
-        // It ends, and hangs up, when the reply is finished or dropped.
-        tokio::spawn(driver);
-        Ok(Connection(sender, to.authority.clone()))
+        Connection::single(self.reach(to).await?.0, to).await
     }
 }
 
 impl Connection {
-    pub async fn send(
-        mut self,
-        mut request: http::Request<Full<Bytes>>,
-    ) -> Result<http::Response<Incoming>, String> {
-        request.headers_mut().insert(HOST, self.1);
-        self.0.send_request(request).await.map_err(describe)
+    async fn single(stream: Box<dyn Io>, to: &Address) -> Result<Self, Miss> {
+        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(describe)?;
+        // It ends, and hangs up, when the reply is finished or dropped.
+        tokio::spawn(driver);
+        Ok(Self::Single(sender, to.authority.clone()))
+    }
+
+    pub fn pulse(&self) -> Pulse {
+        match self {
+            Self::Single(..) => Pulse::default(),
+            Self::Kept(stream) => stream.pulse(),
+        }
+    }
+
+    pub async fn send(self, mut request: Request<Bytes>) -> Result<Response<Body>, String> {
+        match self {
+            Self::Single(mut sender, authority) => {
+                request.headers_mut().insert(HOST, authority);
+                let reply = sender.send_request(request.map(Full::new)).await;
+                Ok(reply.map_err(describe)?.map(Body::Single))
+            }
+            Self::Kept(stream) => stream.send(request).await,
+        }
     }
 }

@@ -46,7 +46,7 @@ impl Proxies {
     }
 
     /// The environment's proxy for `to`, with its variable. One that cannot be used is an error.
-    fn named_for(&self, to: &Address) -> Result<Option<(&'static str, Intercept)>, String> {
+    pub fn named_for(&self, to: &Address) -> Result<Option<(&'static str, Intercept)>, String> {
         let Some((name, value)) = &self.named[usize::from(to.tls)] else { return Ok(None) };
         let url = to.url.parse().map_err(describe)?;
         let through = |proxy: &str| {

@@ -17,14 +17,18 @@ use super::{Address, Io, describe};
 use crate::error::{Error, Result};
 use crate::round::Miss;
 
+const HTTP2: &[u8] = b"h2";
+
 pub(super) struct Tls {
     /// The certificates of `--ca`, which replace the system's.
     private: Option<Vec<CertificateDer<'static>>>,
+    /// A relay speaks HTTP/2, and is another party, whose certificate `--ca` need not cover.
+    is_for_relays: bool,
     connector: OnceLock<TlsConnector>,
 }
 
 impl Tls {
-    pub fn new(ca_pem: Option<&str>) -> Result<Self> {
+    pub fn new(ca_pem: Option<&str>, is_for_relays: bool) -> Result<Self> {
         let read = |pem: &str| {
             let pem = pem.trim_start_matches('\u{feff}').as_bytes();
             let found: Vec<_> = CertificateDer::pem_slice_iter(pem).flatten().collect();
@@ -33,18 +37,24 @@ impl Tls {
                 _ => Ok(found),
             }
         };
-        Ok(Self { private: ca_pem.map(read).transpose()?, connector: OnceLock::new() })
+        Ok(Self {
+            private: ca_pem.map(read).transpose()?,
+            is_for_relays,
+            connector: OnceLock::new(),
+        })
     }
 
     fn connector(&self) -> &TlsConnector {
         self.connector.get_or_init(|| {
-            let system = || rustls_native_certs::load_native_certs().certs;
-            let mut roots = RootCertStore::empty();
-            roots.add_parsable_certificates(self.private.clone().unwrap_or_else(system));
+            let (mut roots, named) =
+                (RootCertStore::empty(), self.private.clone().unwrap_or_default());
+            roots.add_parsable_certificates(named.clone());
+            if self.private.is_none() || self.is_for_relays {
+                roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            }
             let provider = Arc::new(aws_lc_rs::default_provider());
             let algorithms = provider.signature_verification_algorithms;
-            let trust =
-                Trust { roots, named: self.private.clone().unwrap_or_default(), algorithms };
+            let trust = Trust { roots, named, algorithms };
             let mut config = ClientConfig::builder_with_provider(provider)
                 .with_protocol_versions(&[&rustls::version::TLS13])
                 .expect("the provider has TLS 1.3")
@@ -53,15 +63,24 @@ impl Tls {
                 .with_no_client_auth();
             // A session ticket would tie each connection to the one before.
             config.resumption = Resumption::disabled();
-            config.alpn_protocols = vec![b"http/1.1".to_vec()];
+            config.alpn_protocols.extend(self.is_for_relays.then(|| HTTP2.to_vec()));
+            config.alpn_protocols.push(b"http/1.1".to_vec());
             Arc::new(config).into()
         })
     }
 
-    pub async fn secure(&self, stream: Box<dyn Io>, to: &Address) -> Result<Box<dyn Io>, Miss> {
+    /// Also says whether HTTP/2 was agreed on.
+    pub async fn secure(
+        &self,
+        stream: Box<dyn Io>,
+        to: &Address,
+    ) -> Result<(Box<dyn Io>, bool), Miss> {
         let name = ServerName::try_from(to.host.clone()).map_err(describe)?;
         match self.connector().connect(name, stream).await {
-            Ok(stream) => Ok(Box::new(stream)),
+            Ok(stream) => {
+                let is_http2 = stream.get_ref().1.alpn_protocol() == Some(HTTP2);
+                Ok((Box::new(stream), is_http2))
+            }
             Err(cause) => Err(match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
                 Some(rustls::Error::InvalidCertificate(flaw)) => {
                     Miss::Distrusted(explain(flaw, to))

@@ -18,6 +18,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
+use quietmeter_protocol::api::CAP_HEADER;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -34,7 +35,7 @@ type Body = UnsyncBoxBody<Bytes, Error>;
 
 /// The only headers of an answer that go on to the app. Many others would have it identify itself or
 /// fetch from elsewhere, as a cookie, an `ETag`, a redirect, `Link` and `Refresh` do.
-const PASSED: [&str; 8] = [
+const PASSED: [&str; 9] = [
     "content-type",
     "content-encoding",
     "content-disposition",
@@ -43,6 +44,7 @@ const PASSED: [&str; 8] = [
     "retry-after-ms",
     "server-timing",
     "x-should-retry",
+    CAP_HEADER,
 ];
 
 /// A proxy that is listening, and serves once it is [run](Self::run).

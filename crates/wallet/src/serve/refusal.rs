@@ -55,9 +55,11 @@ impl From<Error> for Refusal {
             Error::AnswerLost(_) | Error::Unsettled | Error::Interrupted(_) => {
                 (502, json!("answer_lost"))
             }
-            Error::Fork(..) | Error::HeadAhead { .. } | Error::Tree(_) | Error::BadTicket(_) => {
-                (502, json!("provider_inconsistent"))
-            }
+            Error::Fork(..)
+            | Error::KeyBreaks
+            | Error::HeadAhead { .. }
+            | Error::Tree(_)
+            | Error::BadTicket(_) => (502, json!("provider_inconsistent")),
             _ => (500, json!("wallet_failed")),
         };
         let status = StatusCode::from_u16(status).expect("each is a status");

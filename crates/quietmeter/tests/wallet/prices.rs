@@ -1,0 +1,122 @@
+//! A provider whose prices rise.
+
+use std::sync::{Arc, Mutex};
+
+use quietmeter::local::Shape;
+use quietmeter_deploy::{Bundle, NodeRole};
+use quietmeter_wallet::{Error, Options};
+
+use super::*;
+
+/// Edits every gateway's price file, and waits until the wallet is shown a table with `amount`.
+async fn reprice(testbed: &Testbed, (from, to): (&str, &str), amount: u64) -> Result<()> {
+    let cluster = &testbed.operator.cluster;
+    for gateway in cluster.topology.with_role(NodeRole::Gateway) {
+        let path = Bundle::open(&cluster.bundle_path(&gateway.name))?.prices_path();
+        quietmeter_deploy::files::write(&path, std::fs::read_to_string(&path)?.replace(from, to))?;
+    }
+    for gateway in testbed.gateways() {
+        let url = format!("{gateway}{}", quietmeter_protocol::api::PRICES_PATH);
+        let shown =
+            async || anyhow::Ok(String::from_utf8(fetch::get(&url).await?.into_body().into())?);
+        let has_it = async || Ok(shown().await?.contains(&amount.to_string()).then_some(()));
+        eventually("the gateway has the price", has_it).await?;
+    }
+    let wallet = Wallet::open(&testbed.scratch("w"))?;
+    let has_it = async || {
+        Ok(wallet
+            .price_list(false)
+            .await?
+            .iter()
+            .any(|it| it.amount.nanos() == amount)
+            .then_some(()))
+    };
+    eventually("the relay has the price", has_it).await
+}
+
+async fn echo(url: &str) -> Result<Response<Bytes>> {
+    fetch::send(http::Request::post(format!("{url}/echo")).body("hello".into())?).await
+}
+
+#[tokio::test]
+async fn a_rise_is_reported_and_one_past_double_waits_for_consent() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, cli) = (testbed.wallet("w", "20").await?, Cli(testbed.scratch("w")));
+    let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    assert_eq!(echo(&url).await?.status(), 200);
+
+    reprice(&testbed, (r#"price = "$0.001""#, r#"price = "$0.0019""#), 1_900_000).await?;
+    let call = cli.command(&["call", "/echo", "--data", "{}"]).output().await?;
+    let said = String::from_utf8(call.stderr)?;
+    assert!(call.status.success() && said.contains("from $0.001 to $0.0019"), "{said}");
+    // Small steps are measured from what was accepted, and not from each other.
+    reprice(&testbed, ("$0.0019", "$0.0021"), 2_100_000).await?;
+    assert_fails_with(cli.run(&["call", "/echo", "--data", "{}"]).await, "prices --accept");
+    assert_fails_with(cli.run(&["sign", "/echo", "--data", "{}"]).await, "prices --accept");
+
+    reprice(&testbed, ("$0.0021", "$5"), 5 * DOLLAR).await?;
+    let refused = echo(&url).await?;
+    let body: Value = serde_json::from_slice(refused.body())?;
+    assert_eq!((refused.status().as_u16(), &body["error"]["code"]), (402, &"price_rise".into()));
+    assert_eq!(post(&url, &chat("no dearer than before"), &[]).await?.status(), 200);
+    assert!(cli.run(&["prices"]).await?.contains("POST /echo, each call (was $0.001)"));
+    assert_eq!(echo(&url).await?.status(), 402);
+    assert!(testbed.operator.audit().await?.charged < u128::from(DOLLAR));
+
+    cli.run(&["prices", "--accept"]).await?;
+    assert_eq!(echo(&url).await?.status(), 200);
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn no_rise_hides_in_a_minor_rate_a_new_name_or_a_new_route() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "20").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let call = async |path| cli.run(&["call", path, "--data", &chat("hello")]).await;
+    let cache = ("input = \"$1\"\n", "input = \"$1\"\ncached_input = \"$3\"\n");
+    reprice(&testbed, cache, 3 * DOLLAR).await?;
+    assert_fails_with(call(CHAT).await, "`cached_input`");
+    reprice(
+        &testbed,
+        ("[models.sim]\ninput = \"$1\"", "[models.\"*\"]\ninput = \"$7\""),
+        7 * DOLLAR,
+    )
+    .await?;
+    assert_fails_with(call(CHAT).await, "from $1.00 to $7.00");
+
+    let route = "[[routes]]\npath = \"/new\"\napi = \"per-call\"\nprice = \"$0.0123\"\n[models";
+    reprice(&testbed, ("[models", route), 12_300_000).await?;
+    // The backend has no such path, but the call was made.
+    assert_fails_with(call("/new").await, "status 404");
+    reprice(&testbed, ("$0.0123", "$0.123"), 123_000_000).await?;
+    assert_fails_with(call("/new").await, "prices --accept");
+    Ok(())
+}
+
+#[tokio::test]
+async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen() -> Result<()> {
+    let epoch = std::time::Duration::from_secs(1);
+    let credit = quietmeter_deploy::Credit { epoch, lifetime: 60, ..Default::default() };
+    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    testbed.wallet("w", "1").await?;
+    let said = Arc::new(Mutex::new(String::new()));
+    let open = || {
+        let heard = said.clone();
+        let progress = Arc::new(move |news: &str| heard.lock().unwrap().push_str(news));
+        Wallet::open_with(
+            &testbed.scratch("w"),
+            Options { progress: Some(progress), ..Options::default() },
+        )
+    };
+    reprice(&testbed, ("$0.000001", "$0.011"), 11_000_000).await?;
+    let wallet = open()?;
+    let refusal = eventually("a renewal is due", async || Ok(wallet.upkeep().await.err())).await?;
+    assert!(matches!(refusal, Error::PriceRise { .. }), "{refusal}");
+    assert!(said.lock().unwrap().contains("base fee from $0.000001 to $0.011"));
+
+    reprice(&testbed, ("$0.011", "$0.0099"), 9_900_000).await?;
+    assert_eq!(open()?.upkeep().await?, 1);
+    assert_fails_with(pay(&open()?, "hello").await, "prices --accept");
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! The key that requests are sealed to, and the check that it turns as everyone's does (R4).
+//!
+//! A gateway sees which key a request names. So the wallet takes the newest that is on offer, when
+//! it fetches heads, and never clings to one that others may lack. No clock or socket is used here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quietmeter_seal::SealingKey;
+
+use crate::error::{Error, Result};
+use crate::lanes::Millis;
+use crate::limits;
+
+pub(crate) struct Keyring {
+    period: Duration,
+    held: Option<Held>,
+    /// When keys came that did not follow from the one before.
+    breaks: Vec<Millis>,
+}
+
+struct Held {
+    key: Arc<SealingKey>,
+    first_seen: Millis,
+    /// When it was last on offer, unless it has been refused since.
+    confirmed: Option<Millis>,
+    /// The number of the key before it.
+    earlier: Option<u64>,
+}
+
+fn since(then: Millis, now: Millis) -> Duration {
+    Duration::from_millis(now.saturating_sub(then))
+}
+
+impl Keyring {
+    pub fn new(period: Duration) -> Self {
+        Self { period, held: None, breaks: Vec::new() }
+    }
+
+    /// The key, if gateways are sure to open it still.
+    pub fn current(&self, now: Millis) -> Option<Arc<SealingKey>> {
+        let held = self.held.as_ref()?;
+        (since(held.confirmed?, now) < self.period / 2).then(|| held.key.clone())
+    }
+
+    /// For when a gateway is said not to know the key.
+    pub fn doubt(&mut self) {
+        self.held.iter_mut().for_each(|held| held.confirmed = None);
+    }
+
+    /// Whether prices that were signed in the period of key `number` are of the present.
+    pub fn is_recent(&self, number: u64) -> bool {
+        let is_near = |held: &Held| held.key.number().abs_diff(number) <= 1;
+        self.held.as_ref().is_some_and(|held| is_near(held) || held.earlier == Some(number))
+    }
+
+    /// Takes the newest of `offered`, which is not empty. Returns the key to use, and anything odd.
+    pub fn adopt(
+        &mut self,
+        offered: Vec<SealingKey>,
+        now: Millis,
+    ) -> (Arc<SealingKey>, Option<&'static str>) {
+        let is_held = |key: &SealingKey| self.held.as_ref().is_some_and(|held| *held.key == *key);
+        let newest = offered.iter().max_by_key(|key| (key.number(), is_held(key)));
+        let newest = newest.expect("a key is on offer");
+        let has_a_twin = offered.iter().any(|key| key.number() == newest.number() && key != newest);
+        let mut oddity = has_a_twin.then_some(
+            "relays show different sealing keys under one number, which lets the provider tell \
+             their users apart",
+        );
+        if let Some(held) = &mut self.held {
+            let age = since(held.first_seen, now);
+            let lags = newest.number().checked_add(1) == Some(held.key.number());
+            if *newest == *held.key || lags && age < limits::KEY_LAG {
+                held.confirmed = Some(now);
+                return (held.key.clone(), oddity);
+            }
+            if !newest.may_follow(&held.key, age, self.period) {
+                self.breaks.push(now);
+                oddity = Some(
+                    "the sealing key has changed out of turn: either the provider has restarted \
+                     its ledger, or it is sorting its users by their keys",
+                );
+            }
+        }
+        let (key, earlier) = (Arc::new(newest.clone()), self.held.take().map(|it| it.key.number()));
+        self.held = Some(Held { key: key.clone(), first_seen: now, confirmed: Some(now), earlier });
+        (key, oddity)
+    }
+
+    /// A ledger seldom restarts, so keys that keep changing out of turn stop all spending.
+    pub fn check(&mut self, now: Millis) -> Result<()> {
+        self.breaks.retain(|at| since(*at, now) < limits::KEY_BREAK_TIME);
+        if self.breaks.len() > limits::KEY_BREAKS { Err(Error::KeyBreaks) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_protocol::{DeploymentId, HeadKey};
+    use quietmeter_seal::KeySecret;
+
+    use super::*;
+
+    const HOUR: Millis = 3_600_000;
+
+    fn key(number: u64) -> SealingKey {
+        let (signer, id) = (HeadKey::from_seed(&[1; 32]), DeploymentId([2; 32]));
+        let secret = KeySecret::generate(number, &signer, &id);
+        SealingKey::verify(secret.document(), &id, &signer.public()).unwrap()
+    }
+
+    fn holding(key: &SealingKey) -> Keyring {
+        let mut keys = Keyring::new(Duration::from_millis(HOUR));
+        keys.adopt(vec![key.clone()], 0);
+        keys
+    }
+
+    fn offer(keys: &mut Keyring, offered: &[&SealingKey], now: Millis) -> (u64, bool) {
+        let (key, oddity) = keys.adopt(offered.iter().copied().cloned().collect(), now);
+        (key.number(), oddity.is_some())
+    }
+
+    #[test]
+    fn a_turn_a_lagging_relay_and_a_long_sleep_are_not_odd() {
+        let (old, new) = (key(7), key(8));
+        let mut keys = holding(&old);
+        assert_eq!(offer(&mut keys, &[&old, &new], 1000), (8, false));
+        assert_eq!(offer(&mut keys, &[&old], 11_000), (8, false));
+        assert!(keys.current(HOUR / 2).is_some() && keys.current(HOUR).is_none());
+        assert_eq!(offer(&mut keys, &[&key(32)], 24 * HOUR), (32, false));
+        assert_eq!([8, 9, 30, 31].map(|it| keys.is_recent(it)), [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_key_that_others_lack_is_noticed_and_not_kept() {
+        let public = key(7);
+        for own in [key(7), key(8), key(1000)] {
+            let mut keys = holding(&own);
+            assert_eq!(offer(&mut keys, &[&public], 20_000), (7, true));
+            assert_eq!(*keys.current(20_000).unwrap(), public);
+        }
+        assert_eq!(offer(&mut holding(&public), &[&public, &key(7)], 1), (7, true));
+    }
+
+    #[test]
+    fn a_fourth_break_in_an_hour_stops_spending_until_the_first_is_an_hour_old() {
+        let mut keys = holding(&key(0));
+        for count in 1..=4 {
+            assert!(keys.check(count).is_ok());
+            offer(&mut keys, &[&key(100 * count)], count);
+        }
+        assert!(keys.check(HOUR).is_err() && keys.check(HOUR + 1).is_ok());
+    }
+}

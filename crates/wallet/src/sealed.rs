@@ -1,0 +1,133 @@
+//! A request in the form that a relay carries, and the reply as it comes out again (R1, R6).
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use http::header::{CONNECTION, CONTENT_TYPE};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
+use hyper::body::Frame;
+use quietmeter_protocol::Sector;
+use quietmeter_protocol::api::{
+    Code, DETOUR_HEADER, SEALED_PATH, SEALED_REPLY_TYPE, SEALED_REQUEST_TYPE,
+};
+use quietmeter_seal::{Field, Part, ReplyReader, SealingKey};
+
+use crate::answer::has_media_type;
+use crate::gateways::refusal_in;
+use crate::limits;
+use crate::net::Body;
+
+/// Marks a reply that came out of the seal, and so from a gateway.
+#[derive(Clone, Copy)]
+pub(crate) struct Authentic;
+
+/// Why a sealed request has no reply. None of this is authentic, so it says nothing about a spend.
+pub(crate) struct Unanswered {
+    pub cause: String,
+    pub wants_a_new_key: bool,
+}
+
+impl From<String> for Unanswered {
+    fn from(cause: String) -> Self {
+        Self { cause, wants_a_new_key: false }
+    }
+}
+
+/// The request for the relay, under a fresh context. One without a `sector` names a random one, so
+/// that a relay cannot tell look-ups from calls.
+pub(crate) fn seal(
+    key: &SealingKey,
+    inner: Request<Bytes>,
+    sector: Option<Sector>,
+) -> (Request<Bytes>, ReplyReader) {
+    let (mut head, body) = inner.into_parts();
+    head.headers.remove(CONNECTION);
+    let detour = head.headers.remove(DETOUR_HEADER);
+    let mut headers: Vec<_> =
+        head.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
+    headers.sort();
+    let (sealed, reader) = key.seal(head.method.as_str(), &head.uri.to_string(), headers, &body);
+
+    let sector = sector.map_or_else(|| rand::random_range(0..Sector::COUNT), Sector::number);
+    let mut outer = Request::post(format!("{SEALED_PATH}/{sector:02}"))
+        .header(CONTENT_TYPE, SEALED_REQUEST_TYPE)
+        .header("incremental", "?1");
+    if let Some(detour) = detour {
+        outer = outer.header(DETOUR_HEADER, detour);
+    }
+    (outer.body(sealed.into()).expect("its parts are valid"), reader)
+}
+
+/// Reads as far as the inner reply's head.
+pub(crate) async fn open(
+    outer: Response<Body>,
+    reader: ReplyReader,
+) -> Result<Response<Body>, Unanswered> {
+    let (mut head, outer) = outer.into_parts();
+    if head.status != StatusCode::OK || !has_media_type(&head.headers, SEALED_REPLY_TYPE) {
+        let body = outer.whole(&mut head, limits::REFUSAL_BYTES).await.unwrap_or_default();
+        let wants_a_new_key = refusal_in(&body).is_some_and(|it| it.code == Code::UnknownKey);
+        let cause = match wants_a_new_key {
+            true => "it says that no gateway has the sealing key".into(),
+            false => format!("it answered {} in place of a sealed reply", head.status),
+        };
+        return Err(Unanswered { cause, wants_a_new_key });
+    }
+    let mut opener = Opener { outer, reader: Some(reader), parts: VecDeque::new() };
+    let Some(Part::Head { status, headers }) = opener.part().await? else {
+        unreachable!("a reader gives the head first, or an error");
+    };
+    let mut inner = Response::new(Body::Sealed(Box::new(opener)));
+    *inner.status_mut() = StatusCode::from_u16(status).expect("a reader checks its range");
+    *inner.headers_mut() = header_map(headers)?;
+    inner.extensions_mut().insert(Authentic);
+    Ok(inner)
+}
+
+fn header_map(fields: Vec<Field>) -> Result<HeaderMap, String> {
+    let mut headers = HeaderMap::new();
+    for (name, value) in fields {
+        let header = HeaderName::try_from(name).ok().zip(HeaderValue::try_from(value).ok());
+        header
+            .and_then(|(name, value)| headers.try_append(name, value).ok())
+            .ok_or("the sealed reply has a malformed header")?;
+    }
+    Ok(headers)
+}
+
+/// Opens a reply as it arrives. One that is altered or cut short ends in an error.
+pub(crate) struct Opener {
+    outer: Body,
+    /// Until the outer body has ended.
+    reader: Option<ReplyReader>,
+    parts: VecDeque<Part>,
+}
+
+impl Opener {
+    async fn part(&mut self) -> Result<Option<Part>, String> {
+        while self.parts.is_empty() && self.reader.is_some() {
+            let frame = self.outer.frame().await?;
+            let mut reader = self.reader.take().expect("it has not ended");
+            let parts = match frame {
+                None => reader.finish(),
+                Some(frame) => {
+                    let parts = reader.feed(frame.data_ref().map_or(&[][..], |data| data));
+                    self.reader = Some(reader);
+                    parts
+                }
+            };
+            self.parts
+                .extend(parts.map_err(|cause| format!("the sealed reply is refused: {cause}"))?);
+        }
+        Ok(self.parts.pop_front())
+    }
+
+    pub async fn frame(&mut self) -> Result<Option<Frame<Bytes>>, String> {
+        Ok(match self.part().await? {
+            Some(Part::Body(piece)) => Some(Frame::data(piece.into())),
+            Some(Part::End { trailers }) => Some(Frame::trailers(header_map(trailers)?)),
+            Some(Part::Head { .. }) => unreachable!("a reply has one head"),
+            None => None,
+        })
+    }
+}

@@ -1,0 +1,173 @@
+//! A route that is ready for use: its hops, and the order in which a request tries them.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quietmeter_protocol::Sector;
+use rand::seq::SliceRandom;
+
+use crate::error::{Error, Result};
+use crate::limits;
+use crate::net::{Address, Connector, Pool};
+use crate::route::Route;
+use crate::wallet::Options;
+
+/// What the wallet connects to: a gateway, or a relay that stands for all of them.
+#[derive(Clone)]
+pub(crate) struct Hop {
+    pub address: Arc<Address>,
+    pub connector: Arc<Connector>,
+    /// The connections that are kept to it, if it is a relay.
+    pub relay: Option<Arc<Pool>>,
+    /// How long to wait for it before asking another as well.
+    pub hedge: Duration,
+    /// It is given up on early, since a more patient try follows.
+    pub is_hurried: bool,
+    /// Shared by all the names of one URL.
+    failed_at: Arc<Mutex<Option<Instant>>>,
+}
+
+impl Hop {
+    /// Puts it last for a while.
+    pub fn failed(&self) {
+        *self.failed_at.lock() = Some(Instant::now());
+    }
+
+    pub fn answered(&self) {
+        *self.failed_at.lock() = None;
+    }
+
+    pub fn connect_time(&self) -> Duration {
+        match self.is_hurried {
+            true => limits::CONNECT_TIME.min(limits::HURRIED_HEDGES * self.hedge),
+            false => limits::CONNECT_TIME,
+        }
+    }
+
+    fn hurried(&self) -> Self {
+        Self { is_hurried: true, ..self.clone() }
+    }
+}
+
+pub(crate) struct Way {
+    pub route: Route,
+    pub connector: Arc<Connector>,
+    /// For each URL its one hop, or one for each sector.
+    pub urls: Vec<Vec<Hop>>,
+}
+
+impl Way {
+    /// The hops of a `former` way stay good if `route` differs from it only in the list of relays.
+    pub fn new(route: &Route, former: Option<&Way>, options: &Options) -> Result<Self> {
+        let same =
+            |way: &&Way| Route { relays: route.relays.clone(), ..way.route.clone() } == *route;
+        let connector = match former.filter(same) {
+            Some(former) => former.connector.clone(),
+            None => Arc::new(Connector::new(route, options)?),
+        };
+        let hedge = if route.socks5.is_some() { limits::PROXIED_HEDGE } else { limits::HEDGE };
+        let names = |url: &str| {
+            let failed_at = Arc::default();
+            let hop = |address| {
+                let (address, connector) = (Arc::new(address), connector.clone());
+                let pool = || Pool::new(connector.clone(), Arc::clone(&address));
+                let (relay, failed_at) = (route.is_relayed().then(pool), Arc::clone(&failed_at));
+                Hop { address, connector, relay, hedge, is_hurried: false, failed_at }
+            };
+            let addresses = Address::all_of(url)?;
+            if route.is_relayed() && addresses.len() > 1 {
+                return Err(Error::Input(format!("`{url}` is a relay's, so it has no sector")));
+            }
+            Ok(addresses.into_iter().map(hop).collect())
+        };
+        let urls: Vec<_> = route.urls().into_iter().map(names).collect::<Result<_>>()?;
+        if urls.is_empty() {
+            return Err(Error::Input("name at least one gateway's URL".into()));
+        }
+        Ok(Self { route: route.clone(), connector, urls })
+    }
+
+    /// In random order, since a favourite would mark this wallet's calls. Failed ones come last.
+    ///
+    /// The sector picks a name within a URL, and never the URL: which sectors a gateway got would
+    /// show the length and order of this wallet's list (P2). Its own name is tried even if it has
+    /// just failed, or a provider could mark a wallet's next spends by failing one request.
+    pub fn in_order(&self, sector: Option<Sector>) -> Vec<Hop> {
+        let mut urls: Vec<_> = self.urls.iter().collect();
+        urls.shuffle(&mut rand::rng());
+        urls.sort_by_cached_key(|names| {
+            names[0].failed_at.lock().filter(|at| at.elapsed() < limits::SHUNNED)
+        });
+        let mut order = Vec::new();
+        for names in urls {
+            let own = sector.map(Sector::number).filter(|_| names.len() > 1);
+            // A relay's second try has a new connection if the first was dead, or another gateway.
+            let first = own.or(names[0].relay.as_ref().map(|_| 0)).map(|at| names[at].hurried());
+            let start = rand::random_range(0..names.len());
+            let spread = limits::SECTOR_OFFSETS.iter().take(names.len());
+            let others = spread.map(|by| (start + by) % names.len()).filter(|at| Some(*at) != own);
+            order.extend(first.into_iter().chain(others.map(|at| names[at].clone())).enumerate());
+        }
+        // Every URL's first try comes before any second one, since a whole region may be down.
+        order.sort_by_key(|(round, _)| *round);
+        order.into_iter().map(|(_, next)| next).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::route::Via;
+
+    fn way(urls: &[&str], via: Via) -> Way {
+        let gateways = urls.iter().map(|url| url.to_string()).collect();
+        let route = Route { gateways, socks5: None, ca_pem: None, via, relays: None };
+        Way::new(&route, None, &Options::default()).unwrap()
+    }
+
+    fn tried(way: &Way, sector: Option<usize>) -> Vec<String> {
+        let order = way.in_order(sector.and_then(|number| Sector::all().nth(number)));
+        order.into_iter().map(|hop| hop.address.url.clone()).collect()
+    }
+
+    #[test]
+    fn a_spend_tries_its_own_sector_and_then_both_halves_whatever_has_failed() {
+        let way = way(&["http://g{sector}"], Via::Direct);
+        way.urls[0][9].failed();
+        let mut seconds = BTreeSet::new();
+        for _ in 0..5000 {
+            let order = tried(&way, Some(9));
+            assert_eq!(order[0], "http://g09");
+            assert!(!order[1..].contains(&order[0]));
+            assert!(order[1..].iter().any(|url| url.as_str() < "http://g32"));
+            assert!(order[1..].iter().any(|url| url.as_str() >= "http://g32"));
+            seconds.insert(order[1].clone());
+        }
+        assert_eq!(seconds.len(), 63);
+        let unpaid = (0..5000).map(|_| tried(&way, None).remove(0));
+        assert_eq!(unpaid.collect::<BTreeSet<_>>().len(), 64);
+    }
+
+    #[test]
+    fn the_sector_never_chooses_among_urls() {
+        let way = way(&["http://a", "http://b", "http://c{sector}"], Via::Direct);
+        for sector in 0..64 {
+            let firsts: BTreeSet<_> =
+                (0..200).map(|_| tried(&way, Some(sector)).remove(0)).collect();
+            assert!(firsts.iter().eq(["http://a", "http://b", &format!("http://c{sector:02}")]));
+        }
+    }
+
+    #[test]
+    fn a_relayed_wallet_has_no_favourite_and_never_tries_a_gateway() {
+        let way = way(&["http://gateway"], Via::Chosen(vec!["http://a".into(), "http://b".into()]));
+        let orders = || BTreeSet::from_iter((0..200).map(|_| tried(&way, Some(9)).concat()));
+        let [a_first, b_first] = ["http://ahttp://b".repeat(2), "http://bhttp://a".repeat(2)];
+        assert_eq!(orders(), [a_first, b_first.clone()].into());
+        way.urls[0][0].failed();
+        assert_eq!(orders(), [b_first].into());
+    }
+}
