@@ -60,7 +60,7 @@ const NODE: App = App {
         ("x-forwarded-for", "192.0.2.7"),
     ],
     betas: "second, first",
-    chat: r#"{"model":"sim","temperature":1,"safety_identifier":"bob","max_tokens":50,"session":"bob",
+    chat: r#"{"model":"sim","temperature":1,"safety_identifier":"bob","max_tokens":50,"session_id":"bob",
         "messages":[{"content":"café <b> a/b","role":"user"}]}"#,
     stream: r#"{"stream":true,"model":"sim","max_tokens":50,
         "messages":[{"content":[{"text":"Hi","type":"text"}],"role":"user"}]}"#,
