@@ -155,12 +155,14 @@ async fn whatever_befalls_one_file_the_advice_leads_back_to_the_right_balance() 
 #[tokio::test]
 async fn money_that_may_be_out_of_reach_is_reported_until_it_is_found_or_given_up() -> Result<()> {
     let testbed = short_lived_credit().await;
-    let (wallet, at) = (testbed.wallet("w", "1").await?, |name| testbed.scratch(name));
+    let at = |name| testbed.scratch(name);
     let sleeper = testbed.wallet("sleeper", "1").await?;
     let uncollected = sleeper.sign(&Request::post(CHAT, chat("uncollected"))?).await?;
     let left = DOLLAR - FEE * fees(&sleeper).await? as u64;
     // Whether it arrives in time makes no difference, since the wallet cannot know.
     let _ = testbed.settle(&testbed.gateways()[0], &uncollected, &chat("uncollected")).await;
+    // It is funded last, so that it cannot expire while a slow machine sets up the other.
+    let wallet = testbed.wallet("w", "1").await?;
     copy_all(&at("w"), &at("old backup"))?;
     age(&testbed, &wallet).await?;
     let right = wallet.balance().await?.balance;
