@@ -80,6 +80,12 @@ A sealed state is a pad plus a number, so a provider can add to it blindly, and 
 After 16 proofs of a ticket, older ones were folded down to their salt, and the charge was taken to be whatever was missing: $0.91 on a reserve of $0.01.
 A folded proof now keeps its state, reserve and epoch, about 110 bytes in place of 20. Salts that 0.2.0 folded are believed only up to a reserve.
 
+## A proof made ahead, under a checkpoint that was then held back
+
+On a very busy machine `a_checkpoint_that_is_held_back_is_not_used` failed once. It was no fault of the test. A call took any ready proof whose
+root the head named as its checkpoint, and relied on the background task to have dropped a stale one first. With that task stopped, a spend
+named root 1 under a head of 18. A call now takes only the checkpoint that passed the wallet's own checks.
+
 ## Credit that does not expire
 
 A ticket 0 is born in the epoch that its number names, and nothing bounds the age of the refund ticket that sends to it. So an altered wallet

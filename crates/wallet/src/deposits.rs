@@ -220,6 +220,13 @@ impl Deposits {
         }
     }
 
+    /// The roots that a spend may name. The checkpoint is the one that passed the wallet's checks,
+    /// and not the head's word, or a proof made ahead would be sent under one that is held back (P2).
+    pub fn heights(&self) -> impl Iterator<Item = Height> {
+        let checkpoint = self.checkpoint.as_ref().map(|(height, _)| *height);
+        checkpoint.into_iter().chain(self.head.map(|head| head.height))
+    }
+
     /// A path, and the ticket that its leaf funds. A deposit's `own` ticket needs that very leaf (C12).
     pub fn path(&self, own: Option<TicketId>, at: &Frontier) -> Option<(TicketId, Path)> {
         let mut usable =
@@ -249,6 +256,13 @@ mod tests {
 
     fn blank() -> Deposits {
         Deposits::new(&Mark { epoch: 7, frontier: Frontier::default() })
+    }
+
+    #[test]
+    fn a_checkpoint_that_only_the_head_names_is_not_spent_under() {
+        let root = Frontier::default().root();
+        let head = Some(Head { height: 18, root, size: 0, epoch: 7, checkpoint: 1 });
+        assert_eq!(Deposits { head, ..blank() }.heights().collect::<Vec<_>>(), [18]);
     }
 
     #[test]

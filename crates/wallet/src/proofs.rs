@@ -155,8 +155,7 @@ impl Wallet {
         draft: &Draft,
         digest: Element,
     ) -> Result<Spend> {
-        let heights = state.deposits.head.map(|head| [head.checkpoint, head.height]);
-        let wanted: Vec<_> = heights.into_iter().flatten().map(|at| Key::new(draft, at)).collect();
+        let wanted: Vec<_> = state.deposits.heights().map(|at| Key::new(draft, at)).collect();
         let ready = match self.proofs.take(&wanted) {
             Some((key, slot)) => slot.lock().await.take().map(|prepared| (key.height, prepared)),
             None => None,
