@@ -254,7 +254,7 @@ const PLANTS: [(&str, Plant); 16] = [
     ("query", |it| replace(it, "/heads ", "/heads?since=7 ")),
     ("refunds/: query", |it| replace(it, "&from=0 ", "&from=2 ")),
     ("refunds/: query", |it| replace(it, "&from=0 ", " ")),
-    ("tiles/0/0: headers", |it| replace(it, "/v1/prices ", "/v1/tiles/0/0 ")),
+    ("tiles/0/0: headers", |it| replace(it, "/v2/prices ", "/v1/tiles/0/0 ")),
     ("root", |it| alter(it, |spend| spend.height = 1)),
     ("floor", |it| alter(it, |spend| spend.claim.floor = 1)),
     ("reserve", |it| {
