@@ -24,6 +24,8 @@ pub const ENTRIES_PER_APPLY: usize = 4;
 pub const ENTRIES_PER_SNAPSHOT: u64 = 256;
 pub const LEAVES_PER_MESSAGE: u64 = 16_384;
 pub const CACHE_BYTES: usize = 64 << 20;
+/// Tiles being read at once. Each takes a thread, and each thread some MiB.
+pub const TILE_READS: usize = 4;
 /// A read that fails may succeed the next time.
 pub const READ_TRIES: usize = 3;
 

@@ -11,7 +11,7 @@ use crate::Config;
 use crate::controller::Heard;
 use crate::copy::{Copier, Part};
 use crate::disk::{Applied, Disk};
-use crate::limits::PEER_CALL;
+use crate::limits::{PEER_CALL, TILE_READS};
 use crate::peers::{PeerAnswer, Peers, mismatch, unavailable};
 use crate::raft::{MemberId, member_id};
 use crate::replica::Replica;
@@ -28,6 +28,7 @@ pub struct Node {
     pub vouched: AtomicBool,
     /// Held while a founding or a rejoin decides what to write.
     pub joining: tokio::sync::Mutex<()>,
+    pub tile_reads: tokio::sync::Semaphore,
     pub replica: OnceLock<Replica>,
     phase: Mutex<Phase>,
     copier: Copier,
@@ -44,6 +45,7 @@ impl Node {
             keys: Keys::default(),
             vouched: false.into(),
             joining: Default::default(),
+            tile_reads: tokio::sync::Semaphore::new(TILE_READS),
             replica: OnceLock::new(),
             phase: Phase::Rejoining("asking the other ledger nodes".into()).into(),
             copier: Copier::default(),

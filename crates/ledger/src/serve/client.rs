@@ -201,6 +201,7 @@ async fn tile(node: &Node, name: &str) -> Result<Option<Bytes>, Failure> {
     if !covers(&replica.applied()) && !covers(&*replica.current().await?) {
         return Ok(None);
     }
+    let _turn = node.tile_reads.acquire().await;
     let read = move |disk: &Reading| disk.tree()?.bytes(tile.level(), tile.byte_range());
     Ok(Some(node.disk.read(read).await.map_err(unavailable)?.into()))
 }
