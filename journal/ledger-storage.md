@@ -13,10 +13,25 @@ takes 100 to 130 s for 2 million. Copying the upper tiles unchecked, or hashing 
 
 Chosen without a contest: it is pure Rust, has transactions across tables, and can check every page when it opens. One file for log and state means
 that applying needs no sync of its own. redb does not check pages on ordinary reads, so values carry a CRC as well, all but the index's. The leader
-also states each root, so that a node whose tree has gone wrong cannot sign a rival head.
+also states each root, so that a node whose tree has gone wrong cannot sign a rival head. Neither was enough: see [ledger-damage.md](ledger-damage.md).
 
 Of 520 single flipped bits in a small file, 320 of them in its header, 218 made the node set the file aside and the rest changed nothing. At first one of them,
 in the format byte, kept the node from starting: redb reports it as an old format and not as damage.
+
+## Where we leave openraft's advice
+
+Its storage suite passed at the first try, and now runs with the other tests. Two departures stay.
+
+**`apply` is not synced, and `committed` is not saved.** The library asks for one or the other, since otherwise a restarted node can
+answer from an older state than it showed before. It names a third way, which is to serve nothing until a commit confirmed by a majority has been
+applied. We do that: a first answer goes through a read index, and a watcher is only sent what is newer than it has. The other danger is a log that is
+purged before the state that replaces it is safe. Log and state share one file, so the purge's own sync carries the state. A sync for each apply would add a second
+one to every entry and buy nothing, since a node distrusts its disk at each start anyway. Its cost was not measured. The power-cut test mixes unsynced applies with purges,
+and checks that state and log always add up to all that was acknowledged.
+
+**`allow_log_reversion` is on,** which the library warns against because it makes no erased disk safe. It does not have to: the
+[rejoin](ledger-rejoin.md) does, before Raft starts. The flag only matters after a wrong `vouch`, when a follower's log is shorter than the
+leader knew it. With it off, the leader would stop, and that is an intact node. With it on, the leader sends the entries again, which is the best that can still happen.
 
 ## Measured
 

@@ -85,7 +85,10 @@ impl Operator {
         let reported = reported.map_err(|error| attention.push(self.ledger_down(&error))).ok();
         for (name, phase) in phases {
             if let Some(phase) = phase.ok().filter(|phase| !phase.is_serving()) {
-                let advice = "Start the other ledger nodes, or check the network between them.";
+                let advice = match phase {
+                    quietmeter_ledger_client::Phase::Halted(_) => "The node needs no restart.",
+                    _ => "Start the other ledger nodes, or check the network between them.",
+                };
                 attention.push(degraded(format!("{name}: {phase}"), advice));
             }
         }
