@@ -3,7 +3,7 @@
 //! [`Cache::answer`] only reads. Were a miss to cause a fetch, the provider would learn what one
 //! wallet lacks.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -34,6 +34,7 @@ pub struct Cache {
     view: Mutex<View>,
     served: RwLock<Served>,
     tree: OnceLock<Tree>,
+    tiles: Tiles,
     /// The last thing that went wrong with each kind of fetch, so that it is logged once.
     troubles: Mutex<[String; 3]>,
 }
@@ -67,7 +68,8 @@ enum Errand {
 impl Cache {
     pub fn start(gateways: Arc<Gateways>) -> Arc<Self> {
         let (view, served, tree, troubles) = Default::default();
-        let cache = Arc::new(Self { gateways, view, served, tree, troubles });
+        let tiles = Tiles { gateways: gateways.clone(), current: Arc::default() };
+        let cache = Arc::new(Self { gateways, view, served, tree, tiles, troubles });
         tokio::spawn(cache.clone().poll(Errand::Heads, limits::HEADS_GAP));
         tokio::spawn(cache.clone().poll(Errand::Documents, limits::DOCUMENTS_GAP));
         let fetching = cache.clone();
@@ -146,7 +148,7 @@ impl Cache {
         }
     }
 
-    async fn fetch_heads(&self, link: &Link, deployment: &Deployment) -> Result<()> {
+    async fn fetch_heads(&self, link: &Arc<Link>, deployment: &Deployment) -> Result<()> {
         let bytes = link.get(api::HEADS_PATH, ROOT_WINDOW * SignedHead::BYTES, limits::FETCH_TIME);
         let bytes = bytes.await?.context("a gateway serves no heads")?;
         let known = self.tree.get().map(|tree| tree.newest.borrow().clone());
@@ -158,12 +160,15 @@ impl Cache {
         };
         // The lock is held until they are handed on, so that two rounds cannot pass each other.
         let mut view = self.view.lock();
-        if view.offer_heads(heads.newest, Instant::now()) {
+        let is_news = view.offer_heads(heads.newest, Instant::now());
+        if view.shows_heads(&heads.newest) {
+            *self.tiles.current.lock() = Arc::downgrade(link);
+        }
+        if is_news {
             metrics::gauge!("quietmeter_relay_root_height").set(heads.newest.height as f64);
             let tree = self.tree.get_or_init(|| {
                 let (newest, followed) = watch::channel(heads.clone());
-                let source = Tiles(self.gateways.clone());
-                let tiles = Following::start(followed, |heads| heads.newest, source);
+                let tiles = Following::start(followed, |heads| heads.newest, self.tiles.clone());
                 Tree { newest, covered: tiles.covered(), tiles }
             });
             tree.newest.send_replace(heads);
@@ -237,11 +242,18 @@ fn check_heads(bytes: Bytes, known: Option<Heads>, deployment: &Deployment) -> R
     Ok(Heads { bytes, newest })
 }
 
-struct Tiles(Arc<Gateways>);
+#[derive(Clone)]
+struct Tiles {
+    gateways: Arc<Gateways>,
+    /// The last link on which the newest heads were seen. Any other gateway may lack their tiles.
+    current: Arc<Mutex<Weak<Link>>>,
+}
 
 impl Source for Tiles {
     async fn fetch(&self, id: TileId) -> Result<Bytes, String> {
-        let link = self.0.choose(Wish::default()).ok_or("no gateway answers")?;
+        let current = self.current.lock().upgrade().filter(|link| link.is_fit(false));
+        let link = current.or_else(|| self.gateways.choose(Wish::default()));
+        let link = link.ok_or("no gateway answers")?;
         let path = format!("{}{id}", api::TILES_PATH);
         let tile = link.get(&path, TileId::MAX_BYTES, limits::FETCH_TIME).await;
         tile.map_err(|cause| format!("{cause:#}"))?.ok_or(format!("a gateway has no tile {id}"))

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
@@ -56,7 +56,7 @@ pub async fn serve(
             dropped.increment(1);
             continue;
         };
-        let session = Arc::new(Session { relay: relay.clone(), caller, was_used: false.into() });
+        let session = Arc::new(Session { relay: relay.clone(), caller, requests: 0.into() });
         let (tls, protocols, shutdown) = (tls.clone(), protocols.clone(), shutdown.child_token());
         tasks.spawn(async move {
             if let Ok(Ok(socket)) = timeout(limits::HANDSHAKE_TIME, secure(socket, tls)).await {
@@ -103,7 +103,7 @@ async fn secure(socket: TcpStream, tls: Option<Certificate>) -> std::io::Result<
 struct Session {
     relay: Arc<Relay>,
     caller: Caller,
-    was_used: AtomicBool,
+    requests: AtomicU64,
 }
 
 impl Session {
@@ -117,23 +117,22 @@ impl Session {
         let service = hyper::service::service_fn(|request| self.clone().answer(request));
         let mut connection =
             pin!(protocols.serve_connection(TokioIo::new(socket.clone()), service));
+        let requests = || self.requests.load(Relaxed);
         let idleness = async {
-            sleep(limits::IDLE_TIME).await;
-            while self.was_used.swap(false, Relaxed) {
+            let mut seen = None;
+            while seen.replace(requests()) != Some(requests()) {
                 sleep(limits::IDLE_TIME).await;
             }
         };
         // The last bytes of a reply may still be on their way when its request ends.
         let quiet = async {
+            sleep(limits::LINGER_TIME).await;
             while open_requests() > 0 {
                 sleep(limits::TICK).await;
             }
-            sleep(if self.was_used.load(Relaxed) {
-                limits::WRITE_TIME
-            } else {
-                limits::LINGER_TIME
-            })
-            .await;
+            if requests() > 0 {
+                sleep(limits::WRITE_TIME).await;
+            }
         };
         let life = async {
             tokio::select! {
@@ -141,7 +140,6 @@ impl Session {
                 _ = connection.as_mut() => return,
                 _ = shutdown.run_until_cancelled(idleness) => {}
             }
-            self.was_used.store(open_requests() > 0, Relaxed);
             connection.as_mut().graceful_shutdown();
             tokio::select! { _ = connection => {}, () = quiet => {} }
         };
@@ -152,7 +150,7 @@ impl Session {
         self: Arc<Self>,
         request: Request<Incoming>,
     ) -> Result<Response<impl Body<Data = Bytes, Error: Into<BoxError>> + use<>>, Infallible> {
-        self.was_used.store(true, Relaxed);
+        self.requests.fetch_add(1, Relaxed);
         let place = self.caller.take(Resource::Requests, 1);
         let reply = match &place {
             Ok(_) => self.route(request).await,

@@ -128,7 +128,11 @@ impl Held {
     pub fn grow(&mut self, more: usize) -> Result<(), Refusal> {
         let (Address { shares, held, .. }, at) = (&*self.address, self.resource as usize);
         let free = shares.capacity[at].saturating_sub(shares.used[at].load(Relaxed));
-        if more > 0 && held[at].load(Relaxed) + more > free / limits::SHARE {
+        let most = match self.resource {
+            Resource::Requests => shares.new_calls * limits::REQUESTS_PER_NEW_CALL,
+            Resource::Connections | Resource::UploadBytes => usize::MAX,
+        };
+        if more > 0 && held[at].load(Relaxed) + more > most.min(free / limits::SHARE) {
             return Err(Refusal::CROWDED);
         }
         shares.used[at].fetch_add(more, Relaxed);
@@ -162,6 +166,13 @@ mod tests {
         assert!(all_it_can(99).len() > 5);
         drop(greedy);
         assert_eq!((shares.used(Resource::Connections), shares.addresses.lock().len()), (0, 0));
+    }
+
+    #[test]
+    fn open_requests_are_few_even_on_an_empty_relay() {
+        let caller = Shares::with([100_000; 3], 2).admit([192, 0, 2, 1].into()).unwrap();
+        let open = std::iter::from_fn(|| caller.take(Resource::Requests, 1).ok());
+        assert_eq!(open.collect::<Vec<_>>().len(), 128);
     }
 
     #[test]

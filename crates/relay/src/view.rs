@@ -76,6 +76,10 @@ impl View {
         })
     }
 
+    pub fn shows_heads(&self, newest: &Head) -> bool {
+        self.heads.as_ref().is_some_and(|shown| shown.value == *newest)
+    }
+
     pub fn offer_key(&mut self, key: SealingKey, period: Duration, now: Instant) -> bool {
         let last_break = &mut self.last_break;
         offer(&mut self.key, key, now, |offered, shown| match offered {

@@ -100,3 +100,17 @@ async fn a_gateway_of_another_deployment_gets_no_call() {
     assert_eq!(rig.way(&wallet, "/00", false).await.0, 0);
     assert!(arrivals.try_recv().is_err());
 }
+
+#[tokio::test]
+async fn gateways_that_lag_do_not_hold_back_a_rush_of_deposits() {
+    let (arrive, mut lagging) = (mpsc::unbounded_channel().0, Vec::new());
+    for number in 1..4 {
+        lagging.push(Gateway::start(number, Provider::new(1), arrive.clone()).await);
+    }
+    let urls = lagging.iter().map(|gateway| gateway.url.clone());
+    let rig = Rig::with(1, |config| config.gateways.extend(urls)).await;
+    let wallet = rig.wallet(1).await;
+    rig.provider.lock().deposit(5000);
+    let heads = rig.provider.lock().heads.clone();
+    until("the new head", async || wallet.get(api::HEADS_PATH).await.unwrap() == heads).await;
+}

@@ -169,7 +169,7 @@ async fn a_flood_from_one_address_waits_at_the_relay_and_is_passed() {
     let mut flood = Vec::new();
     for _ in 0..5 {
         let wallet = rig.wallet(2).await;
-        flood.extend((0..100).map(|_| wallet.call("", "false")));
+        flood.extend((0..50).map(|_| wallet.call("", "false")));
     }
     // The gateway is stuck, so the flood gets four turns in each tenth of a second.
     let mut unanswered = vec![rig.arrival().await];
