@@ -120,6 +120,14 @@ groups:
         annotations:
           summary: "Calls cost more than their reserve"
           runbook: docs/runbook.md#chargescapped
+      - alert: RelayLacksGateways
+        expr: >-
+          quietmeter_relay_gateways_reached < quietmeter_relay_gateways
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay {{ $labels.instance }} cannot use all its gateways"
+          runbook: docs/runbook.md#relaylacksgateways
       - alert: ReloadFailed
         expr: >-
           quietmeter_reload_failed == 1

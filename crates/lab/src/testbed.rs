@@ -4,8 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use quietmeter::fetch;
+use anyhow::Result;
 use quietmeter::local::{self, CHAT, LocalCluster, Program, Shape, eventually};
 use quietmeter_deploy::NodeRole;
 use quietmeter_protocol::{Head, Money, Spend};
@@ -78,16 +77,6 @@ impl Testbed {
     pub async fn spend(&self, lane: &mut Lane, body: &str) -> Result<Spend> {
         let terms = Terms { head: self.head().await?, reserve: "1".parse()?, split: false };
         Ok(lane.spend(&self.mint, terms, CHAT, body.as_bytes()))
-    }
-
-    /// One figure from a node's `/metrics`. `name` includes any labels.
-    pub async fn metric(&self, node: &str, name: &str) -> Result<f64> {
-        let mut nodes = self.operator.cluster.topology.nodes.iter();
-        let admin = &nodes.find(|it| *it.name == *node).context("no such node")?.admin;
-        let reply = fetch::get(&format!("http://{admin}/metrics")).await?;
-        let mut lines = std::str::from_utf8(reply.body())?.lines();
-        let figure = lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-        Ok(figure.with_context(|| format!("{node} shows no {name}"))?.parse()?)
     }
 }
 

@@ -163,6 +163,28 @@ fn the_list_of_relays_gets_a_higher_number_when_it_changes_and_only_then() {
 }
 
 #[test]
+fn a_relays_bundle_has_its_nearest_gateways_and_no_secret_of_theirs() {
+    let relay = |region: &str| {
+        format!(
+            "[[nodes]]\nname = 'relay-{region}'\nrole = 'relay'\nregion = '{region}'\n\
+             address = '{region}:443'\nadmin = '{region}:9100'\n"
+        )
+    };
+    let tls = "east.internal:8080\"\ntls = { chain = 'both.pem', key = 'both.pem' }";
+    let directory = directory(
+        &(sample().replace("east.internal:8080\"", tls) + &relay("east") + &relay("west")),
+    );
+    let pem = |kind: &str| format!("-----BEGIN {kind}-----\nAAAA\n-----END {kind}-----\n");
+    fs::write(directory.path().join("both.pem"), pem("PRIVATE KEY") + &pem("CERTIFICATE")).unwrap();
+    let path = Cluster::provision(directory.path(), None).unwrap().bundle_path("relay-west");
+    assert_eq!(listing(&path), "deployment.json gateways.pem node.toml");
+    assert_eq!(fs::read_to_string(path.join("gateways.pem")).unwrap(), pem("CERTIFICATE"));
+    let upstream = Bundle::open(&path).unwrap().settings.upstream.unwrap();
+    assert_eq!(upstream.gateways, ["http://gateway-west.internal:8080"]);
+    assert_eq!(upstream.spares, ["https://gateway-east.internal:8080"]);
+}
+
+#[test]
 fn what_founding_fixed_cannot_change() {
     let directory = directory(&sample());
     let provision = |store: &str| {

@@ -58,6 +58,16 @@ impl LocalCluster {
         self.count("").await
     }
 
+    /// One figure from a node's `/metrics`. `name` includes any labels.
+    pub async fn metric(&self, node: &str, name: &str) -> Result<f64> {
+        let mut nodes = self.operator.cluster.topology.nodes.iter();
+        let admin = &nodes.find(|it| *it.name == *node).context("no such node")?.admin;
+        let reply = fetch::get(&format!("http://{admin}/metrics")).await?;
+        let mut lines = std::str::from_utf8(reply.body())?.lines();
+        let figure = lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        Ok(figure.with_context(|| format!("{node} shows no {name}"))?.parse()?)
+    }
+
     async fn count(&self, query: &str) -> Result<u64> {
         let backend = &self.urls(NodeRole::Backend)[0];
         let reply = fetch::get(&format!("{backend}/sim/calls{query}")).await?;

@@ -1,0 +1,71 @@
+# The relay
+
+## The problem
+
+A gateway saw each call's address, which says both who sent it and which calls belong together. To keep connections from linking calls, the wallet
+also opened a new TLS session for each, which cost two more round trips and doubled the server's work. Something has to stand in between.
+
+## Sealed calls, or a tunnel
+
+| | Sealed call | Tunnel |
+|---|---|---|
+| On the wallet's kept connection | One POST, encrypted to a published key | One CONNECT stream, with a new TLS session inside |
+| From the relay to the gateway | A stream on a shared connection | A new TCP connection |
+| New cryptography and keys | HPKE, and keys that have to turn | None: the gateway is unchanged |
+
+The tunnel's last row made it worth building ([experiments/tunnel](../experiments/tunnel)). It got every advantage: the TLS hello leaves with the CONNECT, and its
+relay has no limits, cache or failover. Both paid for real calls of 1 KiB on one cluster, in turn, from 200 kept connections at 200 calls a second, 3,000 calls for each
+cell. "Plain" is a kept connection to the same model with no Quietmeter. Delay and loss, which is each way, were on the callers' link only.
+
+| Round trip, loss | First byte, ms at p50 / p99: plain | Sealed | Tunnel | CPU µs at gateway + relay: sealed | Tunnel |
+|---|---|---|---|---|---|
+| 0 ms | 0.3 / 0.8 | 5.6 / 19 | 8.9 / 36 | 2,719 + 475 | 2,915 + 623 |
+| 0 ms, 1% | 0.5 / 212 | 8.3 / 144 | 9.2 / 223 | 2,629 + 446 | 2,971 + 605 |
+| 70 ms | 71 / 74 | 80 / 102 | 161 / 202 | 2,791 + 525 | 2,703 + 547 |
+| 70 ms, 1% | 71 / 368 | 82 / 192 | 157 / 568 | 2,722 + 525 | 3,025 + 656 |
+| 200 ms | 201 / 205 | 220 / 251 | 441 / 639 | 2,689 + 482 | 2,310 + 493 |
+| 200 ms, 1% | 203 / 850 | 247 / 921 | 527 / 1,275 | 1,659 + 351 | 1,600 + 379 |
+| 0 ms, at 2,000 a second | 0.2 / 2 | 35 / 126 | 95 / 244 | 489 + 115 | 810 + 257 |
+
+CPU is the median of three rounds. The 32-core machine was shared, with a load of 30 to 180, and worst for the rows at 200 ms. So gaps under a quarter are noise, and the
+last row's waits are mostly the callers' own queue.
+
+- **The tunnel waits one more round trip,** and under loss it has two chances to lose a packet. Resuming the inner session would save that, and would link calls.
+- **At light load cost decides nothing.** We expected the handshake to show there, but both designs pay for waking threads and for verifying proofs nearly one by one.
+  At 2,000 a second the sealed call costs 0.6 of the tunnel at the gateway and 0.45 at the relay.
+- Only the sealed design lets the relay serve one view to all. In a tunnel, the provider answers each wallet by itself.
+
+## Which connection a call takes
+
+The cheap layout is one thread for each core, each with its own connections to the gateways. But a wallet's kept connection stays on one thread, so the set of connections
+that its calls arrive on would be a lasting tag, worth as many bits as it takes to number the threads. Taking connections in turn would show the order of calls. So all threads
+share all connections, and each call draws one. That costs a lock, and is why a relay uses at most four threads by default.
+
+A first plan passed a request on piece by piece. An HTTP/1.1 client's chunks and a slow uplink's pace would then have reached the gateway, so requests up to 256 KiB are gathered
+first. That also keeps half-sent requests off the gateway, and leaves a copy to send elsewhere when a draining gateway promises that it never looked. Larger uploads still show their pace.
+
+## One unpaid caller
+
+The relay cannot tell a false proof from a paid one, since even refusals are sealed, and the gateway cannot tell callers apart.
+
+| Option | Why not |
+|---|---|
+| Calls a second for each address | Low enough to protect a small gateway, it is too low for an office, and it refuses when there is room |
+| Open calls for each address | Honest streams stay open for a long time, and false calls for a millisecond |
+| The gateway tells the relay which calls were false | The relay would learn who fails to pay, and a provider could use it to throttle one wallet as a mark |
+| A limit on calls that are unanswered and under 100 ms old | Chosen. A flood then has at most 64 calls in a gateway's queue, and the rest wait where others can pass them |
+
+Hanging up had to be taken out of the caller's hands for those 100 ms. Otherwise it frees the turn at once, and a shower of resets makes a gateway close a connection that strangers share.
+
+## A frozen gateway
+
+It closes no connection, so the relay pings. Closing the connection after two silent seconds would cut every long answer over one pause. So new calls avoid it after one second,
+a call is given up only if no ping sent after it was answered, and the connection gets 20 s. The relay never repeats such a call: the second gateway's refusal would hide that the first may have charged.
+
+## What the tests and a second reading found
+
+- **A key at every fetch.** The rule for following sealing keys allowed one step even when no time had passed, so a provider could have numbered a new key for each fetch, and
+  sorted wallets by the moment of their reading. A step that comes under half a period after the last now counts as a break, of which there is one in 30 s.
+- **A draining gateway failed calls.** A connection that had just been told to go away could be drawn six times before its keeper took it out.
+- **One lagging gateway stopped the heads.** Tiles were fetched from random gateways, and a batch succeeds only whole. With 20 new tiles and one gateway in two cut off from the ledger, that is one try in a million. They now come from where the newest head was seen.
+- **The provisioned nginx gave sealed calls four seconds,** like every other path of the gateway's own.
