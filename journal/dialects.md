@@ -51,3 +51,19 @@ send an uncapped request on a reserve for 4,096 tokens. So the gateway quotes ag
 Looking at every colon of every chunk cost 390 ns an event against the old meter's 56, or 54 µs on a stream of 160 events, which is a tenth of a call.
 A chunk of plain text is now told by three substring searches, and costs about 140 ns. One with running counts is read in full, for about 1.1 µs (the old meter: 0.75).
 These are the best of 3,000 runs on a very busy machine.
+
+## Replaying the recordings
+
+316 exchanges from pydantic-ai's test recordings went through a wallet's proxy and a mock backend. A separate script worked out each bill.
+
+| | Served | Same events | Right bill | Refused |
+|---|---|---|---|---|
+| 0.2.0 | 265 | 264 | 249 | 51 |
+| Now | 301 | 301 | 301 | 15 |
+| Now, with the wallet of 0.2.0 | 265 | 265 | 265 | 51 |
+
+Of the 15, 13 ask for code execution, a web or file search, or an advisor model. One names an MCP server, whose tokens nothing bounds. One is a `background` call
+without a stream, whose reply has no usage.
+
+One reply stopped the script: OpenRouter counted 2,161 of 2,168 tokens as both written to Gemini's cache and read from it. I had let the read win. Its own `cost`
+came out exactly only with both rates, so the script and the meter now charge both.

@@ -52,3 +52,18 @@ right for every backend. `dev --backend` asks the server once what it is, when i
 
 When the backend fails or never reports, the provider is at fault, so the estimate leans the other way from before: text alone,
 at 5 bytes a token, and at the cached rate unless the backend said otherwise.
+
+## Against a real server
+
+llama.cpp from conda-forge ran SmolLM2-135M-Instruct behind `dev --backend`, with default settings and a wallet's proxy. The work is the prompt and the
+tokens that the server's `/slots` showed once it was idle.
+
+| Stream | Tokens generated | Idle after Stop | Charge, against the work |
+|---|---|---|---|
+| Chat, with no cap | 40 | 0.1 s | 98% |
+| Chat, stopped at once | 4 of 2,000 | 0.6 s | 86% |
+| Completions | 42 of 2,000 | 0.3 s | 95% |
+| Messages | 39 of 2,000 | 0.5 s | 98% |
+| Responses, which has no running counts there | All 60 | 4.8 s | 100% |
+
+The shortfall is the token or two that the server makes before it notices the closed connection.
