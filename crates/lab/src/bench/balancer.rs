@@ -16,10 +16,33 @@ use super::route::Route;
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 const CHECK_WITHIN: Duration = Duration::from_millis(1500);
 
+/// Whether a node passed its last health check.
+pub struct Health(Arc<AtomicBool>);
+
+impl Health {
+    /// Checks it until this is dropped.
+    pub fn watch(node: &Node) -> Self {
+        let health = Self(Arc::new(true.into()));
+        let (node, is_ready) = (node.clone(), Arc::downgrade(&health.0));
+        tokio::spawn(async move {
+            while let Some(is_ready) = is_ready.upgrade() {
+                let state = tokio::time::timeout(CHECK_WITHIN, NodeState::probe(&node)).await;
+                is_ready.store(state == Ok(NodeState::Ready), Ordering::Relaxed);
+                tokio::time::sleep(CHECK_EVERY).await;
+            }
+        });
+        health
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
 pub struct Gateway {
     pub node: Node,
     pub route: Route,
-    is_ready: Arc<AtomicBool>,
+    health: Health,
     /// The gateways of its region, itself included, in the topology's order.
     region: Vec<usize>,
 }
@@ -36,16 +59,9 @@ pub struct Balancer {
 impl Balancer {
     /// With a `region`, only repeats go to gateways outside it. With a `skew`, sectors are ignored.
     pub fn start(topology: &Topology, region: Option<&str>, skew: Option<f64>) -> Result<Self> {
-        let balancer = Self::new(topology, region, skew)?;
-        for gateway in balancer.near() {
-            let (node, is_ready) = (gateway.node.clone(), Arc::downgrade(&gateway.is_ready));
-            tokio::spawn(async move {
-                while let Some(is_ready) = is_ready.upgrade() {
-                    let state = tokio::time::timeout(CHECK_WITHIN, NodeState::probe(&node)).await;
-                    is_ready.store(state == Ok(NodeState::Ready), Ordering::Relaxed);
-                    tokio::time::sleep(CHECK_EVERY).await;
-                }
-            });
+        let mut balancer = Self::new(topology, region, skew)?;
+        for gateway in &mut balancer.gateways[..balancer.near] {
+            gateway.health = Health::watch(&gateway.node);
         }
         Ok(balancer)
     }
@@ -61,7 +77,7 @@ impl Balancer {
             Ok(Gateway {
                 node: (*node).clone(),
                 route: Route::to(node)?,
-                is_ready: Arc::new(AtomicBool::new(true)),
+                health: Health(Arc::new(true.into())),
                 region: (0..nodes.len()).filter(|at| nodes[*at].region == node.region).collect(),
             })
         };
@@ -91,6 +107,12 @@ impl Balancer {
         drawn.unwrap_or((first + 1) % self.gateways.len())
     }
 
+    /// Whether a relay of its region would send this sector to `gateway`.
+    pub fn owns(&self, gateway: usize, sector: Sector) -> bool {
+        let region = &self.gateways[gateway].region;
+        region[sector.run_among(region.len())] == gateway
+    }
+
     /// The gateway that takes this sector. The sectors of one that is not ready are dealt out.
     fn in_region_of(&self, drawn: usize, sector: Sector) -> usize {
         if !self.by_sector {
@@ -106,7 +128,7 @@ impl Balancer {
     }
 
     fn is_ready(&self, gateway: usize) -> bool {
-        self.gateways[gateway].is_ready.load(Ordering::Relaxed)
+        self.gateways[gateway].health.is_ready()
     }
 }
 
@@ -140,7 +162,7 @@ mod tests {
     #[test]
     fn only_the_sectors_of_a_gateway_that_is_not_ready_move() {
         let balancer = balancer(None);
-        balancer.gateways[2].is_ready.store(false, Ordering::Relaxed);
+        balancer.gateways[2].health.0.store(false, Ordering::Relaxed);
         let (moved, kept): (Vec<_>, Vec<_>) = Sector::all().partition(|it| it.run_among(4) == 2);
         assert!(kept.into_iter().all(|sector| balancer.draw(sector) == sector.run_among(4)));
         let heirs: BTreeSet<_> = moved.into_iter().map(|sector| balancer.draw(sector)).collect();

@@ -188,8 +188,9 @@ impl Call<'_> {
             target: Uri::from_static(CHAT),
             paid: Some((spend.clone(), self.order.body.clone())),
             hang_up: self.conduct == Conduct::HangUp,
+            sealed: None,
         };
-        let sent = self.worker.wire.send(outgoing).await;
+        let sent = self.worker.send(outgoing, self.lane.nullifier().sector()).await;
         if !self.has_left.replace(true) {
             self.worker.count(self.second, |slice| slice.lag.record(sent.at - self.due));
         }
@@ -210,9 +211,16 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
     loop {
         let gateway = worker.shared.balancer.draw(lane.nullifier().sector());
         let (due, target) = (Instant::now(), target.parse()?);
-        let outgoing =
-            Outgoing { gateway, due, limit: SILENCE, target, paid: None, hang_up: false };
-        match outcome(worker.wire.send(outgoing).await.reply)? {
+        let outgoing = Outgoing {
+            gateway,
+            due,
+            limit: SILENCE,
+            target,
+            paid: None,
+            hang_up: false,
+            sealed: None,
+        };
+        match outcome(worker.send(outgoing, lane.nullifier().sector()).await.reply)? {
             Outcome::Served(reply) => return ticket_of(&reply).map(Some),
             Outcome::Refused(Code::NotSpent, _) => return Ok(None),
             _ => ensure!(Instant::now() < deadline, "a refund is stranded"),

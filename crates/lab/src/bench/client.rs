@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -13,7 +13,8 @@ use quietmeter_backend::TIMING_HEADER;
 use quietmeter_protocol::api::REFUND_HEADER;
 use rustix::process::{Resource, getrlimit};
 
-use super::route::{ClosesFirst, Connection, Route};
+use super::relays::Sealed;
+use super::route::{self, ClosesFirst, Route};
 use super::workload::Connections;
 
 /// A gateway closes a connection that has been idle for 75 s, perhaps just as a request goes out.
@@ -52,6 +53,8 @@ pub struct Outgoing {
     pub paid: Option<(HeaderValue, Bytes)>,
     /// Leave after the first piece of the body.
     pub hang_up: bool,
+    /// If given, this is what leaves, for a relay.
+    pub sealed: Option<Box<Sealed>>,
 }
 
 pub struct Reply {
@@ -67,80 +70,124 @@ pub struct Reply {
     pub connected: bool,
 }
 
+impl Reply {
+    /// One whose head has just come.
+    pub fn begun(status: StatusCode) -> Self {
+        let (now, (body, ticket, backend_time, connected)) = (Instant::now(), Default::default());
+        Self { status, body, ticket, first_byte: now, last_byte: now, backend_time, connected }
+    }
+
+    pub fn push(&mut self, piece: &[u8]) {
+        self.last_byte = Instant::now();
+        if self.body.is_empty() {
+            self.first_byte = self.last_byte;
+        }
+        self.body.extend_from_slice(piece);
+    }
+}
+
+/// What the backend's header says that it took before its own first byte.
+pub fn backend_time(header: Option<&HeaderValue>) -> Duration {
+    let millis = header.and_then(|value| value.to_str().ok()?.rsplit_once("dur=")?.1.parse().ok());
+    Duration::from_secs_f64(millis.unwrap_or(0.0) / 1000.0)
+}
+
+enum Connection {
+    ToGateway(route::Connection),
+    ToRelay(quietmeter_mux::Client),
+}
+
 pub enum Failure {
     /// Every socket that this thread may open has a call on it, so nothing was sent.
     NoSocket,
     Lost,
 }
 
+/// Its routes lead to gateways, or for sealed calls to relays.
 pub struct Client {
     routes: Vec<Route>,
     connections: Connections,
     /// For each gateway, the longest idle first.
     idle: RefCell<Vec<VecDeque<(Connection, Instant)>>>,
     /// For each gateway. Each open socket holds a clone.
-    open: Vec<Rc<()>>,
+    open: Vec<Arc<()>>,
     sockets: Sockets,
 }
 
 impl Client {
     pub fn new(routes: Vec<Route>, connections: Connections, sockets: Sockets) -> Self {
         let idle = RefCell::new(routes.iter().map(|_| VecDeque::new()).collect());
-        let open = routes.iter().map(|_| Rc::default()).collect();
+        let open = routes.iter().map(|_| Arc::default()).collect();
         Self { routes, connections, idle, open, sockets }
     }
 
-    pub async fn send(&self, outgoing: Outgoing) -> Result<Reply, Failure> {
-        let kept = self.take_idle(outgoing.gateway).await;
-        if kept.is_none() && !self.make_room(outgoing.gateway) {
+    pub async fn send(&self, mut outgoing: Outgoing) -> Result<Reply, Failure> {
+        let to = outgoing.sealed.as_ref().map_or(outgoing.gateway, |sealed| sealed.relay);
+        let kept = self.take_idle(to).await;
+        if kept.is_none() && !self.make_room(to) {
             return Err(Failure::NoSocket);
         }
-        let reply = tokio::time::timeout(outgoing.limit, self.exchange(kept, outgoing)).await;
-        reply.ok().and_then(Result::ok).ok_or(Failure::Lost)
+        let (connected, limit) = (kept.is_none(), outgoing.limit);
+        let exchange = async {
+            match outgoing.sealed.take() {
+                Some(sealed) => self.through_relay(kept, *sealed, outgoing.hang_up).await,
+                None => self.exchange(kept, outgoing).await,
+            }
+        };
+        let reply = tokio::time::timeout(limit, exchange).await.ok().and_then(Result::ok);
+        let (reply, reusable) = reply.ok_or(Failure::Lost)?;
+        self.idle.borrow_mut()[to].extend(reusable.map(|connection| (connection, reply.last_byte)));
+        Ok(Reply { connected, ..reply })
     }
 
-    async fn exchange(&self, kept: Option<Connection>, outgoing: Outgoing) -> Result<Reply> {
+    async fn through_relay(
+        &self,
+        kept: Option<Connection>,
+        sealed: Sealed,
+        hang_up: bool,
+    ) -> Result<(Reply, Option<Connection>)> {
+        let route = &self.routes[sealed.relay];
+        let client = match kept {
+            Some(Connection::ToRelay(client)) => client,
+            _ => Box::pin(route.multiplex(self.open[sealed.relay].clone())).await?,
+        };
+        let reply = super::sealed::exchange(&client, route, sealed, hang_up).await?;
+        Ok((reply, Some(Connection::ToRelay(client))))
+    }
+
+    async fn exchange(
+        &self,
+        kept: Option<Connection>,
+        outgoing: Outgoing,
+    ) -> Result<(Reply, Option<Connection>)> {
         let Outgoing { gateway, hang_up, .. } = outgoing;
-        let (connected, mut is_reusable) = (kept.is_none(), self.connections == Connections::Kept);
+        let mut is_reusable = self.connections == Connections::Kept;
         let first = if is_reusable || hang_up { ClosesFirst::Caller } else { ClosesFirst::Gateway };
         let mut connection = match kept {
-            Some(connection) => connection,
+            Some(Connection::ToGateway(connection)) => connection,
             // Boxed, or every call would carry room for a TLS handshake.
-            None => Box::pin(self.routes[gateway].open(first, self.open[gateway].clone())).await?,
+            _ => Box::pin(self.routes[gateway].open(first, self.open[gateway].clone())).await?,
         };
         let (head, mut incoming) =
             connection.send_request(self.request(outgoing)?).await?.into_parts();
-        let timing = head
-            .headers
-            .get(TIMING_HEADER)
-            .and_then(|value| value.to_str().ok()?.rsplit_once("dur=")?.1.parse::<f64>().ok());
         // Copied, since a share of the connection's buffer would make it take a new one.
         let copy = |value: &HeaderValue| HeaderValue::from_bytes(value.as_bytes()).ok();
-        let mut ticket = head.headers.get(REFUND_HEADER).and_then(copy);
-        let (mut body, mut first_byte) = (Vec::new(), None);
+        let mut reply = Reply {
+            ticket: head.headers.get(REFUND_HEADER).and_then(copy),
+            backend_time: backend_time(head.headers.get(TIMING_HEADER)),
+            ..Reply::begun(head.status)
+        };
         while let Some(frame) = incoming.frame().await {
             let frame = frame?;
-            first_byte.get_or_insert_with(Instant::now);
-            body.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
-            ticket = ticket.or_else(|| frame.trailers_ref()?.get(REFUND_HEADER).and_then(copy));
+            reply.push(frame.data_ref().map_or(&[], |data| data));
+            let trailer = || frame.trailers_ref()?.get(REFUND_HEADER).and_then(copy);
+            reply.ticket = reply.ticket.or_else(trailer);
             if hang_up && head.status.is_success() {
                 is_reusable = false;
                 break;
             }
         }
-        let last_byte = Instant::now();
-        if is_reusable {
-            self.idle.borrow_mut()[gateway].push_back((connection, last_byte));
-        }
-        Ok(Reply {
-            status: head.status,
-            body,
-            ticket,
-            first_byte: first_byte.unwrap_or(last_byte),
-            last_byte,
-            backend_time: Duration::from_secs_f64(timing.unwrap_or(0.0) / 1000.0),
-            connected,
-        })
+        Ok((reply, is_reusable.then_some(Connection::ToGateway(connection))))
     }
 
     /// Also closes one that is too old, so that those of a burst are not all closed at once.
@@ -149,7 +196,11 @@ impl Client {
         self.idle.borrow_mut()[gateway].pop_front_if(|(_, since)| is_old(*since));
         loop {
             let (mut connection, since) = self.idle.borrow_mut()[gateway].pop_back()?;
-            if !is_old(since) && connection.ready().await.is_ok() {
+            let is_open = match &mut connection {
+                Connection::ToGateway(connection) => connection.ready().await.is_ok(),
+                Connection::ToRelay(client) => client.is_open(),
+            };
+            if !is_old(since) && is_open {
                 return Some(connection);
             }
         }
@@ -157,7 +208,7 @@ impl Client {
 
     /// Whether another connection to this gateway may be opened.
     fn make_room(&self, gateway: usize) -> bool {
-        let count = |open: &Rc<()>| Rc::strong_count(open) - 1;
+        let count = |open: &Arc<()>| Arc::strong_count(open) - 1;
         count(&self.open[gateway]) < self.sockets.per_gateway
             && (self.open.iter().map(count).sum::<usize>() < self.sockets.in_all
                 || self.close_idle())
@@ -207,7 +258,15 @@ mod tests {
         let client = Client::new(vec![Route::to(&node).unwrap()], Connections::Kept, sockets);
         let get = || {
             let (due, limit, target) = (Instant::now(), Duration::from_secs(120), Uri::default());
-            client.send(Outgoing { gateway: 0, due, limit, target, paid: None, hang_up: false })
+            client.send(Outgoing {
+                gateway: 0,
+                due,
+                limit,
+                target,
+                paid: None,
+                hang_up: false,
+                sealed: None,
+            })
         };
         let calls = async { [get().await, get().await].map(|it| it.ok().unwrap().connected) };
         let gateway = async {

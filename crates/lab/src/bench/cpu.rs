@@ -1,4 +1,4 @@
-//! The servers' CPU time during a run, read from their metrics.
+//! The servers' and relays' CPU time during a run, read from their metrics.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,7 +23,7 @@ pub struct Cpu {
 
 impl Cpu {
     pub async fn between(topology: &Topology, start: Instant, end: Instant) -> Self {
-        let is_server = |node: &&Node| !matches!(node.role, NodeRole::Backend | NodeRole::Relay);
+        let is_server = |node: &&Node| node.role != NodeRole::Backend;
         let servers = topology.nodes.iter().filter(is_server);
         let used = join_all(servers.map(async |node| {
             sleep_until(start).await;

@@ -18,12 +18,13 @@ use super::cpu::Cpu;
 use super::distance::Distances;
 use super::honest::HonestWallet;
 use super::measurement::Measurement;
+use super::relays::Relays;
 use super::report::Report;
 use super::tally::Tally;
 use super::wallets::{Funding, Origins};
 use super::wire::Wire;
 use super::worker::{self, Handle, Plan, Shared};
-use super::workload::Workload;
+use super::workload::{Connections, Workload};
 use crate::Mint;
 
 /// Many machines may be funding at once, and one that gives up spoils the run for all.
@@ -88,7 +89,12 @@ impl Load {
             tokio::try_join!(honest, forged, distances)?;
 
         let deployment = operator.cluster.deployment.clone();
+        let relays = match workload.connections {
+            Connections::Sealed => Some(Relays::start(topology, &deployment).await?),
+            Connections::Kept | Connections::New => None,
+        };
         let shared = Arc::new(Shared {
+            relays,
             head: worker::follow_heads(operator.ledger.watch_heads(&deployment).await),
             prices: PriceTable::from_toml(&files::read_text(&topology.prices)?)?,
             distances,
@@ -98,7 +104,10 @@ impl Load {
             deployment,
         });
         let workers = (1..=threads).rev().map(|left| {
-            let routes = shared.balancer.gateways.iter().map(|it| it.route.clone()).collect();
+            let routes = match &shared.relays {
+                Some(relays) => relays.all.iter().map(|it| it.route.clone()).collect(),
+                None => shared.balancer.gateways.iter().map(|it| it.route.clone()).collect(),
+            };
             let wire = Wire::spawn(routes, shared.workload.connections, Sockets::share(threads))?;
             Handle::spawn(shared.clone(), wire, forged.drain(..forged.len() / left).collect())
         });

@@ -13,8 +13,10 @@ mod load;
 mod measurement;
 pub mod merge;
 mod order;
+mod relays;
 mod report;
 mod route;
+mod sealed;
 mod tally;
 mod text;
 mod tls;
@@ -79,7 +81,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     /// Load this running cluster, made by `quietmeter-lab provision`, instead of starting one
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["gateways", "stores", "regions", "threads"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["gateways", "relays", "stores", "regions", "threads"])]
     cluster: Option<PathBuf>,
     /// Call only the gateways of this region
     #[arg(long, value_name = "NAME")]
@@ -100,6 +102,9 @@ pub struct Args {
     /// [default: 1, or 2 if calls are repeated or a node is lost]
     #[arg(long, value_name = "N")]
     gateways: Option<NonZeroUsize>,
+    /// For sealed calls
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    relays: usize,
     #[arg(long, value_name = "N", default_value_t = 3)]
     stores: usize,
     #[arg(long, value_name = "N", default_value_t = 3)]
@@ -165,6 +170,9 @@ impl Args {
             gateways,
             stores: self.stores,
             regions: self.regions,
+            relays: if workload.connections == Connections::Sealed { self.relays } else { 0 },
+            // The load stands for many wallets, and has one address.
+            calls_per_address: NonZeroUsize::new(1 << 20),
             threads: self.threads.or(share).unwrap_or(NonZeroUsize::MIN),
             ..Shape::default()
         }

@@ -81,6 +81,8 @@ pub struct Report {
 pub struct Cost {
     /// Gateways, store nodes and ledger nodes, as the operating system counts it.
     pub server_cpu_us_per_call: f64,
+    /// Relays are not the provider's, so they stand apart.
+    pub relay_cpu_us_per_call: f64,
     pub cpu_us_per_call_by_role: BTreeMap<NodeRole, f64>,
     pub paid_per_core_s: f64,
 }
@@ -193,9 +195,12 @@ impl Report {
 
 impl Cost {
     fn new(seconds: &BTreeMap<NodeRole, f64>, paid: u64) -> Self {
-        let (all, by_role) = (seconds.values().sum(), seconds.iter());
+        let by_role = seconds.iter().filter(|(role, _)| **role != NodeRole::Relay);
+        let all = by_role.clone().map(|(_, seconds)| seconds).sum();
+        let relays = seconds.get(&NodeRole::Relay).copied().unwrap_or(0.0);
         Self {
             server_cpu_us_per_call: per_call(all, paid),
+            relay_cpu_us_per_call: per_call(relays, paid),
             cpu_us_per_call_by_role: by_role
                 .map(|(role, it)| (*role, per_call(*it, paid)))
                 .collect(),

@@ -1,4 +1,4 @@
-//! Opening and closing a connection to a gateway, plain or TLS.
+//! Opening and closing a connection to a gateway or a relay, plain or TLS.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -10,14 +10,24 @@ use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use quietmeter_deploy::Node;
+use quietmeter_deploy::{Node, NodeRole};
+use quietmeter_mux::Settings;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_util::either::Either;
 
 /// How long a gateway gets to close first.
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
+
+const WALLET: Settings = Settings {
+    streams: 100,
+    window: 1 << 20,
+    idle: Duration::from_secs(600),
+    silence: Duration::from_secs(60),
+    gather: Duration::ZERO,
+};
 
 pub type Connection = SendRequest<Full<Bytes>>;
 
@@ -29,7 +39,7 @@ pub enum ClosesFirst {
     Gateway,
 }
 
-/// How to reach one gateway.
+/// How to reach one gateway or relay.
 #[derive(Clone)]
 pub struct Route {
     pub(super) address: String,
@@ -44,7 +54,9 @@ impl Route {
         let host = address.rsplit_once(':').expect("an address has a port").0;
         let tls = gateway.tls.as_ref().map(|tls| -> Result<_> {
             let name = host.trim_matches(['[', ']']).to_owned().try_into()?;
-            Ok((Arc::new(super::tls::config(&tls.chain)?).into(), name))
+            let mut config = super::tls::config(&tls.chain)?;
+            config.alpn_protocols.extend((gateway.role == NodeRole::Relay).then(|| b"h2".into()));
+            Ok((Arc::new(config).into(), name))
         });
         Ok(Self { tls: tls.transpose()?, address, resolved: Arc::default() })
     }
@@ -59,6 +71,50 @@ impl Route {
         first: ClosesFirst,
         held: impl Sized + 'static,
     ) -> Result<Connection> {
+        let socket = self.dial().await?;
+        match &self.tls {
+            Some((connector, name)) => {
+                let stream = connector.connect(name.clone(), socket).await?;
+                speak_http(stream, |stream| stream.into_inner().0, first, held).await
+            }
+            None => speak_http(socket, |socket| socket, first, held).await,
+        }
+    }
+
+    /// An HTTP/2 connection. `held` is dropped with the socket.
+    pub(super) async fn multiplex(
+        &self,
+        held: impl Send + 'static,
+    ) -> Result<quietmeter_mux::Client> {
+        let socket = match (&self.tls, self.dial().await?) {
+            (Some((tls, name)), socket) => Either::Left(tls.connect(name.clone(), socket).await?),
+            (None, socket) => Either::Right(socket),
+        };
+        let (client, driver) = quietmeter_mux::connect(socket, WALLET);
+        tokio::spawn(async move {
+            let _held = held;
+            driver.await
+        });
+        Ok(client)
+    }
+
+    /// The first fields of a request over HTTP/2.
+    pub(super) fn head<'a>(
+        &'a self,
+        method: &'a str,
+        path: &'a str,
+    ) -> impl Iterator<Item = (&'a str, &'a [u8])> {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let fields = [
+            (":method", method),
+            (":scheme", scheme),
+            (":authority", &self.address),
+            (":path", path),
+        ];
+        fields.into_iter().map(|(name, value)| (name, value.as_bytes()))
+    }
+
+    async fn dial(&self) -> Result<TcpStream> {
         let resolved = *self.resolved.lock();
         let socket = match resolved {
             Some(address) => TcpStream::connect(address).await,
@@ -69,13 +125,7 @@ impl Route {
         }
         let socket = socket?;
         socket.set_nodelay(true)?;
-        match &self.tls {
-            Some((connector, name)) => {
-                let stream = connector.connect(name.clone(), socket).await?;
-                speak_http(stream, |stream| stream.into_inner().0, first, held).await
-            }
-            None => speak_http(socket, |socket| socket, first, held).await,
-        }
+        Ok(socket)
     }
 }
 

@@ -54,6 +54,9 @@ impl fmt::Display for Report {
             let roles = by_role(&cost.cpu_us_per_call_by_role);
             writeln!(f, "server CPU   {} µs a call ({roles})", cost.server_cpu_us_per_call)?;
             writeln!(f, "per core     {} paid calls a second", cost.paid_per_core_s)?;
+            if cost.relay_cpu_us_per_call > 0.0 {
+                writeln!(f, "relay CPU    {} µs a call", cost.relay_cpu_us_per_call)?;
+            }
         } else {
             writeln!(
                 f,

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use futures_util::StreamExt;
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, Head, Money, RefundTicket, Spend};
+use quietmeter_protocol::{Deployment, Head, Money, RefundTicket, Sector, Spend};
 use rand_distr::{Distribution, Exp1, Zipf};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::TaskTracker;
@@ -19,11 +19,13 @@ use tokio_util::task::TaskTracker;
 use super::balancer::Balancer;
 use super::batch::Batch;
 use super::call::{self, Call};
+use super::client::Outgoing;
 use super::distance::Distances;
 use super::order::Order;
+use super::relays::Relays;
 use super::tally::{Slice, Tally};
 use super::wallets::Wallet;
-use super::wire::Wire;
+use super::wire::{Sent, Wire};
 use super::workload::Workload;
 use crate::lane::{Hashes, Unhashed};
 use crate::mint::{Signed, Unproved};
@@ -47,6 +49,8 @@ pub struct Shared {
     pub deployment: Deployment,
     pub prices: PriceTable,
     pub balancer: Balancer,
+    /// For sealed calls.
+    pub relays: Option<Relays>,
     pub distances: Option<Distances>,
     /// The head that every gateway has had time to see.
     pub head: watch::Receiver<Head>,
@@ -63,7 +67,7 @@ pub struct Plan {
 
 pub struct Worker {
     pub shared: Arc<Shared>,
-    pub wire: Wire,
+    wire: Wire,
     pub hashes: Batch<Unhashed, Hashes>,
     pub proofs: Batch<Unproved, Spend>,
     signatures: Batch<RefundTicket, Result<Signed>>,
@@ -237,6 +241,17 @@ impl Worker {
         tally.tickets += 1;
         tally.charged += u128::from(redeemed.charge.nanos());
         Ok(redeemed.charge)
+    }
+
+    /// Sealing is done here, and not on the thread that keeps time.
+    pub async fn send(&self, mut outgoing: Outgoing, sector: Sector) -> Sent {
+        let Shared { relays, balancer, .. } = &*self.shared;
+        if let Some(relays) = relays {
+            let gateway = &balancer.gateways[outgoing.gateway].node;
+            let is_detour = !balancer.owns(outgoing.gateway, sector);
+            outgoing.sealed = Some(relays.seal(&outgoing, gateway, sector, is_detour).into());
+        }
+        self.wire.send(outgoing).await
     }
 
     pub fn head(&self) -> Head {

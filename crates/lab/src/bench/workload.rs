@@ -65,8 +65,12 @@ impl Default for Workload {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Connections {
+    /// To gateways, with one call after another on each.
     Kept,
+    /// To gateways, one for each call.
     New,
+    /// To relays, as a running wallet keeps one. No two calls share one at the same time.
+    Sealed,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -1,0 +1,103 @@
+//! What a wallet does before a sealed call leaves: it has the period's key, and picks a relay.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use quietmeter_deploy::{Node, NodeRole, Topology};
+use quietmeter_protocol::api::{SEALED_PATH, SEALING_KEYS_PATH};
+use quietmeter_protocol::{Deployment, Sector};
+use quietmeter_seal::{ReplyReader, SealingKey};
+use rand::seq::IteratorRandom;
+use tokio::sync::watch;
+
+use super::balancer::Health;
+use super::client::Outgoing;
+use super::route::Route;
+
+const KEY_POLL: Duration = Duration::from_secs(1);
+
+/// Relays are named by their position in `all`.
+pub struct Relays {
+    pub all: Vec<Relay>,
+    key: watch::Receiver<Arc<SealingKey>>,
+}
+
+pub struct Relay {
+    node: Node,
+    pub route: Route,
+    health: Health,
+}
+
+/// A request as a relay gets it.
+pub struct Sealed {
+    pub relay: usize,
+    pub path: String,
+    /// Asks for any gateway but the sector's own.
+    pub is_detour: bool,
+    pub bytes: Vec<u8>,
+    pub reader: ReplyReader,
+}
+
+impl Relays {
+    pub async fn start(topology: &Topology, deployment: &Deployment) -> Result<Self> {
+        let relay = |node: &Node| -> Result<_> {
+            Ok(Relay { route: Route::to(node)?, health: Health::watch(node), node: node.clone() })
+        };
+        let all: Vec<_> = topology.with_role(NodeRole::Relay).map(relay).collect::<Result<_>>()?;
+        ensure!(!all.is_empty(), "sealed calls need a node with role `relay` in the topology");
+        let routes: Vec<_> = all.iter().map(|relay| relay.route.clone()).collect();
+        let (id, head_key) = (deployment.id(), deployment.head_key);
+        let fetch = move || {
+            let route = routes[rand::random_range(0..routes.len())].clone();
+            async move {
+                let document = tokio::time::timeout(KEY_POLL, get(&route, SEALING_KEYS_PATH)).await;
+                anyhow::Ok(Arc::new(SealingKey::verify(&document??, &id, &head_key)?))
+            }
+        };
+        let first = crate::eventually("a relay has a key", async || Ok(fetch().await.ok())).await?;
+        let (publish, key) = watch::channel(first);
+        tokio::spawn(async move {
+            while !publish.is_closed() {
+                tokio::time::sleep(KEY_POLL).await;
+                _ = fetch().await.map(|key| publish.send_replace(key));
+            }
+        });
+        Ok(Self { all, key })
+    }
+
+    /// Seals `outgoing` for a relay in the region of `gateway`, or for any if none there is ready.
+    pub fn seal(
+        &self,
+        outgoing: &Outgoing,
+        gateway: &Node,
+        sector: Sector,
+        is_detour: bool,
+    ) -> Sealed {
+        let ready = || (0..self.all.len()).filter(|at| self.all[*at].health.is_ready());
+        let near = ready().filter(|at| self.all[*at].node.region == gateway.region);
+        let relay = near.choose(&mut rand::rng()).or_else(|| ready().choose(&mut rand::rng()));
+        let (key, target) = (self.key.borrow().clone(), outgoing.target.to_string());
+        let (bytes, reader) = match &outgoing.paid {
+            Some((spend, body)) => {
+                let headers = [
+                    ("content-type", &b"application/json"[..]),
+                    ("te", b"trailers"),
+                    ("authorization", spend.as_bytes()),
+                ];
+                key.seal("POST", &target, headers, body)
+            }
+            None => key.seal("GET", &target, [], &[]),
+        };
+        let path = format!("{SEALED_PATH}/{:02}", sector.number());
+        Sealed { relay: relay.unwrap_or(0), path, is_detour, bytes, reader }
+    }
+}
+
+async fn get(route: &Route, path: &str) -> Result<Vec<u8>> {
+    let (client, mut body) = (route.multiplex(()).await?, Vec::new());
+    let mut stream = client.request(route.head("GET", path), true)?;
+    let status = stream.head().await?.status();
+    while stream.read(&mut body).await? {}
+    Some(body).filter(|_| status == Some(200)).context("the relay has no key yet")
+}

@@ -1,0 +1,301 @@
+//! Moves a connection's bytes, and notices when it is idle or its peer is gone.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::time::{Sleep, sleep, timeout};
+
+use crate::frame::{self, Code};
+use crate::limits::{LINGER, READ_BYTES};
+use crate::state::{Connection, Phase};
+use crate::{Error, Fields, Settings, Stream, hpack};
+
+/// Time is counted in so many ticks for each [`Settings::silence`]. A process that was frozen then
+/// blames no peer for it.
+const TICKS: u32 = 6;
+
+thread_local! {
+    static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+}
+
+/// Serves a connection to its end. `unread` is what has been read from the socket already. `accept`
+/// gets each request, and should start a task for it. Once `stop` resolves, running streams finish
+/// and no request that was on its way is lost.
+pub async fn serve(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    unread: Vec<u8>,
+    settings: Settings,
+    stop: impl Future<Output = ()>,
+    accept: impl FnMut(Fields, Stream),
+) {
+    let connection = Arc::new(Mutex::new(Connection::new(settings, false)));
+    let mut running = pin!(Driver::new(socket, connection.clone(), accept).run(unread));
+    tokio::select! {
+        biased;
+        () = &mut running => return,
+        () = stop => connection.lock().drain(),
+    }
+    running.await
+}
+
+/// Begins a connection. Run the future until it ends, which it does when the connection is lost, or
+/// the [`Client`] and all its streams are dropped.
+pub fn connect(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    settings: Settings,
+) -> (Client, impl Future<Output = ()>) {
+    let connection = Arc::new(Mutex::new(Connection::new(settings, true)));
+    (Client(connection.clone()), Driver::new(socket, connection, |_, _| {}).run(Vec::new()))
+}
+
+/// Begins requests on one connection.
+pub struct Client(Arc<Mutex<Connection>>);
+
+impl Client {
+    /// Sends a request's head: `:method`, `:scheme`, `:authority`, `:path` and then its headers.
+    pub fn request<'a>(
+        &self,
+        fields: impl IntoIterator<Item = (&'a str, &'a [u8])>,
+        ends: bool,
+    ) -> Result<Stream, Error> {
+        let (block, mut connection) = (hpack::encode(fields), self.0.lock());
+        let id = connection.begin()?;
+        connection.send_fields(id, &block, ends).expect("a new stream has no error");
+        Ok(Stream { connection: self.0.clone(), id })
+    }
+
+    /// Resolves when the server has sent its settings, which shows that it speaks HTTP/2.
+    pub async fn greeted(&self) -> Result<(), Error> {
+        poll_fn(|cx| match &mut *self.0.lock() {
+            Connection { has_settings: true, .. } => Poll::Ready(Ok(())),
+            Connection { phase: Phase::Closed, .. } => Poll::Ready(Err(Error::Lost)),
+            Connection { greeter, .. } => {
+                *greeter = Some(cx.waker().clone());
+                Poll::Pending
+            }
+        })
+        .await
+    }
+
+    /// Whether [`Client::request`] would begin another stream now.
+    pub fn has_room(&self) -> bool {
+        self.0.lock().has_room()
+    }
+
+    /// False once it will never take another request.
+    pub fn is_open(&self) -> bool {
+        self.0.lock().phase == Phase::Open
+    }
+
+    /// Whether the server has been heard from, and has not been silent since its last ping was due.
+    pub fn is_responsive(&self) -> bool {
+        let connection = self.0.lock();
+        connection.has_settings && connection.silent_ticks <= TICKS / 2
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.0.lock().drain();
+    }
+}
+
+struct Driver<S, A> {
+    socket: S,
+    connection: Arc<Mutex<Connection>>,
+    accept: A,
+    /// The start of a frame.
+    partial: Vec<u8>,
+    /// Taken from the connection, and written up to `.1`.
+    writing: (Vec<u8>, usize),
+    is_flushed: bool,
+    /// When frames that could wait have to leave, if `is_gathering`.
+    gathered: Pin<Box<Sleep>>,
+    is_gathering: bool,
+    tick: Pin<Box<Sleep>>,
+    stalled_ticks: u32,
+    warned_ticks: u32,
+    /// For how long there has been no stream, and the newest one's id then.
+    idle: (Duration, u32),
+}
+
+/// Why the connection ends, and what the peer is told, if it can be.
+type End = Option<Code>;
+
+impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream)> Driver<S, A> {
+    fn new(socket: S, connection: Arc<Mutex<Connection>>, accept: A) -> Self {
+        let tick = connection.lock().settings.silence / TICKS;
+        Self {
+            socket,
+            connection,
+            accept,
+            partial: Vec::new(),
+            writing: Default::default(),
+            is_flushed: true,
+            gathered: Box::pin(sleep(tick)),
+            is_gathering: false,
+            tick: Box::pin(sleep(tick)),
+            stalled_ticks: 0,
+            warned_ticks: 0,
+            idle: Default::default(),
+        }
+    }
+
+    async fn run(mut self, unread: Vec<u8>) {
+        let end = match self.receive(&{ unread }) {
+            Ok(()) => poll_fn(|cx| self.poll(cx)).await,
+            Err(end) => end,
+        };
+        self.connection.lock().close(end);
+        if end.is_some() {
+            _ = timeout(LINGER, Box::pin(self.linger())).await;
+        }
+    }
+
+    /// Closing a socket that has unread bytes resets it, and the peer may lose our last frames.
+    async fn linger(&mut self) -> std::io::Result<()> {
+        let last = std::mem::take(&mut self.connection.lock().out);
+        self.socket.write_all(&self.writing.0[self.writing.1..]).await?;
+        self.socket.write_all(&last).await?;
+        self.socket.shutdown().await?;
+        while self.socket.read(&mut [0; 4096]).await? > 0 {}
+        Ok(())
+    }
+
+    fn poll(&mut self, cx: &mut Context) -> Poll<End> {
+        match self.step(cx) {
+            Ok(()) => Poll::Pending,
+            Err(end) => Poll::Ready(end),
+        }
+    }
+
+    fn step(&mut self, cx: &mut Context) -> Result<(), End> {
+        // Streams take what one read brought before the next, and other connections get their turn.
+        if self.poll_read(cx)?.is_ready() {
+            cx.waker().wake_by_ref();
+        }
+        while self.tick.as_mut().poll(cx).is_ready() {
+            self.count_tick()?;
+        }
+        while self.poll_write(cx).map_err(|_| None)?.is_ready() && self.take_frames(cx)? {}
+        Ok(())
+    }
+
+    /// Ready if there may be more to read at once.
+    fn poll_read(&mut self, cx: &mut Context) -> Poll<Result<(), End>> {
+        LANDING.with_borrow_mut(|landing| {
+            let mut landing = ReadBuf::new(landing);
+            let mut outcome = Poll::Ready(Ok(()));
+            while landing.remaining() > 0 && outcome == Poll::Ready(Ok(())) {
+                let before = landing.remaining();
+                outcome = Pin::new(&mut self.socket).poll_read(cx, &mut landing).map(|read| {
+                    if read.is_ok() && landing.remaining() < before { Ok(()) } else { Err(None) }
+                });
+            }
+            self.receive(landing.filled())?;
+            outcome
+        })
+    }
+
+    fn receive(&mut self, bytes: &[u8]) -> Result<(), End> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        let (mut joined, mut begun) = (std::mem::take(&mut self.partial), Vec::new());
+        let mut rest = bytes;
+        if !joined.is_empty() {
+            joined.extend_from_slice(bytes);
+            rest = &joined;
+        }
+        let mut connection = self.connection.lock();
+        let (was_shut, received) =
+            (connection.window <= 0, connection.receive(&mut rest, &mut begun));
+        connection.silent_ticks = 0;
+        if was_shut && connection.window > 0 {
+            connection.unblock();
+        }
+        drop(connection);
+        self.partial = rest.into();
+        for (id, head) in begun {
+            (self.accept)(head, Stream { connection: self.connection.clone(), id });
+        }
+        received.map_err(Some)
+    }
+
+    /// Ready once all that was taken has left.
+    fn poll_write(&mut self, cx: &mut Context) -> Poll<std::io::Result<()>> {
+        let (bytes, written) = &mut self.writing;
+        while *written < bytes.len() {
+            match ready!(Pin::new(&mut self.socket).poll_write(cx, &bytes[*written..]))? {
+                0 => return Poll::Ready(Err(std::io::ErrorKind::WriteZero.into())),
+                more => (*written, self.stalled_ticks) = (*written + more, 0),
+            }
+        }
+        if !self.is_flushed {
+            ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
+            (self.writing, self.is_flushed) = (Default::default(), true);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Whether there is more to write now. If not, the connection wakes this task when there is.
+    fn take_frames(&mut self, cx: &mut Context) -> Result<bool, End> {
+        let mut connection = self.connection.lock();
+        if connection.is_finished() {
+            return Err(Some(Code::NoError));
+        }
+        let mut is_due = std::mem::take(&mut connection.is_urgent);
+        if connection.out.is_empty() {
+            is_due = false;
+        } else if !is_due {
+            if !std::mem::replace(&mut self.is_gathering, true) {
+                self.gathered.set(sleep(connection.settings.gather));
+            }
+            is_due =
+                connection.settings.gather.is_zero() || self.gathered.as_mut().poll(cx).is_ready();
+        }
+        if is_due {
+            self.writing = (std::mem::take(&mut connection.out), 0);
+            (self.is_flushed, self.is_gathering) = (false, false);
+            connection.unblock();
+        } else {
+            connection.driver = Some(cx.waker().clone());
+        }
+        Ok(is_due)
+    }
+
+    fn count_tick(&mut self) -> Result<(), End> {
+        let mut connection = self.connection.lock();
+        let tick = connection.settings.silence / TICKS;
+        self.tick.set(sleep(tick));
+        connection.silent_ticks += 1;
+        self.stalled_ticks += u32::from(!self.is_flushed);
+        if connection.silent_ticks.max(self.stalled_ticks) > TICKS {
+            return Err(None);
+        }
+        if connection.silent_ticks == TICKS / 3 {
+            connection.put(frame::PING, 0, 0, &[0; 8]);
+        }
+        let was_idle = connection.streams.is_empty() && self.idle.1 == connection.newest;
+        self.idle = (if was_idle { self.idle.0 + tick } else { Duration::ZERO }, connection.newest);
+        // A peer that ignores the warning has until the second tick to finish sending.
+        self.warned_ticks += u32::from(connection.phase == Phase::Warned);
+        if self.idle.0 >= connection.settings.idle || self.warned_ticks > 1 {
+            connection.drain();
+        }
+        Ok(())
+    }
+}
+
+/// Also when its task is cancelled, so that no stream waits for ever.
+impl<S, A> Drop for Driver<S, A> {
+    fn drop(&mut self) {
+        self.connection.lock().close(None);
+    }
+}

@@ -1,0 +1,30 @@
+//! Every fixed limit of a connection.
+
+use std::time::Duration;
+
+/// A frame's payload, each way. It is the least that HTTP/2 allows, so no peer can ask for less.
+pub const FRAME_BYTES: usize = 16 << 10;
+/// The fields of a head or of trailers, with 32 more for each, as HPACK counts them.
+pub const FIELDS_BYTES: usize = 20 << 10;
+/// HPACK's table of fields that the peer has sent before.
+pub const TABLE_BYTES: usize = 4096;
+/// Each window before any setting changes it.
+pub const FIRST_WINDOW: i64 = 65_535;
+pub const WIDEST_WINDOW: i64 = i32::MAX as i64;
+/// How often a peer may change the window of all its streams.
+pub const WINDOW_CHANGES: u32 = 64;
+/// What a client assumes until the server has said how many streams it takes.
+pub const FIRST_STREAMS: u32 = 100;
+
+/// A stream with more than a frame to send waits while so many bytes are unwritten,
+pub const BULK_QUEUE_BYTES: usize = 64 << 10;
+/// so that the others, which wait only from here, do not queue behind it.
+pub const QUEUE_BYTES: usize = 256 << 10;
+/// Only a peer that asks for answers and reads none can get this far. It is cut off.
+pub const OVERFLOW_BYTES: usize = 8 << 20;
+/// So much is worth a write without waiting for more.
+pub const WORTH_WRITING: usize = 16 << 10;
+/// Read in one go.
+pub const READ_BYTES: usize = 64 << 10;
+/// For the last bytes to leave, and for the peer to close its end.
+pub const LINGER: Duration = Duration::from_secs(2);

@@ -1,0 +1,235 @@
+//! What the peer's frames do to a connection. An error here ends the whole connection.
+
+use std::task::Waker;
+
+use crate::frame::{self, Code, Frame, LAST_ID};
+use crate::limits::{FIELDS_BYTES, OVERFLOW_BYTES, WIDEST_WINDOW};
+use crate::state::{AFTER_WARNING, Connection, Open, Phase};
+use crate::{Error, Fields};
+
+/// Requests that have begun, by the ids of their streams.
+pub type Begun = Vec<(u32, Fields)>;
+
+impl Connection {
+    /// Acts on each whole frame in `bytes`, and leaves the rest there.
+    pub fn receive(&mut self, bytes: &mut &[u8], begun: &mut Begun) -> Result<(), Code> {
+        let expected = self.preface.split_off(..self.preface.len().min(bytes.len()));
+        if expected != bytes.split_off(..expected.map_or(0, <[u8]>::len)) {
+            return Err(Code::Protocol);
+        }
+        while let Some(frame) = Frame::take(bytes)? {
+            self.on_frame(&frame, begun)?;
+        }
+        if self.out.len() > OVERFLOW_BYTES { Err(Code::Excess) } else { Ok(()) }
+    }
+
+    fn on_frame(&mut self, frame: &Frame, begun: &mut Begun) -> Result<(), Code> {
+        let is_in_place = match frame.kind {
+            frame::CONTINUATION => {
+                self.unfinished.as_ref().is_some_and(|(id, ..)| *id == frame.stream)
+            }
+            _ if self.unfinished.is_some() => false,
+            frame::SETTINGS => frame.stream == 0,
+            _ if !self.has_settings => false,
+            frame::PING | frame::GO_AWAY => frame.stream == 0,
+            frame::HEADERS if !self.is_client => frame.stream % 2 == 1,
+            frame::HEADERS | frame::DATA | frame::RESET => {
+                frame.stream % 2 == 1 && frame.stream <= self.newest
+            }
+            frame::WINDOW_UPDATE => frame.stream <= self.newest,
+            frame::PUSH => false,
+            _ => true,
+        };
+        match frame.kind {
+            _ if !is_in_place => Err(Code::Protocol),
+            frame::DATA => self.on_data(frame),
+            frame::HEADERS | frame::CONTINUATION => self.on_fields(frame, begun),
+            frame::RESET => self.on_reset(frame),
+            frame::SETTINGS => self.on_settings(frame),
+            frame::PING => self.on_ping(frame),
+            frame::GO_AWAY => self.on_go_away(frame),
+            frame::WINDOW_UPDATE => self.on_window_update(frame),
+            _ => Ok(()),
+        }
+    }
+
+    /// Frames may still be on their way for a stream that this end has closed. They are ignored.
+    fn live(&mut self, id: u32) -> Option<&mut Open> {
+        self.streams.get_mut(&id).filter(|stream| stream.error.is_none())
+    }
+
+    fn reset(&mut self, id: u32, code: Code) {
+        self.put_number(frame::RESET, id, code as u32);
+        if let Some(stream) = self.live(id) {
+            stream.fail(Error::Reset);
+        }
+    }
+
+    fn on_data(&mut self, frame: &Frame) -> Result<(), Code> {
+        let (content, bytes, window) =
+            (frame.content()?, frame.payload.len() as u32, self.settings.window);
+        self.received += bytes;
+        if i64::from(self.received) > WIDEST_WINDOW / 2 {
+            let received = std::mem::take(&mut self.received);
+            self.put_number(frame::WINDOW_UPDATE, 0, received);
+        }
+        let Some(stream) = self.live(frame.stream) else { return Ok(()) };
+        stream.used += bytes;
+        if stream.used > window {
+            self.reset(frame.stream, Code::FlowControl);
+        } else if stream.has_received_end || !stream.has_head {
+            self.reset(frame.stream, Code::Protocol);
+        } else {
+            stream.data.extend_from_slice(content);
+            stream.has_received_end = frame.has(frame::END_STREAM);
+            if stream.is_reading {
+                stream.wake();
+            }
+        }
+        Ok(())
+    }
+
+    fn on_fields(&mut self, frame: &Frame, begun: &mut Begun) -> Result<(), Code> {
+        let is_last = frame.has(frame::END_HEADERS);
+        let (id, ends, block) = match self.unfinished.take() {
+            None if is_last => {
+                let fields = self.decoder.decode(frame.content()?)?;
+                self.on_block(frame.stream, frame.has(frame::END_STREAM), fields, begun);
+                return Ok(());
+            }
+            None => (frame.stream, frame.has(frame::END_STREAM), frame.content()?.into()),
+            // Empty continuations could go on for ever.
+            Some(_) if frame.payload.is_empty() && !is_last => return Err(Code::Excess),
+            Some((id, ends, mut block)) => {
+                block.extend_from_slice(frame.payload);
+                (id, ends, block)
+            }
+        };
+        if block.len() > 2 * FIELDS_BYTES {
+            return Err(Code::Excess);
+        }
+        if is_last {
+            let fields = self.decoder.decode(&block)?;
+            self.on_block(id, ends, fields, begun);
+        } else {
+            self.unfinished = Some((id, ends, block));
+        }
+        Ok(())
+    }
+
+    fn on_block(&mut self, id: u32, ends: bool, fields: Option<Fields>, begun: &mut Begun) {
+        if id > self.newest {
+            return self.on_request(id, ends, fields, begun);
+        }
+        let Some(stream) = self.live(id) else { return };
+        let Some(fields) = fields.filter(|_| !stream.has_received_end) else {
+            return self.reset(id, Code::Protocol);
+        };
+        match (stream.has_head, fields.status()) {
+            (true, None) if ends => stream.trailers = Some(fields.into()),
+            (false, Some(200..)) => (stream.has_head, stream.head) = (true, Some(fields.into())),
+            (false, Some(_)) if !ends => return,
+            _ => return self.reset(id, Code::Protocol),
+        }
+        stream.has_received_end = ends;
+        stream.wake();
+    }
+
+    fn on_request(&mut self, id: u32, ends: bool, fields: Option<Fields>, begun: &mut Begun) {
+        self.newest = id;
+        let Some(fields) = fields else { return self.reset(id, Code::Protocol) };
+        if self.phase >= Phase::Draining || self.streams.len() >= self.settings.streams as usize {
+            return self.reset(id, Code::Refused);
+        }
+        let window = self.first_window;
+        self.streams
+            .insert(id, Open { has_head: true, has_received_end: ends, window, ..Open::default() });
+        begun.push((id, fields));
+    }
+
+    fn on_reset(&mut self, frame: &Frame) -> Result<(), Code> {
+        let is_refused = frame.number()? == Code::Refused as u32;
+        if let Some(stream) = self.live(frame.stream) {
+            stream.fail(if is_refused && !stream.has_head { Error::Refused } else { Error::Reset });
+        }
+        Ok(())
+    }
+
+    fn on_settings(&mut self, frame: &Frame) -> Result<(), Code> {
+        let (settings, []) = frame.payload.as_chunks::<6>() else { return Err(Code::FrameSize) };
+        if frame.has(frame::ACK) {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut self.has_settings, true) {
+            self.most_streams = u32::MAX;
+            self.greeter.take().into_iter().for_each(Waker::wake);
+        }
+        let mut first_window = self.first_window;
+        for &[high, low, value @ ..] in settings {
+            match (u16::from_be_bytes([high, low]), u32::from_be_bytes(value)) {
+                (frame::MAX_STREAMS, streams) => self.most_streams = streams,
+                (frame::INITIAL_WINDOW, window @ ..=LAST_ID) => first_window = window.into(),
+                (frame::INITIAL_WINDOW, _) => return Err(Code::FlowControl),
+                _ => {}
+            }
+        }
+        let change = first_window - std::mem::replace(&mut self.first_window, first_window);
+        if change != 0 {
+            // Each change is work for every stream, and real peers make a few at most.
+            self.window_changes_left =
+                self.window_changes_left.checked_sub(1).ok_or(Code::Excess)?;
+            for stream in self.streams.values_mut() {
+                stream.window += change;
+                stream.wake();
+            }
+        }
+        self.put(frame::SETTINGS, frame::ACK, 0, &[]);
+        Ok(())
+    }
+
+    fn on_ping(&mut self, frame: &Frame) -> Result<(), Code> {
+        if frame.payload.len() != AFTER_WARNING.len() {
+            return Err(Code::FrameSize);
+        }
+        if !frame.has(frame::ACK) {
+            self.put(frame::PING, frame::ACK, 0, frame.payload);
+        } else if frame.payload == AFTER_WARNING && self.phase == Phase::Warned {
+            self.drain();
+        }
+        Ok(())
+    }
+
+    /// From a client it says nothing of use, since a server begins no streams.
+    fn on_go_away(&mut self, frame: &Frame) -> Result<(), Code> {
+        let last = frame.payload.first_chunk().ok_or(Code::FrameSize)?;
+        let last = u32::from_be_bytes(*last) & LAST_ID;
+        if self.is_client {
+            let untaken =
+                self.streams.iter_mut().filter(|(id, stream)| **id > last && !stream.has_head);
+            untaken.for_each(|(_, stream)| stream.fail(Error::Refused));
+            self.drain();
+        }
+        Ok(())
+    }
+
+    fn on_window_update(&mut self, frame: &Frame) -> Result<(), Code> {
+        let more = i64::from(frame.number()? & LAST_ID);
+        let is_valid = |window: i64| more > 0 && window + more <= WIDEST_WINDOW;
+        if frame.stream == 0 {
+            if !is_valid(self.window) {
+                return Err(Code::FlowControl);
+            }
+            self.window += more;
+        } else if let Some(stream) = self.live(frame.stream) {
+            if !is_valid(stream.window) {
+                self.reset(frame.stream, Code::FlowControl);
+                return Ok(());
+            }
+            if stream.window <= 0 {
+                stream.wake();
+            }
+            stream.window += more;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,343 @@
+//! A connection's state, and what its own end does to it. No socket or clock is involved.
+
+use std::task::{Poll, Waker};
+
+use foldhash::HashMap;
+
+use crate::frame::{self, Code, Frame, LAST_ID};
+use crate::hpack::Decoder;
+use crate::limits::{
+    BULK_QUEUE_BYTES, FIELDS_BYTES, FIRST_STREAMS, FIRST_WINDOW, FRAME_BYTES, QUEUE_BYTES,
+    WIDEST_WINDOW, WINDOW_CHANGES, WORTH_WRITING,
+};
+use crate::{Error, Fields, Settings};
+
+/// The payload of the ping that follows a warning. Its answer shows that the peer has read both.
+pub const AFTER_WARNING: [u8; 8] = *b"draining";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    Open,
+    /// A server has asked for no more streams, and still takes those that were on their way.
+    Warned,
+    /// No new streams. It closes after the last one.
+    Draining,
+    Closed,
+}
+
+pub struct Connection {
+    pub settings: Settings,
+    pub is_client: bool,
+    pub phase: Phase,
+    /// Each has a [`crate::Stream`], and is removed when that is dropped.
+    pub streams: HashMap<u32, Open>,
+    /// The id of the last stream that the client began.
+    pub newest: u32,
+
+    /// Frames that have yet to be written.
+    pub out: Vec<u8>,
+    /// Whether any of them must not wait for more.
+    pub is_urgent: bool,
+    pub driver: Option<Waker>,
+    /// Streams that wait for room in `out` or in `window`.
+    blocked: Vec<u32>,
+    /// What the peer still takes on the whole connection.
+    pub window: i64,
+    /// The peer's settings.
+    pub first_window: i64,
+    pub most_streams: u32,
+    pub has_settings: bool,
+    /// Waits for them.
+    pub greeter: Option<Waker>,
+
+    /// What the client has still to send of its preface.
+    pub preface: &'static [u8],
+    pub decoder: Decoder,
+    /// A block of fields whose last frame has yet to come: its stream, whether it ends that, and its bytes.
+    pub unfinished: Option<(u32, bool, Vec<u8>)>,
+    /// Bytes received since the connection's window was last opened.
+    pub received: u32,
+    pub window_changes_left: u32,
+    /// Since bytes last came.
+    pub silent_ticks: u32,
+}
+
+/// One stream.
+#[derive(Default)]
+pub struct Open {
+    pub has_head: bool,
+    pub head: Option<Box<Fields>>,
+    pub data: Vec<u8>,
+    pub trailers: Option<Box<Fields>>,
+    pub has_received_end: bool,
+    /// How much of our window the peer has used. What is not in `data` can be given back.
+    pub used: u32,
+    pub has_sent_end: bool,
+    /// What the peer still takes.
+    pub window: i64,
+    pub error: Option<Error>,
+    pub is_blocked: bool,
+    /// Whether its task waits for data, and not only for the stream to be reset.
+    pub is_reading: bool,
+    pub task: Option<Waker>,
+}
+
+impl Open {
+    pub fn wake(&mut self) {
+        if let Some(task) = self.task.take() {
+            task.wake();
+        }
+    }
+
+    pub fn fail(&mut self, error: Error) {
+        self.error.get_or_insert(error);
+        self.wake();
+    }
+
+    pub fn wait<T>(&mut self, task: &Waker) -> Poll<T> {
+        match &mut self.task {
+            Some(waiting) => waiting.clone_from(task),
+            none => *none = Some(task.clone()),
+        }
+        Poll::Pending
+    }
+}
+
+fn queue_for(bytes: usize) -> usize {
+    if bytes > FRAME_BYTES { BULK_QUEUE_BYTES } else { QUEUE_BYTES }
+}
+
+impl Connection {
+    pub fn new(settings: Settings, is_client: bool) -> Self {
+        assert!(i64::from(settings.window) >= FIRST_WINDOW, "a peer may use this much at once");
+        let (ours, theirs) =
+            if is_client { (frame::PREFACE, &[][..]) } else { (&[][..], frame::PREFACE) };
+        let mut connection = Self {
+            settings,
+            is_client,
+            phase: Phase::Open,
+            streams: HashMap::default(),
+            newest: 0,
+            out: ours.into(),
+            is_urgent: true,
+            driver: None,
+            blocked: Vec::new(),
+            window: FIRST_WINDOW,
+            first_window: FIRST_WINDOW,
+            most_streams: FIRST_STREAMS,
+            has_settings: false,
+            greeter: None,
+            preface: theirs,
+            decoder: Decoder::new(),
+            unfinished: None,
+            received: 0,
+            window_changes_left: WINDOW_CHANGES,
+            silent_ticks: 0,
+        };
+        let own = if is_client {
+            (frame::ENABLE_PUSH, 0)
+        } else {
+            (frame::MAX_STREAMS, settings.streams)
+        };
+        let all = [
+            own,
+            (frame::INITIAL_WINDOW, settings.window),
+            (frame::MAX_FIELDS, FIELDS_BYTES as u32),
+        ];
+        let all = all.map(|(name, value)| [&name.to_be_bytes()[..], &value.to_be_bytes()].concat());
+        connection.put(frame::SETTINGS, 0, 0, &all.concat());
+        // Streams' own windows bound the memory. A narrow one here would let a slow reader stop all.
+        connection.put_number(frame::WINDOW_UPDATE, 0, (WIDEST_WINDOW - FIRST_WINDOW) as u32);
+        connection
+    }
+
+    pub fn stream(&mut self, id: u32) -> &mut Open {
+        self.streams.get_mut(&id).expect("a stream is kept until its handle is dropped")
+    }
+
+    pub fn wake_driver(&mut self) {
+        if let Some(driver) = self.driver.take() {
+            driver.wake();
+        }
+    }
+
+    /// Has what is queued written without waiting for more.
+    pub fn hurry(&mut self) {
+        if !std::mem::replace(&mut self.is_urgent, true) {
+            self.wake_driver();
+        }
+    }
+
+    pub fn put(&mut self, kind: u8, flags: u8, stream: u32, payload: &[u8]) {
+        if self.phase != Phase::Closed {
+            Frame { kind, flags, stream, payload }.put(&mut self.out);
+            self.hurry();
+        }
+    }
+
+    pub fn put_number(&mut self, kind: u8, stream: u32, number: u32) {
+        self.put(kind, 0, stream, &number.to_be_bytes());
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.phase == Phase::Open
+            && self.streams.len() < self.most_streams.min(self.settings.streams) as usize
+    }
+
+    /// A client's new stream. The caller sends its head before the lock is released, to keep ids in order.
+    pub fn begin(&mut self) -> Result<u32, Error> {
+        if !self.has_room() {
+            return Err(Error::Refused);
+        }
+        self.newest = (self.newest + 1) | 1;
+        self.streams.insert(self.newest, Open { window: self.first_window, ..Open::default() });
+        if self.newest == LAST_ID {
+            self.drain();
+        }
+        Ok(self.newest)
+    }
+
+    pub fn send_fields(&mut self, id: u32, block: &[u8], ends: bool) -> Result<(), Error> {
+        let stream = self.stream(id);
+        assert!(!stream.has_sent_end, "nothing follows the end of a stream");
+        stream.error.map_or(Ok(()), Err)?;
+        stream.has_sent_end = ends;
+        let (mut kind, mut flags) = (frame::HEADERS, if ends { frame::END_STREAM } else { 0 });
+        let mut parts = block.chunks(FRAME_BYTES).peekable();
+        while let Some(payload) = parts.next() {
+            flags |= if parts.peek().is_none() { frame::END_HEADERS } else { 0 };
+            self.put(kind, flags, id, payload);
+            (kind, flags) = (frame::CONTINUATION, 0);
+        }
+        Ok(())
+    }
+
+    /// Queues as much of `data` as there is room for, and leaves the rest in it. True if that was all.
+    pub fn send(&mut self, id: u32, data: &mut &[u8], ends: bool) -> Result<bool, Error> {
+        let stream = self.streams.get_mut(&id).expect("its handle is sending");
+        assert!(!stream.has_sent_end, "nothing follows the end of a stream");
+        stream.error.map_or(Ok(()), Err)?;
+        let (was_empty, queue) = (self.out.is_empty(), queue_for(data.len()));
+        while !data.is_empty() || (ends && !stream.has_sent_end) {
+            let window = stream.window.min(self.window).clamp(0, FRAME_BYTES as i64) as usize;
+            if !data.is_empty() && (window == 0 || self.out.len() >= queue) {
+                break;
+            }
+            let payload;
+            (payload, *data) = data.split_at(data.len().min(window));
+            stream.has_sent_end = ends && data.is_empty();
+            stream.window -= payload.len() as i64;
+            self.window -= payload.len() as i64;
+            let flags = if stream.has_sent_end { frame::END_STREAM } else { 0 };
+            Frame { kind: frame::DATA, flags, stream: id, payload }.put(&mut self.out);
+        }
+        if self.out.len() >= WORTH_WRITING || !data.is_empty() {
+            self.hurry();
+        } else if was_empty {
+            self.wake_driver();
+        }
+        Ok(data.is_empty())
+    }
+
+    /// Ready once sending so many bytes would get further, or fail.
+    pub fn poll_room(&mut self, id: u32, bytes: usize, task: &Waker) -> Poll<()> {
+        let is_shut = self.window <= 0 || self.out.len() >= queue_for(bytes);
+        let stream = self.streams.get_mut(&id).expect("its handle is waiting");
+        if stream.error.is_some() || (stream.window > 0 && !is_shut) {
+            return Poll::Ready(());
+        }
+        if is_shut && !std::mem::replace(&mut stream.is_blocked, true) {
+            self.blocked.push(id);
+        }
+        stream.wait(task)
+    }
+
+    /// Lets the streams that waited for the connection try again, in the order in which they came.
+    pub fn unblock(&mut self) {
+        for id in self.blocked.drain(..) {
+            if let Some(stream) = self.streams.get_mut(&id) {
+                stream.is_blocked = false;
+                stream.wake();
+            }
+        }
+    }
+
+    /// Moves what has arrived to the end of `data`. True if that was the last of it.
+    pub fn poll_read(
+        &mut self,
+        id: u32,
+        data: &mut Vec<u8>,
+        task: &Waker,
+    ) -> Poll<Result<bool, Error>> {
+        let half_window = self.settings.window / 2;
+        let stream = self.stream(id);
+        let mut arrived = std::mem::take(&mut stream.data);
+        let has_data = !arrived.is_empty();
+        if data.capacity() == 0 {
+            *data = arrived
+        } else {
+            data.append(&mut arrived)
+        }
+        let outcome = match stream.error {
+            _ if has_data || stream.has_received_end => Poll::Ready(Ok(stream.has_received_end)),
+            Some(error) => Poll::Ready(Err(error)),
+            None => stream.wait(task),
+        };
+        stream.is_reading = outcome.is_pending();
+        if stream.used >= half_window && !stream.has_received_end && stream.error.is_none() {
+            let used = std::mem::take(&mut stream.used);
+            self.put_number(frame::WINDOW_UPDATE, id, used);
+        }
+        outcome
+    }
+
+    /// Resets the stream, unless it has ended both ways.
+    pub fn forget(&mut self, id: u32) {
+        let stream = self.streams.remove(&id).expect("a stream has one handle");
+        if stream.error.is_none() && !(stream.has_sent_end && stream.has_received_end) {
+            // A server that has answered in full needs no more of the request.
+            let code =
+                if stream.has_sent_end && !self.is_client { Code::NoError } else { Code::Cancel };
+            self.put_number(frame::RESET, id, code as u32);
+        }
+        if self.is_finished() {
+            self.wake_driver();
+        }
+    }
+
+    /// Begins to close, and lets running streams finish.
+    pub fn drain(&mut self) {
+        match self.phase {
+            Phase::Open if self.is_client => self.phase = Phase::Draining,
+            Phase::Open => {
+                self.go_away(LAST_ID, Code::NoError);
+                self.put(frame::PING, 0, 0, &AFTER_WARNING);
+                self.phase = Phase::Warned;
+            }
+            Phase::Warned => {
+                self.go_away(self.newest, Code::NoError);
+                self.phase = Phase::Draining;
+            }
+            Phase::Draining | Phase::Closed => {}
+        }
+        self.wake_driver();
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.phase >= Phase::Draining && self.streams.is_empty()
+    }
+
+    /// Ends every stream. With a code, the peer is told why.
+    pub fn close(&mut self, code: Option<Code>) {
+        if let Some(code) = code {
+            self.go_away(if self.is_client { 0 } else { self.newest }, code);
+        }
+        self.phase = Phase::Closed;
+        self.greeter.take().into_iter().for_each(Waker::wake);
+        self.streams.values_mut().for_each(|stream| stream.fail(Error::Lost));
+    }
+
+    fn go_away(&mut self, last: u32, code: Code) {
+        self.put(frame::GO_AWAY, 0, 0, [last, code as u32].map(u32::to_be_bytes).as_flattened());
+    }
+}

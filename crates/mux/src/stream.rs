@@ -1,0 +1,111 @@
+//! One request and its reply, as either end holds them.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use parking_lot::Mutex;
+
+use crate::state::Connection;
+use crate::{Error, Fields, hpack};
+
+/// Dropping it resets the stream, unless that has ended both ways. Dropping the future of a read loses
+/// nothing. After dropping that of a send, drop the stream too.
+pub struct Stream {
+    pub(crate) connection: Arc<Mutex<Connection>>,
+    pub(crate) id: u32,
+}
+
+impl Stream {
+    /// Sends a reply's head, or trailers. Names must be in lower case, with those like `:status` first.
+    pub fn send_fields<'a>(
+        &mut self,
+        fields: impl IntoIterator<Item = (&'a str, &'a [u8])>,
+        ends: bool,
+    ) -> Result<(), Error> {
+        let block = hpack::encode(fields);
+        self.connection.lock().send_fields(self.id, &block, ends)
+    }
+
+    /// Waits while the peer is behind with this stream, or the connection is.
+    pub async fn send(&mut self, mut data: &[u8], ends: bool) -> Result<(), Error> {
+        while !self.try_send(&mut data, ends, false)? {
+            self.room(data.len()).await;
+        }
+        Ok(())
+    }
+
+    /// Sends as much as there is room for, and leaves the rest in `data`. True if that was all. With
+    /// `may_wait`, it can take [`crate::Settings::gather`] to leave.
+    pub fn try_send(
+        &mut self,
+        data: &mut &[u8],
+        ends: bool,
+        may_wait: bool,
+    ) -> Result<bool, Error> {
+        let mut connection = self.connection.lock();
+        if !may_wait {
+            connection.hurry();
+        }
+        connection.send(self.id, data, ends)
+    }
+
+    /// Resolves when sending so many bytes would get further, or fail.
+    pub async fn room(&mut self, bytes: usize) {
+        poll_fn(|cx| self.connection.lock().poll_room(self.id, bytes, cx.waker())).await
+    }
+
+    /// For a client, once: the head of the reply, which has a [`Fields::status`] of 200 or more.
+    pub async fn head(&mut self) -> Result<Fields, Error> {
+        poll_fn(|cx| {
+            let mut connection = self.connection.lock();
+            let stream = connection.stream(self.id);
+            match (stream.head.take(), stream.error) {
+                (Some(head), _) => Poll::Ready(Ok(*head)),
+                (None, Some(error)) => Poll::Ready(Err(error)),
+                (None, None) => stream.wait(cx.waker()),
+            }
+        })
+        .await
+    }
+
+    /// Appends all that has arrived, and at least one byte, to `data`. False at the body's end.
+    pub async fn read(&mut self, data: &mut Vec<u8>) -> Result<bool, Error> {
+        let before = data.len();
+        poll_fn(|cx| self.poll_read(cx, data)).await?;
+        Ok(data.len() > before)
+    }
+
+    /// Appends all that has arrived to `data`. True if that was the last of it.
+    pub fn poll_read(&mut self, cx: &Context, data: &mut Vec<u8>) -> Poll<Result<bool, Error>> {
+        self.connection.lock().poll_read(self.id, data, cx.waker())
+    }
+
+    /// Whether the peer's body has been read to its end.
+    pub fn is_read(&self) -> bool {
+        let mut connection = self.connection.lock();
+        let stream = connection.stream(self.id);
+        stream.has_received_end && stream.data.is_empty()
+    }
+
+    /// Those that ended the peer's body.
+    pub fn trailers(&mut self) -> Option<Fields> {
+        self.connection.lock().stream(self.id).trailers.take().map(|trailers| *trailers)
+    }
+
+    /// Resolves when the stream has been reset or the connection lost.
+    pub async fn closed(&mut self) -> Error {
+        poll_fn(|cx| {
+            let mut connection = self.connection.lock();
+            let stream = connection.stream(self.id);
+            stream.error.map_or_else(|| stream.wait(cx.waker()), Poll::Ready)
+        })
+        .await
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.connection.lock().forget(self.id);
+    }
+}

@@ -1,0 +1,358 @@
+//! Both ends against the `h2` crate, against each other, and against peers that break the rules.
+
+use std::future::pending;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use h2::RecvStream;
+use http::HeaderMap;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use quietmeter_mux::{Client, Error, Fields, Settings, Stream, connect, serve};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+const SETTINGS: Settings = Settings {
+    streams: 50,
+    window: 100_000,
+    idle: Duration::from_secs(600),
+    silence: Duration::from_secs(6),
+    gather: Duration::from_millis(10),
+};
+const POST: [(&str, &[u8]); 4] =
+    [(":method", b"POST"), (":scheme", b"http"), (":authority", b"a"), (":path", b"/")];
+const OK: [(&str, &[u8]); 1] = [(":status", b"200")];
+/// A client's preface and empty settings.
+const HELLO: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+
+struct Server {
+    requests: mpsc::UnboundedReceiver<(Fields, Stream)>,
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<()>,
+}
+
+fn server(pipe_bytes: usize) -> (DuplexStream, Server) {
+    let ((near, far), (begun, requests)) = (duplex(pipe_bytes), mpsc::unbounded_channel());
+    let (stop, stopped) = oneshot::channel();
+    let stopped = async {
+        if stopped.await.is_err() {
+            pending().await
+        }
+    };
+    let accept = move |head, stream| drop(begun.send((head, stream)));
+    (
+        near,
+        Server {
+            requests,
+            stop,
+            task: tokio::spawn(serve(far, Vec::new(), SETTINGS, stopped, accept)),
+        },
+    )
+}
+
+fn client(socket: DuplexStream) -> Client {
+    let (client, driver) = connect(socket, SETTINGS);
+    tokio::spawn(driver);
+    client
+}
+
+fn pair() -> (Client, Server) {
+    let (socket, server) = server(4096);
+    (client(socket), server)
+}
+
+impl Server {
+    async fn next(&mut self) -> Stream {
+        self.requests.recv().await.unwrap().1
+    }
+}
+
+async fn read_all(stream: &mut Stream) -> Result<Vec<u8>, Error> {
+    let mut body = Vec::new();
+    while stream.read(&mut body).await? {}
+    Ok(body)
+}
+
+async fn read_theirs(body: &mut RecvStream) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while let Some(data) = body.data().await {
+        let data = data.unwrap();
+        body.flow_control().release_capacity(data.len()).unwrap();
+        bytes.extend(data);
+    }
+    bytes
+}
+
+fn paused<T>(work: impl Future<Output = T>) -> T {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_time().start_paused(true).build().unwrap();
+    runtime.block_on(async { timeout(Duration::from_secs(3000), work).await.expect("it hangs") })
+}
+
+/// Headers, of which some repeat and so come from HPACK's table, and the length of a body.
+fn messages() -> impl Strategy<Value = Vec<(Vec<(String, String)>, usize)>> {
+    let value = prop_oneof![8 => "[ab]", 8 => "[!-~]{0,300}", 1 => "[a-z]{4000,4400}"];
+    let length = prop_oneof![Just(0), 1..100usize, 16_000..300_000usize];
+    vec((vec(("x-[a-c]|accept", value), 0..5), length), 1..12)
+}
+
+fn map(headers: &[(String, String)]) -> HeaderMap {
+    headers.iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap())).collect()
+}
+
+fn plain(fields: &Fields) -> impl Iterator<Item = (&str, &[u8])> {
+    fields.iter().filter(|(name, _)| !name.starts_with(':'))
+}
+
+fn body(length: usize) -> Vec<u8> {
+    (0..length).map(|at| (at % 251) as u8).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 64, ..Default::default() })]
+
+    #[test]
+    fn another_client_gets_its_requests_back(messages in messages(), pipe in 100..40_000usize, window in 500..200_000u32, table in 0..5000u32) {
+        paused(async {
+            let (socket, mut server) = server(pipe);
+            tokio::spawn(async move {
+                while let Some((head, mut stream)) = server.requests.recv().await {
+                    tokio::spawn(async move {
+                        let body = read_all(&mut stream).await.unwrap();
+                        stream.send_fields(OK.into_iter().chain(plain(&head)), false).unwrap();
+                        stream.send(&body, false).await.unwrap();
+                        stream.send_fields([("path", head.get(":path").unwrap())], true).unwrap();
+                    });
+                }
+            });
+            let mut settings = h2::client::Builder::new();
+            let (sender, driver) = settings.initial_window_size(window).header_table_size(table).handshake(socket).await.unwrap();
+            tokio::spawn(driver);
+            join_all(messages.iter().map(async |(headers, length)| {
+                let mut request = http::Request::post("http://a/b?c").body(()).unwrap();
+                *request.headers_mut() = map(headers);
+                let (reply, mut upload) = sender.clone().ready().await.unwrap().send_request(request, false).unwrap();
+                upload.send_data(Bytes::from(body(*length)), true).unwrap();
+                let (head, mut reply) = reply.await.unwrap().into_parts();
+                assert!(head.headers == map(headers) && read_theirs(&mut reply).await == body(*length));
+                assert_eq!(reply.trailers().await.unwrap().unwrap()["path"], "/b?c");
+            })).await;
+        });
+    }
+
+    #[test]
+    fn another_server_s_replies_are_read(messages in messages(), pipe in 100..40_000usize, window in 500..200_000u32) {
+        paused(async {
+            let (near, far) = duplex(pipe);
+            tokio::spawn(async move {
+                let mut settings = h2::server::Builder::new();
+                let mut server = settings.initial_window_size(window).handshake(far).await.unwrap();
+                while let Some(Ok((request, mut respond))) = server.accept().await {
+                    tokio::spawn(async move {
+                        let (head, mut upload) = request.into_parts();
+                        let (body, mut reply) = (read_theirs(&mut upload).await, http::Response::new(()));
+                        *reply.headers_mut() = head.headers;
+                        let mut reply = respond.send_response(reply, false).unwrap();
+                        reply.send_data(Bytes::from(body), false).unwrap();
+                        reply.send_trailers(map(&[("last".into(), "word".into())])).unwrap();
+                    });
+                }
+            });
+            let client = client(near);
+            join_all(messages.iter().map(async |(headers, length)| {
+                let fields = headers.iter().map(|(name, value)| (&name[..], value.as_bytes()));
+                let mut stream = client.request(POST.into_iter().chain(fields), false).unwrap();
+                stream.send(&body(*length), true).await.unwrap();
+                let head = stream.head().await.unwrap();
+                let got: Vec<_> = plain(&head).map(|(name, value)| (name.into(), str::from_utf8(value).unwrap().into())).collect();
+                assert!(head.status() == Some(200) && map(&got) == map(headers));
+                assert!(read_all(&mut stream).await.unwrap() == body(*length));
+                assert_eq!(stream.trailers().unwrap().text("last"), Some("word"));
+            })).await;
+        });
+    }
+}
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload]
+        .concat()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 3000, ..Default::default() })]
+
+    #[test]
+    fn no_frames_make_either_end_panic_or_hang(
+        frames in vec((0..10u8, prop_oneof![Just(4), Just(5), any::<u8>()], prop_oneof![0..6u32, Just(1)], prop_oneof![vec(0..9u8, 4), vec(any::<u8>(), 0..14), Just(vec![0x88])]), 0..8),
+    ) {
+        let frames: Vec<_> = frames.iter().flat_map(|(kind, flags, id, payload)| frame(*kind, *flags, *id, payload)).collect();
+        paused(async {
+            let (mut socket, mut server) = server(1 << 16);
+            socket.write_all(&[HELLO, &frame(1, 4, 1, &[0x83]), &frames].concat()).await.unwrap();
+            _ = read_all(&mut server.next().await).await;
+            server.task.await.unwrap();
+
+            let (near, mut far) = duplex(1 << 16);
+            let (client, driver) = connect(near, SETTINGS);
+            let mut stream = client.request(POST, true).unwrap();
+            far.write_all(&[&HELLO[24..], &frames].concat()).await.unwrap();
+            _ = tokio::join!(driver, async { (stream.head().await.is_ok(), read_all(&mut stream).await) });
+        });
+    }
+}
+
+#[test]
+fn a_reader_that_stalls_holds_one_window_and_delays_nobody() {
+    paused(async {
+        let (client, mut server) = pair();
+        let (mut slow, mut quick) =
+            (client.request(POST, true).unwrap(), client.request(POST, true).unwrap());
+        let (mut to_slow, mut to_quick, long) =
+            (server.next().await, server.next().await, body(1 << 20));
+        for stream in [&mut to_slow, &mut to_quick] {
+            stream.send_fields(OK, false).unwrap();
+        }
+        let mut sending = Box::pin(to_slow.send(&long, true));
+        assert!(timeout(Duration::from_secs(60), &mut sending).await.is_err());
+        let (sent, read) = tokio::join!(to_quick.send(&long, true), read_all(&mut quick));
+        assert!(sent.is_ok() && read.unwrap() == long);
+        let mut held = Vec::new();
+        slow.read(&mut held).await.unwrap();
+        assert_eq!(held.len(), SETTINGS.window as usize);
+        let (sent, rest) = tokio::join!(sending, read_all(&mut slow));
+        assert!(sent.is_ok() && [held, rest.unwrap()].concat() == long);
+    });
+}
+
+#[test]
+fn bytes_that_can_wait_leave_after_the_gathering_or_with_others_that_cannot() {
+    paused(async {
+        let (client, mut server) = pair();
+        let (mut stream, mut reply) = (client.request(POST, true).unwrap(), server.next().await);
+        reply.send_fields(OK, false).unwrap();
+        stream.head().await.unwrap();
+        for (is_hurried, wait) in
+            [(false, SETTINGS.gather), (true, Duration::ZERO), (false, SETTINGS.gather)]
+        {
+            let sent = Instant::now();
+            assert_eq!(reply.try_send(&mut &b"event"[..], false, true), Ok(true));
+            if is_hurried {
+                reply.send(b"first byte", false).await.unwrap();
+            }
+            stream.read(&mut Vec::new()).await.unwrap();
+            assert_eq!(sent.elapsed(), wait);
+        }
+    });
+}
+
+#[test]
+fn dropping_a_stream_resets_it_and_a_whole_early_reply_still_arrives() {
+    paused(async {
+        let (client, mut server) = pair();
+        drop(client.request(POST, true).unwrap());
+        assert_eq!(server.next().await.closed().await, Error::Reset);
+        for is_whole in [false, true] {
+            let (mut stream, mut reply) =
+                (client.request(POST, false).unwrap(), server.next().await);
+            reply.send_fields(OK, false).unwrap();
+            reply.send(b"no", is_whole).await.unwrap();
+            drop(reply);
+            assert_eq!(stream.send(&body(1 << 20), true).await, Err(Error::Reset));
+            assert!(stream.head().await.is_ok());
+            assert_eq!(
+                read_all(&mut stream).await,
+                if is_whole { Ok(b"no".into()) } else { Err(Error::Reset) }
+            );
+        }
+    });
+}
+
+#[test]
+fn streams_that_were_reset_count_until_their_work_has_ended() {
+    paused(async {
+        let (client, mut server) = pair();
+        let mut running = Vec::new();
+        for _ in 0..SETTINGS.streams {
+            drop(client.request(POST, true).unwrap());
+            running.push(server.next().await);
+        }
+        assert_eq!(client.request(POST, true).unwrap().head().await.err(), Some(Error::Refused));
+        running.pop();
+        let _taken = (client.request(POST, true).unwrap(), server.next().await);
+    });
+}
+
+#[test]
+fn a_stopping_server_answers_what_was_on_its_way_and_then_closes() {
+    paused(async {
+        let (client, mut server) = pair();
+        sleep(Duration::from_millis(1)).await;
+        server.stop.send(()).unwrap();
+        let mut stream = client.request(POST, true).unwrap();
+        let mut reply = server.requests.recv().await.unwrap().1;
+        sleep(Duration::from_secs(100)).await;
+        assert!(!client.is_open() && client.request(POST, true).is_err());
+        reply.send_fields(OK, true).unwrap();
+        drop(reply);
+        assert!(stream.head().await.is_ok());
+        server.task.await.unwrap();
+    });
+}
+
+#[test]
+fn a_silent_peer_is_given_up_and_an_idle_one_is_kept_for_its_time() {
+    paused(async {
+        let ((near, _frozen), began) = (duplex(1 << 16), Instant::now());
+        let silent = client(near);
+        assert_eq!(silent.request(POST, true).unwrap().head().await.err(), Some(Error::Lost));
+        assert_eq!(began.elapsed().as_secs(), 7);
+
+        let (client, server) = pair();
+        sleep(SETTINGS.idle - SETTINGS.silence).await;
+        assert!(client.is_open() && client.is_responsive());
+        server.task.await.unwrap();
+        assert!(!client.is_open());
+    });
+}
+
+#[test]
+fn a_peer_that_floods_or_overruns_is_cut_off() {
+    let repeat = |first: Vec<u8>, again: Vec<u8>| [first, again.repeat(1 << 20)].concat();
+    let window = |bytes: u8| frame(4, 0, 0, &[0, 4, 0, 0, 0, bytes]);
+    for flood in [
+        repeat(Vec::new(), frame(6, 0, 0, &[0; 8])),
+        repeat(frame(1, 0, 1, &[0x83]), frame(9, 0, 1, &[0x83])),
+        repeat(frame(1, 0, 1, &[0x83]), frame(9, 0, 1, &[])),
+        repeat(Vec::new(), [window(1), window(2)].concat()),
+    ] {
+        paused(async {
+            let ((mut socket, server), began) = (server(1 << 16), Instant::now());
+            _ = socket.write_all(&[HELLO, &flood].concat()).await;
+            server.task.await.unwrap();
+            assert!(began.elapsed() < SETTINGS.silence);
+        });
+    }
+    paused(async {
+        let (mut socket, mut server) = server(1 << 20);
+        // A field of 4,000 bytes, named a thousand times; a line break; and a body past its window.
+        let bomb = [&[0x40, 1, b'x', 0x7f, 0xa1, 0x1e][..], &[b'x'; 4000], &[0xbe; 1000]].concat();
+        let frames =
+            [frame(1, 4, 1, &bomb), frame(1, 4, 3, b"\0\x01x\x02\r\n"), frame(1, 4, 5, &[0xbe])];
+        let overrun = frame(0, 0, 5, &[0; 16_000]).repeat(7);
+        socket.write_all(&[HELLO, &frames.concat(), &overrun].concat()).await.unwrap();
+        let (head, mut stream) = server.requests.recv().await.unwrap();
+        assert_eq!(
+            (head.get("x").map(<[u8]>::len), stream.closed().await),
+            (Some(4000), Error::Reset)
+        );
+        let mut answers = Vec::new();
+        socket.read_to_end(&mut answers).await.unwrap();
+        let resets =
+            [(1, 1), (3, 1), (5, 3)].map(|(id, code)| frame(3, 0, id, &[0, 0, 0, code])).concat();
+        assert!(answers.windows(resets.len()).any(|bytes| bytes == resets));
+    });
+}
