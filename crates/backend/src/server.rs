@@ -12,9 +12,9 @@ use http::{Method, Request, Response};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, Limited, StreamBody};
 use hyper::body::{Frame, Incoming};
-use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -24,6 +24,8 @@ use crate::script::{Dialect, Part, Script};
 use crate::{Behaviour, Config, Failure, TIMING_HEADER, plain};
 
 const BODY_BYTES: usize = 64 << 20;
+/// Calls at once on one HTTP/2 connection.
+const STREAMS: u32 = 1000;
 const DRAIN: Duration = Duration::from_secs(5);
 /// Lets what was written reach the socket before a failure that was asked for closes it.
 const BEFORE_BREAKING: Duration = Duration::from_millis(20);
@@ -70,10 +72,15 @@ impl Server {
 
     async fn converse(self: Arc<Self>, socket: TcpStream, shutdown: CancellationToken) {
         _ = socket.set_nodelay(true);
-        let service = service_fn(|request| self.answer(request));
+        let service = service_fn(|request| self.clone().answer(request));
+        let mut protocols = auto::Builder::new(TokioExecutor::new());
         // Copying an event behind its chunk header is cheaper than a vectored write.
-        let connection =
-            http1::Builder::new().writev(false).serve_connection(TokioIo::new(socket), service);
+        protocols.http1().writev(false);
+        protocols
+            .http2()
+            .max_concurrent_streams(STREAMS)
+            .max_pending_accept_reset_streams(STREAMS as usize);
+        let connection = protocols.serve_connection(TokioIo::new(socket), service);
         let mut connection = std::pin::pin!(connection);
         if shutdown.run_until_cancelled(&mut connection).await.is_none() {
             connection.as_mut().graceful_shutdown();
@@ -81,8 +88,8 @@ impl Server {
         }
     }
 
-    /// An error closes the connection without a reply.
-    async fn answer(&self, request: Request<Incoming>) -> io::Result<Reply> {
+    /// An error closes the connection, or resets the stream, without a reply.
+    async fn answer(self: Arc<Self>, request: Request<Incoming>) -> io::Result<Reply> {
         let (head, body) = request.into_parts();
         let body = Limited::new(body, BODY_BYTES).collect().await.map_err(io::Error::other)?;
         let (body, arrived) = (body.to_bytes(), Instant::now());

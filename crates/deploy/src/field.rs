@@ -171,11 +171,12 @@ pub(crate) fn some_http_url<'de, D: Deserializer<'de>>(
 }
 
 pub(crate) fn http_url<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
-    let is_http = |url: &String| url.starts_with("http://") || url.starts_with("https://");
+    let is_http =
+        |url: &String| ["http://", "https://", "h2c://"].iter().any(|it| url.starts_with(it));
     require(
         String::deserialize(from)?,
         is_http,
-        "the backend's URL starts with http:// or https://",
+        "the backend's URL starts with http://, https:// or h2c://",
     )
 }
 

@@ -13,12 +13,14 @@ pub const SMALL_BODY_BYTES: usize = 64 << 10;
 pub const SMALL_SEALED_BYTES: usize = 512 << 10;
 /// The most of one reply that waits, sealed, for its relay to take it.
 pub const SEALED_PIECE_BYTES: usize = 64 << 10;
-/// Requests at once on one HTTP/2 connection,
-pub const STREAMS: u32 = 16_384;
-/// how much of one's body may be on its way,
-pub const STREAM_WINDOW: u32 = 1 << 20;
-/// and how much of their replies one write carries.
-pub const GATHERED_FRAME_BYTES: usize = 256 << 10;
+/// What a relay or a backend is allowed on one HTTP/2 connection.
+pub const MULTIPLEXING: quietmeter_mux::Settings = quietmeter_mux::Settings {
+    streams: 16_384,
+    window: 256 << 10,
+    idle: IDLE_TIME,
+    silence: WRITE_TIME,
+    gather: Duration::from_millis(5),
+};
 /// Chunk sizes, their extensions and trailers, beyond eight bytes for each byte of content.
 pub const FRAMING_BYTES: usize = HEAD_BYTES;
 /// A reply that has to be read whole to find its usage.
@@ -86,13 +88,13 @@ pub const THREAD_SHARE: Range<f64> = 0.45..0.6;
 /// All of them take requests once one has worked this long without a pause,
 pub const STRAINED_AFTER: Duration = Duration::from_millis(8);
 /// or runs this many calls. A stream cannot change threads, and its cost comes later.
-pub const STRAINING_CALLS: usize = 512;
+pub const STRAINING_CALLS: usize = 2048;
 /// Reads a second from which an I/O thread counts as busy.
 pub const BUSY_READS: u32 = 4000;
 /// How often a busy I/O thread polls its sockets, if it has run out of work.
 pub const POLL_GAP: Duration = Duration::from_millis(1);
 /// How long a busy I/O thread lets a stream's events gather. Text still moves 20 times a second.
-pub const GATHER_TIME: Duration = Duration::from_millis(50);
+pub const GATHER_TIME: Duration = Duration::from_millis(45);
 /// So much of a stream is worth a write of its own.
 pub const GATHERED_BYTES: usize = 16 << 10;
 /// TLS handshakes that an I/O thread begins before it turns to its running calls again.
@@ -143,7 +145,7 @@ pub const UNCOUNTED_BYTES: usize = 2 << 10;
 pub const TLS_BYTES: usize = 16 << 10;
 pub const HANDSHAKE_BYTES: usize = 48 << 10;
 /// What HTTP/2 adds, and what each of its streams is counted as.
-pub const MULTIPLEXED_BYTES: usize = 3 * GATHERED_FRAME_BYTES;
+pub const MULTIPLEXED_BYTES: usize = 768 << 10;
 pub const STREAM_BYTES: usize = CONNECTION_BYTES;
 /// What unpacking a reply adds.
 pub const GZIP_BYTES: usize = 128 << 10;

@@ -16,7 +16,7 @@ use crate::front::{Caller, Ending, ReplyHead};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
 use crate::refusal::{JSON, Refusal};
-use crate::upstream::{Answer, Delivery, Kept, Outgoing, Pool, Tried};
+use crate::upstream::{Answer, Kept, Outgoing, Pool, Tried};
 use crate::{Gateway, limits};
 
 /// Keeps a proxy in front of the gateway from delivering a stream in one lump.
@@ -83,8 +83,8 @@ impl<C: Caller> Forward<'_, C> {
         payment: Payment<'p>,
     ) -> Option<(Answer, Payment<'p>)> {
         let (started, mut tried, tariff) = (Instant::now(), Tried::default(), payment.tariff);
-        let link = loop {
-            let Some(mut link) = self.kept.link(pool, &mut tried).await else {
+        let sent = loop {
+            let Some(link) = self.kept.link(pool, &mut tried).await else {
                 let refusal = Refusal::new(Code::BackendFailed, "no backend could be reached");
                 self.refuse(refusal.worth_a_new_call(), tariff.undelivered(), payment).await;
                 return None;
@@ -95,15 +95,15 @@ impl<C: Caller> Forward<'_, C> {
                 return None;
             }
             match self.attend(link.send(&request, &mut tried), tariff.on_hang_up()).await {
-                Ok(Delivery::Missed) => {}
-                Ok(Delivery::Sent) => break Ok(link),
+                Ok(None) => {}
+                Ok(Some(sent)) => break Ok(sent),
                 Err(stop) => break Err(stop),
             }
         };
         let has_body = request.head.method != "HEAD";
         drop(request);
-        let answer = match link {
-            Ok(link) => self.attend(link.answer(has_body), tariff.on_hang_up()).await,
+        let answer = match sent {
+            Ok(sent) => self.attend(sent.answer(has_body), tariff.on_hang_up()).await,
             Err(stop) => Err(stop),
         };
         match answer {
@@ -203,7 +203,7 @@ impl<C: Caller> Forward<'_, C> {
         if !answer.is_done() {
             let ticket = payment.settle_now(tariff.whole(&[])).await;
             self.begin_open(&mut answer, ticket);
-            memory.set(body.len() + limits::READ_BYTES);
+            memory.set(body.len() + limits::READ_BYTES + answer.unread_limit());
             return self.pass_on(answer, body, None).await;
         }
         let (mask, is_long) = (answer.mask().clone(), body.len() > limits::SHORT_REPLY_BYTES);

@@ -12,7 +12,7 @@ use crate::front::{Caller, ReplyHead};
 use crate::limits;
 use crate::load::holder::Holder;
 use crate::refusal::{JSON, Refusal};
-use crate::upstream::{Delivery, Outgoing, Pool, Tried};
+use crate::upstream::{Outgoing, Pool, Tried};
 
 pub const PATH: &str = "/v1/models";
 
@@ -61,9 +61,9 @@ async fn list_of(
 ) -> Option<(Value, Vec<Value>)> {
     let mut tried = Tried::default();
     let mut answer = loop {
-        let mut link = kept.link(pool, &mut tried).await?;
-        if link.send(request, &mut tried).await.ok()? == Delivery::Sent {
-            break link.answer(true).await.ok().filter(|answer| answer.head.is_success())?;
+        let link = kept.link(pool, &mut tried).await?;
+        if let Some(sent) = link.send(request, &mut tried).await.ok()? {
+            break sent.answer(true).await.ok().filter(|answer| answer.head.is_success())?;
         }
     };
     let mut body = Vec::new();

@@ -98,7 +98,7 @@ impl<C: Caller> Forward<'_, C> {
             drop(data);
             count(meter.held_bytes() + events.len(), answer);
             answer.mask().answer(&mut events);
-            self.send_events(&events).await;
+            self.send_events(&events, answer.unread_limit()).await;
             drop(events);
             count(meter.held_bytes(), answer);
             match flow {
@@ -126,12 +126,17 @@ impl<C: Caller> Forward<'_, C> {
     }
 
     /// A caller that cannot be sent them, or holds up too much by not reading, counts as having left.
-    async fn send_events(&mut self, events: &[u8]) {
+    async fn send_events(&mut self, events: &[u8], unread_limit: usize) {
         if self.reads_on_until.is_none() {
+            let while_behind = async {
+                let mut piling_up = self.holder.memory();
+                piling_up.set(unread_limit);
+                self.holder.must_stop().await
+            };
             let is_sent = tokio::select! {
                 biased;
                 sent = self.caller.send(events) => sent.is_ok(),
-                () = self.holder.must_stop() => false,
+                () = while_behind => false,
             };
             if !is_sent {
                 self.holder.has_let_go();

@@ -3,13 +3,16 @@
 //! A call stays on one thread, and so does the backend connection that it uses. Between calls a
 //! connection moves to the thread that [`Spread`] names.
 
+use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,7 +21,7 @@ use tokio_util::task::TaskTracker;
 
 use super::http1::Connection;
 use super::{http2, idle};
-use crate::http::{Socket, Wire};
+use crate::http::{Following, Socket, Wire};
 use crate::load::holder::Holder;
 use crate::load::spread::Spread;
 use crate::load::{pace, turns};
@@ -41,7 +44,8 @@ struct Worker {
     runtime: Handle,
     /// One of its own, which its connections can wait on without sharing a lock.
     draining: CancellationToken,
-    calls: AtomicUsize,
+    /// Each running call holds a clone.
+    calls: Arc<()>,
 }
 
 /// A connection's place among those that are open.
@@ -67,7 +71,7 @@ impl Workers {
                 context: call::Context::start(gateway, runtime.handle()).into(),
                 runtime: runtime.handle().clone(),
                 draining: draining.child_token(),
-                calls: 0.into(),
+                calls: Arc::default(),
             };
             let stopped = stop.clone().cancelled_owned();
             std::thread::Builder::new()
@@ -104,6 +108,15 @@ impl Workers {
         }
     }
 
+    /// Called on the thread of `worker`.
+    fn notice_strain(&self, worker: &Worker) {
+        if pace::time_without_pause() > limits::STRAINED_AFTER
+            || Arc::strong_count(&worker.calls) > limits::STRAINING_CALLS
+        {
+            self.spread.widen();
+        }
+    }
+
     /// Connections with the same number share a thread. An excess one is only told so.
     pub fn serve(
         self: &Arc<Self>,
@@ -117,15 +130,6 @@ impl Workers {
             (self.gateway.budget.connection(from, bytes), self.spread.thread_of(number));
         Place { workers: self.clone(), holder, number, thread }
             .spawn(|it| it.begin(socket, is_excess));
-    }
-}
-
-/// Counts a call for as long as it runs on a thread.
-struct Running<'a>(&'a AtomicUsize);
-
-impl Drop for Running<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -163,7 +167,7 @@ impl Place {
         let Some(tls) = &self.workers.tls else {
             return TcpStream::from_std(socket).ok().map(Socket::Left);
         };
-        self.notice_strain();
+        self.workers.notice_strain(self.worker());
         let mut memory = self.holder.memory();
         memory.set(limits::HANDSHAKE_BYTES);
         // Running calls go first.
@@ -185,43 +189,65 @@ impl Place {
             if http2::is_spoken(&mut caller.wire).await {
                 return self.multiplex(caller.wire);
             }
-            self.notice_strain();
+            workers.notice_strain(worker);
             let thread = workers.spread.thread_of(self.number);
             if thread != self.thread && caller.wire.move_to(&workers.all[thread].runtime).is_ok() {
                 return self.go_on_at(thread, caller);
             }
             caller.keep_alive &= !worker.draining.is_cancelled();
-            worker.calls.fetch_add(1, Relaxed);
-            let _running = Running(&worker.calls);
+            let _running = worker.calls.clone();
             caller.serve(&worker.context).await;
         }
         caller.close().await;
     }
 
-    /// Such a connection stays on its thread for good, so they are dealt out to all threads in turn.
-    fn multiplex(mut self, mut wire: Wire) {
-        let workers = self.workers.clone();
-        let thread = workers.multiplexed.fetch_add(1, Relaxed) % workers.all.len();
-        if wire.move_to(&workers.all[thread].runtime).is_ok() {
-            self.thread = thread;
-        }
+    /// These are numbered among themselves, since a few of them may be all of the load.
+    fn multiplex(mut self, wire: Wire) {
+        self.number = self.workers.multiplexed.fetch_add(1, Relaxed);
+        let (workers, holder) = (self.workers.clone(), self.holder.clone());
+        let (stop, mut buffers) = (workers.draining.clone().cancelled_owned(), holder.memory());
+        buffers.set(limits::MULTIPLEXED_BYTES);
+        let accept = move |fields, stream| {
+            let (_counted, holder) = (&buffers, holder.stream());
+            let here = Handle::current().id();
+            let worker =
+                workers.all.iter().find(|it| it.runtime.id() == here).expect("an I/O thread");
+            workers.notice_strain(worker);
+            let (context, running) = (worker.context.clone(), worker.calls.clone());
+            workers.tasks.spawn(holder.clone().unless_evicted(async move {
+                let _running = running;
+                http2::serve(&context, holder, fields, stream).await
+            }));
+        };
+        let (socket, unread) = wire.into_parts();
+        let life = quietmeter_mux::serve(
+            Following::new(socket),
+            unread,
+            limits::MULTIPLEXING,
+            stop,
+            accept,
+        );
+        self.follow_spread(Box::pin(life));
+    }
+
+    /// Runs an HTTP/2 connection on the thread that is its turn. Its running calls stay where they are.
+    fn follow_spread(mut self, mut life: BoxFuture<'static, ()>) {
+        self.thread = self.workers.spread.thread_of(self.number);
         self.spawn(async |it| {
-            let (worker, tasks) = (it.worker(), &it.workers.tasks);
-            http2::serve(&worker.context, wire, &it.holder, tasks, &worker.draining).await
+            let is_moved =
+                poll_fn(|cx| match it.workers.spread.thread_of(it.number) == it.thread {
+                    true => life.as_mut().poll(cx).map(|()| false),
+                    false => Poll::Ready(true),
+                });
+            if is_moved.await {
+                it.follow_spread(life);
+            }
         });
     }
 
     fn go_on_at(mut self, thread: usize, caller: Connection) {
         self.thread = thread;
         self.spawn(|it| it.converse(caller));
-    }
-
-    fn notice_strain(&self) {
-        if pace::time_without_pause() > limits::STRAINED_AFTER
-            || self.worker().calls.load(Relaxed) >= limits::STRAINING_CALLS
-        {
-            self.workers.spread.widen();
-        }
     }
 }
 

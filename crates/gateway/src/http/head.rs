@@ -118,8 +118,16 @@ impl BackendHead {
         let Status::Complete(length) = reply.parse(bytes).map_err(fault)? else {
             return Ok(None);
         };
-        let (headers, is_modern) = (Headers(reply.headers), reply.version == Some(1));
-        let status = reply.code.filter(|code| (100..600).contains(code));
+        Ok(Some((Self::new(reply.code, reply.headers, reply.version == Some(1))?, length)))
+    }
+
+    /// `is_modern` is false for HTTP/1.0.
+    pub fn new(
+        status: Option<u16>,
+        headers: &[httparse::Header],
+        is_modern: bool,
+    ) -> Result<Self, Fault> {
+        let (headers, status) = (Headers(headers), status.filter(|code| (100..600).contains(code)));
         let status = status.ok_or(Fault::Malformed("the status is not from 100 to 599"))?;
         let body = match status {
             ..200 | 204 | 304 => Body::Length(0),
@@ -129,15 +137,14 @@ impl BackendHead {
         for name in RETURNED_HEADERS {
             returned.extend(headers.named(name).map(|value| (name.into(), value.to_vec().into())));
         }
-        let head = Self {
+        Ok(Self {
             status,
             headers: returned,
             body,
             keep_alive: is_modern
                 && body != Body::UntilClose
                 && !headers.lists("connection", "close"),
-        };
-        Ok(Some((head, length)))
+        })
     }
 
     pub fn header(&self, name: &str) -> Option<&[u8]> {

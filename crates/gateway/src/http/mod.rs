@@ -5,13 +5,17 @@
 //!
 //! The backend never sees a caller's framing: its request is written afresh from parsed values.
 
+mod alarm;
 mod body;
 mod head;
+mod socket;
 mod wire;
 
+pub use alarm::Alarm;
 pub use body::Body;
 pub use head::{BackendHead, Header, RequestHead, header, takes_trailers};
-pub use wire::{Socket, Wire};
+pub use socket::{Following, Socket};
+pub use wire::Wire;
 
 /// Why a message could not be read or written. It never quotes the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +30,17 @@ pub enum Fault {
     Malformed(&'static str),
     #[error("{what} is over the limit of {limit}")]
     TooLarge { what: &'static str, limit: usize },
+}
+
+impl From<quietmeter_mux::Error> for Fault {
+    fn from(_: quietmeter_mux::Error) -> Self {
+        Self::Closed
+    }
+}
+
+/// The fields of HTTP/2, as those of HTTP/1.1 are held.
+pub fn as_headers(fields: &quietmeter_mux::Fields) -> Vec<httparse::Header<'_>> {
+    fields.iter().map(|(name, value)| httparse::Header { name, value }).collect()
 }
 
 /// Appends one header line.

@@ -3,18 +3,16 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
-use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, Sleep};
-use tokio_rustls::TlsStream;
+use tokio::time::Instant;
 use tokio_util::either::Either;
 
-use super::{Body, Fault};
+use super::{Alarm, Body, Fault, Socket, socket};
 use crate::limits;
 use crate::load::pace;
 
@@ -22,33 +20,24 @@ thread_local! {
     static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; limits::READ_BYTES]);
 }
 
-pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
-
 pub struct Wire {
     socket: Socket,
     unread: Vec<u8>,
     /// What the present body has spent on framing, and not made up for with content.
     framing: usize,
-    /// Fires at or before the current deadline. Setting a timer for every read would cost more.
-    alarm: Pin<Box<Sleep>>,
+    alarm: Alarm,
 }
 
 impl Wire {
     pub fn new(socket: Socket) -> Self {
-        let alarm = Box::pin(tokio::time::sleep(limits::HEAD_TIME));
-        Self { socket, unread: Vec::new(), framing: 0, alarm }
+        Self { socket, unread: Vec::new(), framing: 0, alarm: Alarm::new() }
     }
 
     /// Has `runtime` watch the socket and keep its time from now on. An error changes nothing.
     pub fn move_to(&mut self, runtime: &Handle) -> io::Result<()> {
         let _entered = runtime.enter();
-        let socket = match &mut self.socket {
-            Either::Left(socket) => socket,
-            Either::Right(tls) => tls.get_mut().0,
-        };
-        // TLS lends its socket but does not give it up, so this takes a second descriptor.
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-        self.alarm.set(tokio::time::sleep_until(self.alarm.deadline()));
+        socket::move_here(&mut self.socket)?;
+        self.alarm.move_here();
         Ok(())
     }
 
@@ -79,7 +68,7 @@ impl Wire {
 
     async fn fill_up_to(&mut self, most: usize, deadline: Instant) -> Result<(), Fault> {
         poll_fn(|cx| match self.poll_fill(cx, most) {
-            Poll::Pending => self.poll_deadline(cx, deadline),
+            Poll::Pending => self.alarm.poll(cx, deadline),
             filled => filled,
         })
         .await
@@ -151,10 +140,8 @@ impl Wire {
             {
                 return Poll::Ready(flushed.map_err(|_| Fault::Closed));
             }
-            self.poll_deadline(
-                cx,
-                *deadline.get_or_insert_with(|| Instant::now() + limits::WRITE_TIME),
-            )
+            self.alarm
+                .poll(cx, *deadline.get_or_insert_with(|| Instant::now() + limits::WRITE_TIME))
         })
         .await
     }
@@ -195,7 +182,7 @@ impl Wire {
     /// Closes our end.
     pub async fn close(&mut self, deadline: Instant) -> Result<(), Fault> {
         poll_fn(|cx| match Pin::new(&mut self.socket).poll_shutdown(cx) {
-            Poll::Pending => self.poll_deadline(cx, deadline),
+            Poll::Pending => self.alarm.poll(cx, deadline),
             Poll::Ready(shut) => Poll::Ready(shut.map_err(|_| Fault::Closed)),
         })
         .await
@@ -229,18 +216,5 @@ impl Wire {
             let got_bytes = read.is_ok() && !landing.filled().is_empty();
             Poll::Ready(if got_bytes { Ok(()) } else { Err(Fault::Closed) })
         })
-    }
-
-    fn poll_deadline(&mut self, cx: &mut Context, deadline: Instant) -> Poll<Result<(), Fault>> {
-        if self.alarm.deadline() > deadline {
-            self.alarm.as_mut().reset(deadline);
-        }
-        while self.alarm.as_mut().poll(cx).is_ready() {
-            if self.alarm.deadline() >= deadline {
-                return Poll::Ready(Err(Fault::TimedOut));
-            }
-            self.alarm.as_mut().reset(deadline);
-        }
-        Poll::Pending
     }
 }

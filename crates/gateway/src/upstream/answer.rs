@@ -6,7 +6,7 @@ use std::sync::Arc;
 use flate2::write::MultiGzDecoder;
 use tokio::time::Instant;
 
-use super::link::Link;
+use super::link::Sent;
 use super::mask::Mask;
 use crate::http::{BackendHead, Body, Fault};
 use crate::limits::{self, READ_BYTES};
@@ -14,11 +14,10 @@ use crate::load::holder::Memory;
 
 const BAD_GZIP: Fault = Fault::Malformed("its gzip encoding is broken");
 
-/// A reply whose body is still to be read. Dropping it closes the connection, which is how HTTP/1.1
-/// tells a backend to stop.
+/// A reply whose body is still to be read. Dropping it tells the backend to stop.
 pub(crate) struct Answer {
     pub head: BackendHead,
-    link: Link,
+    sent: Sent,
     /// Until the last byte has been unpacked.
     gzip: Option<Box<Gzip>>,
 }
@@ -30,7 +29,7 @@ struct Gzip {
 }
 
 impl Answer {
-    pub(super) fn new(mut head: BackendHead, link: Link) -> Self {
+    pub(super) fn new(mut head: BackendHead, sent: Sent) -> Self {
         let is_gzip = head.header("content-encoding").is_some_and(|coding| {
             [&b"gzip"[..], b"x-gzip"].iter().any(|it| coding.eq_ignore_ascii_case(it))
         });
@@ -38,18 +37,18 @@ impl Answer {
             head.headers.retain(|(name, _)| name != "content-encoding");
             Gzip { decoder: MultiGzDecoder::new(Vec::new()), packed: Vec::new() }.into()
         });
-        let mask = &link.server.0.backend.mask;
+        let mask = &sent.server.0.backend.mask;
         head.headers.iter_mut().for_each(|(_, value)| _ = mask.answer(value.to_mut()));
-        Self { head, link, gzip }
+        Self { head, sent, gzip }
     }
 
-    pub(super) fn into_parts(self) -> (BackendHead, Link) {
-        (self.head, self.link)
+    pub(super) fn into_parts(self) -> (BackendHead, Sent) {
+        (self.head, self.sent)
     }
 
     /// Hides the key of the server that this came from.
     pub fn mask(&self) -> &Arc<Mask> {
-        &self.link.server.0.backend.mask
+        &self.sent.server.0.backend.mask
     }
 
     pub fn is_done(&self) -> bool {
@@ -69,11 +68,16 @@ impl Answer {
         self.gzip.as_ref().map_or(0, |_| limits::GZIP_BYTES)
     }
 
+    /// How much can pile up in the gateway's memory while nobody reads it.
+    pub fn unread_limit(&self) -> usize {
+        self.sent.line.unread_limit()
+    }
+
     /// The part of the body that has been read from the socket, without waiting.
     pub fn arrived(&mut self) -> Result<Vec<u8>, Fault> {
         let mut data = Vec::new();
         let packed = self.gzip.as_mut().map_or(&mut data, |gzip| &mut gzip.packed);
-        self.link.wire.take_body(&mut self.head.body, packed)?;
+        self.sent.line.take_body(&mut self.head.body, packed)?;
         self.unpack(&mut data)?;
         Ok(data)
     }
@@ -81,7 +85,7 @@ impl Answer {
     /// The same, after one look at the socket.
     pub fn reached(&mut self) -> Result<Vec<u8>, Fault> {
         if !self.is_done() {
-            self.link.wire.is_quiet();
+            self.sent.line.look();
         }
         self.arrived()
     }
@@ -120,11 +124,11 @@ impl Answer {
     async fn append_to(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {
         let (before, deadline) = (data.len(), Instant::now() + limits::BACKEND_TIME);
         while data.len() == before && !self.is_done() {
-            let (wire, body) = (&mut self.link.wire, &mut self.head.body);
+            let (line, body) = (&mut self.sent.line, &mut self.head.body);
             match &mut self.gzip {
-                None => wire.read_body(body, data, deadline).await?,
+                None => line.read_body(body, data, deadline).await?,
                 Some(gzip) if gzip.packed.is_empty() => {
-                    wire.read_body(body, &mut gzip.packed, deadline).await?;
+                    line.read_body(body, &mut gzip.packed, deadline).await?;
                 }
                 // No socket is read, so nothing else would let the thread's other calls run.
                 Some(_) => tokio::task::yield_now().await,

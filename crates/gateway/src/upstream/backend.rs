@@ -4,6 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use quietmeter_mux::{Client, Fields};
 use quietmeter_protocol::FORWARDED_HEADERS;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -13,6 +14,7 @@ use tokio_rustls::TlsConnector;
 
 use super::mask::Mask;
 use crate::http::{RequestHead, Socket, Wire, push_header};
+use crate::limits;
 
 /// A server that paid calls go to. It has no `Debug`, because it holds the key.
 #[derive(Clone)]
@@ -24,6 +26,8 @@ pub struct Backend {
     /// Goes before every path.
     prefix: String,
     tls: Option<(TlsConnector, ServerName<'static>)>,
+    /// It speaks HTTP/2 without TLS, and so without being asked.
+    is_h2c: bool,
     key: Option<String>,
     /// `None` sends the key as a bearer token.
     key_header: Option<http::HeaderName>,
@@ -32,14 +36,16 @@ pub struct Backend {
 
 impl Backend {
     /// `url` may end in a path that goes before each route's. A final `/v1`, as SDKs are given, is
-    /// left off, since routes begin with it. HTTPS trusts the system's certificates.
+    /// left off, since routes begin with it. HTTPS trusts the system's certificates, and
+    /// uses HTTP/2 if the server offers it. `h2c` is HTTP/2 without TLS.
     pub fn new(url: &str, api_key: Option<String>) -> anyhow::Result<Self> {
-        const FORM: &str = "the backend's URL is http:// or https://, a host, and perhaps a path";
+        const FORM: &str =
+            "the backend's URL is http://, https:// or h2c://, a host, and perhaps a path";
         let url: http::Uri = url.trim().parse().context(FORM)?;
         let (scheme, host) = url.scheme_str().zip(url.host()).context(FORM)?;
         let authority = url.authority().context(FORM)?.to_string();
         let plain = !authority.contains('@') && url.query().is_none();
-        ensure!(matches!(scheme, "http" | "https") && plain, FORM);
+        ensure!(matches!(scheme, "http" | "https" | "h2c") && plain, FORM);
         let key = api_key.map(|key| key.trim().to_owned()).filter(|key| !key.is_empty());
         ensure!(
             key.iter().flat_map(|key| key.bytes()).all(|byte| byte.is_ascii_graphic()),
@@ -52,6 +58,7 @@ impl Backend {
             authority,
             prefix: path.strip_suffix("/v1").unwrap_or(path).into(),
             tls: None,
+            is_h2c: scheme == "h2c",
             mask: Mask::new(key.as_deref()).into(),
             key,
             key_header: None,
@@ -83,53 +90,102 @@ impl Backend {
         &self.address
     }
 
-    /// What goes before a body of `length`. Nothing of the caller's is in it that the digest does not
-    /// cover.
-    pub(super) fn head(&self, head: &RequestHead, is_json: bool, length: usize) -> Vec<u8> {
-        let mut out = Vec::with_capacity(512 + length.min(crate::limits::SMALL_BODY_BYTES));
-        _ = write!(out, "{} {}{} HTTP/1.1\r\n", head.method, self.prefix, head.target);
-        push_header(&mut out, "host", &self.authority);
+    /// Gives each header of a request with a body of `length`. Nothing of the caller's is among them
+    /// that the digest does not cover.
+    fn headers(
+        &self,
+        head: &RequestHead,
+        is_json: bool,
+        length: usize,
+        mut put: impl FnMut(&str, &[u8]),
+    ) {
         // A packed reply has to be unpacked to be metered and searched for the key.
-        push_header(&mut out, "accept-encoding", "identity");
+        put("accept-encoding", b"identity");
         match (&self.key, &self.key_header) {
-            (Some(key), Some(name)) => push_header(&mut out, name.as_str(), key),
-            (Some(key), None) => _ = write!(out, "authorization: Bearer {key}\r\n"),
+            (Some(key), Some(name)) => put(name.as_str(), key.as_bytes()),
+            (Some(key), None) => put("authorization", &[b"Bearer ", key.as_bytes()].concat()),
             (None, _) => {}
         }
         for (name, value) in FORWARDED_HEADERS.into_iter().zip(&head.forwarded) {
             if is_json && name == "content-type" {
                 // As a form or in another charset, the body would not be the one that was priced.
-                push_header(&mut out, name, "application/json");
+                put(name, b"application/json");
             } else if !value.is_empty() {
-                push_header(&mut out, name, value);
+                put(name, value);
             }
         }
         if length > 0 || !matches!(&*head.method, "GET" | "HEAD") {
-            _ = write!(out, "content-length: {length}\r\n");
+            put("content-length", length.to_string().as_bytes());
         }
+    }
+
+    /// What goes before a body of `length` in HTTP/1.1.
+    pub(super) fn head(&self, head: &RequestHead, is_json: bool, length: usize) -> Vec<u8> {
+        let mut out = Vec::with_capacity(512 + length.min(limits::SMALL_BODY_BYTES));
+        _ = write!(out, "{} {}{} HTTP/1.1\r\n", head.method, self.prefix, head.target);
+        push_header(&mut out, "host", &self.authority);
+        self.headers(head, is_json, length, |name, value| push_header(&mut out, name, value));
         out.extend_from_slice(b"\r\n");
         out
     }
 
-    pub(super) async fn connect(&self) -> std::io::Result<Wire> {
+    /// The same in HTTP/2.
+    pub(super) fn fields(&self, head: &RequestHead, is_json: bool, length: usize) -> Fields {
+        let mut fields = Fields::with_room();
+        let mut put = |name: &str, value: &[u8]| {
+            assert!(
+                fields.push(name.as_bytes(), value.trim_ascii()),
+                "a head was checked when it was read"
+            );
+        };
+        put(":method", head.method.as_bytes());
+        put(":scheme", if self.is_h2c { b"http" } else { b"https" });
+        put(":authority", self.authority.as_bytes());
+        put(":path", [&*self.prefix, &head.target].concat().as_bytes());
+        self.headers(head, is_json, length, put);
+        fields
+    }
+
+    /// A new connection. One that speaks HTTP/2 runs on the current thread, and is known to be answered.
+    pub(super) async fn connect(&self) -> std::io::Result<Connection> {
         let socket = TcpStream::connect(&self.address).await?;
         socket.set_nodelay(true)?;
-        Ok(Wire::new(match &self.tls {
-            None => Socket::Left(socket),
+        let (socket, is_shared) = match &self.tls {
+            None => (Socket::Left(socket), self.is_h2c),
             Some((tls, name)) => {
-                Socket::Right(Box::new(tls.connect(name.clone(), socket).await?.into()))
+                let tls = tls.connect(name.clone(), socket).await?;
+                let is_shared = tls.get_ref().1.alpn_protocol() == Some(b"h2");
+                (Socket::Right(Box::new(tls.into())), is_shared)
             }
-        }))
+        };
+        if !is_shared {
+            return Ok(Connection::Own(Wire::new(socket)));
+        }
+        let (client, driver) = quietmeter_mux::connect(socket, limits::MULTIPLEXING);
+        tokio::spawn(driver);
+        client
+            .greeted()
+            .await
+            .map_err(|_| std::io::Error::other("it does not answer in HTTP/2"))?;
+        Ok(Connection::Shared(client))
     }
+}
+
+pub(super) enum Connection {
+    /// HTTP/1.1, for one call at a time.
+    Own(Wire),
+    /// HTTP/2.
+    Shared(Client),
 }
 
 fn connector(certificates: Vec<CertificateDer<'static>>) -> anyhow::Result<TlsConnector> {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(certificates);
-    let config =
+    let mut config =
         ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     Ok(Arc::new(config).into())
 }

@@ -3,19 +3,31 @@
 //! A request is sent again only when the backend cannot have had all of it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quietmeter_mux::Client;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::backend::Connection;
+use super::line::{Line, Shared};
 use super::server::Running;
 use super::{Answer, Pool, Pools};
 use crate::http::{BackendHead, Body, Fault, RequestHead, Wire};
 use crate::limits;
 use crate::load::holder::Memory;
 
-/// One I/O thread's idle connections to each server, oldest first.
-pub(crate) struct Kept(Vec<Mutex<VecDeque<(Wire, Instant)>>>);
+/// One I/O thread's connections to each server.
+pub(crate) struct Kept(Vec<Mutex<Connections>>);
+
+#[derive(Default)]
+struct Connections {
+    /// Oldest first.
+    idle: VecDeque<(Wire, Instant)>,
+    /// Calls take the first that has room, so the others fall idle and close.
+    shared: Vec<Arc<Client>>,
+}
 
 /// A request as any backend is to get it.
 pub(crate) struct Outgoing {
@@ -26,11 +38,22 @@ pub(crate) struct Outgoing {
     pub _memory: Memory,
 }
 
-/// A connection that one call is using.
+/// A connection that a call is about to use.
 pub(crate) struct Link {
-    pub(super) server: Running,
-    pub(super) wire: Wire,
+    server: Running,
+    way: Way,
     was_kept: bool,
+}
+
+enum Way {
+    Own(Wire),
+    Shared(Arc<Client>),
+}
+
+/// A request that the backend may have.
+pub(crate) struct Sent {
+    pub(super) server: Running,
+    pub(super) line: Line,
 }
 
 /// What has already failed for one call.
@@ -38,14 +61,6 @@ pub(crate) struct Link {
 pub(crate) struct Tried {
     servers: Vec<usize>,
     kept_connection: bool,
-}
-
-#[derive(PartialEq, Eq)]
-pub(crate) enum Delivery {
-    /// The backend may have the request.
-    Sent,
-    /// The backend closed the connection before it had the request, which can go elsewhere.
-    Missed,
 }
 
 impl Kept {
@@ -58,15 +73,21 @@ impl Kept {
         loop {
             let (server, has_others) = pool.pick(&tried.servers)?;
             let running = server.run();
-            if let Some(wire) = (!tried.kept_connection).then(|| self.take(server.number)).flatten()
+            if let Some(way) = (!tried.kept_connection).then(|| self.take(server.number)).flatten()
             {
-                return Some(Link::new(running, wire, true));
+                return Some(Link { server: running, way, was_kept: true });
             }
             let patience = if has_others { limits::FAIL_OVER_TIME } else { limits::CONNECT_TIME };
             // A handshake's state would otherwise count in the size of every call's task.
             let connected = Box::pin(timeout(patience, server.backend.connect())).await;
             match connected.unwrap_or_else(|late| Err(late.into())) {
-                Ok(wire) => return Some(Link::new(running, wire, false)),
+                Ok(connection) => {
+                    let link = Link::new(running, connection);
+                    if let Way::Shared(client) = &link.way {
+                        self.0[server.number].lock().shared.push(client.clone());
+                    }
+                    return Some(link);
+                }
                 Err(error) => server.is_down(&error),
             }
             server.replied(None);
@@ -75,100 +96,124 @@ impl Kept {
     }
 
     pub fn close_expired(&self) {
-        self.0.iter().for_each(|idle| close_expired(&mut idle.lock()));
+        self.0.iter().for_each(|connections| connections.lock().close_expired());
     }
 
-    fn take(&self, server: usize) -> Option<Wire> {
-        let mut idle = self.0[server].lock();
-        close_expired(&mut idle);
-        std::iter::from_fn(|| idle.pop_back())
-            .find_map(|(mut wire, _)| wire.is_quiet().then_some(wire))
+    fn take(&self, server: usize) -> Option<Way> {
+        let mut kept = self.0[server].lock();
+        if let Some(client) = kept.shared.iter().find(|it| it.has_room() && it.is_responsive()) {
+            return Some(Way::Shared(client.clone()));
+        }
+        kept.close_expired();
+        std::iter::from_fn(|| kept.idle.pop_back())
+            .find_map(|(mut wire, _)| wire.is_quiet().then_some(Way::Own(wire)))
     }
 
     /// Keeps the connection if its reply has arrived to the end.
     pub fn put(&self, answer: Answer) -> BackendHead {
-        let (head, Link { server, wire, .. }) = answer.into_parts();
-        let mut idle = self.0[server.0.number].lock();
-        if head.keep_alive && head.body.is_done() && idle.len() < limits::POOLED_CONNECTIONS {
-            idle.push_back((wire, Instant::now() + limits::POOLED_TIME));
+        let (head, Sent { server, line }) = answer.into_parts();
+        if let Line::Own(wire) = line {
+            let idle = &mut self.0[server.0.number].lock().idle;
+            if head.keep_alive && head.body.is_done() && idle.len() < limits::POOLED_CONNECTIONS {
+                idle.push_back((wire, Instant::now() + limits::POOLED_TIME));
+            }
         }
         head
     }
 }
 
-fn close_expired(idle: &mut VecDeque<(Wire, Instant)>) {
-    let now = Instant::now();
-    while idle.pop_front_if(|(_, expires)| *expires < now).is_some() {}
+impl Connections {
+    fn close_expired(&mut self) {
+        let now = Instant::now();
+        while self.idle.pop_front_if(|(_, expires)| *expires < now).is_some() {}
+        self.shared.retain(|client| client.is_open());
+    }
 }
 
 impl Link {
-    pub(super) fn new(server: Running, wire: Wire, was_kept: bool) -> Self {
-        Self { server, wire, was_kept }
-    }
-
-    /// Writes `request`, and waits just long enough to see whether it crossed a close.
-    pub async fn send(&mut self, request: &Outgoing, tried: &mut Tried) -> Result<Delivery, Fault> {
-        let is_written = match self.write(request).await {
-            Err(Fault::TimedOut) => return Err(Fault::TimedOut),
-            written => written.is_ok(),
+    pub(super) fn new(server: Running, connection: Connection) -> Self {
+        let way = match connection {
+            Connection::Own(wire) => Way::Own(wire),
+            Connection::Shared(client) => Way::Shared(client.into()),
         };
-        // A backend that refuses a long body early has still sent a reply that is worth reading.
-        let is_closed =
-            self.wire.fill(Instant::now() + limits::CROSSING_TIME).await == Err(Fault::Closed);
-        if !is_closed || (is_written && !Box::pin(self.was_too_late()).await) {
-            return Ok(Delivery::Sent);
-        }
-        if self.was_kept {
-            tried.kept_connection = true;
-        } else {
-            self.server.0.replied(None);
-            tried.servers.push(self.server.0.number);
-        }
-        Ok(Delivery::Missed)
+        Self { server, way, was_kept: false }
     }
 
-    async fn write(
-        &mut self,
-        Outgoing { head, is_json, body, .. }: &Outgoing,
-    ) -> Result<(), Fault> {
-        let mut start = self.server.0.backend.head(head, *is_json, body.len());
-        let (early, rest) = body.split_at(body.len().min(limits::SMALL_BODY_BYTES));
-        start.extend_from_slice(early);
-        self.wire.write(&start).await?;
-        if rest.is_empty() { Ok(()) } else { self.wire.write(rest).await }
+    /// `None` means that the backend cannot have had the request, which can go elsewhere.
+    pub async fn send(self, request: &Outgoing, tried: &mut Tried) -> Result<Option<Sent>, Fault> {
+        let Outgoing { head, is_json, body, .. } = request;
+        self.send_parts(head, *is_json, body, tried).await
     }
 
-    /// The proof is a reset, which comes up to a round trip after the close.
-    async fn was_too_late(&self) -> bool {
-        for pause in limits::RESET_PAUSES_MS {
-            sleep(Duration::from_millis(pause)).await;
-            if self.wire.was_written_too_late() {
-                return true;
+    pub(super) async fn send_parts(
+        self,
+        head: &RequestHead,
+        is_json: bool,
+        body: &[u8],
+        tried: &mut Tried,
+    ) -> Result<Option<Sent>, Fault> {
+        let Self { server, way, was_kept } = self;
+        let backend = &server.0.backend;
+        let line = match way {
+            Way::Own(wire) => {
+                let head = backend.head(head, is_json, body.len());
+                write(wire, head, body).await.map(|wire| wire.map(Line::Own))
+            }
+            Way::Shared(client) => {
+                let head = backend.fields(head, is_json, body.len());
+                Shared::ask(&client, &head, body).await.map(|shared| shared.map(Line::Shared))
+            }
+        };
+        match line.inspect_err(|_| server.0.replied(None))? {
+            Some(line) => return Ok(Some(Sent { server, line })),
+            None if was_kept => tried.kept_connection = true,
+            None => {
+                server.0.replied(None);
+                tried.servers.push(server.0.number);
             }
         }
-        false
+        Ok(None)
     }
+}
 
-    /// Waits for the head of the reply to what has been sent.
+/// Writes a request, and waits just long enough to see whether it crossed a close. If so, `None`.
+async fn write(mut wire: Wire, mut start: Vec<u8>, body: &[u8]) -> Result<Option<Wire>, Fault> {
+    let (early, rest) = body.split_at(body.len().min(limits::SMALL_BODY_BYTES));
+    start.extend_from_slice(early);
+    let mut written = wire.write(&{ start }).await;
+    if written.is_ok() && !rest.is_empty() {
+        written = wire.write(rest).await;
+    }
+    if written == Err(Fault::TimedOut) {
+        return Err(Fault::TimedOut);
+    }
+    // A backend that refuses a long body early has still sent a reply that is worth reading.
+    let is_closed = wire.fill(Instant::now() + limits::CROSSING_TIME).await == Err(Fault::Closed);
+    let is_sent = !is_closed || (written.is_ok() && !Box::pin(was_too_late(&wire)).await);
+    Ok(is_sent.then_some(wire))
+}
+
+/// The proof is a reset, which comes up to a round trip after the close.
+async fn was_too_late(wire: &Wire) -> bool {
+    for pause in limits::RESET_PAUSES_MS {
+        sleep(Duration::from_millis(pause)).await;
+        if wire.was_written_too_late() {
+            return true;
+        }
+    }
+    false
+}
+
+impl Sent {
+    /// Waits for the head of the reply.
     pub async fn answer(mut self, has_body: bool) -> Result<Answer, Fault> {
-        let head = self.head().await;
+        let head = self.line.head().await;
         self.server.0.replied(head.as_ref().ok().map(|head| head.status));
         let mut head = head?;
         if !has_body {
             head.body = Body::Length(0);
         }
         Ok(Answer::new(head, self))
-    }
-
-    pub(super) async fn head(&mut self) -> Result<BackendHead, Fault> {
-        let deadline = Instant::now() + limits::BACKEND_TIME;
-        loop {
-            match self.wire.take_head(BackendHead::parse)? {
-                Some((head, _)) if head.status >= 200 => return Ok(head),
-                Some(_) => {}
-                None => self.wire.fill(deadline).await?,
-            }
-        }
     }
 }
 
@@ -191,12 +236,12 @@ mod tests {
         let request = Outgoing { head, is_json: false, body: Vec::new(), _memory: holder.memory() };
         for closes_first in [true, false] {
             let mut tried = Tried::default();
-            let mut link = Kept::new(&pools).link(&pools.all()[0], &mut tried).await.unwrap();
+            let link = Kept::new(&pools).link(&pools.all()[0], &mut tried).await.unwrap();
             let open = Some(listener.accept().await.unwrap().0).filter(|_| !closes_first);
             let (delivery, _) = tokio::join!(link.send(&request, &mut tried), async {
                 open?.read(&mut [0; 999]).await.ok()
             });
-            assert_eq!(delivery == Ok(Delivery::Missed), closes_first);
+            assert_eq!(matches!(delivery, Ok(None)), closes_first);
         }
     }
 }

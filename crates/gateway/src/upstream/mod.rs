@@ -2,6 +2,7 @@
 
 mod answer;
 mod backend;
+mod line;
 mod link;
 mod mask;
 mod pool;
@@ -9,6 +10,6 @@ mod server;
 
 pub(crate) use answer::Answer;
 pub use backend::Backend;
-pub(crate) use link::{Delivery, Kept, Outgoing, Tried};
+pub(crate) use link::{Kept, Outgoing, Tried};
 pub use pool::BackendPool;
 pub(crate) use pool::{Pool, Pools};

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use metrics::{Counter, Gauge, counter, gauge};
 use tokio::time::{sleep, timeout};
 
-use super::link::Link;
+use super::link::{Link, Tried};
 use super::{Backend, BackendPool};
-use crate::http::RequestHead;
+use crate::http::{Fault, RequestHead};
 use crate::limits;
 use crate::load::quota::Rate;
 
@@ -108,12 +108,14 @@ impl Server {
     }
 
     async fn check(self: &Arc<Self>) -> io::Result<()> {
-        let wire = self.backend.connect().await?;
+        let connection = self.backend.connect().await?;
         let Some(path) = &self.health else { return Ok(()) };
         let request = RequestHead::new("GET", path, &[]).map_err(io::Error::other)?;
-        let mut link = Link::new(self.run(), wire, false);
-        link.wire.write(&self.backend.head(&request, false, 0)).await.map_err(io::Error::other)?;
-        match link.head().await.map_err(io::Error::other)? {
+        let mut tried = Tried::default();
+        let sent =
+            Link::new(self.run(), connection).send_parts(&request, false, &[], &mut tried).await;
+        let mut sent = sent.and_then(|sent| sent.ok_or(Fault::Closed)).map_err(io::Error::other)?;
+        match sent.line.head().await.map_err(io::Error::other)? {
             head if head.is_success() => Ok(()),
             head => Err(io::Error::other(format!("its health check answers {}", head.status))),
         }

@@ -3,6 +3,7 @@
 mod cheats;
 mod client;
 mod metering;
+mod multiplexed;
 mod pools;
 mod replies;
 mod rig;

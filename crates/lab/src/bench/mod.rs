@@ -31,7 +31,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use quietmeter::local::{LocalCluster, Program, Shape};
+use quietmeter::local::{LocalCluster, Program, Server, Shape};
 use quietmeter::operator::Operator;
 use quietmeter::process;
 use quietmeter_deploy::{Tls, files};
@@ -170,6 +170,9 @@ impl Args {
             gateways,
             stores: self.stores,
             regions: self.regions,
+            simulate_http2: workload.backend_http2,
+            // Without running counts, which most servers do not keep.
+            server: Server::Other,
             relays: if workload.connections == Connections::Sealed { self.relays } else { 0 },
             // The load stands for many wallets, and has one address.
             calls_per_address: NonZeroUsize::new(1 << 20),

@@ -28,6 +28,8 @@ pub struct Workload {
     pub connections: Connections,
     /// Whether a cluster that the bench starts serves TLS.
     pub tls: bool,
+    /// Whether its gateways speak HTTP/2 to the backend.
+    pub backend_http2: bool,
     #[serde(with = "humantime_serde")]
     pub latency_limit: Duration,
     /// Opens connections and lanes, and lets batches find their size.
@@ -51,6 +53,7 @@ impl Default for Workload {
             real_wallets: 1,
             connections: Connections::Kept,
             tls: false,
+            backend_http2: true,
             latency_limit: Duration::from_millis(25),
             warm_up: Duration::from_secs(1),
             ask_after_loss: false,

@@ -33,6 +33,8 @@ pub struct Shape {
     pub server: Server,
     /// How the simulated backend behaves.
     pub simulate: Option<String>,
+    /// Whether gateways speak HTTP/2 to it.
+    pub simulate_http2: bool,
     /// For every gateway and relay.
     pub tls: Option<Tls>,
     /// For each gateway, and for the simulated backend.
@@ -53,6 +55,7 @@ impl Default for Shape {
             backend_key_file: None,
             server: Server::SIMULATED,
             simulate: None,
+            simulate_http2: false,
             tls: None,
             threads: NonZeroUsize::new(process::cores() / 8).unwrap_or(NonZeroUsize::MIN),
         }
@@ -107,7 +110,9 @@ impl Shape {
                     let key = format!("sim-{}\n", hex::encode(rand::random::<[u8; 16]>()));
                     files::create(&directory.join(BACKEND_KEY), key)?;
                 }
-                (nodes.last().expect("the backend is last").url(), Some(BACKEND_KEY.into()))
+                let scheme = if self.simulate_http2 { "h2c" } else { "http" };
+                let address = &nodes.last().expect("the backend is last").address;
+                (format!("{scheme}://{address}"), Some(BACKEND_KEY.into()))
             }
         };
         // A price table that was put here beforehand is the one to use.

@@ -1,0 +1,70 @@
+//! A socket, plain or with TLS, and its move from one I/O thread to another.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::runtime::{Handle, Id};
+use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
+
+pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// Has the current runtime watch `socket` from now on. An error changes nothing.
+pub(super) fn move_here(socket: &mut Socket) -> io::Result<()> {
+    let socket = match socket {
+        Either::Left(socket) => socket,
+        Either::Right(tls) => tls.get_mut().0,
+    };
+    // TLS lends its socket but does not give it up, so this takes a second descriptor.
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
+}
+
+/// A socket that follows the task which reads it, so that its packets wake no other thread.
+pub struct Following {
+    socket: Socket,
+    runtime: Id,
+}
+
+impl Following {
+    pub fn new(socket: Socket) -> Self {
+        Self { socket, runtime: Handle::current().id() }
+    }
+}
+
+impl AsyncRead for Following {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let here = Handle::current().id();
+        if std::mem::replace(&mut self.runtime, here) != here {
+            // It still works where it was.
+            _ = move_here(&mut self.socket);
+        }
+        Pin::new(&mut self.socket).poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for Following {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,137 @@
+//! One call's way to a backend: a connection of its own in HTTP/1.1, or a stream of a shared one in HTTP/2.
+
+use std::future::poll_fn;
+use std::task::{Context, Poll, Waker, ready};
+
+use quietmeter_mux::{Client, Error, Fields, Stream};
+use tokio::time::{Instant, timeout};
+
+use crate::http::{Alarm, BackendHead, Body, Fault, Wire, as_headers};
+use crate::limits;
+use crate::load::pace;
+
+/// Dropping it tells the backend to stop.
+pub(super) enum Line {
+    Own(Wire),
+    Shared(Shared),
+}
+
+pub(super) struct Shared {
+    stream: Stream,
+    head: Option<Box<Fields>>,
+    alarm: Alarm,
+}
+
+impl Shared {
+    /// Sends a request and waits for its reply to begin. `None` means that the backend did not look at it.
+    pub async fn ask(
+        client: &Client,
+        head: &Fields,
+        mut body: &[u8],
+    ) -> Result<Option<Self>, Fault> {
+        let Ok(mut stream) = client.request(head.iter(), body.is_empty()) else { return Ok(None) };
+        // A backend that refuses a long body early has still sent a reply that is worth reading.
+        while !body.is_empty() && stream.try_send(&mut body, true, false) == Ok(false) {
+            timeout(limits::WRITE_TIME, stream.room(body.len()))
+                .await
+                .map_err(|_| Fault::TimedOut)?;
+        }
+        // A refusal comes within a round trip, so the request need not be kept for longer.
+        let head = match timeout(limits::CROSSING_TIME, stream.head()).await {
+            Ok(Err(Error::Refused)) => return Ok(None),
+            Ok(head) => Some(head?.into()),
+            Err(_) => None,
+        };
+        Ok(Some(Self { stream, head, alarm: Alarm::new() }))
+    }
+
+    fn poll_body(
+        &mut self,
+        cx: &mut Context,
+        body: &mut Body,
+        data: &mut Vec<u8>,
+    ) -> Poll<Result<(), Fault>> {
+        let before = data.len();
+        let is_last = ready!(self.stream.poll_read(cx, data))?;
+        pace::count_read();
+        if let Body::Length(left) = body {
+            let too_long = Fault::Malformed("its body is longer than it said");
+            *left = left.checked_sub((data.len() - before) as u64).ok_or(too_long)?;
+        }
+        Poll::Ready(if is_last && !body.is_done() { body.closed() } else { Ok(()) })
+    }
+}
+
+impl Line {
+    /// Waits for the head of the reply to what has been sent.
+    pub async fn head(&mut self) -> Result<BackendHead, Fault> {
+        let deadline = Instant::now() + limits::BACKEND_TIME;
+        match self {
+            Self::Own(wire) => loop {
+                match wire.take_head(BackendHead::parse)? {
+                    Some((head, _)) if head.status >= 200 => return Ok(head),
+                    Some(_) => {}
+                    None => wire.fill(deadline).await?,
+                }
+            },
+            Self::Shared(Shared { stream, head, .. }) => {
+                let head = match head.take() {
+                    Some(head) => *head,
+                    None => timeout(limits::BACKEND_TIME, stream.head())
+                        .await
+                        .map_err(|_| Fault::TimedOut)??,
+                };
+                BackendHead::new(head.status(), &as_headers(&head), true)
+            }
+        }
+    }
+
+    /// Appends the part of `body` that has been read from the socket to `data`.
+    pub fn take_body(&mut self, body: &mut Body, data: &mut Vec<u8>) -> Result<(), Fault> {
+        match self {
+            Self::Own(wire) => wire.take_body(body, data),
+            Self::Shared(_) if body.is_done() => Ok(()),
+            Self::Shared(shared) => {
+                match shared.poll_body(&mut Context::from_waker(Waker::noop()), body, data) {
+                    Poll::Ready(taken) => taken,
+                    Poll::Pending => Ok(()),
+                }
+            }
+        }
+    }
+
+    /// Looks at the socket once.
+    pub fn look(&mut self) {
+        if let Self::Own(wire) = self {
+            wire.is_quiet();
+        }
+    }
+
+    /// Appends at least one more byte of `body` to `data`, unless the body ends first.
+    pub async fn read_body(
+        &mut self,
+        body: &mut Body,
+        data: &mut Vec<u8>,
+        deadline: Instant,
+    ) -> Result<(), Fault> {
+        match self {
+            Self::Own(wire) => wire.read_body(body, data, deadline).await,
+            Self::Shared(_) if body.is_done() => Ok(()),
+            Self::Shared(shared) => {
+                poll_fn(|cx| match shared.poll_body(cx, body, data) {
+                    Poll::Pending => shared.alarm.poll(cx, deadline),
+                    read => read,
+                })
+                .await
+            }
+        }
+    }
+
+    /// How much of the reply can pile up in the gateway's memory while nobody reads it.
+    pub fn unread_limit(&self) -> usize {
+        match self {
+            Self::Own(_) => 0,
+            Self::Shared(_) => limits::MULTIPLEXING.window as usize,
+        }
+    }
+}
