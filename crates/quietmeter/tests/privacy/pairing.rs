@@ -134,7 +134,9 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
             batches.entry(batch).or_default().extend(records);
         }
         assert_eq!(batches.len() > 1, traffic == "heavy");
-        assert!(batches.values().rev().skip(1).all(|closed| closed.len() >= 65_536));
+        assert!(
+            batches.values().rev().skip(1).all(|closed| (65_536..=131_172).contains(&closed.len()))
+        );
         for batch in batches.values() {
             assert_eq!(links(traffic, batch, &BY_ALL_BUT_AMOUNTS), []);
         }
@@ -178,7 +180,10 @@ fn converse(
         disk.settle(slot, &Settlement { salt, state, refund, charge, epoch: 1 });
         truths.insert(key, Truth { wallet, time });
         if time % 100 == 0 {
-            disk.poll()?;
+            // No node takes calls this fast. Unchecked, they could all come within one slow flush.
+            while disk.poll().map(|_| !disk.is_idle())? {
+                std::thread::sleep(Duration::from_millis(1));
+            }
         }
     }
     let commit = disk.commit();
