@@ -33,6 +33,8 @@ pub struct Behaviour {
     pub obeys_cap: bool,
     /// `mark=name`: counted under this name each time the request runs.
     pub mark: Option<String>,
+    /// `stamp=on` makes each OpenAI chunk's `created` the Unix time of its making, in microseconds.
+    pub stamps: bool,
 }
 
 impl Default for Behaviour {
@@ -46,6 +48,7 @@ impl Default for Behaviour {
             reports_usage: true,
             obeys_cap: true,
             mark: None,
+            stamps: false,
         }
     }
 }
@@ -81,6 +84,7 @@ impl Behaviour {
             ("break", count) => self.failure = Some(Failure::Break(count.parse().ok()?)),
             ("usage", "off") => self.reports_usage = false,
             ("cap", "off") => self.obeys_cap = false,
+            ("stamp", "on") => self.stamps = true,
             ("mark", name) if name.len() <= 128 => self.mark = Some(name.into()),
             _ => return None,
         }

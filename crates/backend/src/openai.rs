@@ -1,6 +1,7 @@
 //! OpenAI's chat completions, completions and embeddings.
 
 use std::fmt::{self, Display, Write};
+use std::time::UNIX_EPOCH;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -104,10 +105,12 @@ fn envelope(script: &Script, choices: impl Display, usage: &str) -> impl Display
         _ => ("cmpl", "text_completion"),
     };
     let Script { seed, model, .. } = script;
+    let now = || UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    let created = if script.behaviour.stamps { now() } else { CREATED };
     fmt::from_fn(move |out| {
         write!(
             out,
-            r#"{{"id":"{prefix}-{seed:016x}","object":"{object}","created":{CREATED},"model":{model},"choices":[{choices}]{usage}}}"#
+            r#"{{"id":"{prefix}-{seed:016x}","object":"{object}","created":{created},"model":{model},"choices":[{choices}]{usage}}}"#
         )
     })
 }

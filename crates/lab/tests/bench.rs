@@ -18,7 +18,7 @@ hang_up = 0.15
 stream = true
 request_bytes = [200, 20000]
 answer_tokens = [1, 40]
-pace = "1ms"
+pace = ["1ms", "3ms"]
 
 [[calls]]
 request_bytes = [200, 2000]
@@ -38,14 +38,31 @@ fn bench(workload: &str, rate: &str, more: &[&str]) -> (bool, Value) {
 
 #[test]
 fn every_kind_of_call_gets_the_right_answer() {
-    let (_, report) = bench(MIXED, "100", &[]);
+    check_mixed(MIXED);
+}
+
+#[test]
+fn every_kind_of_call_gets_the_right_answer_through_a_relay() {
+    let report = check_mixed(&format!("connections = 'sealed'\n{MIXED}"));
+    assert!(report["relay_cpu_us_per_call"].as_f64().unwrap() > 0.0, "{report}");
+}
+
+fn check_mixed(workload: &str) -> Value {
+    let (_, report) = bench(workload, "100", &[]);
     assert_eq!(report["wrong"], 0, "{report}");
-    for figure in ["paid_per_s", "server_cpu_us_per_call", "real_proofs"] {
+    for figure in [
+        "paid_per_s",
+        "server_cpu_us_per_call",
+        "real_proofs",
+        "event_delay_p50_ms",
+        "stream_ticket_p50_ms",
+    ] {
         assert!(report[figure].as_f64().unwrap() > 0.0, "{figure}: {report}");
     }
     for event in ["false proof refused", "hung up", "repeat got the same ticket"] {
         assert!(report["events"][event].is_u64(), "{event}: {report}");
     }
+    report
 }
 
 #[test]

@@ -9,6 +9,7 @@ use quietmeter_protocol::api::{Code, ErrorBody, REFUNDS_PATH};
 use quietmeter_protocol::{Money, RefundTicket};
 
 use super::client::{Failure, Outgoing, Reply};
+use super::events::Timeline;
 use super::order::Order;
 use super::worker::Worker;
 use super::workload::Conduct;
@@ -36,6 +37,8 @@ enum Outcome {
     Spent(RefundTicket),
     /// With the time of its first byte.
     Refused(Code, Instant),
+    /// An error outside the seal, with its cause and time. The spend may have been accepted.
+    Outer(String, Instant),
     /// No reply, so the spend may or may not have been accepted.
     Lost,
     NoSocket,
@@ -88,9 +91,12 @@ impl Call<'_> {
             }
             Outcome::Spent(_) => bail!("a fresh ticket was called spent"),
             Outcome::Refused(code, told) if code.retryable() || code == Code::StaleRoot => {
-                self.fail(&format!("refused: {code:?}"));
-                worker.count(self.second, |slice| slice.refusal.record(told - self.due));
+                self.refused(&format!("refused: {code:?}"), told);
                 return Ok(());
+            }
+            Outcome::Outer(cause, told) => {
+                self.refused(&format!("refused outside the seal: {cause}"), told);
+                return self.ask_after_loss().await;
             }
             Outcome::Refused(code, _) => bail!("an honest call was refused: {code:?}"),
             Outcome::NoSocket => {
@@ -99,15 +105,7 @@ impl Call<'_> {
             }
             Outcome::Lost => {
                 self.fail("connection lost");
-                let lost = Instant::now();
-                if worker.shared.workload.ask_after_loss
-                    && let Some(ticket) = collect(worker, self.lane).await?
-                {
-                    worker.note("orphan got its ticket");
-                    worker.count(self.second, |slice| slice.orphan.record(lost.elapsed()));
-                    worker.redeem(self.wallet, self.lane, &ticket).await?;
-                }
-                return Ok(());
+                return self.ask_after_loss().await;
             }
         };
 
@@ -129,6 +127,19 @@ impl Call<'_> {
         Ok(())
     }
 
+    async fn ask_after_loss(&mut self) -> Result<()> {
+        let worker = self.worker;
+        let lost = Instant::now();
+        if worker.shared.workload.ask_after_loss
+            && let Some(ticket) = collect(worker, self.lane).await?
+        {
+            worker.note("orphan got its ticket");
+            worker.count(self.second, |slice| slice.orphan.record(lost.elapsed()));
+            worker.redeem(self.wallet, self.lane, &ticket).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the outcome that got further first.
     async fn race(
         &self,
@@ -140,7 +151,9 @@ impl Call<'_> {
         let (one, other) = tokio::try_join!(self.send(gateway, spend), self.send(second, spend))?;
         Ok(match (&one, &other) {
             (Outcome::Served(_), _)
-            | (_, Outcome::Refused(..) | Outcome::Lost | Outcome::NoSocket) => (one, Some(other)),
+            | (_, Outcome::Refused(..) | Outcome::Outer(..) | Outcome::Lost | Outcome::NoSocket) => {
+                (one, Some(other))
+            }
             _ => (other, Some(one)),
         })
     }
@@ -164,7 +177,10 @@ impl Call<'_> {
                 slice.beyond_trip.record(overhead.saturating_sub(trip));
             }
         });
-        let ticket = match if hung_up { None } else { self.order.check(reply)? } {
+        let mut timeline = Timeline::default();
+        let ticket = if hung_up { None } else { self.order.check(reply, &mut timeline)? };
+        worker.count_stream(&timeline);
+        let ticket = match ticket {
             Some(ticket) => ticket,
             None => {
                 worker.note(if hung_up { "hung up" } else { "ticket fetched after the reply" });
@@ -195,6 +211,11 @@ impl Call<'_> {
             self.worker.count(self.second, |slice| slice.lag.record(sent.at - self.due));
         }
         outcome(sent.reply)
+    }
+
+    fn refused(&self, event: &str, told: Instant) {
+        self.fail(event);
+        self.worker.count(self.second, |slice| slice.refusal.record(told - self.due));
     }
 
     fn fail(&self, event: &str) {
@@ -236,10 +257,14 @@ fn outcome(reply: Result<Reply, Failure>) -> Result<Outcome> {
         Err(Failure::Lost) => return Ok(Outcome::Lost),
         Err(Failure::NoSocket) => return Ok(Outcome::NoSocket),
     };
-    if reply.status.is_success() {
+    if reply.status.is_success() && !reply.is_outer {
         return Ok(Outcome::Served(reply));
     }
     let refusal = serde_json::from_slice::<ErrorBody>(&reply.body);
+    if reply.is_outer {
+        let cause = refusal.map(|it| format!("{:?} ({})", it.error.code, it.error.message));
+        return Ok(Outcome::Outer(cause.unwrap_or(reply.status.to_string()), reply.first_byte));
+    }
     Ok(
         match refusal.with_context(|| format!("a {} that is no refusal", reply.status))?.error.code
         {
@@ -251,4 +276,27 @@ fn outcome(reply: Result<Reply, Failure>) -> Result<Outcome> {
 
 fn ticket_of(reply: &Reply) -> Result<RefundTicket> {
     Ok(reply.ticket.as_ref().context("a settled spend came with no ticket")?.to_str()?.parse()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use http::StatusCode;
+
+    use super::*;
+
+    #[test]
+    fn what_comes_outside_the_seal_is_a_refusal_with_its_cause_and_no_verdict() {
+        let unspent = r#"{"error":{"code":"not_spent","message":"no","retryable":false}}"#;
+        let cases = [
+            (404, unspent, "NotSpent (no)"),
+            (502, "<html>", "502 Bad Gateway"),
+            (204, "", "204 No Content"),
+        ];
+        for (status, body, wanted) in cases {
+            let mut reply = Reply::begun(StatusCode::from_u16(status).unwrap());
+            reply.push(body.as_bytes());
+            reply.is_outer = true;
+            assert!(matches!(outcome(Ok(reply)), Ok(Outcome::Outer(cause, _)) if cause == wanted));
+        }
+    }
 }

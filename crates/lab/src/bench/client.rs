@@ -68,13 +68,28 @@ pub struct Reply {
     pub backend_time: Duration,
     /// The call had to open its connection, and waited for that too.
     pub connected: bool,
+    /// It came outside the seal, so it says nothing about the spend (R7).
+    pub is_outer: bool,
+    /// How long the body was after each piece, and when that came.
+    pieces: Vec<(usize, Instant)>,
 }
 
 impl Reply {
     /// One whose head has just come.
     pub fn begun(status: StatusCode) -> Self {
         let (now, (body, ticket, backend_time, connected)) = (Instant::now(), Default::default());
-        Self { status, body, ticket, first_byte: now, last_byte: now, backend_time, connected }
+        let (first_byte, last_byte, is_outer, pieces) = (now, now, false, Vec::new());
+        Self {
+            status,
+            body,
+            ticket,
+            first_byte,
+            last_byte,
+            backend_time,
+            connected,
+            is_outer,
+            pieces,
+        }
     }
 
     pub fn push(&mut self, piece: &[u8]) {
@@ -83,6 +98,13 @@ impl Reply {
             self.first_byte = self.last_byte;
         }
         self.body.extend_from_slice(piece);
+        self.pieces.push((self.body.len(), self.last_byte));
+    }
+
+    /// When the body's first `bytes` had all come.
+    pub fn came(&self, bytes: usize) -> Instant {
+        let piece = self.pieces.get(self.pieces.partition_point(|(length, _)| *length < bytes));
+        piece.map_or(self.last_byte, |(_, came)| *came)
     }
 }
 
@@ -135,9 +157,10 @@ impl Client {
             }
         };
         let reply = tokio::time::timeout(limit, exchange).await.ok().and_then(Result::ok);
-        let (reply, reusable) = reply.ok_or(Failure::Lost)?;
+        let (mut reply, reusable) = reply.ok_or(Failure::Lost)?;
         self.idle.borrow_mut()[to].extend(reusable.map(|connection| (connection, reply.last_byte)));
-        Ok(Reply { connected, ..reply })
+        reply.connected = connected;
+        Ok(reply)
     }
 
     async fn through_relay(

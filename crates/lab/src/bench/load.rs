@@ -16,6 +16,7 @@ use super::balancer::Balancer;
 use super::client::Sockets;
 use super::cpu::Cpu;
 use super::distance::Distances;
+use super::events::Clock;
 use super::honest::HonestWallet;
 use super::measurement::Measurement;
 use super::relays::Relays;
@@ -95,6 +96,7 @@ impl Load {
         };
         let shared = Arc::new(Shared {
             relays,
+            clock: Clock::of(topology),
             head: worker::follow_heads(operator.ledger.watch_heads(&deployment).await),
             prices: PriceTable::from_toml(&files::read_text(&topology.prices)?)?,
             distances,
@@ -130,10 +132,8 @@ impl Load {
     }
 
     /// Streams must have reached their steady number before CPU time is set against calls.
-    pub(super) fn lead_in(&self, length: Duration) -> Duration {
-        let workload = &self.shared.workload;
-        let longest = workload.calls.iter().map(|call| call.longest()).max().unwrap_or_default();
-        workload.warm_up + longest.min(length)
+    pub(super) fn lead_in(&self) -> Duration {
+        self.shared.workload.warm_up + self.shared.workload.longest_call()
     }
 
     /// A run that is `late` joins the one that began that long ago, and ends with it.
@@ -143,7 +143,7 @@ impl Load {
         length: Duration,
         late: Duration,
     ) -> Result<Measurement> {
-        let (warm_up, lead_in) = (Instant::now(), self.lead_in(length));
+        let (warm_up, lead_in) = (Instant::now(), self.lead_in());
         ensure!(late < lead_in + length, "by --start-at, this run is already over");
         let start = warm_up + lead_in - late;
         let plan = Plan { rate: rate / self.workers.len() as f64, warm_up, start, length };

@@ -7,6 +7,7 @@ mod call;
 mod client;
 mod cpu;
 mod distance;
+mod events;
 mod fault;
 pub(crate) mod honest;
 mod load;
@@ -17,6 +18,7 @@ mod relays;
 mod report;
 mod route;
 mod sealed;
+mod shape;
 mod tally;
 mod text;
 mod tls;
@@ -56,7 +58,8 @@ const CLOSE_ENOUGH: f64 = 1.12;
 const RETREATS: usize = 3;
 /// A thread that keeps time waits milliseconds for its turn if it wakes and finds no core free.
 const PROVER_THREADS: usize = 1;
-/// A run has a wallet for each call that arrives in this time, whatever its workload says.
+/// A run has a wallet for each call that arrives in this time and half of its longest call, whatever
+/// its workload says.
 const WALLETS_COVER: Duration = Duration::from_secs(3);
 const MOST_EXTRA_WALLETS: usize = 50_000;
 /// Funding stops this long before `--start-at`, to let the last deposits reach a root.
@@ -199,7 +202,7 @@ impl Args {
             self.fault.check(cluster, length)?;
         }
         let funding = Funding {
-            least: rate.map_or(0, least_wallets).max(threads),
+            least: rate.map_or(0, |rate| least_wallets(rate, &workload)).max(threads),
             until: self.start_at.map(|start| start - FUNDED_BEFORE),
             file: self.keep_wallets.clone(),
         };
@@ -235,7 +238,7 @@ impl Args {
                 (self.of_peak.unwrap_or(1.0) * peak.paid_per_s, Some(peak.paid_per_s))
             }
         };
-        let lead_in = load.lead_in(length).saturating_sub(late);
+        let lead_in = load.lead_in().saturating_sub(late);
         let strike = async { self.fault.strike(own?, lead_in, length).await };
         let (measurement, struck) = tokio::join!(load.measure(rate, length, late), strike);
         let measurement = measurement?;
@@ -249,8 +252,8 @@ impl Args {
 
 /// Calls hold their lanes while servers are slow, and a run that has none left is void. No more can
 /// be held than there are sockets, besides the calls that are being made ready or checked.
-fn least_wallets(rate: f64) -> usize {
-    let arriving = (rate * WALLETS_COVER.as_secs_f64()) as usize;
+fn least_wallets(rate: f64, workload: &Workload) -> usize {
+    let arriving = (rate * (WALLETS_COVER + workload.longest_call() / 2).as_secs_f64()) as usize;
     let held = Sockets::share(1).in_all.saturating_add(arriving / 10);
     arriving.min(held).min(MOST_EXTRA_WALLETS)
 }

@@ -10,7 +10,8 @@ use rand::Rng;
 use serde::Deserialize;
 
 use super::client::Reply;
-use super::workload::CallShape;
+use super::events::{Stamped, Timeline};
+use super::shape::CallShape;
 use crate::CHAT;
 
 const ENDING: &str = r#""}]}"#;
@@ -27,6 +28,7 @@ pub struct Order {
 
 #[derive(Deserialize)]
 struct Completion {
+    created: i64,
     choices: Vec<Choice>,
 }
 
@@ -43,11 +45,13 @@ struct Message {
 
 impl Order {
     pub fn draw(shape: &CallShape, prices: &PriceTable, deployment: &Deployment) -> Result<Self> {
-        let (stream, tokens) = (shape.stream, shape.answer_tokens.draw());
+        let timing = shape.draw_timing();
+        let (stream, tokens) = (shape.stream, timing.tokens);
         let cap = shape.max_tokens.map_or(0, |span| span.draw()).max(tokens);
-        let (delay, pace) = (shape.delay.as_micros(), shape.pace.as_micros());
+        let (delay, pace) = (timing.delay.as_micros(), timing.pace.as_micros());
+        let stamp = if stream { " stamp=on" } else { "" };
         let mut body = format!(
-            r#"{{"model":"sim","stream":{stream},"max_tokens":{cap},"messages":[{{"role":"user","content":"[sim tokens={tokens} delay={delay}us pace={pace}us] "#
+            r#"{{"model":"sim","stream":{stream},"max_tokens":{cap},"messages":[{{"role":"user","content":"[sim tokens={tokens} delay={delay}us pace={pace}us{stamp}] "#
         )
         .into_bytes();
         let start = body.len();
@@ -68,28 +72,36 @@ impl Order {
             body: body.into(),
             reserve: deployment.tier_for(quote.price).context("a call costs more than any tier")?,
             charge: quote.tariff.for_usage(expected.usage),
-            length: shape.delay + shape.pace * tokens,
+            length: timing.length(),
             stream,
             answer: expected.text,
         })
     }
 
     /// Checks a successful reply's text, and returns the ticket that came with it, if one did.
-    pub fn check(&self, reply: &Reply) -> Result<Option<RefundTicket>> {
+    /// A stream's times are added to `timeline`.
+    pub fn check(&self, reply: &Reply, timeline: &mut Timeline) -> Result<Option<RefundTicket>> {
         let body = std::str::from_utf8(&reply.body)?;
         let mut ticket = reply.ticket.as_ref().map(|value| value.to_str()).transpose()?;
         let mut answer = String::with_capacity(self.answer.len());
-        let mut take = |json: &str| -> Result<()> {
+        let mut take = |json: &str| -> Result<i64> {
             let completion: Completion = serde_json::from_str(json)?;
             answer
                 .extend(completion.choices.into_iter().filter_map(|choice| choice.message.content));
-            Ok(())
+            Ok(completion.created)
         };
         if self.stream {
             let events = body.strip_suffix("data: [DONE]\n\n").context("the stream has no end")?;
-            for line in events.lines() {
-                ticket = ticket.or(line.strip_prefix(REFUND_COMMENT));
-                line.strip_prefix("data: ").map(&mut take).transpose()?;
+            let mut end = 0;
+            for line in events.split_inclusive('\n') {
+                end += line.len();
+                let stamped = |made| Stamped { made, came: reply.came(end) };
+                if let Some(json) = line.strip_prefix("data: ") {
+                    timeline.events.push(stamped(take(json)?));
+                } else if let Some(comment) = line.strip_prefix(REFUND_COMMENT) {
+                    ticket = ticket.or(Some(comment.trim_end()));
+                    timeline.ticket = timeline.events.last().map(|last| stamped(last.made));
+                }
             }
         } else {
             take(body)?;

@@ -43,6 +43,13 @@ pub struct Report {
     pub regions: BTreeMap<String, Region>,
     /// From a whole reply's first byte to its ticket.
     pub ticket_p99_ms: f64,
+    /// The events of streams, and how long each took from the backend to its caller.
+    pub events_per_s: f64,
+    pub event_delay_p50_ms: f64,
+    pub event_delay_p99_ms: f64,
+    /// From the backend's last event to the stream's ticket.
+    pub stream_ticket_p50_ms: f64,
+    pub stream_ticket_p99_ms: f64,
     pub schedule_lag_p99_ms: f64,
     pub load_cpu_us_per_call: f64,
     /// Paid calls whose wait includes opening their connection.
@@ -151,6 +158,11 @@ impl Report {
                 .map(|(name, it)| (name.clone(), Region::new(it, duration_s)))
                 .collect(),
             ticket_p99_ms: total.ticket.millis_at(0.99),
+            events_per_s: round(total.event.count() as f64 / duration_s),
+            event_delay_p50_ms: total.event.millis_at(0.5),
+            event_delay_p99_ms: total.event.millis_at(0.99),
+            stream_ticket_p50_ms: total.stream_ticket.millis_at(0.5),
+            stream_ticket_p99_ms: total.stream_ticket.millis_at(0.99),
             schedule_lag_p99_ms: lag,
             load_cpu_us_per_call: per_call(measurement.load_cpu.as_secs_f64(), total.offered),
             connected: total.connected,

@@ -31,6 +31,7 @@ pub async fn exchange(
     let mut reply = Reply::begun(StatusCode::from_u16(status)?);
     let mut bytes = Vec::new();
     if status != 200 {
+        reply.is_outer = true;
         while stream.read(&mut reply.body).await? {}
         return Ok(reply);
     }

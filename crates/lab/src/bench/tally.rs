@@ -39,6 +39,10 @@ impl Waits {
         self.0.record(wait.as_micros() as u64).expect("the histogram grows as needed");
     }
 
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
     pub fn millis_at(&self, quantile: f64) -> f64 {
         self.0.value_at_quantile(quantile) as f64 / 1000.0
     }
@@ -62,6 +66,12 @@ pub struct Slice {
     /// From a whole reply's first byte to its ticket. The call keeps its connection until then.
     #[serde(default)]
     pub ticket: Waits,
+    /// From the backend to the caller, for each event of any stream that came in this time.
+    #[serde(default)]
+    pub event: Waits,
+    /// The same, from the backend's last event to the stream's ticket.
+    #[serde(default)]
+    pub stream_ticket: Waits,
     /// From when a call was due until it began to leave.
     pub lag: Waits,
     /// From when an honest call was due to its refusal.
@@ -87,6 +97,8 @@ impl AddAssign<&Slice> for Slice {
         self.overhead.0 += &other.overhead.0;
         self.beyond_trip.0 += &other.beyond_trip.0;
         self.ticket.0 += &other.ticket.0;
+        self.event.0 += &other.event.0;
+        self.stream_ticket.0 += &other.stream_ticket.0;
         self.lag.0 += &other.lag.0;
         self.refusal.0 += &other.refusal.0;
         self.orphan.0 += &other.orphan.0;

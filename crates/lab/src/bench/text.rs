@@ -84,6 +84,19 @@ impl fmt::Display for Report {
         if self.ticket_p99_ms > 0.0 {
             writeln!(f, "tickets      p99 {:.1} ms after the reply", self.ticket_p99_ms)?;
         }
+        if self.events_per_s > 0.0 {
+            let (p50, p99) = (self.event_delay_p50_ms, self.event_delay_p99_ms);
+            writeln!(
+                f,
+                "events       {}/s, delayed p50 {p50:.1}, p99 {p99:.1} ms",
+                self.events_per_s
+            )?;
+            let (p50, p99) = (self.stream_ticket_p50_ms, self.stream_ticket_p99_ms);
+            writeln!(
+                f,
+                "             a stream's ticket: p50 {p50:.1}, p99 {p99:.1} ms after the last"
+            )?;
+        }
         if let Some(peak) = self.peak_per_s {
             let share = 100.0 * self.paid_per_s / peak;
             writeln!(f, "peak         {peak}/s, of which this run served {share:.0}%")?;

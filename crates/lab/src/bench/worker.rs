@@ -21,6 +21,7 @@ use super::batch::Batch;
 use super::call::{self, Call};
 use super::client::Outgoing;
 use super::distance::Distances;
+use super::events::{Clock, Stamped, Timeline};
 use super::order::Order;
 use super::relays::Relays;
 use super::tally::{Slice, Tally};
@@ -52,6 +53,7 @@ pub struct Shared {
     /// For sealed calls.
     pub relays: Option<Relays>,
     pub distances: Option<Distances>,
+    pub clock: Clock,
     /// The head that every gateway has had time to see.
     pub head: watch::Receiver<Head>,
 }
@@ -65,6 +67,14 @@ pub struct Plan {
     pub length: Duration,
 }
 
+impl Plan {
+    /// `None` outside the measured time.
+    fn second_of(&self, time: Instant) -> Option<usize> {
+        let into = time.checked_duration_since(self.start).filter(|into| *into < self.length)?;
+        Some(into.as_secs() as usize)
+    }
+}
+
 pub struct Worker {
     pub shared: Arc<Shared>,
     wire: Wire,
@@ -74,6 +84,7 @@ pub struct Worker {
     wallets: RefCell<Vec<Wallet>>,
     wallet_choice: Zipf<f64>,
     tally: RefCell<Tally>,
+    plan: Cell<Option<Plan>>,
 }
 
 /// A worker's thread. Its lanes and connections last from one run to the next.
@@ -97,6 +108,7 @@ impl Handle {
                 signatures: Batch::spawn_local(move |tickets| checker.check_all(tickets)),
                 wallets: RefCell::new(wallets),
                 tally: RefCell::default(),
+                plan: Cell::default(),
                 wallet_choice,
                 wire,
                 shared,
@@ -139,6 +151,7 @@ pub fn follow_heads(mut window: watch::Receiver<Arc<Window>>) -> watch::Receiver
 impl Worker {
     async fn run(self: Rc<Self>, plan: Plan) -> Result<Tally> {
         let (calls, workload) = (TaskTracker::new(), &self.shared.workload);
+        self.plan.set(Some(plan));
         let mut due = plan.warm_up;
         loop {
             let into = due.saturating_duration_since(plan.start);
@@ -154,7 +167,7 @@ impl Worker {
             } else {
                 tokio::task::consume_budget().await;
             }
-            let second = due.checked_duration_since(plan.start).map(|into| into.as_secs() as usize);
+            let second = plan.second_of(due);
             let shape = workload.draw_call();
             let order = Order::draw(shape, &self.shared.prices, &self.shared.deployment)?;
             self.count(second, |slice| slice.offered += 1);
@@ -260,6 +273,18 @@ impl Worker {
 
     pub fn note(&self, event: &str) {
         self.tally.borrow_mut().note(event);
+    }
+
+    /// Each delay counts in the second that it ended in, since a stream may outlast the load.
+    pub fn count_stream(&self, timeline: &Timeline) {
+        let (delay, mut tally) = (timeline.delays(self.shared.clock), self.tally.borrow_mut());
+        let second = |it: &Stamped| self.plan.get()?.second_of(it.came);
+        for event in &timeline.events {
+            tally.slice(second(event)).event.record(delay(event));
+        }
+        if let Some(ticket) = &timeline.ticket {
+            tally.slice(second(ticket)).stream_ticket.record(delay(ticket));
+        }
     }
 
     pub fn count(&self, second: Option<usize>, change: impl FnOnce(&mut Slice)) {

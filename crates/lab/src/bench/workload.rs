@@ -8,10 +8,12 @@ use quietmeter_deploy::files;
 use rand::RngExt;
 use serde::Deserialize;
 
+use super::shape::CallShape;
+
 const MAIN_JOB: &str = include_str!("../../workloads/kept.toml");
 /// With these two, no sum or product of settings overflows.
 const LARGEST: f64 = 1e9;
-const LONGEST: Duration = Duration::from_hours(30 * 24);
+pub(super) const LONGEST: Duration = Duration::from_hours(30 * 24);
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -138,60 +140,6 @@ impl Shares {
     }
 }
 
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CallShape {
-    #[serde(default = "one")]
-    weight: f64,
-    pub request_bytes: Span,
-    /// A token is four bytes.
-    pub answer_tokens: Span,
-    /// Sets the reserve. It is raised to the answer's length if it is below that.
-    pub max_tokens: Option<Span>,
-    #[serde(default)]
-    pub stream: bool,
-    /// The backend's wait before its first byte.
-    #[serde(default, with = "humantime_serde")]
-    pub delay: Duration,
-    /// The backend's time for each token.
-    #[serde(default, with = "humantime_serde")]
-    pub pace: Duration,
-}
-
-impl CallShape {
-    /// The most time that the backend takes.
-    pub fn longest(&self) -> Duration {
-        self.delay + self.pace * self.answer_tokens.1
-    }
-}
-
-fn one() -> f64 {
-    1.0
-}
-
-/// `[least, most]`, drawn evenly on a logarithmic scale, since small calls are the common ones.
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(try_from = "[u32; 2]")]
-pub struct Span(u32, u32);
-
-impl TryFrom<[u32; 2]> for Span {
-    type Error = &'static str;
-
-    fn try_from([least, most]: [u32; 2]) -> Result<Self, Self::Error> {
-        (1..=most)
-            .contains(&least)
-            .then_some(Self(least, most))
-            .ok_or("write [least, most], from 1")
-    }
-}
-
-impl Span {
-    pub fn draw(self) -> u32 {
-        let (least, most) = (f64::from(self.0), f64::from(self.1));
-        (least * (most / least).powf(rand::random())).round() as u32
-    }
-}
-
 impl Workload {
     /// With no file, the main job.
     pub fn read(path: Option<&Path>) -> Result<Self> {
@@ -207,8 +155,8 @@ impl Workload {
         let skews = [workload.wallet_skew, workload.gateway_skew.unwrap_or(0.0)];
         let mut numbers = numbers.chain(skews);
         ensure!(numbers.all(|it| it <= LARGEST), "a load, weight or skew is at most {LARGEST}");
-        let times = calls.iter().flat_map(|call| [call.delay, call.pace]);
-        let mut times = times.chain(phases.iter().map(|it| it.duration)).chain([workload.warm_up]);
+        calls.iter().try_for_each(CallShape::check)?;
+        let mut times = phases.iter().map(|it| it.duration).chain([workload.warm_up]);
         ensure!(times.all(|time| time <= LONGEST), "a time is at most 30 days");
         let is_positive = |number: f64| number.is_finite() && number > 0.0;
         ensure!(!calls.is_empty(), "give at least one [[calls]] table");
@@ -230,6 +178,11 @@ impl Workload {
 
     pub fn duration(&self) -> Duration {
         self.phases.iter().map(|phase| phase.duration).sum()
+    }
+
+    /// The most time that the backend takes for one call.
+    pub fn longest_call(&self) -> Duration {
+        self.calls.iter().map(CallShape::longest).max().unwrap_or_default()
     }
 
     /// The load at `time` into a run whose phases are stretched to last `length` in all.
