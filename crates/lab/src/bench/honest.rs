@@ -25,9 +25,15 @@ pub struct HonestWallet {
 }
 
 impl HonestWallet {
-    pub async fn fund(operator: &Operator, gateways: &[Node], directory: &Path) -> Result<Self> {
+    /// Unless it is `direct`, it pays through the deployment's relays.
+    pub async fn fund(
+        operator: &Operator,
+        gateways: &[Node],
+        direct: bool,
+        directory: &Path,
+    ) -> Result<Self> {
         let ca_file = gateways[0].tls.as_ref().map(|tls| tls.chain.clone());
-        let setup = Setup { ca_file, ..Setup::new(gateways.iter().map(Node::url)) };
+        let setup = Setup { ca_file, direct, ..Setup::new(gateways.iter().map(Node::url)) };
         let (wallet, amount) = (Wallet::init(directory, setup).await?, DEPOSIT.parse()?);
         operator.deposit(wallet.deposit_code().await?, amount).await?;
         let is_funded = async || Ok((wallet.balance().await?.balance > 0).then_some(()));

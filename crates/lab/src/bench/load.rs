@@ -82,7 +82,8 @@ impl Load {
         let wallet_files = tempfile::tempdir()?;
         let honest = try_join_all((0..workload.real_wallets).map(async |index| {
             let directory = wallet_files.path().join(index.to_string());
-            HonestWallet::fund(&operator, &gateways, &directory).await
+            let direct = workload.connections != Connections::Sealed;
+            HonestWallet::fund(&operator, &gateways, direct, &directory).await
         }));
         let forged = options.funding.wallets(&operator, workload.wallets.max(threads));
         let distances = Distances::find(&operator, &balancer.gateways);

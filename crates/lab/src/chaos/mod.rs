@@ -121,7 +121,7 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     let history = Arc::new(Recorder::create(&directory.join(HISTORY))?);
     let client = Arc::new(Client::new(operator.clone(), history.clone()).await?);
     let wallet = directory.join("wallet");
-    let mut wallet = HonestWallet::fund(&operator, &client.gateways, &wallet).await?;
+    let mut wallet = HonestWallet::fund(&operator, &client.gateways, false, &wallet).await?;
     let lanes = Lane::funded(&operator, args.lanes, "1000".parse()?).await?;
     let (lifetime, before) =
         (operator.cluster.deployment.lifetime(), watch::audit(&operator).await?);
