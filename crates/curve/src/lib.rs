@@ -4,7 +4,8 @@
 //! blst's field arithmetic one element at a time, four elements side by side in AVX2 lanes, or eight
 //! in AVX-512 IFMA lanes. blst's own group and pairing code is the oracle that tests hold them against.
 //!
-//! Only [`scalar`] runs in constant time. A signing key or nonce must never pass through the rest.
+//! [`x25519`] is another curve, and is here because it shares the engines. Only it and [`scalar`] run in
+//! constant time. A signing key or nonce must never pass through the rest.
 
 mod digits;
 mod engine;
@@ -23,6 +24,8 @@ mod runs;
 pub mod scalar;
 mod subgroup;
 mod table;
+#[allow(unsafe_code)]
+pub mod x25519;
 
 pub use engine::Engine;
 pub use miller::{FixedPair, Prepared};

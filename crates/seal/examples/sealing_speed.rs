@@ -26,6 +26,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let seal = || key.public().seal("POST", "/v1/chat/completions", [], &body).0;
         let sealed = seal();
         let (sealing, opening) = (time(seal), time(|| key.open(sealed.clone())));
+        let together = time(|| key.open_all(vec![sealed.clone(); 8])) / 8.0;
+        println!("{bytes} bytes, eight together: open {together:.1} µs each");
         println!("{bytes} bytes: {} sealed; seal {sealing:.1} µs, open {opening:.1}", sealed.len());
     }
     let (_, mut writer) = key.open(key.public().seal("GET", "/", [], b"").0)?;

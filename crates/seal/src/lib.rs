@@ -22,7 +22,7 @@ mod xwing;
 pub use binary::Field;
 pub use key::{KeySecret, OpeningKey, SealingKey, key_period, verify_prices};
 pub use reply::{Part, ReplyReader, ReplyWriter};
-pub use request::{Request, key_id, sealed_limit};
+pub use request::{Opened, Request, key_id, sealed_limit};
 pub use ring::KeyRing;
 
 /// Why a sealed message cannot be read. It never quotes the message.

@@ -66,20 +66,37 @@ impl SealingKey {
     }
 }
 
+/// A request, and what seals its reply.
+pub type Opened = Result<(Request, ReplyWriter), Error>;
+
 impl OpeningKey {
     /// Opens a request where it lies. Nothing comes out unless its last chunk is authentic (R1).
-    pub fn open(&self, mut sealed: Vec<u8>) -> Result<(Request, ReplyWriter), Error> {
-        let schedule = &self.public().schedule;
-        let mut cursor = Cursor(&sealed);
-        if cursor.bytes(schedule.header.len() as u64)? != schedule.header {
+    pub fn open(&self, sealed: Vec<u8>) -> Opened {
+        self.open_all(vec![sealed]).pop().expect("each request has an outcome")
+    }
+
+    /// Opens several requests, for less than they would cost one by one.
+    pub fn open_all(&self, requests: Vec<Vec<u8>>) -> Vec<Opened> {
+        let found: Vec<_> =
+            requests.iter().filter_map(|sealed| self.encapsulated(sealed).ok()).collect();
+        let (schedule, mut secrets) =
+            (&self.public().schedule, self.secret.decapsulate_all(&found).into_iter());
+        let open = |mut sealed: Vec<u8>| {
+            let encapsulated = self.encapsulated(&sealed)?;
+            let shared = secrets.next().flatten().ok_or(Error::Altered)?;
+            let (cipher, reply) = schedule.derive(&shared, encapsulated);
+            open_chunks(cipher, &mut sealed, schedule.header.len() + CIPHERTEXT_BYTES)?;
+            Ok((parse(sealed)?, ReplyWriter::new(&reply)))
+        };
+        requests.into_iter().map(open).collect()
+    }
+
+    fn encapsulated<'a>(&self, sealed: &'a [u8]) -> Result<&'a [u8; CIPHERTEXT_BYTES], Error> {
+        let (header, mut cursor) = (&self.public().schedule.header, Cursor(sealed));
+        if cursor.bytes(header.len() as u64)? != header {
             return Err(Error::Malformed("it is not for X-Wing, HKDF-SHA256 and AES-128-GCM"));
         }
-        let (encapsulated, rest) = cursor.0.split_first_chunk().ok_or(Error::Truncated)?;
-        let shared = self.secret.decapsulate(encapsulated).ok_or(Error::Altered)?;
-        let (cipher, reply) = schedule.derive(&shared, encapsulated);
-        let start = sealed.len() - rest.len();
-        open_chunks(cipher, &mut sealed, start)?;
-        Ok((parse(sealed)?, ReplyWriter::new(&reply)))
+        cursor.0.first_chunk().ok_or(Error::Truncated)
     }
 }
 

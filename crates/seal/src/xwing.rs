@@ -1,8 +1,10 @@
 //! X-Wing (draft-connolly-cfrg-xwing-kem): a key exchange that holds if ML-KEM-768 or X25519 does.
 
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::digest::{SHA3_256, digest};
 use aws_lc_rs::kem::{DecapsulationKey, EncapsulationKey, ML_KEM_768};
+use quietmeter_curve::{Engine, x25519};
 use zeroize::Zeroizing;
 
 const POINT_BYTES: usize = 32;
@@ -15,6 +17,8 @@ pub type Shared = Zeroizing<[u8; 32]>;
 pub struct Secret {
     lattice: DecapsulationKey,
     scalar: PrivateKey,
+    /// The same, for [`x25519`].
+    scalar_bytes: Zeroizing<[u8; POINT_BYTES]>,
     point: [u8; POINT_BYTES],
 }
 
@@ -36,19 +40,41 @@ pub fn generate() -> (Zeroizing<Vec<u8>>, Vec<u8>) {
 
 impl Secret {
     pub fn new(bytes: &[u8]) -> Option<Self> {
-        let (lattice, scalar) = bytes.split_last_chunk::<POINT_BYTES>()?;
-        let scalar = PrivateKey::from_private_key(&X25519, scalar).ok()?;
+        let (lattice, scalar_bytes) = bytes.split_last_chunk::<POINT_BYTES>()?;
+        let scalar = PrivateKey::from_private_key(&X25519, scalar_bytes).ok()?;
         Some(Self {
+            scalar_bytes: (*scalar_bytes).into(),
             lattice: DecapsulationKey::new(&ML_KEM_768, lattice).ok()?,
             point: scalar.compute_public_key().ok()?.as_ref().try_into().ok()?,
             scalar,
         })
     }
 
-    pub fn decapsulate(&self, ciphertext: &[u8; CIPHERTEXT_BYTES]) -> Option<Shared> {
-        let (lattice, point) = ciphertext.split_last_chunk()?;
-        let first = self.lattice.decapsulate(lattice.into()).ok()?;
-        combine(first.as_ref(), &self.scalar, point, [point, &self.point])
+    /// With IFMA, up to eight share the cost of one exchange on the curve.
+    pub fn decapsulate_all(&self, ciphertexts: &[&[u8; CIPHERTEXT_BYTES]]) -> Vec<Option<Shared>> {
+        let mut secrets = Vec::with_capacity(ciphertexts.len());
+        for row in ciphertexts.chunks(x25519::POINTS) {
+            let point = |at: usize| *row[at % row.len()].last_chunk().expect("it ends in a point");
+            let points = std::array::from_fn(point);
+            let engine = if row.len() > 1 { Engine::detect() } else { Engine::PORTABLE };
+            let seconds = x25519::multiply(engine, &self.scalar_bytes, &points).map(Zeroizing::new);
+            secrets.extend(row.iter().enumerate().map(|(at, ciphertext)| {
+                let second = match &seconds {
+                    // As the library does, for a point of low order.
+                    Some(seconds) if verify_slices_are_equal(&seconds[at], &[0; 32]).is_ok() => {
+                        return None;
+                    }
+                    Some(seconds) => seconds[at].into(),
+                    None => exchange(&self.scalar, &points[at])?,
+                };
+                let first = self
+                    .lattice
+                    .decapsulate(ciphertext[..CIPHERTEXT_BYTES - POINT_BYTES].into())
+                    .ok()?;
+                Some(combine(first.as_ref(), &second, [&points[at], &self.point]))
+            }));
+        }
+        secrets
     }
 }
 
@@ -58,19 +84,16 @@ pub fn encapsulate(public: &[u8]) -> Option<(Vec<u8>, Shared)> {
     let (lattice, first) = EncapsulationKey::new(&ML_KEM_768, lattice).ok()?.encapsulate().ok()?;
     let scalar = PrivateKey::generate(&X25519).ok()?;
     let ours = scalar.compute_public_key().ok()?.as_ref().try_into().ok()?;
-    let shared = combine(first.as_ref(), &scalar, theirs, [&ours, theirs])?;
+    let shared = combine(first.as_ref(), &exchange(&scalar, theirs)?, [&ours, theirs]);
     Some(([lattice.as_ref(), &ours].concat(), shared))
 }
 
-fn combine(
-    first: &[u8],
-    scalar: &PrivateKey,
-    other: &[u8; POINT_BYTES],
-    [sender, receiver]: [&[u8; POINT_BYTES]; 2],
-) -> Option<Shared> {
-    let hash = |second: &[u8]| {
-        let input = Zeroizing::new([first, second, sender, receiver, LABEL].concat());
-        digest(&SHA3_256, &input).as_ref().try_into().map(Zeroizing::new).map_err(drop)
-    };
-    agreement::agree(scalar, UnparsedPublicKey::new(&X25519, other), (), hash).ok()
+fn exchange(scalar: &PrivateKey, point: &[u8; POINT_BYTES]) -> Option<Shared> {
+    let keep = |shared: &[u8]| shared.try_into().map(Zeroizing::new).map_err(drop);
+    agreement::agree(scalar, UnparsedPublicKey::new(&X25519, point), (), keep).ok()
+}
+
+fn combine(first: &[u8], second: &Shared, [sender, receiver]: [&[u8; POINT_BYTES]; 2]) -> Shared {
+    let input = Zeroizing::new([first, &second[..], sender, receiver, LABEL].concat());
+    Zeroizing::new(digest(&SHA3_256, &input).as_ref().try_into().expect("it has 32 bytes"))
 }

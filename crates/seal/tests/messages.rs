@@ -241,3 +241,26 @@ fn keys_follow_each_other_no_faster_than_periods_pass() {
     assert!(follows(&earlier, 0) && follows(&key(11), 0) && follows(&key(14), 3));
     assert!(!follows(&key(10), 0) && !follows(&key(9), 5) && !follows(&key(12), 0));
 }
+
+#[test]
+fn requests_that_are_opened_together_do_not_affect_each_other() {
+    let key = key(1);
+    let seal = |number: usize| {
+        let mut sealed = key.public().seal("POST", "/", JSON, &[number as u8]).0;
+        match number % 5 {
+            1 => sealed.truncate(500),
+            // A point of low order.
+            3 => sealed[1095..1127].fill(0),
+            _ => {}
+        }
+        sealed
+    };
+    for (number, opened) in key.open_all((0..23).map(seal).collect()).into_iter().enumerate() {
+        let expected = match number % 5 {
+            1 => Err(Error::Truncated),
+            3 => Err(Error::Altered),
+            _ => Ok(vec![number as u8]),
+        };
+        assert_eq!(opened.map(|(request, _)| request.body), expected);
+    }
+}
