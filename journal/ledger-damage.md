@@ -59,9 +59,11 @@ A node restarts inside its process, on a new runtime. So mending needs no superv
 | 400,000 | 10,114 | 9,002 | 216 | 456 |
 | 250,000 | 8,487 | 8,013 | 170 | 277 |
 | 400,000, four tile reads at once | 5,452 | 6,096 | 222 | 267 |
+| 1,000,000, the same, at a load of 80 | 6,466 | 6,219 | 268 | 361 |
 
-So it costs up to a tenth, which is about the noise. A root reached both gateways within 0.4 s in every run. I blamed the checksums for the memory. It was
-threads: gateways had begun to fetch many tiles at once, and two of the nodes had 24 to 28 threads where they used to have 8.
+So it costs up to a tenth, which is about the noise. A root reached both gateways as fast as before, within 0.75 s. One more run of a million, beside two
+chaos runs and with no partner, made 4,675 a second and took 2 s for a root. I blamed the checksums for the memory. Most of it was
+threads: gateways had begun to fetch many tiles at once, and two of the nodes had 24 to 28 threads where they used to have 8. The rest was not traced.
 
 ## Full disks
 
