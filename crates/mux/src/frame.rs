@@ -19,6 +19,7 @@ pub const END_HEADERS: u8 = 4;
 pub const PADDED: u8 = 8;
 pub const PRIORITY: u8 = 0x20;
 
+pub const TABLE_SIZE: u16 = 1;
 pub const ENABLE_PUSH: u16 = 2;
 pub const MAX_STREAMS: u16 = 3;
 pub const INITIAL_WINDOW: u16 = 4;

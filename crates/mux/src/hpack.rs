@@ -1,6 +1,7 @@
 //! HPACK (RFC 7541). All of it is read. Fields are written out in full, so that nothing of one request
 //! shows in the size of another.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use httlib_huffman::DecoderSpeed;
@@ -56,11 +57,13 @@ pub struct Decoder {
     table: VecDeque<(Vec<u8>, Vec<u8>)>,
     bytes: usize,
     room: usize,
+    /// How many more bytes may be read from the table.
+    recallable: Cell<usize>,
 }
 
 impl Decoder {
-    pub fn new() -> Self {
-        Self { table: VecDeque::new(), bytes: 0, room: TABLE_BYTES }
+    pub fn new(recallable: usize) -> Self {
+        Self { table: VecDeque::new(), bytes: 0, room: TABLE_BYTES, recallable: recallable.into() }
     }
 
     /// `None` if the fields are too long or not allowed. The table is kept in step all the same.
@@ -104,6 +107,8 @@ impl Decoder {
             return Ok((name.as_bytes(), STATIC_VALUES.get(at).unwrap_or(&"").as_bytes()));
         }
         let (name, value) = self.table.get(at - STATIC_NAMES.len()).ok_or(Code::Compression)?;
+        let left = self.recallable.get().checked_sub(name.len() + value.len());
+        self.recallable.set(left.ok_or(Code::Excess)?);
         Ok((name, value))
     }
 

@@ -8,6 +8,9 @@ pub const FRAME_BYTES: usize = 16 << 10;
 pub const FIELDS_BYTES: usize = 20 << 10;
 /// HPACK's table of fields that the peer has sent before.
 pub const TABLE_BYTES: usize = 4096;
+/// A server asks for no table, since one byte can name 4 KiB of it. This much may be read from it by
+/// requests that left before the client knew.
+pub const RECALLED_BYTES: usize = 512 << 10;
 /// Each window before any setting changes it.
 pub const FIRST_WINDOW: i64 = 65_535;
 pub const WIDEST_WINDOW: i64 = i32::MAX as i64;
@@ -22,6 +25,9 @@ pub const BULK_QUEUE_BYTES: usize = 64 << 10;
 pub const QUEUE_BYTES: usize = 256 << 10;
 /// Only a peer that asks for answers and reads none can get this far. It is cut off.
 pub const OVERFLOW_BYTES: usize = 8 << 20;
+/// Anyone can connect to a server, so there it is the queue, and room for a head on each open stream.
+pub const SERVER_OVERFLOW_BYTES: usize = QUEUE_BYTES + 2 * READ_BYTES;
+pub const HEAD_ROOM_BYTES: usize = 1 << 10;
 /// So much is worth a write without waiting for more.
 pub const WORTH_WRITING: usize = 16 << 10;
 /// Read in one go.

@@ -3,7 +3,9 @@
 use std::task::Waker;
 
 use crate::frame::{self, Code, Frame, LAST_ID};
-use crate::limits::{FIELDS_BYTES, OVERFLOW_BYTES, WIDEST_WINDOW};
+use crate::limits::{
+    FIELDS_BYTES, HEAD_ROOM_BYTES, OVERFLOW_BYTES, SERVER_OVERFLOW_BYTES, WIDEST_WINDOW,
+};
 use crate::state::{AFTER_WARNING, Connection, Open, Phase};
 use crate::{Error, Fields};
 
@@ -20,7 +22,11 @@ impl Connection {
         while let Some(frame) = Frame::take(bytes)? {
             self.on_frame(&frame, begun)?;
         }
-        if self.out.len() > OVERFLOW_BYTES { Err(Code::Excess) } else { Ok(()) }
+        let most = match self.is_client {
+            true => OVERFLOW_BYTES,
+            false => SERVER_OVERFLOW_BYTES + HEAD_ROOM_BYTES * self.streams.len(),
+        };
+        if self.out.len() > most { Err(Code::Excess) } else { Ok(()) }
     }
 
     fn on_frame(&mut self, frame: &Frame, begun: &mut Begun) -> Result<(), Code> {

@@ -8,7 +8,7 @@ use crate::frame::{self, Code, Frame, LAST_ID};
 use crate::hpack::Decoder;
 use crate::limits::{
     BULK_QUEUE_BYTES, FIELDS_BYTES, FIRST_STREAMS, FIRST_WINDOW, FRAME_BYTES, QUEUE_BYTES,
-    WIDEST_WINDOW, WINDOW_CHANGES, WORTH_WRITING,
+    RECALLED_BYTES, WIDEST_WINDOW, WINDOW_CHANGES, WORTH_WRITING,
 };
 use crate::{Error, Fields, Settings};
 
@@ -128,24 +128,26 @@ impl Connection {
             has_settings: false,
             greeter: None,
             preface: theirs,
-            decoder: Decoder::new(),
+            decoder: Decoder::new(if is_client { usize::MAX } else { RECALLED_BYTES }),
             unfinished: None,
             received: 0,
             window_changes_left: WINDOW_CHANGES,
             silent_ticks: 0,
         };
-        let own = if is_client {
-            (frame::ENABLE_PUSH, 0)
-        } else {
-            (frame::MAX_STREAMS, settings.streams)
+        let own: &[_] = match is_client {
+            true => &[(frame::ENABLE_PUSH, 0)],
+            false => &[(frame::MAX_STREAMS, settings.streams), (frame::TABLE_SIZE, 0)],
         };
-        let all = [
-            own,
-            (frame::INITIAL_WINDOW, settings.window),
-            (frame::MAX_FIELDS, FIELDS_BYTES as u32),
-        ];
-        let all = all.map(|(name, value)| [&name.to_be_bytes()[..], &value.to_be_bytes()].concat());
-        connection.put(frame::SETTINGS, 0, 0, &all.concat());
+        let both =
+            [(frame::INITIAL_WINDOW, settings.window), (frame::MAX_FIELDS, FIELDS_BYTES as u32)];
+        let bytes =
+            |(name, value): &(u16, u32)| [&name.to_be_bytes()[..], &value.to_be_bytes()].concat();
+        connection.put(
+            frame::SETTINGS,
+            0,
+            0,
+            &Vec::from_iter(own.iter().chain(&both).flat_map(bytes)),
+        );
         // Streams' own windows bound the memory. A narrow one here would let a slow reader stop all.
         connection.put_number(frame::WINDOW_UPDATE, 0, (WIDEST_WINDOW - FIRST_WINDOW) as u32);
         connection

@@ -320,6 +320,39 @@ fn a_silent_peer_is_given_up_and_an_idle_one_is_kept_for_its_time() {
 }
 
 #[test]
+fn a_peer_cannot_make_a_server_hold_much_for_little() {
+    let long_field = [&[0x40, 1, b'x', 0x7f, 0xa1, 0x1e][..], &[b'x'; 4000]].concat();
+    // Each head has 20 kB, and takes 14 bytes to send.
+    let heads = (1..40).flat_map(|id| frame(1, 4, 2 * id + 1, &[0xbe; 5]));
+    let recalled = frame(1, 4, 1, &long_field).into_iter().chain(heads).collect();
+    let unread_answers = frame(6, 0, 0, &[0; 8]).repeat(50_000);
+    for flood in [recalled, unread_answers] {
+        paused(async {
+            let ((mut socket, server), began) = (server(1 << 16), Instant::now());
+            _ = socket.write_all(&[HELLO, &flood].concat()).await;
+            server.task.await.unwrap();
+            assert!(began.elapsed() < SETTINGS.silence);
+        });
+    }
+}
+
+#[test]
+fn a_client_that_repeats_a_long_header_for_ever_is_served() {
+    paused(async {
+        let (socket, mut server) = server(1 << 16);
+        let (sender, driver) = h2::client::handshake(socket).await.unwrap();
+        tokio::spawn(driver);
+        for _ in 0..1000 {
+            let request = http::Request::get("http://a/").header("x-a", "a".repeat(2000)).body(());
+            let mut sender = sender.clone().ready().await.unwrap();
+            let (reply, _) = sender.send_request(request.unwrap(), true).unwrap();
+            server.next().await.send_fields(OK, true).unwrap();
+            assert_eq!(reply.await.unwrap().status(), 200);
+        }
+    });
+}
+
+#[test]
 fn a_peer_that_floods_or_overruns_is_cut_off() {
     let repeat = |first: Vec<u8>, again: Vec<u8>| [first, again.repeat(1 << 20)].concat();
     let window = |bytes: u8| frame(4, 0, 0, &[0, 4, 0, 0, 0, bytes]);
@@ -338,8 +371,8 @@ fn a_peer_that_floods_or_overruns_is_cut_off() {
     }
     paused(async {
         let (mut socket, mut server) = server(1 << 20);
-        // A field of 4,000 bytes, named a thousand times; a line break; and a body past its window.
-        let bomb = [&[0x40, 1, b'x', 0x7f, 0xa1, 0x1e][..], &[b'x'; 4000], &[0xbe; 1000]].concat();
+        // A field of 4,000 bytes, named a hundred times; a line break; and a body past its window.
+        let bomb = [&[0x40, 1, b'x', 0x7f, 0xa1, 0x1e][..], &[b'x'; 4000], &[0xbe; 100]].concat();
         let frames =
             [frame(1, 4, 1, &bomb), frame(1, 4, 3, b"\0\x01x\x02\r\n"), frame(1, 4, 5, &[0xbe])];
         let overrun = frame(0, 0, 5, &[0; 16_000]).repeat(7);
