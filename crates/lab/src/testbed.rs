@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use quietmeter::local::{self, CHAT, LocalCluster, Program, Shape, eventually};
-use quietmeter_deploy::NodeRole;
+use quietmeter_deploy::{Cluster, NodeRole, Topology};
 use quietmeter_protocol::{Head, Money, Spend};
 use quietmeter_wallet::{Setup, Wallet};
 use tempfile::TempDir;
@@ -25,6 +25,15 @@ pub struct Testbed {
 impl Testbed {
     /// Returns once calls can be paid. A test passes `Program::at(env!("CARGO_BIN_EXE_quietmeter"))`.
     pub async fn start(program: Program, shape: Shape) -> Result<Self> {
+        Self::start_with(program, shape, |_| {}).await
+    }
+
+    /// The same, after `change` to the shape's topology.
+    pub async fn start_with(
+        program: Program,
+        shape: Shape,
+        change: impl FnOnce(&mut Topology),
+    ) -> Result<Self> {
         let mut scratch = TempDir::with_prefix("quietmeter-")?;
         if std::env::var_os("QUIETMETER_KEEP").is_some() {
             eprintln!("keeping {}", scratch.path().display());
@@ -32,6 +41,10 @@ impl Testbed {
         }
         let directory = scratch.path().join("cluster");
         shape.write(&directory)?;
+        let path = Cluster::topology_path(&directory);
+        let mut topology = Topology::read(&path)?;
+        change(&mut topology);
+        topology.write(&path)?;
         Mint::provision(&directory)?;
         let mut cluster = LocalCluster::launch(&directory, program)?;
         let mint = Arc::new(Mint::open(&cluster.operator.cluster)?);

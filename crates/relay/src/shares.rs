@@ -132,7 +132,10 @@ impl Held {
             Resource::Requests => shares.new_calls * limits::REQUESTS_PER_NEW_CALL,
             Resource::Connections | Resource::UploadBytes => usize::MAX,
         };
-        if more > 0 && held[at].load(Relaxed) + more > most.min(free / limits::SHARE) {
+        // An operator who lets one address have every new call takes it for a crowd.
+        let is_crowd = shares.new_calls == limits::REQUESTS;
+        let share = if is_crowd { held[at].load(Relaxed) + free } else { free / limits::SHARE };
+        if more > 0 && held[at].load(Relaxed) + more > most.min(share) {
             return Err(Refusal::CROWDED);
         }
         shares.used[at].fetch_add(more, Relaxed);
@@ -166,6 +169,13 @@ mod tests {
         assert!(all_it_can(99).len() > 5);
         drop(greedy);
         assert_eq!((shares.used(Resource::Connections), shares.addresses.lock().len()), (0, 0));
+    }
+
+    #[test]
+    fn an_address_that_may_have_every_new_call_may_have_every_connection() {
+        let shares = Shares::with([900; 3], limits::REQUESTS);
+        let all = std::iter::from_fn(|| shares.admit([192, 0, 2, 1].into()).ok());
+        assert_eq!(all.collect::<Vec<_>>().len(), 900);
     }
 
     #[test]

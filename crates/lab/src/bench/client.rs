@@ -34,11 +34,14 @@ pub struct Sockets {
 
 impl Sockets {
     /// One thread's part of what this process may open.
-    pub fn share(threads: usize) -> Self {
+    pub fn share(threads: usize, connections: Connections) -> Self {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let in_all = files - SPARE_FILES.min(files / 4);
-        // A gateway under the same limit has two files open for each call, and drops any more.
-        let per_gateway = QUICK_PORTS.min(in_all / 2);
+        let per_gateway = match connections {
+            Connections::Sealed => in_all,
+            // A gateway under the same limit has two files open for each call, and drops any more.
+            Connections::Kept | Connections::New => QUICK_PORTS.min(in_all / 2),
+        };
         Self { in_all: in_all / threads, per_gateway: per_gateway / threads }
     }
 }

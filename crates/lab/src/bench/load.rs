@@ -111,7 +111,8 @@ impl Load {
                 Some(relays) => relays.all.iter().map(|it| it.route.clone()).collect(),
                 None => shared.balancer.gateways.iter().map(|it| it.route.clone()).collect(),
             };
-            let wire = Wire::spawn(routes, shared.workload.connections, Sockets::share(threads))?;
+            let connections = shared.workload.connections;
+            let wire = Wire::spawn(routes, connections, Sockets::share(threads, connections))?;
             Handle::spawn(shared.clone(), wire, forged.drain(..forged.len() / left).collect())
         });
         Ok(Self {

@@ -36,7 +36,7 @@ use anyhow::{Result, ensure};
 use quietmeter::local::{LocalCluster, Program, Server, Shape};
 use quietmeter::operator::Operator;
 use quietmeter::process;
-use quietmeter_deploy::{Tls, files};
+use quietmeter_deploy::{NodeRole, Tls, Topology, files};
 
 use crate::{Mint, Testbed, eventually};
 use client::Sockets;
@@ -84,7 +84,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     /// Load this running cluster, made by `quietmeter-lab provision`, instead of starting one
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["gateways", "relays", "stores", "regions", "threads"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["gateways", "relays", "relay_threads", "stores", "regions", "threads"])]
     cluster: Option<PathBuf>,
     /// Call only the gateways of this region
     #[arg(long, value_name = "NAME")]
@@ -105,9 +105,12 @@ pub struct Args {
     /// [default: 1, or 2 if calls are repeated or a node is lost]
     #[arg(long, value_name = "N")]
     gateways: Option<NonZeroUsize>,
-    /// For sealed calls
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    relays: usize,
+    /// For sealed calls [default: 1, or 2 if a node is lost]
+    #[arg(long, value_name = "N")]
+    relays: Option<NonZeroUsize>,
+    /// Threads of each relay [default: a quarter of the cores, up to 4]
+    #[arg(long, value_name = "N")]
+    relay_threads: Option<NonZeroUsize>,
     #[arg(long, value_name = "N", default_value_t = 3)]
     stores: usize,
     #[arg(long, value_name = "N", default_value_t = 3)]
@@ -145,7 +148,12 @@ impl Args {
         let mut shape = self.shape(&workload);
         shape.tls = workload.tls.then(|| self_signed(certificate.path())).transpose()?;
         eprintln!("starting {} gateways and {} store nodes", shape.gateways, shape.stores);
-        let mut testbed = Testbed::start(program, shape).await?;
+        let threads = self.relay_threads.or(NonZeroUsize::new((process::cores() / 4).clamp(1, 4)));
+        let widen_relays = |topology: &mut Topology| {
+            let relays = topology.nodes.iter_mut().filter(|node| node.role == NodeRole::Relay);
+            relays.for_each(|relay| relay.threads = threads);
+        };
+        let mut testbed = Testbed::start_with(program, shape, widen_relays).await?;
         let (operator, mint) = (testbed.operator.clone(), testbed.mint.clone());
         let (mut report, charged) =
             self.measure(&operator, mint, workload, Some(&mut testbed)).await?;
@@ -168,6 +176,7 @@ impl Args {
     fn shape(&self, workload: &Workload) -> Shape {
         let needs_another = workload.shares.has_repeats() || self.fault.is_planned();
         let gateways = self.gateways.map_or(1 + usize::from(needs_another), usize::from);
+        let relays = self.relays.map_or(1 + usize::from(self.fault.is_planned()), usize::from);
         let share = NonZeroUsize::new(process::cores() / 2 / gateways);
         Shape {
             gateways,
@@ -176,9 +185,7 @@ impl Args {
             simulate_http2: workload.backend_http2,
             // Without running counts, which most servers do not keep.
             server: Server::Other,
-            relays: if workload.connections == Connections::Sealed { self.relays } else { 0 },
-            // The load stands for many wallets, and has one address.
-            calls_per_address: NonZeroUsize::new(1 << 20),
+            relays: if workload.connections == Connections::Sealed { relays } else { 0 },
             threads: self.threads.or(share).unwrap_or(NonZeroUsize::MIN),
             ..Shape::default()
         }
@@ -254,7 +261,7 @@ impl Args {
 /// be held than there are sockets, besides the calls that are being made ready or checked.
 fn least_wallets(rate: f64, workload: &Workload) -> usize {
     let arriving = (rate * (WALLETS_COVER + workload.longest_call() / 2).as_secs_f64()) as usize;
-    let held = Sockets::share(1).in_all.saturating_add(arriving / 10);
+    let held = Sockets::share(1, workload.connections).in_all.saturating_add(arriving / 10);
     arriving.min(held).min(MOST_EXTRA_WALLETS)
 }
 

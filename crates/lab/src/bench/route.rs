@@ -1,6 +1,6 @@
 //! Opening and closing a connection to a gateway or a relay, plain or TLS.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use quietmeter_deploy::{Node, NodeRole};
 use quietmeter_mux::Settings;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
@@ -46,6 +46,8 @@ pub struct Route {
     /// Where the last connection went. Looking a name up would cost each call a hop to another thread.
     resolved: Arc<Mutex<Option<SocketAddr>>>,
     tls: Option<(TlsConnector, ServerName<'static>)>,
+    /// A relay on loopback, which limits each address. Every connection comes from another.
+    near_relay: Option<SocketAddr>,
 }
 
 impl Route {
@@ -58,7 +60,13 @@ impl Route {
             config.alpn_protocols.extend((gateway.role == NodeRole::Relay).then(|| b"h2".into()));
             Ok((Arc::new(config).into(), name))
         });
-        Ok(Self { tls: tls.transpose()?, address, resolved: Arc::default() })
+        let is_near_relay = |address: &SocketAddr| {
+            let has_many =
+                cfg!(target_os = "linux") && address.is_ipv4() && address.ip().is_loopback();
+            has_many && gateway.role == NodeRole::Relay
+        };
+        let near_relay = address.parse().ok().filter(is_near_relay);
+        Ok(Self { tls: tls.transpose()?, address, resolved: Arc::default(), near_relay })
     }
 
     pub async fn connect(&self) -> Result<Connection> {
@@ -116,9 +124,14 @@ impl Route {
 
     async fn dial(&self) -> Result<TcpStream> {
         let resolved = *self.resolved.lock();
-        let socket = match resolved {
-            Some(address) => TcpStream::connect(address).await,
-            None => TcpStream::connect(&self.address).await,
+        let socket = match (self.near_relay, resolved) {
+            (Some(address), _) => {
+                let (socket, [b, c, d]) = (TcpSocket::new_v4()?, rand::random::<[u8; 3]>());
+                socket.bind((Ipv4Addr::new(127, 1 + b % 254, c, d), 0).into())?;
+                socket.connect(address).await
+            }
+            (None, Some(address)) => TcpStream::connect(address).await,
+            (None, None) => TcpStream::connect(&self.address).await,
         };
         if resolved.is_none() || socket.is_err() {
             *self.resolved.lock() = socket.as_ref().ok().and_then(|it| it.peer_addr().ok());
