@@ -66,6 +66,8 @@ a call is given up only if no ping sent after it was answered, and the connectio
 
 - **A key at every fetch.** The rule for following sealing keys allowed one step even when no time had passed, so a provider could have numbered a new key for each fetch, and
   sorted wallets by the moment of their reading. A step that comes under half a period after the last now counts as a break, of which there is one in 30 s.
+  That alone was too strict: a relay that started late in a period spent its break on an ordinary turn, and served a dead key for 30 s after a restore. Three may now be saved up.
 - **A draining gateway failed calls.** A connection that had just been told to go away could be drawn six times before its keeper took it out.
 - **One lagging gateway stopped the heads.** Tiles were fetched from random gateways, and a batch succeeds only whole. With 20 new tiles and one gateway in two cut off from the ledger, that is one try in a million. They now come from where the newest head was seen.
+- **A provider's own relay could not reach gateways with TLS,** whose certificates name the public host and not the topology's address. It now accepts the certificates in its bundle, and their renewals.
 - **The provisioned nginx gave sealed calls four seconds,** like every other path of the gateway's own.

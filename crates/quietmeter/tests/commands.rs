@@ -75,6 +75,10 @@ async fn until_healthy(directory: &Path, wanted: bool) {
 #[test]
 fn the_demo_holds() {
     let story = succeed(Path::new("."), "demo");
+    assert!(
+        story.contains("\nrelay    saw who") && story.contains("\ngateway  saw what"),
+        "{story}"
+    );
     assert!(story.lines().last().unwrap().ends_with("= deposited $1.00"), "{story}");
 }
 

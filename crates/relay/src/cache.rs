@@ -92,6 +92,11 @@ impl Cache {
         self.gateways.deployment().filter(|_| is_whole).map(Deployment::id)
     }
 
+    /// Whether some gateway has lately shown the heads and the key that are being served.
+    pub fn is_confirmed(&self) -> bool {
+        self.view.lock().is_confirmed(Instant::now())
+    }
+
     pub fn answer(&self, path: &str) -> Result<Response<Full<Bytes>>, Refusal> {
         if let Some(name) = path.strip_prefix(api::TILES_PATH) {
             let id =

@@ -8,13 +8,10 @@ use arc_swap::ArcSwapOption;
 use quietmeter_protocol::{Deployment, DeploymentId, Sector, api};
 use quietmeter_transport::Backoff;
 use rand::seq::IteratorRandom;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
 use tokio_rustls::TlsConnector;
 
 use crate::link::{Link, Origin};
-use crate::{Config, limits};
+use crate::{Config, limits, trust};
 
 const SECTOR: &str = "{sector}";
 
@@ -63,7 +60,7 @@ impl Gateways {
         let gateways = Arc::new(Self {
             all: usual.chain(spares.into_iter().map(|origin| gateway(origin, few))).collect(),
             usual: count,
-            tls: connector(config.ca_pem.as_deref())?,
+            tls: trust::connector(config.ca_pem.as_deref())?,
             id: config.deployment.map(OnceLock::from).unwrap_or_default(),
             deployment: OnceLock::new(),
         });
@@ -161,21 +158,4 @@ fn origins(urls: &[String]) -> Result<Vec<Origin>> {
         }
     }
     Ok(origins)
-}
-
-fn connector(ca_pem: Option<&str>) -> Result<TlsConnector> {
-    let mut roots = RootCertStore::empty();
-    if let Some(pem) = ca_pem {
-        let pem = pem.trim_start_matches('\u{feff}').as_bytes();
-        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem).flatten());
-        ensure!(!roots.is_empty(), "the CA file holds no certificate in PEM form");
-    }
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut config = ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(Arc::new(config).into())
 }

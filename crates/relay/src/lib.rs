@@ -13,6 +13,7 @@ mod limits;
 mod link;
 mod refusal;
 mod shares;
+mod trust;
 mod view;
 
 use std::num::NonZeroUsize;
@@ -68,7 +69,7 @@ struct Relay {
 
 /// Serves until `shutdown`, and then lets running calls finish.
 ///
-/// It is ready while it can reach a gateway, once it holds all that wallets will ask for.
+/// Once it holds all that wallets will ask for, it is ready while some gateway shows the same.
 pub async fn run(
     config: Config,
     ready: watch::Sender<bool>,
@@ -124,7 +125,7 @@ impl Relay {
                 was_whole = true;
             }
             let (reached, listed) = self.gateways.reached();
-            ready.send_replace(was_whole && reached > 0);
+            ready.send_replace(was_whole && reached > 0 && self.cache.is_confirmed());
             for (name, value) in [
                 ("quietmeter_relay_gateways_reached", reached),
                 ("quietmeter_relay_gateways", listed),

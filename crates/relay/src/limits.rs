@@ -78,5 +78,9 @@ pub const PROVING_KEY_BYTES: usize = 64 << 20;
 /// Heads or a key that do not follow the ones being served replace them only once no gateway has
 /// shown those for this long. A provider can sort wallets by the time of their reading no finer.
 pub const BREAK_TIME: Duration = Duration::from_secs(30);
-/// The same for a price table under an unchanged key.
+/// Keys with higher numbers are taken at once, but out of turn only one in that time after so many.
+pub const KEY_BREAKS: u32 = 3;
+/// A relay whose heads or key no gateway has shown for this long is not ready.
+pub const UNCONFIRMED_TIME: Duration = Duration::from_secs(5);
+/// What [`BREAK_TIME`] is for a price table under an unchanged key.
 pub const PRICES_TIME: Duration = Duration::from_secs(2);

@@ -61,7 +61,8 @@ fn offer<T>(
 pub struct View {
     heads: Option<Shown<Head>>,
     key: Option<Shown<SealingKey>>,
-    last_break: Option<Instant>,
+    /// Each key that is taken out of turn puts this later.
+    breaks_paid_off: Option<Instant>,
     /// With the number of the key that vouches for them.
     prices: Option<Shown<(u64, Bytes)>>,
     relays: Option<u64>,
@@ -76,12 +77,19 @@ impl View {
         })
     }
 
+    pub fn is_confirmed(&self, now: Instant) -> bool {
+        let times =
+            [self.heads.as_ref().map(|it| it.confirmed), self.key.as_ref().map(|it| it.confirmed)];
+        times.into_iter().all(|at| at.is_some_and(|at| now - at < limits::UNCONFIRMED_TIME))
+    }
+
     pub fn shows_heads(&self, newest: &Head) -> bool {
         self.heads.as_ref().is_some_and(|shown| shown.value == *newest)
     }
 
     pub fn offer_key(&mut self, key: SealingKey, period: Duration, now: Instant) -> bool {
-        let last_break = &mut self.last_break;
+        let paid_off = &mut self.breaks_paid_off;
+        let owed = paid_off.map_or(Duration::ZERO, |at| at.saturating_duration_since(now));
         offer(&mut self.key, key, now, |offered, shown| match offered {
             _ if *offered == shown.value => Order::Same,
             _ if now - shown.since >= period / 2
@@ -92,9 +100,9 @@ impl View {
             // The relay started late in a period, or the whole ledger has restarted and gateways may
             // no longer open what is shown.
             _ if offered.number() > shown.value.number()
-                && last_break.is_none_or(|at| now - at >= limits::BREAK_TIME) =>
+                && owed <= limits::BREAK_TIME * (limits::KEY_BREAKS - 1) =>
             {
-                *last_break = Some(now);
+                *paid_off = Some(now + owed + limits::BREAK_TIME);
                 Order::Later
             }
             _ => Order::Other(limits::BREAK_TIME),
@@ -163,14 +171,24 @@ mod tests {
     fn a_provider_that_offers_a_new_key_at_each_fetch_gets_one_shown_in_half_a_minute() {
         let (mut view, at) = (View::default(), clock());
         let shown = (0..100).filter(|second| view.offer_key(key(5 * second), HOUR, at(*second)));
-        assert_eq!(shown.collect::<Vec<_>>(), [0, 1, 31, 61, 91]);
+        assert_eq!(shown.collect::<Vec<_>>(), [0, 1, 2, 3, 31, 61, 91]);
     }
 
     #[test]
     fn nor_does_it_help_to_number_those_keys_one_after_another() {
         let (mut view, at) = (View::default(), clock());
         let shown = (0..100).filter(|second| view.offer_key(key(*second), HOUR, at(*second)));
-        assert_eq!(shown.collect::<Vec<_>>(), [0, 1, 31, 61, 91]);
+        assert_eq!(shown.collect::<Vec<_>>(), [0, 1, 2, 3, 31, 61, 91]);
+    }
+
+    #[test]
+    fn a_turn_just_after_the_start_and_then_a_restart_of_the_ledger_are_followed_at_once() {
+        let (mut view, at) = (View::default(), clock());
+        assert!(view.offer_heads(head(1, 10), at(0)));
+        for (number, second) in [(7, 0), (8, 1), (90, 2)] {
+            assert!(view.offer_key(key(number), HOUR, at(second)));
+        }
+        assert!(view.is_confirmed(at(4)) && !view.is_confirmed(at(5)));
     }
 
     #[test]

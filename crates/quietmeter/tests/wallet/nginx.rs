@@ -59,15 +59,20 @@ async fn a_stock_nginx_serves_as_a_relay() -> Result<()> {
         chain.display(),
         key.display()
     );
-    for (options, scheme, version) in [
-        ("ssl http2", "https", "HTTP/2.0"),
-        ("ssl", "https", "HTTP/1.1"),
-        ("http2", "http", "HTTP/2.0"),
-        ("", "http", "HTTP/1.1"),
+    let bare = format!("location / {{ proxy_pass {gateway}; }}");
+    let shipped = concat!(env!("CARGO_MANIFEST_DIR"), "/../../ops/relay-nginx.conf");
+    let shipped = format!("set $quietmeter_gateways {gateway}; include {shipped};");
+    for (options, scheme, version, rules) in [
+        ("ssl http2", "https", "HTTP/2.0", &bare),
+        ("ssl", "https", "HTTP/1.1", &bare),
+        ("http2", "http", "HTTP/2.0", &bare),
+        ("", "http", "HTTP/1.1", &bare),
+        ("ssl http2", "https", "HTTP/2.0", &shipped),
     ] {
         let server = |port| {
             format!(
-                "server {{ listen 127.0.0.1:{port} {options}; {tls} location / {{ proxy_pass {gateway}; }} }}"
+                "proxy_cache_path cache keys_zone=quietmeter:1m;
+                server {{ listen 127.0.0.1:{port} {options}; {tls} {rules} }}"
             )
         };
         let nginx = Nginx::start(&testbed, server).await?;
@@ -84,11 +89,53 @@ async fn a_stock_nginx_serves_as_a_relay() -> Result<()> {
         let charged = whole.charge.nanos() + answer.receipt().await?.charge.nanos();
         assert_eq!(wallet.balance().await?.balance, DOLLAR - charged);
 
+        if *rules == shipped {
+            nginx.assert_no_logs();
+            continue;
+        }
         let log = fs::read_to_string(nginx.directory.join("access.log"))?;
         let is_sealed = |line: &&str| line.contains("POST /quietmeter/v1/sealed/");
         assert!(log.lines().filter(is_sealed).all(|line| line.contains(version)), "{log}");
         assert!(log.lines().filter(is_sealed).count() >= 2);
         assert!(!log.contains(CHAT) && !log.contains("refunds"), "{log}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs nginx: tests/outside/nginx/run"]
+async fn a_relay_reaches_each_sectors_gateway_through_the_provisioned_nginx() -> Result<()> {
+    let testbed = common::start(Shape { relays: 0, regions: 1, ..Shape::default() }).await;
+    let routing = testbed.operator.cluster.routing_path("r0");
+    let nginx = Nginx::start(&testbed, |port| {
+        let routing = routing.display();
+        format!(
+            "include {routing}/nginx-http.conf;
+            server {{ listen 127.0.0.1:{port} http2; include {routing}/nginx-server.conf; }}"
+        )
+    });
+    let nginx = nginx.await?;
+    let mut relay = Command::new(env!("CARGO_BIN_EXE_quietmeter"));
+    relay.args(["relay", "--listen", "127.0.0.1:0", &nginx.url]).stdout(Stdio::piped());
+    let mut relay = relay.kill_on_drop(true).spawn()?;
+    let line = BufReader::new(relay.stdout.take().unwrap()).lines().next_line().await?;
+    let url = line.context("the relay ended")?.replace("ready ", "");
+
+    for (sector, gateway) in [("00", "gateway-0"), ("63", "gateway-1")] {
+        for _ in 0..10 {
+            let request = http::Request::post(format!("{url}/quietmeter/v1/sealed/{sector}"));
+            let request = request.header("content-type", "message/ohttp-chunked-req");
+            assert_eq!(fetch::send(request.body(Bytes::new())?).await?.status(), 400);
+        }
+        let refusals = r#"quietmeter_gateway_refusals_total{code="invalid_request"}"#;
+        assert_eq!(testbed.metric(gateway, refusals).await?, 10.0);
+    }
+    let setup = Setup { relays: vec![url], ..Setup::new(testbed.gateways()) };
+    let wallet = Wallet::init(&testbed.scratch("wallet"), setup).await?;
+    fund(&testbed, &wallet, "1").await?;
+    // Longer than nginx waits on the gateway's other own paths.
+    pay(&wallet, "[sim delay=5s mark=slow]").await?;
+    assert_eq!(testbed.runs("slow").await?, 1);
+    nginx.assert_no_logs();
     Ok(())
 }
