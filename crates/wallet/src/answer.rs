@@ -5,6 +5,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, StatusCode};
+use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED};
 use quietmeter_protocol::{Money, RefundTicket};
 use tokio::time::sleep;
 
@@ -32,6 +33,9 @@ pub(crate) struct Reply {
 pub struct Receipt {
     pub reserve: Money,
     pub charge: Money,
+    /// The gateway said that its backend had not counted all that was charged for. It says so at
+    /// the end of an answer, so a call that was stopped or cut off is never marked.
+    pub estimated: bool,
     pub ticket: RefundTicket,
 }
 
@@ -203,10 +207,14 @@ impl Answer {
 
     async fn absorb(&mut self, ticket: RefundTicket) -> Result<()> {
         let Payment::Open(Sent { ticket: spent, claim }) = self.payment else { return Ok(()) };
-        let settled = self.wallet.absorb(spent, ticket, Some(claim.salt)).await?;
+        let estimated = self.headers.get(CHARGE_HEADER).is_some_and(|basis| basis == ESTIMATED)
+            || self.filter.as_ref().is_some_and(|filter| filter.is_estimate);
+        let settled = self.wallet.absorb(spent, ticket, Some(claim.salt), estimated).await?;
         let charge = claim.reserve.saturating_sub(ticket.refund.amount);
-        self.payment =
-            Payment::Done(Box::new((Receipt { reserve: claim.reserve, charge, ticket }, settled)));
+        self.payment = Payment::Done(Box::new((
+            Receipt { reserve: claim.reserve, charge, estimated, ticket },
+            settled,
+        )));
         self.lease = None;
         Ok(())
     }

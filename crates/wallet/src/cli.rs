@@ -285,7 +285,7 @@ async fn call(wallet: &Wallet, request: &Request) -> anyhow::Result<()> {
     }
     if !answer.is_free() {
         match answer.receipt().await {
-            Ok(receipt) => say(&format!("charged {}", receipt.charge)),
+            Ok(receipt) => say(&format!("charged {}{}", receipt.charge, basis(receipt.estimated))),
             Err(cause) => say(&cause.to_string()),
         }
     }
@@ -342,6 +342,10 @@ fn nth_signal(count: usize) -> io::Result<impl Future<Output = ()>> {
             }
         }
     })
+}
+
+fn basis(estimated: bool) -> &'static str {
+    if estimated { " (an estimate)" } else { "" }
 }
 
 fn time(seconds: u64) -> String {
@@ -412,7 +416,7 @@ fn show_prices(prices: &[Price], json: bool) -> anyhow::Result<()> {
 fn show_entry(entry: &Entry) -> anyhow::Result<()> {
     let (sign, what) = match &entry.event {
         Event::Deposit => ('+', "deposit".to_owned()),
-        Event::Call { path } => ('-', format!("call {path}")),
+        Event::Call { path } => ('-', format!("call {path}{}", basis(entry.estimated))),
         Event::Fee { purpose } => ('-', format!("fee {purpose:?}").to_lowercase()),
         Event::Expired => ('-', "expired".to_owned()),
         Event::Unresolved => ('-', "charged or expired".to_owned()),

@@ -200,7 +200,8 @@ impl Delivery<'_> {
                         continue;
                     }
                 };
-                let settled = wallet.absorb(sent.ticket, ticket, Some(sent.claim.salt)).await?;
+                let settled =
+                    wallet.absorb(sent.ticket, ticket, Some(sent.claim.salt), false).await?;
                 return Ok(Outcome::Settled(settled));
             }
             if self.in_doubt() && began.elapsed() > limits::SETTLE_TIME {

@@ -1,19 +1,22 @@
-//! Takes the refund ticket's comment line out of an event stream, and delays nothing else.
+//! Takes the gateway's own comment lines out of an event stream, and delays nothing else.
 
 use bytes::Bytes;
 use quietmeter_protocol::RefundTicket;
-use quietmeter_protocol::api::REFUND_COMMENT;
+use quietmeter_protocol::api::{ESTIMATE_COMMENT, REFUND_COMMENT};
 
 const COMMENT: &[u8] = REFUND_COMMENT.as_bytes();
+const ESTIMATE: &[u8] = ESTIMATE_COMMENT.as_bytes();
 /// A line longer than this is not a ticket's.
 const LINE_BYTES: usize = COMMENT.len() + 2 * RefundTicket::BYTES;
 
 #[derive(Default)]
 pub(crate) struct TicketFilter {
-    /// The current line so far, while it may be the ticket's.
+    /// The current line so far, while it may be the gateway's.
     held: Vec<u8>,
     /// The current line is known not to be.
     passing: bool,
+    /// A line has said that the charge is an estimate.
+    pub is_estimate: bool,
 }
 
 impl TicketFilter {
@@ -26,7 +29,9 @@ impl TicketFilter {
             let line = &self.held[..];
             let candidate = !self.passing
                 && line.len() <= LINE_BYTES
-                && (line.starts_with(COMMENT) || COMMENT.starts_with(line));
+                && (line.starts_with(COMMENT)
+                    || COMMENT.starts_with(line)
+                    || ESTIMATE.starts_with(line));
             if candidate && !ends_line {
                 continue;
             }
@@ -37,6 +42,9 @@ impl TicketFilter {
                 .and_then(|text| str::from_utf8(text).ok()?.parse().ok())
             {
                 Some(ticket) => found = Some(ticket),
+                None if !self.passing && line.strip_suffix(b"\n") == Some(ESTIMATE) => {
+                    self.is_estimate = true;
+                }
                 None => passed.extend_from_slice(line),
             }
             self.held.clear();
@@ -76,15 +84,18 @@ mod tests {
         fn only_the_ticket_goes_however_the_bytes_are_split(
             before in "((data: ?|: quietmeter-refund |: quiet|:)[a-z: ]{0,400}(\n|\r\n|\r){1,2}){0,5}",
             size in 1..300usize,
+            is_estimate: bool,
         ) {
             let after = format!("data: {REFUND_COMMENT}{}\n\ndata: [DONE]\n\n: quiet", ticket());
-            let stream = format!("{before}{REFUND_COMMENT}{}\n{after}", ticket());
+            let basis = if is_estimate { format!("{ESTIMATE_COMMENT}\n") } else { String::new() };
+            let stream = format!("{before}{basis}{REFUND_COMMENT}{}\n{after}", ticket());
             let (mut filter, mut passed, mut found) = (TicketFilter::default(), Vec::new(), Vec::new());
             for chunk in stream.as_bytes().chunks(size) {
                 let (bytes, ticket) = filter.feed(chunk);
                 passed.extend(bytes);
                 found.extend(ticket);
             }
+            prop_assert_eq!(filter.is_estimate, is_estimate);
             passed.extend(filter.finish());
             prop_assert_eq!(String::from_utf8(passed).unwrap(), before + &after);
             prop_assert_eq!(found, [ticket()]);

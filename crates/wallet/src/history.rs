@@ -27,6 +27,9 @@ pub struct Entry {
     pub event: Event,
     /// Nano-dollars.
     pub amount: u64,
+    /// The gateway said that its backend had not counted all that this call was charged for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub estimated: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,11 +73,15 @@ fn extended(sum: u32, bytes: &[u8]) -> u32 {
 
 impl History {
     pub fn record(&mut self, event: Event, amount: u64, now: Millis) {
-        self.enter(Entry { at: wall(), event, amount }, now);
+        self.record_charge(event, amount, false, now);
+    }
+
+    pub fn record_charge(&mut self, event: Event, amount: u64, estimated: bool, now: Millis) {
+        self.enter(Entry { at: wall(), event, amount, estimated }, now);
     }
 
     fn enter(&mut self, entry: Entry, now: Millis) {
-        let Entry { at, ref event, amount } = entry;
+        let Entry { at, ref event, amount, .. } = entry;
         self.net += if *event == Event::Deposit { amount as i64 } else { -(amount as i64) };
         if matches!(event, Event::Call { .. } | Event::Fee { .. }) {
             if now >= self.today.0 {
@@ -182,7 +189,10 @@ mod tests {
     fn a_day_ends_at_its_midnight_whatever_the_date_is_set_to_meanwhile() {
         let (mut history, evening) = (History::default(), 20_000 * DAY_MS - 1_000);
         let mut charge = |at, now| {
-            history.enter(Entry { at, event: Event::Call { path: "/".into() }, amount: 1 }, now);
+            history.enter(
+                Entry { at, event: Event::Call { path: "/".into() }, amount: 1, estimated: false },
+                now,
+            );
             history.charged_today(now)
         };
         assert_eq!(charge(evening, 5_000), 1);

@@ -197,7 +197,7 @@ impl Wallet {
             self.gateways.look_up(nullifier, epochs).await
         };
         match found.await {
-            Ok(Found::Settled(refund)) => self.absorb(ticket, refund, None).await.map(drop),
+            Ok(Found::Settled(refund)) => self.absorb(ticket, refund, None, false).await.map(drop),
             Ok(Found::InProgress) => {
                 self.note(move |lanes| lanes.in_progress(ticket, now())).await?;
                 Err(Error::InProgress)
@@ -245,6 +245,7 @@ impl Wallet {
         spent: TicketId,
         ticket: RefundTicket,
         sent: Option<Salt>,
+        estimated: bool,
     ) -> Result<Settled> {
         let opened = self.identity.open(spent, &ticket)?;
         self.change(move |state, wallet| {
@@ -255,7 +256,7 @@ impl Wallet {
                     purpose if purpose.is_call() => Event::Call { path: attempt.path.clone() },
                     purpose => Event::Fee { purpose },
                 };
-                state.history.record(event, charge.nanos(), now());
+                state.history.record_charge(event, charge.nanos(), estimated, now());
             }
             if settled.fell_behind {
                 wallet.met_other_copy(state);

@@ -6,7 +6,9 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use http::HeaderValue;
 use quietmeter::local::Shape;
-use quietmeter_protocol::api::{REFUND_COMMENT, REFUND_HEADER};
+use quietmeter_protocol::api::{
+    CAP_HEADER, CHARGE_HEADER, PRICES_V2_PATH, REFUND_COMMENT, REFUND_HEADER,
+};
 use serde_json::json;
 
 use super::relay::{Act, Relay};
@@ -144,6 +146,14 @@ async fn json_rpc_ids_do_not_leave_the_machine() -> Result<()> {
     let printed = rig.cli.run(&["call", "/rpc", "--data", &call(4713.into()).to_string()]).await?;
     assert_eq!(rig.sent_json("/rpc")?, call(1.into()));
     assert_eq!(printed.parse::<Value>()?["id"], 4713);
+
+    let unknown = json!({"jsonrpc": "2.0", "id": "ann-3", "method": "no_such"});
+    let reply: Value =
+        text(&rig.post("/rpc", "identity", unknown.to_string().into()).await?).parse()?;
+    assert_eq!((&reply["id"], &reply["error"]["code"]), (&unknown["id"], &json!(-32601)));
+    let mixed = json!([call(9.into()), unknown]);
+    let reply = rig.post("/rpc", "identity", mixed.to_string().into()).await?;
+    assert_eq!(ids(&text(&reply).parse()?), ids(&mixed));
     Ok(())
 }
 
@@ -181,5 +191,100 @@ async fn head_is_answered_as_a_free_get() -> Result<()> {
     let length = fetch::get(&url).await?.body().len().to_string();
     assert_eq!((head.status().as_u16(), head.body().len()), (200, 0));
     assert_eq!(head.headers()["content-length"], length);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_estimated_charge_and_a_cut_at_the_providers_cap_are_shown() -> Result<()> {
+    let rig = Rig::start().await?;
+    let said = async |prompt: &str, fields| {
+        let mut body = chat_with(fields);
+        body["messages"][0]["content"] = prompt.into();
+        let output = rig.cli.command(&["call", CHAT, "--data", &body.to_string()]).output().await?;
+        assert!(output.status.success() && !str::from_utf8(&output.stdout)?.contains("quietmeter"));
+        anyhow::Ok(String::from_utf8(output.stderr)?)
+    };
+    for stream in [false, true] {
+        let capped = json!({"stream": stream, "max_tokens": 5});
+        assert!(said("[sim usage=off]", capped.clone()).await?.contains("(an estimate)"));
+        let counted = said("[sim tokens=5000]", capped).await?;
+        assert!(!counted.contains("estimate") && !counted.contains("cut off"), "{counted}");
+        let uncapped = said("[sim tokens=5000]", json!({"stream": stream})).await?;
+        assert!(uncapped.contains("cut off at 4096 tokens"), "{uncapped}");
+    }
+    assert_eq!(rig.cli.run(&["history"]).await?.matches("(an estimate)").count(), 2);
+    let mut body = chat_with(json!({}));
+    body["messages"][0]["content"] = "[sim usage=off]".into();
+    let reply = post(&rig.url, &body.to_string(), &[]).await?;
+    assert!(reply.headers()[CHARGE_HEADER] == "estimated" && reply.headers()[CAP_HEADER] == "4096");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_route_can_sell_an_unknown_field_but_not_one_that_identifies() -> Result<()> {
+    let rig = Rig::start().await?;
+    let prices = format!("{}{PRICES_V2_PATH}", rig.testbed.gateways()[0]);
+    let mut prices: Value = text(&fetch::get(&prices).await?).parse()?;
+    prices["routes"][0]["allow"] = json!(["house_special", "user"]);
+    rig.gateway.replace(PRICES_V2_PATH, prices.to_string().into());
+    let body = chat_with(json!({"house_special": "yes", "user": "ann"}));
+    rig.cli.run(&["call", CHAT, "--data", &body.to_string()]).await?;
+    assert_eq!(rig.sent_json(CHAT)?, chat_with(json!({"house_special": "yes"})));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lower_cap_is_advised_only_where_it_would_help() -> Result<()> {
+    let rig = Rig::start().await?;
+    let refusal = async |prompt: String, cap: u64| {
+        let body = quietmeter::local::chat(&prompt, cap as _);
+        let call = ["call", CHAT, "--data", &body, "--max-call", "0.001"];
+        rig.cli.run(&call).await.unwrap_err().to_string()
+    };
+    assert!(refusal("short".into(), 1000).await.contains("output limit"));
+    let long = refusal("long ".repeat(1000), 5).await;
+    assert!(long.contains("--max-call") && !long.contains("output limit"), "{long}");
+    Ok(())
+}
+
+/// These have the fields that each client sends when it is given nothing but a base URL.
+#[tokio::test]
+async fn the_default_requests_of_coding_agents_and_langchain_are_served() -> Result<()> {
+    let rig = Rig::start().await?;
+    let hello = json!([{"role": "user", "content": [{"type": "text", "text": "hello"}]}]);
+    let claude_code = json!({
+        "model": "sim", "max_tokens": 128_000, "stream": true, "messages": hello,
+        "system": [{"type": "text", "text": "Be brief", "cache_control": {"type": "ephemeral"}}],
+        "tools": [{"name": "Bash", "input_schema": {"type": "object"}}],
+        "context_management": {"edits": [{"type": "clear_thinking_20251015", "keep": "all"}]},
+        "thinking": {"type": "adaptive"}, "output_config": {"effort": "medium"},
+        "metadata": {"user_id": "MARK"},
+    });
+    let tools =
+        json!([{"type": "namespace", "name": "n", "tools": [{"type": "custom", "name": "c"}]}]);
+    let codex = json!({
+        "model": "sim", "stream": true, "store": false, "tool_choice": "auto",
+        "input": [
+            {"type": "additional_tools", "role": "developer", "tools": tools},
+            {"type": "message", "role": "user", "content": [{"type": "input_text", "text": "hello"}]},
+        ],
+        "include": ["reasoning.encrypted_content"], "parallel_tool_calls": false,
+        "reasoning": {"effort": "low"}, "text": {"verbosity": "low"},
+        "prompt_cache_key": "MARK", "client_metadata": {"session_id": "MARK"},
+    });
+    let langchain =
+        json!({"model": "sim", "input": vec![[104, 105]; 100], "encoding_format": "base64"});
+    for (path, body) in [
+        ("/v1/messages?beta=true", claude_code),
+        ("/v1/responses", codex),
+        ("/v1/embeddings", langchain),
+    ] {
+        let reply = rig.post(path, "identity", body.to_string().into()).await?;
+        assert_eq!(reply.status(), 200, "{path}: {}", text(&reply));
+        assert!(!rig.sent_json(path)?.to_string().contains("MARK"));
+    }
+    let socket =
+        http::Request::get(format!("{}/v1/responses", rig.url)).header("upgrade", "websocket");
+    assert_eq!(fetch::send(socket.body(Bytes::new())?).await?.status(), 426);
     Ok(())
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::stream;
-use http::header::CONTENT_LENGTH;
+use http::header::{CONTENT_LENGTH, UPGRADE};
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited, StreamBody};
@@ -18,7 +18,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
-use quietmeter_protocol::api::CAP_HEADER;
+use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -35,7 +35,7 @@ type Body = UnsyncBoxBody<Bytes, Error>;
 
 /// The only headers of an answer that go on to the app. Many others would have it identify itself or
 /// fetch from elsewhere, as a cookie, an `ETag`, a redirect, `Link` and `Refresh` do.
-const PASSED: [&str; 9] = [
+const PASSED: [&str; 10] = [
     "content-type",
     "content-encoding",
     "content-disposition",
@@ -45,6 +45,7 @@ const PASSED: [&str; 9] = [
     "server-timing",
     "x-should-retry",
     CAP_HEADER,
+    CHARGE_HEADER,
 ];
 
 /// A proxy that is listening, and serves once it is [run](Self::run).
@@ -143,6 +144,12 @@ impl Handler {
             let mut preflight = Response::new(whole(Bytes::new()));
             *preflight.status_mut() = StatusCode::NO_CONTENT;
             preflight
+        } else if request.headers().get(UPGRADE).is_some_and(is_websocket) {
+            // This status has a client such as Codex CLI use plain HTTP at once, without retries.
+            let advice = "each call is paid for by itself, so use HTTP in place of a WebSocket";
+            Refusal::new(StatusCode::UPGRADE_REQUIRED, "no_websocket", advice)
+                .into_response()
+                .map(whole)
         } else {
             match self.forward(request).await {
                 Ok(answer) => pass_on(answer),
@@ -170,6 +177,10 @@ impl Handler {
         };
         self.wallet.call(&blocking(read).await?).await
     }
+}
+
+fn is_websocket(protocol: &HeaderValue) -> bool {
+    protocol.as_bytes().eq_ignore_ascii_case(b"websocket")
 }
 
 fn whole(bytes: Bytes) -> Body {
