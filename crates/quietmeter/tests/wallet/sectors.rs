@@ -17,7 +17,7 @@ use super::*;
 const GATEWAYS: usize = 3;
 
 async fn one_region() -> Testbed {
-    common::start(Shape { gateways: GATEWAYS, regions: 1, ..Shape::default() }).await
+    common::start(Shape { gateways: GATEWAYS, regions: 1, relays: 0, ..Shape::default() }).await
 }
 
 /// One counter of each gateway.
