@@ -15,7 +15,7 @@ RAYON_NUM_THREADS=1 taskset -c 0 cargo run --release -p quietmeter-circuit --exa
 | Building and evaluating matrices | The statement runs on plain values |
 | A domain of 16,384 | [12,288](circuit.md) |
 | The digest must be known first | It occurs in one constraint, on the `a` side, so the proof is linear in it. With one more list in the key, finishing takes two multiplications: 0.2 ms |
-| Each proof starts from nothing | Each sum starts from the last one and adds the differences |
+| Each proof starts from nothing | Under the same root, each sum starts from the last one and adds the differences. [Across roots that showed a deposit's age](wallet-relays.md#a-deposits-age-in-the-time-of-a-proof) |
 
 My first idea for the digest was a constraint with it on the `c` side alone, where the update needs no
 extra list. That is exactly a malleable proof: anyone could make the same update. Whatever moves a
