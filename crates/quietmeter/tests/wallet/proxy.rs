@@ -49,7 +49,7 @@ async fn sixty_three_calls_pass_one_that_is_stuck() -> Result<()> {
     assert!(fees <= 80, "{fees} fees");
 
     let (balance, pending) = cli.balance().await?;
-    assert_eq!((balance + pending + fees as u64 * FEE, pending), (DOLLAR, 640_000_000));
+    assert_eq!((balance + pending + fees as u64 * FEE, pending), (DOLLAR, 192_000_000));
     let ended = async || {
         let history = wallet.history().await?;
         anyhow::Ok(history.iter().filter(|entry| matches!(entry.event, Event::Call { .. })).count())
