@@ -104,6 +104,29 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} still writes down the order of calls"
           runbook: docs/runbook.md#orderkept
+      - alert: BackendDown
+        expr: >-
+          quietmeter_gateway_backend_up == 0 or quietmeter_gateway_backend_key_refused == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the backend {{ $labels.backend }} of pool {{ $labels.pool }}"
+          runbook: docs/runbook.md#backenddown
+      - alert: PricesDiffer
+        expr: >-
+          min(quietmeter_gateway_prices_id) != max(quietmeter_gateway_prices_id)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateways have different prices"
+          runbook: docs/runbook.md#pricesdiffer
+      - alert: PaidCallsCut
+        expr: >-
+          increase(quietmeter_gateway_evictions_total{paid="true"}[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cut paid calls short for lack of memory"
+          runbook: docs/runbook.md#paidcallscut
       - alert: ChargesEstimated
         expr: >-
           sum(rate(quietmeter_gateway_calls_total{basis=~"failed|estimated|overrun"}[15m]))

@@ -17,7 +17,10 @@ use crate::cluster::with_spare;
 use crate::custody::{Estate, Survey};
 use crate::keys::{self, DEPLOYMENT, PROVING_KEY};
 use crate::relays::RELAYS;
-use crate::{CredentialFiles, Deposits, Node, NodeRole, Secret, Seed, Tls, Topology, field, files};
+use crate::{
+    CredentialFiles, DEFAULT_POOL, Deposits, Node, NodeRole, Pool, Route, Secret, Seed, Tls,
+    Topology, field, files,
+};
 
 const SETTINGS: &str = "node.toml";
 /// How the first line of the settings begins. It is a comment, so that 0.2.0 can still read them.
@@ -37,6 +40,11 @@ fn contents() -> impl Iterator<Item = &'static str> {
     keys.into_iter().chain(CredentialFiles::NAMES).chain(public)
 }
 
+/// The names of a pool's key and of its authority.
+fn pool_files(pool: &str) -> [String; 2] {
+    ["key", "pem"].map(|ending| format!("pool-{pool}.{ending}"))
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSettings {
@@ -49,9 +57,13 @@ pub struct NodeSettings {
     #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "field::interval")]
     pub scrub_interval: Duration,
     pub simulate: Option<String>,
-    pub backend_key_header: Option<String>,
-    pub backend_ca: Option<PathBuf>,
+    backend_key_header: Option<String>,
+    backend_ca: Option<PathBuf>,
     backend_key: Option<PathBuf>,
+    backend_health: Option<Route>,
+    /// Gateways only: those of their region.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pools: Vec<Pool>,
     /// Ledger nodes only.
     #[serde(default, skip_serializing_if = "Deposits::is_default")]
     pub deposits: Deposits,
@@ -140,6 +152,7 @@ impl Bundle {
         let meets_backend = matches!(node.role, NodeRole::Gateway | NodeRole::Backend);
         let key_file = backend.key_file.as_ref().filter(|_| meets_backend);
         let ca_file = backend.ca_file.as_ref().filter(|_| meets_backend);
+        let pools = Self::write_pools(directory, topology, &node)?;
         let settings = NodeSettings {
             version: 1,
             root_interval: topology.credit.root_interval,
@@ -149,6 +162,8 @@ impl Bundle {
             backend_ca: ca_file.map(|file| copy(file, BACKEND_CA)).transpose()?,
             simulate: backend.simulate.clone().filter(|_| node.role == NodeRole::Backend),
             backend_key: key_file.map(|file| copy(file, BACKEND_KEY)).transpose()?,
+            backend_health: backend.health.clone().filter(|_| node.role == NodeRole::Gateway),
+            pools,
             deposits: match node.role {
                 NodeRole::Ledger => {
                     topology.deposits.covering(read_prices(&topology.prices)?.base_fee())?
@@ -165,6 +180,33 @@ impl Bundle {
         files::remove(directory, contents().filter(|name| !written.contains(name)))
     }
 
+    /// Copies the files of the pools that `node` uses, and deletes those of any that it used before.
+    fn write_pools(directory: &Path, topology: &Topology, node: &Node) -> Result<Vec<Pool>> {
+        let mut pools = topology.pools.clone();
+        pools.retain(|it| it.regions.is_empty() || it.regions.contains(&node.region));
+        pools.retain(|_| node.role == NodeRole::Gateway);
+        let mut stale = Self::open(directory).map(|old| old.pool_files()).unwrap_or_default();
+        for pool in &mut pools {
+            for (file, name) in
+                [&mut pool.key_file, &mut pool.ca_file].into_iter().zip(pool_files(&pool.name))
+            {
+                if let Some(file) = file {
+                    files::write(&directory.join(&name), files::read(file)?)?;
+                    stale.retain(|old| *old != name);
+                    *file = name.into();
+                }
+            }
+        }
+        if !stale.is_empty() {
+            files::remove(directory, stale.iter().map(String::as_str))?;
+        }
+        Ok(pools)
+    }
+
+    fn pool_files(&self) -> Vec<String> {
+        self.settings.pools.iter().flat_map(|pool| pool_files(&pool.name)).collect()
+    }
+
     /// Deletes the bundles under `nodes` whose nodes have left the topology, secrets and all.
     pub(crate) fn remove_retired(nodes: &Path, topology: &Topology) -> Result<()> {
         for directory in files::subdirectories(nodes)? {
@@ -172,6 +214,7 @@ impl Bundle {
             let name = &*bundle.settings.node.name;
             if directory.ends_with(name) && topology.node(name).is_err() {
                 // The settings go last, so that an interrupted run leaves what the next one finds.
+                files::remove(&directory, bundle.pool_files().iter().map(String::as_str))?;
                 files::remove(&directory, contents().chain([SETTINGS]))?;
             }
         }
@@ -256,8 +299,34 @@ impl Bundle {
     }
 
     pub fn backend_key(&self) -> Result<Option<String>> {
-        let file = self.settings.backend_key.as_deref();
+        self.key_in(self.settings.backend_key.as_deref())
+    }
+
+    /// The key in a file that the settings name, if they do.
+    pub fn key_in(&self, file: Option<&Path>) -> Result<Option<String>> {
         file.map(|file| read_backend_key(&self.path(file))).transpose()
+    }
+
+    /// A gateway's pools in the order in which they are offered a call. The last takes any.
+    pub fn pools(&self) -> Result<Vec<Pool>> {
+        let settings = &self.settings;
+        let (models, routes, regions) = Default::default();
+        let last = Pool {
+            name: DEFAULT_POOL.to_owned().try_into().expect("it is a name"),
+            url: settings
+                .node
+                .backend_url
+                .clone()
+                .context("a gateway's settings need `backend_url`")?,
+            models,
+            routes,
+            regions,
+            key_file: settings.backend_key.clone(),
+            key_header: settings.backend_key_header.clone(),
+            ca_file: settings.backend_ca.clone(),
+            health: settings.backend_health.clone(),
+        };
+        Ok(settings.pools.iter().cloned().chain([last]).collect())
     }
 
     /// Where a file is that the settings name.
@@ -295,7 +364,25 @@ pub(crate) fn check_inputs(topology: &Topology, nodes: &Path) -> Result<()> {
         move |cause| with_spare(cause, &path)
     };
     let gateway = topology.with_role(NodeRole::Gateway).next().expect("a topology has a gateway");
-    read_prices(&topology.prices).map_err(spare(gateway, PRICES))?;
+    let prices = read_prices(&topology.prices).map_err(spare(gateway, PRICES))?;
+    for Pool { name, models, key_file, ca_file, .. } in &topology.pools {
+        let [key, ca] = pool_files(name).map(|file| nodes.join(&*gateway.name).join(file));
+        key_file
+            .iter()
+            .try_for_each(|it| check_backend_key(it))
+            .map_err(|it| with_spare(it, &key))?;
+        ca_file
+            .iter()
+            .try_for_each(|it| check_pem(it, "CERTIFICATE"))
+            .map_err(|it| with_spare(it, &ca))?;
+        // Most likely a slip, which would send that model's calls to another backend.
+        if let Some(model) = models.iter().find(|it| !it.ends_with('*') && !prices.sells(it)) {
+            bail!(
+                "the pool {name} takes the model {model:?}, which {} does not price",
+                topology.prices.display()
+            );
+        }
+    }
     if let Some(file) = &topology.backend.key_file {
         check_backend_key(file).map_err(spare(gateway, BACKEND_KEY))?;
     }

@@ -164,12 +164,6 @@ pub(crate) fn header_name<'de, D: Deserializer<'de>>(from: D) -> Result<Option<S
     require(String::deserialize(from)?, is_name, rule).map(Some)
 }
 
-pub(crate) fn some_http_url<'de, D: Deserializer<'de>>(
-    from: D,
-) -> Result<Option<String>, D::Error> {
-    http_url(from).map(Some)
-}
-
 pub(crate) fn http_url<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
     let is_http =
         |url: &String| ["http://", "https://", "h2c://"].iter().any(|it| url.starts_with(it));

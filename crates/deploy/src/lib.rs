@@ -2,6 +2,7 @@
 //!
 //! `docs/operations.md` describes the files.
 
+mod backends;
 mod bundle;
 mod cluster;
 mod credentials;
@@ -15,6 +16,7 @@ mod relays;
 mod routing;
 mod topology;
 
+pub use backends::{Backend, DEFAULT_POOL, Memory, Pool, Route, Urls};
 pub use bundle::{Bundle, NodeSettings, Upstream};
 pub use cluster::Cluster;
 pub use credentials::CredentialFiles;
@@ -22,6 +24,4 @@ pub use deposits::Deposits;
 pub use field::{Address, Name, parse_duration};
 use keys::Secret;
 pub use keys::Seed;
-pub use topology::{
-    Backend, Credit, Node, NodeRole, OutsideRelay, RoundTrip, Store, Tls, Topology,
-};
+pub use topology::{Credit, Node, NodeRole, OutsideRelay, RoundTrip, Store, Tls, Topology};

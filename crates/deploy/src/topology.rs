@@ -13,7 +13,7 @@ use quietmeter_protocol::{Epoch, Money, Relay, RelayList};
 use quietmeter_shardmap::NodeSpec;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Deposits, Name, field, files};
+use crate::{Address, Backend, Deposits, Memory, Name, Pool, Urls, field, files};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +23,9 @@ pub struct Topology {
     /// The price table's file.
     pub prices: PathBuf,
     pub backend: Backend,
+    /// A call goes to the first that takes it, and otherwise to `backend`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pools: Vec<Pool>,
     #[serde(default)]
     pub credit: Credit,
     #[serde(default)]
@@ -34,22 +37,6 @@ pub struct Topology {
     pub round_trips: Vec<RoundTrip>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<OutsideRelay>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Backend {
-    #[serde(deserialize_with = "field::http_url")]
-    pub url: String,
-    /// A file that holds the backend's API key.
-    pub key_file: Option<PathBuf>,
-    /// The header that carries the key, if it is not a bearer token.
-    #[serde(default, deserialize_with = "field::header_name")]
-    pub key_header: Option<String>,
-    /// A PEM file of the private authority that signed the backend's certificate.
-    pub ca_file: Option<PathBuf>,
-    /// How the simulated backend behaves, such as `delay=200ms tokens=100`.
-    pub simulate: Option<String>,
 }
 
 /// Fixed for the life of a deployment.
@@ -158,8 +145,9 @@ pub struct Node {
     /// Gateways and relays only: serve TLS instead of plain HTTP.
     pub tls: Option<Tls>,
     /// Gateways only: a nearer backend than `backend.url`.
-    #[serde(default, deserialize_with = "field::some_http_url")]
-    pub backend_url: Option<String>,
+    pub backend_url: Option<Urls>,
+    /// Gateways only: the most that the process takes, whatever its callers do.
+    pub memory: Option<Memory>,
     /// Ledger nodes only: where a billing system deposits.
     pub billing: Option<Address>,
     /// Relays only: how many new calls one address may have at the gateways at once.
@@ -168,7 +156,8 @@ pub struct Node {
 
 impl Node {
     pub fn new(name: Name, role: NodeRole, region: Name, address: Address, admin: Address) -> Self {
-        let (bind, threads, tls, backend_url, billing, calls_per_address) = Default::default();
+        let (bind, threads, tls, backend_url, memory, billing, calls_per_address) =
+            Default::default();
         Self {
             name,
             role,
@@ -179,6 +168,7 @@ impl Node {
             threads,
             tls,
             backend_url,
+            memory,
             billing,
             calls_per_address,
         }
@@ -242,6 +232,7 @@ pub struct OutsideRelay {
 enum Conflict {
     Node(usize, String),
     RoundTrip(usize, String),
+    Pool(usize, String),
     Whole(String),
 }
 
@@ -251,6 +242,8 @@ struct Positions {
     nodes: Vec<toml::Spanned<toml::Table>>,
     #[serde(default)]
     round_trips: Vec<toml::Spanned<toml::Table>>,
+    #[serde(default)]
+    pools: Vec<toml::Spanned<toml::Table>>,
 }
 
 impl Topology {
@@ -263,6 +256,7 @@ impl Topology {
             let (table, cause) = match conflict {
                 Conflict::Node(index, cause) => (&positions.nodes[index], cause),
                 Conflict::RoundTrip(index, cause) => (&positions.round_trips[index], cause),
+                Conflict::Pool(index, cause) => (&positions.pools[index], cause),
                 Conflict::Whole(cause) => bail!("{}: {cause}", path.display()),
             };
             let line = text[..table.span().start].matches('\n').count() + 1;
@@ -273,7 +267,10 @@ impl Topology {
         let tls = topology.nodes.iter_mut().flat_map(|node| &mut node.tls);
         let paths = tls.flat_map(|tls| [&mut tls.chain, &mut tls.key]);
         let Backend { key_file, ca_file, .. } = &mut topology.backend;
-        for path in paths.chain([&mut topology.prices]).chain(key_file).chain(ca_file) {
+        let of_pools = topology.pools.iter_mut().flat_map(|it| [&mut it.key_file, &mut it.ca_file]);
+        for path in
+            paths.chain([&mut topology.prices]).chain(of_pools.chain([key_file, ca_file]).flatten())
+        {
             *path = directory.join(&path);
         }
         Ok(topology)
@@ -351,6 +348,7 @@ impl Topology {
             for (setting, is_set, roles) in [
                 ("tls", node.tls.is_some(), &[Gateway, Relay][..]),
                 ("backend_url", node.backend_url.is_some(), &[Gateway]),
+                ("memory", node.memory.is_some(), &[Gateway]),
                 ("billing", node.billing.is_some(), &[Ledger]),
                 ("calls_per_address", node.calls_per_address.is_some(), &[Relay]),
             ] {
@@ -363,6 +361,12 @@ impl Topology {
             let is_empty = |region: &&Name| self.nodes.iter().all(|node| node.region != **region);
             if let Some(region) = trip.between.iter().find(is_empty) {
                 return Err(Conflict::RoundTrip(index, format!("no node is in region {region}")));
+            }
+        }
+        let regions: Vec<_> = self.with_role(NodeRole::Gateway).map(|it| &it.region).collect();
+        for (index, pool) in self.pools.iter().enumerate() {
+            if let Some(cause) = pool.flaw(&self.pools[..index], &regions) {
+                return Err(Conflict::Pool(index, cause));
             }
         }
         let count = |role| self.with_role(role).count();

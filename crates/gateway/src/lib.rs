@@ -148,7 +148,10 @@ pub async fn run(
     let budget = gateway.budget.clone();
     let _keeper = AbortOnDropHandle::new(tokio::spawn(async move { budget.keep().await }));
     let following = future::join5(
-        gateway.stats.follow(gateway.public.shown.clone()),
+        future::join(
+            gateway.stats.follow(gateway.public.shown.clone()),
+            gateway.stats.follow_prices(gateway.prices.clone()),
+        ),
         gateway.keys.follow(&key_source, &gateway.deployment),
         gateway.pools.check(),
         gateway.readiness.follow(&gateway, &store, &ready),

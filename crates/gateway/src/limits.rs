@@ -103,7 +103,9 @@ pub const HANDSHAKES_IN_A_ROW: usize = 16;
 pub const HANDSHAKE_QUEUE_TIME: Duration = Duration::from_millis(250);
 /// New spends are refused while an I/O thread has this much work waiting.
 pub const BACKLOG: Duration = Duration::from_millis(25);
-/// That is looked for only after this many reads without a pause,
+/// It takes at least this many running calls to cause that.
+pub const SWAMPING_CALLS: usize = 64;
+/// It is looked for only after this many reads without a pause,
 pub const READS_IN_A_ROW: u32 = 256;
 /// and this long without one. What a short stall leaves behind is better served late than refused.
 pub const CATCHING_UP_TIME: Duration = Duration::from_millis(250);
@@ -153,15 +155,18 @@ pub const GZIP_BYTES: usize = 128 << 10;
 pub const READ_BYTES: usize = 64 << 10;
 /// Whoever holds more leaves the last eighth of the memory to the others.
 pub const LARGE_HOLDING: usize = 192 << 10;
-/// A paid call that has held that much for this long gives way to one that is waiting for memory.
+/// A paid call that holds that much gives way to one that is waiting for memory, once it lags this
+/// far behind a megabyte a second, or has held it for half of the longest wait.
 pub const HOARDING_TIME: Duration = Duration::from_secs(2);
-/// An unpaid caller that is newer than this gives way only in a flood.
+/// An unpaid caller that is newer than this gives way only to somebody who is waiting,
 pub const NEW_TIME: Duration = Duration::from_secs(1);
+/// and one that is newer than this to nobody.
+pub const GRACE_TIME: Duration = Duration::from_millis(250);
 /// The longest wait for memory, and the longest pause between looks.
 pub const MEMORY_WAIT: Duration = Duration::from_secs(20);
 pub const MEMORY_POLL: Duration = Duration::from_millis(32);
 /// The longest wait for other connections to close.
-pub const CONNECTION_WAIT: Duration = Duration::from_secs(1);
+pub const CONNECTION_WAIT: Duration = Duration::from_secs(10);
 /// How often sources are forgotten and readiness is reviewed.
 pub const TIDYING_PERIOD: Duration = Duration::from_millis(250);
 /// The shards that are tried before a gateway counts as cut off from the store.
@@ -171,9 +176,10 @@ pub const PROBED_SHARDS: usize = 16;
 pub const TURNS_AFTER: Duration = Duration::from_millis(2);
 /// it does only so many pieces of unpaid work in each round of its tasks.
 pub const TURNS: usize = 16;
-/// What reading an unpaid request costs before it can be made to wait.
+/// What reading an unpaid request costs before it can be made to wait, and what a turn can cost.
 pub const UNPAID_READ: Duration = Duration::from_micros(30);
-/// The reads of a request that need no turn.
+pub const UNPAID_TURN: Duration = Duration::from_millis(1);
+/// The reads of a request that one turn covers. Its first need none.
 pub const PROMPT_READS: usize = 4;
 /// A source is suspect once its spends that paid nothing outnumber the others by this many.
 pub const WASTED_SPENDS: usize = 16;

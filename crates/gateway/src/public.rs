@@ -178,7 +178,10 @@ impl Public {
             let unseen = "this gateway has seen no root with that tile yet";
             return Err(Refusal::new(Code::RootUnknown, unseen));
         }
-        let _room = self.tile_fetches.one(&source.look_ups).ok_or_else(Refusal::overloaded)?;
+        let _room = self
+            .tile_fetches
+            .one(&source.look_ups)
+            .ok_or_else(|| Refusal::overloaded("room for look-ups"))?;
         quietmeter_mirror::Source::fetch(&self.ledger, id).await.map_err(|_| {
             Refusal::new(Code::RootUnknown, "this gateway cannot reach the ledger for that tile")
         })

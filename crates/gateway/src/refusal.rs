@@ -43,8 +43,10 @@ impl Refusal {
         Self { is_worth_a_new_call: true, ..self }
     }
 
-    pub fn overloaded() -> Self {
-        Self::new(Code::Overloaded, "this gateway is overloaded; send the same request again")
+    /// `scarce` is what the gateway has run short of.
+    pub fn overloaded(scarce: &str) -> Self {
+        let message = format!("this gateway is short of {scarce}; send the same request again");
+        Self::new(Code::Overloaded, message)
     }
 
     pub fn in_progress() -> Self {

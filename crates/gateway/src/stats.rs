@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_ledger_client::Window;
-use quietmeter_meter::{Basis, Charge};
+use quietmeter_meter::{Basis, Charge, PriceTable};
 use quietmeter_protocol::Money;
 use quietmeter_protocol::api::Code;
+use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 
 /// The upper bounds, in milliseconds, by which admissions are counted.
@@ -108,6 +109,18 @@ impl Stats {
 
     pub fn refused(&self, code: Code) {
         self.refusals[code as usize].increment(1);
+    }
+
+    /// Keeps a number current that is the same at gateways with the same prices. It never returns.
+    pub async fn follow_prices(&self, mut prices: watch::Receiver<Arc<PriceTable>>) {
+        loop {
+            let hash = Sha256::digest(prices.borrow_and_update().to_json_v2());
+            let id = u32::from_le_bytes(*hash.first_chunk().expect("a hash is longer"));
+            gauge!("quietmeter_gateway_prices_id").set(id);
+            if prices.changed().await.is_err() {
+                return std::future::pending().await;
+            }
+        }
     }
 
     /// Keeps the gauges of the newest head that wallets are shown current. It never returns.

@@ -43,10 +43,10 @@ pub struct Args {
     /// How long a store node is silent before its shards move [default: 5m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     replace_after: Option<Duration>,
-    /// An OpenAI-compatible server in place of the simulated one
+    /// An OpenAI-compatible server in place of the simulated one. Repeat it for a pool
     #[arg(long, value_name = "URL")]
-    backend: Option<String>,
-    /// A file that holds that server's API key
+    backend: Vec<String>,
+    /// A file that holds those servers' API key
     #[arg(long, value_name = "FILE", requires = "backend")]
     backend_key_file: Option<PathBuf>,
     /// How the simulated backend behaves, such as 'delay=200ms tokens=100 pace=20ms'
@@ -124,7 +124,8 @@ impl Args {
         set(&mut shape.credit.root_interval, self.root_interval);
         set(&mut shape.store.replace_after, self.replace_after);
         set(&mut shape.threads, self.threads);
-        shape.backend_url = self.backend.clone();
+        shape.backend_url = self.backend.first().cloned();
+        shape.more_backend_urls = self.backend.iter().skip(1).cloned().collect();
         shape.backend_key_file = self.key_file()?;
         shape.simulate = self.simulate.clone();
         Ok(shape)
@@ -154,7 +155,7 @@ impl Args {
         let mut after = before.clone();
         set(&mut after.credit.root_interval, self.root_interval);
         set(&mut after.store.replace_after, self.replace_after);
-        set(&mut after.backend.url, self.backend.clone());
+        set(&mut after.backend.url.0, Some(self.backend.clone()).filter(|urls| !urls.is_empty()));
         set(&mut after.backend.key_file, self.key_file()?.map(Some));
         set(&mut after.backend.simulate, self.simulate.clone().map(Some));
         for node in after.nodes.iter_mut().filter(|node| node.role == NodeRole::Gateway) {

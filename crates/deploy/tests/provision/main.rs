@@ -257,3 +257,37 @@ fn a_wrong_setting_is_refused_with_its_line() {
         assert!(!directory.path().join("secrets").exists());
     }
 }
+
+#[test]
+fn a_pool_reaches_only_its_gateways_and_leaves_no_key_behind() {
+    let pool = "[[pools]]\nname = 'big'\nurl = ['http://a:1', 'http://b:1']\nmodels = ['sim']\n\
+        regions = ['east']\nkey_file = 'big.key'\nhealth = '/health'\n";
+    let directory = directory(&(sample() + pool));
+    fs::write(directory.path().join("big.key"), "sk-big\n").unwrap();
+    Cluster::provision(directory.path(), None).unwrap();
+    let path = |node: &str| directory.path().join("nodes").join(node);
+    let bundle = Bundle::open(&path("gateway-east")).unwrap();
+    let key = |pool: &quietmeter_deploy::Pool| bundle.key_in(pool.key_file.as_deref()).unwrap();
+    let pools = bundle.pools().unwrap();
+    let described: Vec<_> = pools.iter().map(|it| (it.url.0.len(), key(it).unwrap())).collect();
+    assert_eq!(described, [(2, "sk-big".into()), (1, "sk-secret".into())]);
+    assert!(!["gateway-west", "store-east"].iter().any(|it| listing(&path(it)).contains("big")));
+
+    for (right, wrong, why) in [
+        ("'sim'", "'simm'", "does not price"),
+        ("'sim'", "'s*m'", "its start and then `*`"),
+        ("'east'", "'central'", "has no gateway"),
+        ("'big'", "'default'", "is taken"),
+        ("'http://b:1'", "'http://a:1'", "listed twice"),
+        ("['http://a:1', 'http://b:1']", "'http://a:1, http://b:1'", "are a list"),
+        ("'/health'", "'health'", "starts with `/`"),
+    ] {
+        let topology = sample() + &pool.replace(right, wrong);
+        fs::write(Cluster::topology_path(directory.path()), topology).unwrap();
+        let cause = cause(Cluster::provision(directory.path(), None));
+        assert!(cause.contains(why), "{wrong}: {cause}");
+    }
+    fs::write(Cluster::topology_path(directory.path()), sample()).unwrap();
+    Cluster::provision(directory.path(), None).unwrap();
+    assert!(!listing(&path("gateway-east")).contains("big"));
+}

@@ -216,11 +216,8 @@ impl<C: Caller> Forward<'_, C> {
             mask.answer(&mut body);
             (tariff.whole(&body), unlisted_calls.map(|calls| calls.answer(&body)).unwrap_or(body))
         };
-        let (charge, body) = if is_long {
-            self.gateway.heavy.run(self.holder.source(), meter).await
-        } else {
-            meter()
-        };
+        let (charge, body) =
+            if is_long { self.gateway.heavy.run(self.holder, meter).await } else { meter() };
         // A batch of notifications has no reply, but its unknown methods may.
         let status = if head.status == 204 && !body.is_empty() { 200 } else { head.status };
         self.deliver(status, head.headers, &body, payment, charge).await;

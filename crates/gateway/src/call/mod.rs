@@ -100,7 +100,7 @@ async fn clear<'a>(
         return gateway.public.answer(gateway, &head, caller).await.map(|()| None);
     }
     if spend.is_some() && pace::is_swamped().await {
-        return Err(Refusal::overloaded());
+        return Err(Refusal::overloaded("time"));
     }
     let (mut request, quote, digest) =
         quote(gateway, request, spend.as_ref().and_then(|it| it.as_deref().ok())).await?;
@@ -161,10 +161,10 @@ async fn quote(
     let (prices, id) = (gateway.prices.borrow().clone(), gateway.id);
     let (reserve, needs_model) =
         (spend.map(|it| it.claim.reserve), gateway.pools.depend_on_models());
-    let (source, length) = (request.memory.holder().source().clone(), request.body.len());
+    let (holder, length) = (request.memory.holder().clone(), request.body.len());
     // The quote may hold an edited copy of the body.
     if !request.memory.grow_to(request.body.capacity() + length).await {
-        return Err(Refusal::overloaded());
+        return Err(Refusal::overloaded("memory"));
     }
     let work = move || {
         let Request { head, body, .. } = &request;
@@ -185,7 +185,7 @@ async fn quote(
     Ok(if length <= limits::SMALL_BODY_BYTES {
         work()
     } else {
-        gateway.heavy.run(&source, work).await
+        gateway.heavy.run(&holder, work).await
     })
 }
 

@@ -57,7 +57,8 @@ impl Refunds {
         let span = (epochs.end() - epochs.start()).saturating_add(1);
         let held = &holder.source().look_ups;
         let wide_room = (span > 2).then(|| self.admit_wide(span, held)).transpose()?;
-        let room = self.look_ups.one(held).ok_or_else(Refusal::overloaded)?;
+        let room =
+            self.look_ups.one(held).ok_or_else(|| Refusal::overloaded("room for look-ups"))?;
         let found = self.store.look_up(nullifier, epochs).await;
         drop((wide_room, room));
         // The store answers in bursts, and a signature is dear.

@@ -129,7 +129,7 @@ impl Verifiers {
         let (queued, source, mut queue) = (job.queued, job.source.clone(), self.queue.lock());
         let is_second = source.is_suspect() || source.proofs.load(Relaxed) >= self.allowance;
         let is_due = queue.batches[usize::from(is_second)].push(job, queued, pace::is_busy());
-        let is_due = is_due.ok_or_else(Refusal::overloaded)?;
+        let is_due = is_due.ok_or_else(|| Refusal::overloaded("time for proofs"))?;
         source.proofs.fetch_add(usize::from(!is_second), Relaxed);
         if is_due {
             wake_one(queue);

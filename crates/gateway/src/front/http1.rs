@@ -72,14 +72,12 @@ impl Connection {
         self.keep_alive &= !self.is_replying;
         self.head_bytes = 0;
         self.count_memory(0);
-        self.holder.renew();
     }
 
     async fn read_head(&mut self) -> Result<RequestHead, Fault> {
         // Until a head has parsed, there is no telling where the next one would start.
         self.turn_away();
         self.takes_body = true;
-        self.holder.renew();
         let (deadline, mut reads) = (Instant::now() + limits::HEAD_TIME, 1);
         let ((head, framing), bytes) = loop {
             if let Some(head) = self.wire.take_head(RequestHead::parse)? {
@@ -178,7 +176,7 @@ impl Connection {
         }
         self.flush().await?;
         for piece in bytes.chunks(WRITTEN_BYTES) {
-            self.holder.turn().await;
+            self.holder.turn_to_send(piece.len()).await;
             self.write(piece).await?;
         }
         Ok(())

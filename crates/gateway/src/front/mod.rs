@@ -99,6 +99,9 @@ trait Upload: Caller {
 async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
     let gateway = &context.gateway;
     let is_sealed = head.method == "POST" && is_sealed_path(&head.target);
+    if (is_sealed || head.spend.is_some()) && !caller.holder().source().is_suspect() {
+        caller.holder().renew();
+    }
     let limit = match is_sealed {
         true => sealed_limit(limits::HEAD_BYTES + limits::BODY_BYTES),
         false => limits::BODY_BYTES,
@@ -130,15 +133,20 @@ async fn read(
     let (deadline, mut reads) = (Instant::now() + limits::BODY_TIME, 0);
     while !caller.is_read() {
         reads += 1;
-        if reads > limits::PROMPT_READS {
-            caller.holder().turn().await;
+        if reads % limits::PROMPT_READS == 0 {
+            let holder = caller.holder();
+            holder.held_up_by(holder.turn()).await;
         }
         // Room follows what has arrived and not what was declared, or a head alone could claim it.
         let ahead = limits::READ_BYTES.min(body.len()).min(most.saturating_sub(body.len()));
         if !memory.reserve(&mut body, ahead, most).await {
-            return Err(Refusal::overloaded());
+            return Err(Refusal::overloaded("memory"));
         }
+        let before = body.len();
         caller.read(&mut body, deadline).await?;
+        if !caller.is_read() {
+            caller.holder().progressed(body.len() - before);
+        }
         memory.set(body.capacity());
         if body.len() > limit {
             return Err(TOO_LARGE.into());

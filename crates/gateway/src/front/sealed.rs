@@ -61,12 +61,12 @@ async fn open(
         holder.turn().await;
     }
     if pace::is_swamped().await {
-        return Err(Refusal::overloaded());
+        return Err(Refusal::overloaded("time"));
     }
     let key = key_id(&sealed).and_then(|id| gateway.keys.with_id(id).ok_or(Error::Altered));
     let is_small = sealed.len() <= limits::SMALL_SEALED_BYTES;
     let open = move || Ok::<_, Error>((key?.open(sealed)?, memory));
-    let opened = if is_small { open() } else { gateway.heavy.run(holder.source(), open).await };
+    let opened = if is_small { open() } else { gateway.heavy.run(&holder, open).await };
     Ok(opened.inspect_err(|_| holder.source().wasted())?)
 }
 
@@ -152,6 +152,7 @@ impl<C: Caller> Caller for Sealed<'_, C> {
             if piece.is_empty() {
                 return Ok(());
             }
+            self.holder().turn_to_send(next.len()).await;
         }
     }
 

@@ -155,7 +155,7 @@ impl Place {
             caller.turn_away();
             caller.keep_alive = false;
             if has_asked {
-                Refusal::overloaded().send(&self.workers.gateway, &mut caller).await;
+                Refusal::overloaded("connections").send(&self.workers.gateway, &mut caller).await;
             }
         }
         self.converse(caller).await

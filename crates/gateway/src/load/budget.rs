@@ -4,6 +4,7 @@
 //! it came through. Nobody is refused because others got there first: the room is taken from those
 //! who have paid nothing, and only then from paid calls that have held a lot for long.
 
+use std::cell::Cell;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -157,15 +158,21 @@ impl Budget {
         let is_urgent = wanted > 0
             || self.memory.used.load(Relaxed) >= self.memory.limit
             || self.is_exhausted();
-        let search =
-            Search { accounts: &accounts, now: self.started.elapsed(), budget: self, is_urgent };
-        search.among_unpaid(&self.connections, places, Account::connections);
-        let lacking = search.among_unpaid(&self.memory, bytes, Account::bytes);
+        let search = Search {
+            accounts: &accounts,
+            now: self.started.elapsed(),
+            budget: self,
+            is_urgent,
+            has_found: false.into(),
+        };
+        search.among_unpaid(&self.connections, places, Account::connections, Account::age);
+        let lacking = search.among_unpaid(&self.memory, bytes, Account::bytes, Account::stall);
         if wanted > 0 {
             // No margin is taken from those who have paid.
             search.among_paid(lacking.saturating_sub(self.memory.sixteenths(1)));
         }
-        self.is_hopeless.store(is_urgent && search.leaving(Account::bytes) == 0, Relaxed);
+        let has_hope = search.has_found.get() || search.leaving(Account::bytes) > 0;
+        self.is_hopeless.store(is_urgent && !has_hope, Relaxed);
     }
 }
 
@@ -175,6 +182,8 @@ struct Search<'a> {
     now: Duration,
     /// Somebody is waiting for the room.
     is_urgent: bool,
+    /// Somebody will give way, now or once its time is up.
+    has_found: Cell<bool>,
 }
 
 impl Search<'_> {
@@ -193,41 +202,56 @@ impl Search<'_> {
             who: &**it,
             source: Arc::as_ptr(&it.source).addr(),
             holds: holds(it),
-            age: it.age(self.now),
+            lag: it.lag(self.now),
         });
         rank(candidates.collect())
     }
 
-    /// Returns how much of `excess` is still to be found.
-    fn among_unpaid(&self, stock: &Stock, excess: usize, holds: fn(&Account) -> usize) -> usize {
+    /// Returns how much of `excess` is still to be found. `waited` says whose time is up.
+    fn among_unpaid(
+        &self,
+        stock: &Stock,
+        excess: usize,
+        holds: fn(&Account) -> usize,
+        waited: fn(&Account, Duration) -> Duration,
+    ) -> usize {
         let mut lacking = excess.saturating_sub(self.leaving(holds));
         if lacking == 0 {
             return 0;
         }
         let unpaid = self.ranked(holds, Account::is_unpaid);
         let mut held: usize = unpaid.iter().map(|it| it.holds).sum();
-        for Candidate { who, holds, age, .. } in unpaid {
+        for Candidate { who, holds, .. } in unpaid {
             // Every paying caller begins as an unpaid one, so some room stays theirs.
-            let spared = match age < limits::NEW_TIME {
-                true if self.is_urgent => stock.sixteenths(4),
-                true => usize::MAX,
-                false => stock.sixteenths(1),
-            };
-            if lacking > 0 && held > spared && who.evict(Standing::Unpaid) {
+            let is_new = who.age(self.now) < limits::NEW_TIME;
+            if lacking > 0 && held > stock.sixteenths(if is_new { 4 } else { 1 }) {
                 (lacking, held) = (lacking.saturating_sub(holds), held - holds);
-                self.budget.evictions[0].increment(1);
+                let grace = if self.is_urgent { limits::GRACE_TIME } else { limits::NEW_TIME };
+                self.evict(who, waited(who, self.now) >= grace, &[Standing::Unpaid]);
             }
         }
         lacking
     }
 
     fn among_paid(&self, mut lacking: usize) {
-        let hoards = |it: &Account| it.is_large() && it.age(self.now) > limits::HOARDING_TIME;
+        const PAID: [Standing; 2] = [Standing::Delivering, Standing::Running];
+        let hoards = |it: &Account| it.is_large() && PAID.contains(&it.standing());
         for Candidate { who, holds, .. } in self.ranked(Account::bytes, hoards) {
-            if lacking > 0 && (who.evict(Standing::Delivering) || who.evict(Standing::Running)) {
+            if lacking > 0 {
                 lacking = lacking.saturating_sub(holds);
-                self.budget.evictions[1].increment(1);
+                let is_due = who.lag(self.now) >= limits::HOARDING_TIME
+                    || who.age(self.now) >= limits::MEMORY_WAIT / 2;
+                self.evict(who, is_due, &PAID);
             }
+        }
+    }
+
+    /// One that is too new is waited for. Taking the next in its place would let a flood that keeps
+    /// coming back push out everybody else.
+    fn evict(&self, who: &Account, is_due: bool, from: &[Standing]) {
+        self.has_found.set(true);
+        if is_due && from.iter().any(|from| who.evict(*from)) {
+            self.budget.evictions[usize::from(from != [Standing::Unpaid])].increment(1);
         }
     }
 }

@@ -12,8 +12,10 @@ use tokio::time::{Instant, sleep};
 
 use super::budget::Budget;
 use super::source::Source;
-use super::turns;
+use super::{pace, turns};
 use crate::limits;
+
+const GROWTH: usize = 8;
 
 /// Where a holder's request stands, which decides whether it may be dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,8 +55,12 @@ pub(super) struct Account {
     is_connection: bool,
     bytes: AtomicUsize,
     standing: AtomicU8,
-    /// When its present request or wait began, in the budget's milliseconds.
+    /// When it was opened, or last paid or offered to, in the budget's microseconds.
     since: AtomicU64,
+    /// The same, moved on by a microsecond for each byte that it has sent or taken since.
+    paced: AtomicU64,
+    /// Since when the gateway has been holding up its body, or zero.
+    held_up: AtomicU64,
     /// Of a connection that carries many requests at once: those that have come as far as a claim.
     paying_streams: AtomicUsize,
     task: AtomicWaker,
@@ -74,7 +80,27 @@ impl Account {
     }
 
     pub fn age(&self, now: Duration) -> Duration {
-        now.saturating_sub(Duration::from_millis(self.since.load(Relaxed)))
+        now.saturating_sub(Duration::from_micros(self.since.load(Relaxed)))
+    }
+
+    /// How far it is behind one that moves a megabyte a second.
+    pub fn lag(&self, now: Duration) -> Duration {
+        let paced = self.paced.load(Relaxed) + self.excuse(now.as_micros() as u64);
+        now.saturating_sub(Duration::from_micros(paced))
+    }
+
+    /// Its lag, or a part of its age, so that no pace keeps unpaid memory for long.
+    pub fn stall(&self, now: Duration) -> Duration {
+        self.lag(now).max(self.age(now) / 32)
+    }
+
+    /// A little of the gateway's own delay does count, or uploads that wait for each other's memory
+    /// would wait for good.
+    fn excuse(&self, now: u64) -> u64 {
+        match self.held_up.load(Relaxed) {
+            0 => 0,
+            since => now.saturating_sub(since) / 8 * 7,
+        }
     }
 
     pub fn standing(&self) -> Standing {
@@ -129,6 +155,8 @@ impl Holder {
             bytes: 0.into(),
             standing: (Standing::Unpaid as u8).into(),
             since: 0.into(),
+            paced: 0.into(),
+            held_up: 0.into(),
             paying_streams: 0.into(),
             task: AtomicWaker::new(),
         });
@@ -141,7 +169,6 @@ impl Holder {
 
     /// The holder of one of the many requests that this connection carries at once.
     pub fn stream(&self) -> Self {
-        self.renew();
         let (budget, source) = (self.0.budget.clone(), self.source().clone());
         Self::new(budget, source, Some(self.clone()), limits::STREAM_BYTES)
     }
@@ -150,9 +177,40 @@ impl Holder {
         &self.0.account.source
     }
 
-    /// Its age counts from now.
+    /// Its age counts from now. An unpaid request must not cause this, or asking would keep a place.
     pub fn renew(&self) {
-        self.0.account.since.store(self.0.budget.started.elapsed().as_millis() as u64, Relaxed);
+        let (account, now) = (&self.0.account, self.now());
+        account.since.store(now, Relaxed);
+        account.paced.store(now, Relaxed);
+    }
+
+    /// So many bytes of a body have come or gone. Speed cannot be saved up for a later stall.
+    pub fn progressed(&self, bytes: usize) {
+        let paced = &self.0.account.paced;
+        paced.store(self.now().min(paced.load(Relaxed) + bytes as u64), Relaxed);
+    }
+
+    /// Runs a wait of the gateway's own making, in the middle of a body.
+    pub async fn held_up_by<T>(&self, wait: impl Future<Output = T>) -> T {
+        let account = &self.0.account;
+        account.held_up.store(self.now(), Relaxed);
+        let outcome = wait.await;
+        self.progressed(account.excuse(self.now()) as usize);
+        account.held_up.store(0, Relaxed);
+        outcome
+    }
+
+    /// Comes before each large piece of a reply. Only a paid one gains by being read quickly.
+    pub async fn turn_to_send(&self, bytes: usize) {
+        if self.0.account.standing() == Standing::Unpaid {
+            return self.turn().await;
+        }
+        self.progressed(bytes);
+        self.held_up_by(self.turn()).await;
+    }
+
+    fn now(&self) -> u64 {
+        self.0.budget.started.elapsed().as_micros() as u64
     }
 
     /// Comes before each piece of work that nobody has paid for.
@@ -240,6 +298,7 @@ impl Drop for Entry {
 impl Paying {
     /// The claim has been won.
     pub fn won(&self) {
+        pace::count_paid(1);
         self.0.source().paid();
         self.0.renew();
         self.0.stand(Standing::Running);
@@ -249,11 +308,16 @@ impl Paying {
 impl Drop for Paying {
     fn drop(&mut self) {
         let Entry { account, parent, .. } = &*self.0.0;
+        let has_paid = account.standing() != Standing::Claiming;
         if account.standing() != Standing::Evicted {
             self.0.stand(Standing::Unpaid);
         }
+        if has_paid {
+            pace::count_paid(-1);
+            self.0.renew();
+            parent.iter().for_each(Holder::renew);
+        }
         if let Some(parent) = parent {
-            parent.renew();
             parent.0.account.paying_streams.fetch_sub(1, Relaxed);
         }
     }
@@ -279,21 +343,22 @@ impl Memory {
     /// Waits for room to hold `bytes` in all. False if none came within [`limits::MEMORY_WAIT`].
     pub async fn grow_to(&mut self, bytes: usize) -> bool {
         // Boxed, or a timer would count in the size of every task.
-        let fits = self.fits(bytes) || Box::pin(self.until_fits(bytes)).await;
+        let fits =
+            self.fits(bytes) || Box::pin(self.holder.held_up_by(self.until_fits(bytes))).await;
         if fits {
             self.set(bytes.max(self.bytes));
         }
         fits
     }
 
-    /// Waits for room for `buffer` to take `more` bytes without growing by itself. Its size doubles,
-    /// up to `most` if that is enough.
+    /// Waits for room for `buffer` to take `more` bytes without growing by itself. It grows in a few
+    /// large steps, up to `most` if that is enough, since each leaves the allocator an old buffer.
     pub async fn reserve(&mut self, buffer: &mut Vec<u8>, more: usize, most: usize) -> bool {
         let needed = buffer.len() + more;
         if needed <= buffer.capacity() {
             return true;
         }
-        let size = (2 * buffer.capacity()).min(most).max(needed);
+        let size = (GROWTH * buffer.capacity()).min(most).max(needed);
         // While the bytes move, both the old buffer and the new one are held.
         let fits = self.grow_to(buffer.capacity() + size).await;
         if fits {

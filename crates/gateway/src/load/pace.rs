@@ -13,7 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::limits::{
-    BACKLOG, BUSY_READS, CATCHING_UP_TIME, GATHER_TIME, POLL_GAP, READS_IN_A_ROW, UNPAID_READ,
+    BACKLOG, BUSY_READS, CATCHING_UP_TIME, GATHER_TIME, POLL_GAP, READS_IN_A_ROW, SWAMPING_CALLS,
 };
 
 thread_local! {
@@ -21,8 +21,10 @@ thread_local! {
     static READS: Cell<u32> = const { Cell::new(0) };
     /// The part of [`GATHER_TIME`] that the thread's load called for at that moment.
     static GATHER: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-    /// How many pieces of unpaid work have ever asked for a turn.
-    static UNPAID: Cell<u32> = const { Cell::new(0) };
+    /// About how much of its time has ever gone on unpaid work while it had none to spare.
+    static UNPAID: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The paid calls that it is running.
+    static PAID: Cell<usize> = const { Cell::new(0) };
     /// When the thread last stopped waiting for its sockets.
     static POLLED: Cell<Instant> = Cell::new(Instant::now());
 }
@@ -31,8 +33,13 @@ pub fn count_read() {
     READS.set(READS.get().saturating_add(1));
 }
 
-pub fn count_unpaid() {
-    UNPAID.set(UNPAID.get().wrapping_add(1));
+pub fn count_unpaid(time: Duration) {
+    UNPAID.set(UNPAID.get() + time);
+}
+
+/// A paid call begins or ends on this thread.
+pub fn count_paid(change: isize) {
+    PAID.set(PAID.get().saturating_add_signed(change));
 }
 
 /// The longest that a stream's events may gather on this thread. It is next to nothing on a quiet one.
@@ -53,13 +60,16 @@ pub fn time_without_pause() -> Duration {
 /// Whether more than [`BACKLOG`] of work is ahead of a new call. The queue of proofs cannot tell: if
 /// this thread is the slowest stage, that queue stays empty while every call gets later.
 pub async fn is_swamped() -> bool {
-    if READS.get() < READS_IN_A_ROW || time_without_pause() < CATCHING_UP_TIME {
+    if READS.get() < READS_IN_A_ROW
+        || PAID.get() < SWAMPING_CALLS
+        || time_without_pause() < CATCHING_UP_TIME
+    {
         return false;
     }
     let (before, unpaid) = (time_worked(), UNPAID.get());
     tokio::task::yield_now().await;
-    // Unpaid requests that arrive all at once lengthen one round, and then wait for their turns.
-    time_worked() - before > BACKLOG + UNPAID_READ * UNPAID.get().wrapping_sub(unpaid)
+    // Unpaid work is limited by its turns, and is no reason to refuse a call that pays.
+    time_worked() - before > BACKLOG + (UNPAID.get() - unpaid)
 }
 
 /// By the wall clock, a stall of the machine would look like work.
@@ -94,6 +104,7 @@ mod tests {
         let runtime = runtime().unwrap();
         let asking = runtime.spawn(async move {
             READS.set(READS_IN_A_ROW);
+            PAID.set(SWAMPING_CALLS);
             POLLED.set(rested);
             tokio::spawn(async { work() });
             is_swamped().await
@@ -111,6 +122,12 @@ mod tests {
         let long_ago = Instant::now() - CATCHING_UP_TIME;
         assert!(is_swamped_behind(long_ago, work));
         assert!(!is_swamped_behind(long_ago, || std::thread::sleep(2 * BACKLOG)));
+    }
+
+    #[test]
+    fn unpaid_work_swamps_no_thread() {
+        let unpaid = || (count_unpaid(2 * BACKLOG), work()).1;
+        assert!(!is_swamped_behind(Instant::now() - CATCHING_UP_TIME, unpaid));
     }
 
     #[test]

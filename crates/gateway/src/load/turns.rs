@@ -20,9 +20,10 @@ thread_local! {
 /// Returns when a piece of unpaid work may be done, which is at once on a thread that has time.
 pub async fn for_work(source: &Source) {
     if pace::time_without_pause() > limits::TURNS_AFTER {
-        pace::count_unpaid();
+        pace::count_unpaid(limits::UNPAID_READ);
         // Boxed, or the queues' state would count in the size of every connection's task.
         Box::pin(take(source, WORK.with(Arc::clone))).await;
+        pace::count_unpaid(limits::UNPAID_TURN);
     }
 }
 

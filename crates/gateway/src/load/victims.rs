@@ -10,24 +10,24 @@ pub struct Candidate<T> {
     /// Equal for those of one source.
     pub source: usize,
     pub holds: usize,
-    /// How long it has held that.
-    pub age: Duration,
+    /// For how long it has made little or no progress.
+    pub lag: Duration,
 }
 
 /// Puts first those who should give way first.
 ///
 /// The source that holds the most gives way until another holds as much. Within a source, that is
-/// first whoever has held the most for the longest: trickling a byte now and then gains nothing,
+/// first whoever holds the most and lags the most. Trickling a byte now and then gains nothing,
 /// and a caller who gets on with it comes last, even beside a flood from its own address.
 pub fn rank<T>(mut candidates: Vec<Candidate<T>>) -> Vec<Candidate<T>> {
-    candidates.sort_unstable_by_key(|it| (it.source, it.holds as u128 * (it.age.as_millis() + 1)));
+    candidates.sort_unstable_by_key(|it| (it.source, it.holds as u128 * (it.lag.as_millis() + 1)));
     let (mut source, mut held) = (None, 0);
     let with_held = |it: Candidate<T>| {
         held = it.holds + if source.replace(it.source) == Some(it.source) { held } else { 0 };
         (held, it)
     };
     let mut ranked: Vec<_> = candidates.into_iter().map(with_held).collect();
-    ranked.sort_unstable_by_key(|(held, it)| Reverse((*held, it.age)));
+    ranked.sort_unstable_by_key(|(held, it)| Reverse((*held, it.lag)));
     ranked.into_iter().map(|(_, it)| it).collect()
 }
 
@@ -40,7 +40,7 @@ mod tests {
             who,
             source,
             holds,
-            age: Duration::from_secs(seconds),
+            lag: Duration::from_secs(seconds),
         };
         rank(candidates.iter().map(candidate).collect()).iter().map(|it| it.who).collect()
     }

@@ -115,8 +115,12 @@ impl Answer {
             if !memory.reserve(body, ahead, LIMIT).await {
                 return Err(Fault::NoRoom);
             }
+            let before = body.len();
             self.append_to(body).await?;
             memory.set(body.capacity());
+            if !self.is_done() {
+                memory.holder().progressed(body.len() - before);
+            }
         }
         Ok(())
     }

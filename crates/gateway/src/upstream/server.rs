@@ -28,6 +28,7 @@ pub struct Server {
     /// Calls in a row that got no reply, or one that blames the server.
     failures: AtomicUsize,
     up: Gauge,
+    key_refused: Gauge,
     failures_total: Counter,
     warnings: Rate,
 }
@@ -50,6 +51,7 @@ impl Server {
             has_answered: false.into(),
             failures: 0.into(),
             up,
+            key_refused: gauge!("quietmeter_gateway_backend_key_refused", &labels),
             failures_total: counter!("quietmeter_gateway_backend_failures_total", &labels),
             warnings: Rate::per_second(1),
         }
@@ -68,9 +70,12 @@ impl Server {
 
     /// `None` is a call that got no reply.
     pub fn replied(&self, status: Option<u16>) {
-        if status == Some(401) && self.warnings.allows(Instant::now()) {
-            let backend = self.backend.address();
-            tracing::warn!(backend, "the backend refuses the gateway's key");
+        if status == Some(401) {
+            self.key_refused.set(1);
+            if self.warnings.allows(Instant::now()) {
+                let backend = self.backend.address();
+                tracing::warn!(backend, "the backend refuses the gateway's key");
+            }
         }
         if status.is_none_or(|status| status == 401 || status >= 500) {
             self.failures.fetch_add(1, Relaxed);
@@ -78,6 +83,7 @@ impl Server {
         } else if !self.has_answered.load(Relaxed) || self.failures.load(Relaxed) > 0 {
             self.has_answered.store(true, Relaxed);
             self.failures.store(0, Relaxed);
+            self.key_refused.set(0);
         }
     }
 

@@ -34,6 +34,20 @@ impl Server {
         list.ok().and_then(Result::ok).map(|list| Self::of(&list)).unwrap_or_default()
     }
 
+    /// What holds for a pool of both.
+    pub fn beside(self, other: Self) -> Self {
+        match (self, other) {
+            (
+                Self::Counting { stream_usage, context_tokens },
+                Self::Counting { stream_usage: others, context_tokens: more },
+            ) if stream_usage == others => {
+                let context_tokens = context_tokens.into_iter().chain(more).min();
+                Self::Counting { stream_usage, context_tokens }
+            }
+            _ => Self::Other,
+        }
+    }
+
     fn of(list: &http::Response<Bytes>) -> Self {
         let body: Value = serde_json::from_slice(list.body()).unwrap_or_default();
         let model = &body["data"][0];

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
 use quietmeter_deploy::{
-    Address, Backend, Cluster, Credit, Name, Node, NodeRole, Store, Tls, Topology, files,
+    Address, Backend, Cluster, Credit, Memory, Name, Node, NodeRole, Store, Tls, Topology, Urls,
+    files,
 };
 
 use super::{Server, ports};
@@ -28,6 +29,10 @@ pub struct Shape {
     pub store: Store,
     /// An OpenAI-compatible server in place of the simulated one.
     pub backend_url: Option<String>,
+    /// Others that make a pool with it.
+    pub more_backend_urls: Vec<String>,
+    /// How many simulated ones make the pool otherwise.
+    pub backends: usize,
     pub backend_key_file: Option<PathBuf>,
     /// What a new price file says of the backend.
     pub server: Server,
@@ -37,6 +42,8 @@ pub struct Shape {
     pub simulate_http2: bool,
     /// For every gateway and relay.
     pub tls: Option<Tls>,
+    /// For each gateway.
+    pub memory: Option<Memory>,
     /// For each gateway, and for the simulated backend.
     pub threads: NonZeroUsize,
 }
@@ -52,6 +59,9 @@ impl Default for Shape {
             credit: Credit::default(),
             store: Store::default(),
             backend_url: None,
+            more_backend_urls: Vec::new(),
+            backends: 1,
+            memory: None,
             backend_key_file: None,
             server: Server::SIMULATED,
             simulate: None,
@@ -71,6 +81,9 @@ impl Shape {
         };
         let key = self.backend_key_file.as_deref().and_then(|file| files::read_text(file).ok());
         self.server = Server::at(url, key.as_deref()).await;
+        for url in &self.more_backend_urls {
+            self.server = self.server.beside(Server::at(url, key.as_deref()).await);
+        }
     }
 
     /// Writes the topology and the files that it names into `directory`, which must be absolute.
@@ -84,7 +97,7 @@ impl Shape {
             (NodeRole::Store, self.stores),
             (NodeRole::Ledger, LEDGER_NODES),
             (NodeRole::Relay, self.relays),
-            (NodeRole::Backend, self.backend_url.is_none().into()),
+            (NodeRole::Backend, if self.backend_url.is_none() { self.backends } else { 0 }),
         ];
         let count: usize = roles.iter().map(|(_, count)| count).sum();
         let ports = ports::reserve(directory, 2 * count + LEDGER_NODES)?;
@@ -98,12 +111,16 @@ impl Shape {
                 let is_public = matches!(role, NodeRole::Gateway | NodeRole::Relay);
                 node.tls = self.tls.clone().filter(|_| is_public);
                 node.calls_per_address = self.calls_per_address.filter(|_| role == NodeRole::Relay);
+                node.memory = self.memory.filter(|_| role == NodeRole::Gateway);
                 nodes.push(node);
             }
         }
 
         let (url, key_file) = match &self.backend_url {
-            Some(url) => (url.clone(), self.backend_key_file.clone()),
+            Some(url) => (
+                [url].into_iter().chain(&self.more_backend_urls).cloned().collect(),
+                self.backend_key_file.clone(),
+            ),
             None => {
                 // A key that was put here beforehand may be the only copy of a real one.
                 if !directory.join(BACKEND_KEY).exists() {
@@ -111,8 +128,11 @@ impl Shape {
                     files::create(&directory.join(BACKEND_KEY), key)?;
                 }
                 let scheme = if self.simulate_http2 { "h2c" } else { "http" };
-                let address = &nodes.last().expect("the backend is last").address;
-                (format!("{scheme}://{address}"), Some(BACKEND_KEY.into()))
+                let simulated = nodes.iter().filter(|node| node.role == NodeRole::Backend);
+                (
+                    simulated.map(|node| format!("{scheme}://{}", node.address)).collect(),
+                    Some(BACKEND_KEY.into()),
+                )
             }
         };
         // A price table that was put here beforehand is the one to use.
@@ -126,11 +146,12 @@ impl Shape {
             version: 1,
             prices: PRICES.into(),
             backend: Backend {
-                url,
+                url: Urls(url),
                 key_file,
                 simulate: self.simulate.clone(),
                 ..Backend::default()
             },
+            pools: Vec::new(),
             credit: self.credit.clone(),
             store: self.store.clone(),
             deposits: Default::default(),

@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow};
 use quietmeter_backend::Behaviour;
-use quietmeter_deploy::{Bundle, NodeRole, Tls, files};
+use quietmeter_deploy::{Bundle, Memory, NodeRole, Pool, Tls, files};
 use quietmeter_gateway::{Backend, BackendPool, PublicTls};
 use quietmeter_ledger_client::LedgerClient;
 use quietmeter_transport::Credentials;
@@ -39,14 +39,6 @@ pub async fn run(
 fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
     let node = &bundle.settings.node;
     let credentials = credentials(&bundle)?;
-    let url = node.backend_url.as_deref().context("a gateway's settings need `backend_url`")?;
-    let mut backend = Backend::new(url, bundle.backend_key()?)?;
-    if let Some(header) = &bundle.settings.backend_key_header {
-        backend = backend.with_key_header(header)?;
-    }
-    if let Some(file) = &bundle.settings.backend_ca {
-        backend = backend.trusting(&files::read_filled(&bundle.path(file))?)?;
-    }
     let (new_prices, prices) = watch::channel(Arc::new(bundle.prices()?));
     let (new_relays, relays) = watch::channel(bundle.relays()?.map(Into::into));
     let followed = bundle.clone();
@@ -64,8 +56,8 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         refund_key: bundle.refund_key()?,
         prices,
         relays,
-        backends: vec![BackendPool::new("default", vec![backend])],
-        memory: quietmeter_gateway::DEFAULT_MEMORY,
+        backends: bundle.pools()?.into_iter().map(|it| pool(&bundle, it)).collect::<Result<_>>()?,
+        memory: node.memory.map_or(quietmeter_gateway::DEFAULT_MEMORY, Memory::bytes),
         ledger: LedgerClient::new(credentials.clone(), bundle.settings.ledger.clone()),
         credentials,
         store_key: *bundle.store_key()?,
@@ -75,6 +67,27 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         Ok(())
     });
     Ok(config)
+}
+
+fn pool(bundle: &Bundle, pool: Pool) -> Result<BackendPool> {
+    let server = |url: &String| {
+        let mut backend = Backend::new(url, bundle.key_in(pool.key_file.as_deref())?)?;
+        if let Some(header) = &pool.key_header {
+            backend = backend.with_key_header(header)?;
+        }
+        match &pool.ca_file {
+            Some(file) => backend.trusting(&files::read_filled(&bundle.path(file))?),
+            None => Ok(backend),
+        }
+    };
+    let servers = pool.url.0.iter().map(server).collect::<Result<_>>();
+    let servers = servers.with_context(|| format!("cannot use the pool {}", pool.name))?;
+    Ok(BackendPool {
+        models: pool.models,
+        routes: pool.routes.into_iter().map(|route| route.0).collect(),
+        health: pool.health.map(|route| route.0),
+        ..BackendPool::new(&*pool.name, servers)
+    })
 }
 
 pub(super) fn public_tls(bundle: &Bundle, tls: &Tls) -> Result<PublicTls> {

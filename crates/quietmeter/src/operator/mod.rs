@@ -2,6 +2,7 @@
 
 mod audit;
 mod command;
+mod gateways;
 mod status;
 
 use std::path::Path;

@@ -10,10 +10,10 @@ use quietmeter_protocol::{DeploymentId, Epoch, Height, Root};
 use quietmeter_shardmap::{Concern, Duty, Severity, ShardMap};
 use serde::Serialize;
 
-use super::Operator;
+use super::{Operator, gateways};
 use crate::fetch;
 
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// A line names this many nodes and counts the rest.
 const MOST_NAMES: usize = 8;
 
@@ -80,8 +80,8 @@ impl Operator {
         let (topology, ledger) =
             (&self.cluster.topology, self.ledger.clone().with_patience(PATIENCE));
         let states = join_all(topology.nodes.iter().map(NodeState::probe));
-        let (states, phases, reported) = tokio::join!(states, ledger.phases(), ledger.status());
-        let mut attention = Vec::new();
+        let (states, phases, reported, mut attention) =
+            tokio::join!(states, ledger.phases(), ledger.status(), gateways::concerns(topology));
         let reported = reported.map_err(|error| attention.push(self.ledger_down(&error))).ok();
         for (name, phase) in phases {
             if let Some(phase) = phase.ok().filter(|phase| !phase.is_serving()) {
@@ -162,15 +162,18 @@ fn node_concerns(nodes: &[NodeStatus], has_map: bool) -> Vec<Concern> {
         groups.entry(group).or_default().push(&node.name);
     }
     let describe = |((what, advice), names): ((&str, &str), Vec<&str>)| {
-        let (named, rest) = names.split_at(names.len().min(MOST_NAMES));
-        let rest =
-            if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
-        degraded(format!("{what}: {}{rest}", named.join(", ")), advice)
+        degraded(format!("{what}: {}", some_of(&names)), advice)
     };
     groups.into_iter().map(describe).collect()
 }
 
-fn degraded(problem: String, advice: &str) -> Concern {
+pub(super) fn some_of(names: &[&str]) -> String {
+    let (named, rest) = names.split_at(names.len().min(MOST_NAMES));
+    let rest = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+    named.join(", ") + &rest
+}
+
+pub(super) fn degraded(problem: String, advice: &str) -> Concern {
     Concern { severity: Severity::Degraded, problem, advice: advice.into() }
 }
 

@@ -1,0 +1,311 @@
+//! Paid calls while an unpaid caller does its worst to a gateway of two threads.
+//!
+//! Each flood comes from one loopback address, and goes on until the paid calls are done.
+//! `QUIETMETER_FLOOD=10` makes each ten times as large, against the default memory budget.
+
+#[allow(dead_code, reason = "this suite starts its clusters under a limit on files")]
+mod common;
+
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use quietmeter::fetch;
+use quietmeter::local::{Program, Shape};
+use quietmeter_deploy::Memory;
+use quietmeter_lab::{CHAT, Lane, Terms, Testbed, chat, eventually};
+use quietmeter_protocol::api::{PRICES_PATH, PROVING_KEY_PATH, REFUNDS_PATH};
+use quietmeter_protocol::{Element, Spend};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
+
+const MIB: usize = 1 << 20;
+/// Where the paid calls come from.
+const HERE: [u8; 4] = [127, 0, 0, 1];
+const ELSEWHERE: [u8; 4] = [127, 0, 0, 2];
+const PAYERS: usize = 4;
+
+fn scale() -> usize {
+    std::env::var("QUIETMETER_FLOOD").map_or(1, |times| times.parse().expect("a number"))
+}
+
+/// What each of a flood's connections does. One that is closed comes straight back.
+#[derive(Clone, Copy, PartialEq)]
+enum Habit {
+    /// Sends its bytes once, and reads nothing.
+    Holds,
+    /// Sends them a byte at a time.
+    Trickles,
+    /// Sends them again and again, and reads whatever comes back.
+    Repeats,
+    /// Sends them and closes.
+    Churns,
+}
+
+/// Runs on threads of its own, so that it does not hold up the test's paid calls. Dropping it ends it.
+struct Flood {
+    runtime: Option<Runtime>,
+    /// How many times a connection has sent all its bytes, or been cut off.
+    rounds: Arc<AtomicUsize>,
+}
+
+impl Flood {
+    fn start(from: [u8; 4], to: SocketAddr, habit: Habit, senders: Vec<Bytes>) -> Result<Self> {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let rounds = Arc::<AtomicUsize>::default();
+        for bytes in senders {
+            let rounds = rounds.clone();
+            runtime.spawn(async move {
+                loop {
+                    _ = Self::connection(from.into(), to, habit, &bytes, &rounds).await;
+                    rounds.fetch_add(1, Relaxed);
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            });
+        }
+        Ok(Self { runtime: Some(runtime), rounds })
+    }
+
+    async fn connection(
+        from: IpAddr,
+        to: SocketAddr,
+        habit: Habit,
+        bytes: &[u8],
+        rounds: &AtomicUsize,
+    ) -> std::io::Result<()> {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_recv_buffer_size(64 << 10)?;
+        socket.set_send_buffer_size(64 << 10)?;
+        socket.bind((from, 0).into())?;
+        let mut socket = socket.connect(to).await?;
+        // A reset frees the port at once, and leaves none behind for other tests to lack.
+        socket.set_zero_linger()?;
+        socket.set_nodelay(true)?;
+        let (mut replies, mut requests) = socket.split();
+        let send = async {
+            loop {
+                for piece in bytes.chunks(if habit == Habit::Trickles { 1 } else { bytes.len() }) {
+                    requests.write_all(piece).await?;
+                    rounds.fetch_add(1, Relaxed);
+                    tokio::task::yield_now().await;
+                }
+                match habit {
+                    Habit::Repeats => {}
+                    Habit::Churns => return Ok(()),
+                    Habit::Holds | Habit::Trickles => std::future::pending().await,
+                }
+            }
+        };
+        let listen = async {
+            match habit {
+                Habit::Repeats => {
+                    tokio::io::copy(&mut replies, &mut tokio::io::sink()).await.map(drop)
+                }
+                // It notices a close only while nothing else has come.
+                _ if replies.peek(&mut [0]).await? == 0 => Ok(()),
+                _ => std::future::pending().await,
+            }
+        };
+        tokio::select! { sent = send => sent, heard = listen => heard }
+    }
+}
+
+impl Drop for Flood {
+    fn drop(&mut self) {
+        self.runtime.take().expect("it is dropped once").shutdown_background();
+    }
+}
+
+struct Siege {
+    testbed: Testbed,
+    lanes: Vec<Lane>,
+    memory: usize,
+    _program: tempfile::TempDir,
+}
+
+impl Siege {
+    /// With room for `connections` callers.
+    async fn start(connections: usize, shape: Shape) -> Result<Self> {
+        quietmeter::process::raise_file_limit();
+        let (scratch, binary) = (tempfile::tempdir()?, env!("CARGO_BIN_EXE_quietmeter"));
+        let (program, files) = (scratch.path().join("limited"), 2 * connections + 1024);
+        std::fs::write(
+            &program,
+            format!("#!/bin/sh\nulimit -n {files}\nexec '{binary}' \"$@\"\n"),
+        )?;
+        std::fs::set_permissions(&program, PermissionsExt::from_mode(0o700))?;
+        let memory = Some(Memory::try_from("1GiB".to_owned()).unwrap()).filter(|_| scale() == 1);
+        let shape = Shape { gateways: 1, relays: 0, threads: 2.try_into()?, memory, ..shape };
+        let memory = memory.map_or(quietmeter_gateway::DEFAULT_MEMORY, Memory::bytes);
+        let testbed = Testbed::start(Program::at(&program), shape).await?;
+        let lanes = testbed.lanes(PAYERS).await?;
+        common::until_gateways_are_current(&testbed).await?;
+        Ok(Self { testbed, lanes, memory, _program: scratch })
+    }
+
+    async fn spend(&mut self, target: &str, body: &[u8]) -> Result<Spend> {
+        let terms =
+            Terms { head: self.testbed.head().await?, reserve: "10".parse()?, split: false };
+        Ok(self.testbed.lanes(1).await?[0].spend(&self.testbed.mint, terms, target, body))
+    }
+
+    /// Every paid call must be served at its first try, some of them with a large body.
+    async fn outlasts(
+        &mut self,
+        name: &str,
+        from: [u8; 4],
+        habit: Habit,
+        senders: Vec<Bytes>,
+    ) -> Result<()> {
+        let node = self.testbed.process("gateway-0").node.clone();
+        let count = senders.len();
+        let flood = Flood::start(from, node.address.to_string().parse()?, habit, senders)?;
+        eventually("the flood is under way", async || {
+            Ok((flood.rounds.load(Relaxed) >= count).then_some(()))
+        })
+        .await?;
+
+        let (testbed, began) = (&self.testbed, Instant::now());
+        let terms = Terms { head: testbed.head().await?, reserve: "10".parse()?, split: false };
+        let (url, calls) = (format!("{}{CHAT}", node.url()), 25 * scale());
+        let pay = async |lane: &mut Lane| {
+            for call in 0..calls {
+                let body = chat("hello") + &" ".repeat(if call % 10 == 0 { 2 * MIB } else { 0 });
+                let spend = lane.spend(&testbed.mint, terms, CHAT, body.as_bytes());
+                let reply = fetch::pay(&url, &spend, &body).await?;
+                ensure!(reply.status() == 200, "{:?}", reply.body());
+                lane.redeem(&testbed.mint, &fetch::ticket(&reply)?)?;
+            }
+            Ok(())
+        };
+        try_join_all(self.lanes.iter_mut().map(pay)).await.with_context(|| name.to_owned())?;
+        let each = began.elapsed() / calls as u32;
+        assert_eq!(fetch::get(&format!("http://{}/readyz", node.admin)).await?.status(), 200);
+
+        let pid = self.testbed.process("gateway-0").pid().context("the gateway has died")?;
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        let peak = peak.context("no peak")?.trim().parse::<usize>()? << 10;
+        let rounds = flood.rounds.load(Relaxed);
+        println!(
+            "{name}: {} served, {each:.0?} each; {} MiB at most; {rounds} rounds",
+            PAYERS * calls,
+            peak / MIB
+        );
+        ensure!(peak <= self.memory, "{name}: the gateway took {} MiB", peak / MIB);
+        Ok(())
+    }
+}
+
+fn many(count: usize, bytes: impl Into<Bytes>) -> Vec<Bytes> {
+    // One address has about 28,000 ports.
+    vec![bytes.into(); (count * scale()).min(15_000)]
+}
+
+fn get(target: &str) -> String {
+    format!("GET {target} HTTP/1.1\r\n\r\n")
+}
+
+fn head(target: &str, length: usize, spend: Option<&Spend>) -> String {
+    let spend = spend.map(|it| format!("authorization: {}\r\n", it.to_authorization()));
+    let rest = format!("content-type: application/json\r\ncontent-length: {length}\r\n\r\n");
+    format!("POST {target} HTTP/1.1\r\n{}{rest}", spend.unwrap_or_default())
+}
+
+#[tokio::test]
+async fn bodies_that_are_held_give_way_even_to_their_own_address() -> Result<()> {
+    let mut siege = Siege::start(2000, Shape::default()).await?;
+    let string = format!("\"{}\"", "\x7f".repeat(32 * MIB - 2));
+    let whole = head(CHAT, string.len(), None) + &string;
+    siege.outlasts("unread refusals", HERE, Habit::Holds, many(17, whole.clone())).await?;
+    let short = whole[..whole.len() - 1].to_owned();
+    siege.outlasts("uploads one byte short", HERE, Habit::Holds, many(33, short)).await?;
+    let small = head(CHAT, 500_000, None) + &" ".repeat(499_999);
+    siege.outlasts("smaller uploads", HERE, Habit::Holds, many(1500, small)).await
+}
+
+#[tokio::test]
+async fn connections_that_are_held_give_way_even_to_their_own_address() -> Result<()> {
+    let mut siege = Siege::start(1000 * scale().min(9), Shape::default()).await?;
+    siege.outlasts("heads alone", HERE, Habit::Holds, many(2000, head(CHAT, 99, None))).await?;
+    siege.outlasts("half heads", HERE, Habit::Holds, many(2000, "POST / HT")).await?;
+    siege.outlasts("unread keys", HERE, Habit::Holds, many(1100, get(PROVING_KEY_PATH))).await?;
+    let long = format!("GET /{}", "a".repeat(16_000));
+    siege.outlasts("trickled heads", ELSEWHERE, Habit::Trickles, many(1100, long)).await?;
+    siege.outlasts("new connections", ELSEWHERE, Habit::Churns, many(500, get(PRICES_PATH))).await
+}
+
+#[tokio::test]
+async fn unpaid_requests_and_false_proofs_wait_behind_paid_calls() -> Result<()> {
+    let mut siege = Siege::start(3000 * scale().min(3), Shape::default()).await?;
+    siege.outlasts("prices", HERE, Habit::Repeats, many(100, get(PRICES_PATH).repeat(500))).await?;
+    let look_up =
+        |_| get(&format!("{REFUNDS_PATH}{}?epoch=1", Element::truncating(rand::random())));
+    let look_ups: String = (0..200).map(look_up).collect();
+    siege.outlasts("look-ups", HERE, Habit::Repeats, many(1200, look_ups)).await?;
+    let body = chat("hello");
+    let request = head(CHAT, body.len(), Some(&siege.spend(CHAT, body.as_bytes()).await?)) + &body;
+    let altered = request.replace("hello", "hullo").repeat(20);
+    siege.outlasts("false proofs", ELSEWHERE, Habit::Repeats, many(2500, altered)).await?;
+    siege.outlasts("one proof", ELSEWHERE, Habit::Repeats, many(1000, request.repeat(20))).await?;
+    let trailers = "POST /echo HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n0\r\n".to_owned();
+    siege
+        .outlasts("trailers", HERE, Habit::Repeats, many(20, trailers + &"a: b\r\n".repeat(MIB)))
+        .await
+}
+
+/// Answers an embedding with 78 MiB, and anything else with a few bytes.
+async fn generous_backend() -> Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    let usage = r#"{"choices":[{}],"usage":{"prompt_tokens":1,"completion_tokens":1}}"#;
+    let long = Bytes::from(usage.to_owned() + &" ".repeat(78 * MIB));
+    let answer = move |socket, long: Bytes| async move {
+        let (mut socket, mut head) = (BufReader::new(socket), String::new());
+        while socket.read_line(&mut head).await? > 2 {}
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        socket.read_exact(&mut vec![0; length.unwrap_or("0").parse()?]).await?;
+        let body = if head.contains("embeddings") { &long } else { usage.as_bytes() };
+        let head = format!(
+            "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n",
+            body.len()
+        );
+        socket.write_all(head.as_bytes()).await?;
+        anyhow::Ok(socket.write_all(body).await?)
+    };
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(answer(socket, long.clone()));
+        }
+    });
+    Ok(url)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_replies_that_are_paid_for_and_never_read_give_way() -> Result<()> {
+    let shape = Shape { backend_url: Some(generous_backend().await?), ..Shape::default() };
+    let mut siege = Siege::start(2000, shape).await?;
+    let (target, body) = ("/v1/embeddings", r#"{"model":"sim","input":"a"}"#);
+    let mut lanes = siege.testbed.lanes(40 * scale() + 1).await?;
+    let terms = Terms { head: siege.testbed.head().await?, reserve: "10".parse()?, split: false };
+    let spend = |lane: &mut Lane| lane.spend(&siege.testbed.mint, terms, target, body.as_bytes());
+    let mut spends: Vec<_> = lanes.iter_mut().map(spend).collect();
+    let (honest, url) = (spends.remove(0), format!("{}{target}", siege.testbed.gateways()[0]));
+    let requests = spends.iter().map(|it| (head(target, body.len(), Some(it)) + body).into());
+    let address = siege.testbed.process("gateway-0").node.address.to_string().parse()?;
+    let _hoarders = Flood::start(ELSEWHERE, address, Habit::Holds, requests.collect())?;
+    let evictions = "quietmeter_gateway_evictions_total{paid=\"true\"}";
+    let is_short =
+        async || Ok((siege.testbed.metric("gateway-0", evictions).await? > 0.0).then_some(()));
+    eventually("memory is short", is_short).await?;
+    assert!(fetch::pay(&url, &honest, body).await?.body().len() > 78 * MIB);
+    siege.outlasts("unread replies", ELSEWHERE, Habit::Holds, Vec::new()).await
+}
