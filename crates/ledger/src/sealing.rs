@@ -78,7 +78,11 @@ pub async fn keep_keys(node: &Node, replica: &Replica) {
             let ring = match held {
                 Some((ring, _)) => ring.turned(head_key, id),
                 // The log grows faster than keys turn, so this is above the numbers that were lost.
-                None => KeyRing::generate(applied.last.next_index(), head_key, id),
+                // A restore starts the log again, and raises the first version by more.
+                None => {
+                    let number = applied.state.first_version + applied.last.next_index();
+                    KeyRing::generate(number, head_key, id)
+                }
             };
             node.keys.offer(ring, Duration::ZERO);
         }

@@ -11,11 +11,12 @@ use anyhow::{Result, ensure};
 use quietmeter::fetch;
 use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::{Cluster, Credit, NodeRole, Store};
-use quietmeter_lab::{CHAT, Testbed, chat, eventually};
+use quietmeter_lab::{Billing, CHAT, Testbed, chat, eventually};
 use quietmeter_ledger_client::{CodeState, Deposit};
 use quietmeter_protocol::api::HEADS_PATH;
 use quietmeter_protocol::{Commitment, DepositCode, Element, RefundTicket, SignedHead, Spend};
 use quietmeter_wallet::Request;
+use serde_json::{Value, json};
 
 const LEDGERS: [&str; 3] = ["ledger-0", "ledger-1", "ledger-2"];
 
@@ -186,6 +187,48 @@ fn deposit(testbed: &Testbed, number: u64) -> Deposit {
     let deployment = testbed.operator.cluster.deployment.id();
     let code = DepositCode::new(&deployment, Commitment(Element::from(number)), 1);
     Deposit { code, amount: "1".parse().unwrap() }
+}
+
+#[tokio::test]
+async fn two_requests_that_were_funded_interleaved_come_back_with_their_payments() -> Result<()> {
+    let mut testbed = common::start(quick()).await;
+    let file = back_up(&testbed)?;
+    let request = |numbers: &mut dyn Iterator<Item = u64>, payment: &str| {
+        let item = |number| {
+            let Deposit { code, amount } = deposit(&testbed, number);
+            json!({ "code": code.to_string(), "nano_dollars": amount, "payment": payment })
+        };
+        json!({ "deposits": numbers.map(item).collect::<Vec<_>>() }).to_string()
+    };
+    // The ledger takes turns between requests, a batch at a time. Billing hears of neither.
+    let billing = Billing::at(&testbed.operator.cluster, "ledger-0")?;
+    for batch in [0..300, 1000..1300, 300..600, 1300..1600] {
+        assert_eq!(billing.post("/v1/deposits", request(&mut { batch }, "a")).await?.0, 200);
+    }
+    let (one, other) = (testbed.scratch("one.json"), testbed.scratch("other.json"));
+    fs::write(&one, request(&mut (0..600), "a"))?;
+    fs::write(&other, request(&mut (1000..1600), "a"))?;
+    let repeats = ["a", "b"].map(|payment| request(&mut (1000..1001), payment));
+    let (heads, before) = (save_heads(&testbed).await?, testbed.head().await?);
+
+    lose_ledger(&mut testbed)?;
+    let with = |testbed: &mut Testbed, flag: &str, value: &dyn AsRef<OsStr>| {
+        restore(testbed, &file, &[&flag, value, &"--deposits", &other, &"--deposits", &one], &[])
+    };
+    let refusal = with(&mut testbed, "--heads", &heads).unwrap_err().to_string();
+    assert!(refusal.contains("out of order") && refusal.contains("--gateway"), "{refusal}");
+    let gateway = testbed.gateways().remove(0);
+    assert!(with(&mut testbed, "--gateway", &gateway)?.contains("with 1200 deposits"));
+    testbed.until_healthy().await?;
+    assert_eq!(testbed.head().await?.root, before.root);
+
+    let mut results: Vec<Value> = Vec::new();
+    for repeat in repeats {
+        results.push(billing.post("/v1/deposits", repeat).await?.1["results"][0].take());
+    }
+    assert_eq!(results[0], json!({ "status": "already_funded", "index": 300 }));
+    assert_eq!(results[1]["reason"], "other_payment");
+    Ok(())
 }
 
 #[tokio::test]

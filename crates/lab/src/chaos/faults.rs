@@ -4,6 +4,8 @@
 //! episode only on a cluster that is at rest. All others are free, and also strike nodes that are
 //! still catching up from the episode before.
 
+mod restore;
+
 use std::collections::HashSet;
 use std::time::Duration;
 
@@ -77,6 +79,7 @@ impl Faults {
             self.cluster.process(&name).signal(Signal::CONT);
         }
         until_at_rest(&self.cluster.operator).await?;
+        self.back_up_ledger().await?;
         while Instant::now() < end {
             let calm = history.now();
             self.wait(0.5, 5.0).await;
@@ -84,6 +87,7 @@ impl Faults {
             let damage =
                 self.random.random_ratio(4, 5).then(|| self.damaging.deal(&mut self.random));
             let drained = match damage {
+                Some(Kind::Restore) => Some(self.restore(history, watch).await?),
                 Some(kind) => self.damage(kind, history).await?,
                 None => None,
             };

@@ -25,6 +25,8 @@ pub enum Kind {
     Drain,
     Grow,
     Ambush,
+    /// Every ledger disk is lost while seats move, and the ledger is restored from an old backup.
+    Restore,
 }
 
 const FREE: [Kind; 13] = {
@@ -46,7 +48,7 @@ const FREE: [Kind; 13] = {
     ]
 };
 
-const DAMAGING: [Kind; 13] = {
+const DAMAGING: [Kind; 15] = {
     use Kind::*;
     [
         Wipe(Store),
@@ -62,6 +64,8 @@ const DAMAGING: [Kind; 13] = {
         Abandon,
         Drain,
         Grow,
+        Restore,
+        Restore,
     ]
 };
 

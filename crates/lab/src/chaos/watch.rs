@@ -12,7 +12,7 @@ use quietmeter_credit::WalletSecret;
 use quietmeter_deploy::NodeRole;
 use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal, Error, Receipt};
 use quietmeter_protocol::api::HEADS_PATH;
-use quietmeter_protocol::{DepositCode, Money, SignedHead};
+use quietmeter_protocol::{DepositCode, Head, Money, SignedHead};
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -144,6 +144,11 @@ impl Watch {
         for some in deposits.chunks(16) {
             futures_util::future::join_all(some.iter().map(|it| self.check_code(*it))).await;
         }
+    }
+
+    /// The newest that the ledger or a gateway has shown.
+    pub fn newest(&self) -> Head {
+        self.client.newest()
     }
 
     pub fn deposits(&self) -> Vec<Deposit> {

@@ -1,0 +1,127 @@
+//! Loses every ledger disk while seats move, and restores the ledger as docs/restore.md says.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use quietmeter_deploy::NodeRole::{Ledger, Store};
+use quietmeter_deploy::{Bundle, Cluster};
+use quietmeter_shardmap::Command as Change;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::time::sleep;
+
+use super::super::disk;
+use super::super::history::Recorder;
+use super::super::kinds::Kind;
+use super::super::watch::Watch;
+use super::{Faults, TAKES_EFFECT, record};
+use crate::Billing;
+
+/// Billing lists this many of its last deposits in order. No gateway may have their tiles yet.
+const IN_ORDER: usize = 8;
+
+impl Faults {
+    /// Adds a backup to those that a restore picks from. The first is from before any fault.
+    pub(super) async fn back_up_ledger(&mut self) -> Result<()> {
+        let directory = self.cluster.operator.cluster.directory.join("backups");
+        fs::create_dir_all(&directory)?;
+        let file = directory.join(fs::read_dir(&directory)?.count().to_string());
+        let mut backup = self.quietmeter("backup");
+        backup.arg("--cluster").arg(&self.cluster.operator.cluster.directory).arg(file);
+        run(backup).await
+    }
+
+    /// Leaves the store nodes just started, for an episode to strike. Returns the one that it drained.
+    pub(super) async fn restore(&mut self, history: &Recorder, watch: &Watch) -> Result<String> {
+        if self.random.random() {
+            self.back_up_ledger().await?;
+        }
+        let leaver = self.pick(&[Store], 1).remove(0);
+        record(history, Kind::Drain, std::slice::from_ref(&leaver));
+        // A node that is down keeps the shards that move away, and is the worst one to seat again.
+        if self.random.random() {
+            self.kill(&leaver);
+        }
+        let ledger = &self.cluster.operator.ledger;
+        let node = ledger.status().await?.map.node_named(&leaver).context("not a member")?;
+        ledger.change_map(Change::Drain(node)).await?;
+        self.wait(0.0, 8.0).await;
+
+        let ledgers = self.names(&[Ledger]);
+        record(history, Kind::Restore, &ledgers);
+        ledgers.iter().for_each(|name| self.kill(name));
+        sleep(TAKES_EFFECT).await;
+        let file = self.choose_file(&ledgers)?;
+        for name in &ledgers {
+            disk::empty(&self.cluster.process(name).data_dir)?;
+        }
+        let first = ledgers.choose(&mut self.random).expect("there is a ledger");
+        run(self.restore_command(first, file, watch)?).await?;
+
+        for name in &ledgers {
+            // A disk of the lost history is never put back.
+            self.back_up(name)?;
+            self.revive(name)?;
+        }
+        let mut stores = self.names(&[Store]);
+        stores.shuffle(&mut self.random);
+        for name in &stores {
+            self.wait(0.0, 1.0).await;
+            self.kill(name);
+            self.revive(name)?;
+        }
+        Ok(leaver)
+    }
+
+    /// One of the backups, or the file of a node that was just killed.
+    fn choose_file(&mut self, ledgers: &[String]) -> Result<PathBuf> {
+        let directory = self.cluster.operator.cluster.directory.clone();
+        if self.random.random_ratio(3, 4) {
+            let backups = disk::files(&directory.join("backups"))?;
+            return backups.choose(&mut self.random).cloned().context("there is no backup");
+        }
+        let survivor = ledgers.choose(&mut self.random).expect("there is a ledger");
+        let file = directory.join("survivor.redb");
+        fs::rename(self.cluster.process(survivor).data_dir.join("ledger.redb"), &file)?;
+        Ok(file)
+    }
+
+    fn restore_command(&mut self, node: &str, file: PathBuf, watch: &Watch) -> Result<Command> {
+        let cluster = self.cluster.operator.cluster.clone();
+        let [records, heads] = ["billing.json", "heads"].map(|name| cluster.directory.join(name));
+        let mut deposits = watch.deposits();
+        let shuffled = deposits.len().saturating_sub(IN_ORDER);
+        deposits[..shuffled].shuffle(&mut self.random);
+        fs::write(&records, Billing::body(&deposits))?;
+        // The checker reads heads from the ledger itself, so it may have seen one before any gateway.
+        let (bundle, id) = (cluster.bundle_path(node), cluster.deployment.id());
+        fs::write(&heads, Bundle::open(&bundle)?.head_key()?.sign(&id, watch.newest()).to_bytes())?;
+
+        let mut restore = self.quietmeter("restore");
+        restore.arg("--bundle").arg(bundle).arg("--data").arg(&self.cluster.process(node).data_dir);
+        restore.arg(file).arg("--deposits").arg(records).arg("--heads").arg(heads);
+        if self.random.random() {
+            restore.arg("--topology").arg(Cluster::topology_path(&cluster.directory));
+        } else {
+            let gateways = self.cluster.urls(quietmeter_deploy::NodeRole::Gateway);
+            restore.args(gateways.iter().flat_map(|url| ["--gateway", url]));
+        }
+        Ok(restore)
+    }
+
+    /// The program that the nodes run, with another subcommand.
+    fn quietmeter(&self, subcommand: &str) -> Command {
+        let mut program = self.cluster.processes[0].argv.iter().take_while(|word| *word != "run");
+        let mut command = Command::new(program.next().expect("a command has a program"));
+        command.args(program).arg(subcommand);
+        command
+    }
+}
+
+async fn run(mut command: Command) -> Result<()> {
+    let output = tokio::task::spawn_blocking(move || command.output()).await??;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
