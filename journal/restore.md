@@ -60,12 +60,3 @@ log's end contradicts the heads, the restore goes on without the log.
 Store nodes note each epoch. They polled for it every 5 s, and now follow the heads, so they know it when gateways do. Adding one to the highest epoch shown would
 also have covered the lag, but would cut every ticket's life short. Without heads the ledger signs nothing until the nodes have shown, since a deposit would be
 refused for good as from the future.
-
-## Turned down for restarts
-
-A replica distrusts its disk at every start, so one dead node and one restart stop their shards. The model's S12 to S14 keep the distrust and take the dead seat out of the count.
-
-| Option | Why not |
-|---|---|
-| A witness on tmpfs, to prove that a disk is current | It can be made safe, but needs plumbing in every unit and container, survives neither a reboot nor a lost disk, and believes a memory snapshot that was reverted |
-| A high-water mark that a peer or the gateways keep | It lets a spend run twice |

@@ -63,7 +63,7 @@ impl Request {
     /// The first format that has this request.
     pub fn format(&self) -> Format {
         match self {
-            Self::Change(Command::Show { .. } | Command::WriteOff(_)) => 2,
+            Self::Change(command) if !command.is_original() => 2,
             Self::Phase
             | Self::Found(_)
             | Self::Deposit(_)

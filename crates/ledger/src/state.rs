@@ -78,7 +78,7 @@ impl Change {
     /// The first format that has this change. It is not committed until the ledger is in that one.
     pub fn format(&self) -> Format {
         match self {
-            Self::Map(Command::Show { .. } | Command::WriteOff(_)) => 2,
+            Self::Map(command) if !command.is_original() => 2,
             Self::Deposit(_)
             | Self::Publish { .. }
             | Self::Checkpoint

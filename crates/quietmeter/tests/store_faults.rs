@@ -8,12 +8,13 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quietmeter::fetch;
 use quietmeter::local::{Shape, Signal};
+use quietmeter::operator::NodeState;
 use quietmeter_deploy::{Credit, NodeRole, Store};
 use quietmeter_lab::{CHAT, Lane, Mint, Terms, Testbed, chat, eventually};
 use quietmeter_protocol::api::Code;
@@ -279,6 +280,39 @@ async fn status_asks_for_a_vouch_when_a_restart_meets_a_dead_node() -> Result<()
     traffic.pays(100).await?;
     assert!(traffic.check(&testbed).await? > 0, "the shards served with one trusted disk");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn beside_a_covered_node_a_kill_and_a_lost_disk_need_no_command() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    let traffic = Traffic::start(&testbed).await?;
+    // A frozen process closes no socket, so only pings can show that it is gone.
+    testbed.process("store-0").signal(Signal::STOP);
+    let died = Instant::now();
+    eventually("status shows the cover", async || {
+        let status = testbed.operator.status().await.to_string();
+        Ok(status
+            .contains("12 of 12 shards lack a replica, with store-0 benched and")
+            .then_some(()))
+    })
+    .await?;
+    println!("covered after {:?}", died.elapsed());
+    for (name, loses_disk) in [("store-1", false), ("store-2", true)] {
+        let (process, killed) = (testbed.process(name), Instant::now());
+        process.kill();
+        if loses_disk {
+            fs::remove_dir_all(&process.data_dir)?;
+        }
+        process.start()?;
+        let is_ready =
+            async || Ok((NodeState::probe(&process.node).await == NodeState::Ready).then_some(()));
+        eventually("it votes again", is_ready).await?;
+        println!("{name} voted again after {:?}", killed.elapsed());
+        traffic.pays(100).await?;
+    }
+    testbed.process("store-0").signal(Signal::CONT);
+    testbed.until_healthy().await?;
+    traffic.check(&testbed).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

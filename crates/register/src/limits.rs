@@ -82,3 +82,10 @@ pub const REPORT_INTERVAL: Tick = 1_000;
 pub const REPORT_DELAY: Tick = 20;
 /// Each start changes views, so a disk that is damaged again and again waits, doubling up to this.
 pub const MAX_RESTART_DELAY: Tick = 64_000;
+
+/// A replica asks for a peer to be benched once it has been out of reach, or else behind, for this long.
+pub const BENCH_UNREACHABLE: Tick = 2_000;
+pub const BENCH_BEHIND: Tick = 5_000;
+/// A replica that is soon benched again waits before it returns, doubling up to the last of these.
+pub const FIRST_BENCH_PAUSE: Tick = 1_000;
+pub const LAST_BENCH_PAUSE: Tick = 16_000;

@@ -130,6 +130,16 @@ impl Record {
         record
     }
 
+    /// S12: what a voter stores when another holds `source`. The claim may be on its way here, and
+    /// would be refused if its own copy barred it.
+    pub fn cover(held: Option<Self>, source: &Self) -> Self {
+        let meets_no_rival = held.is_none_or(|held| held.hold == source.hold);
+        match source.hold {
+            Hold::Granted(_) if meets_no_rival => *source,
+            _ => Self::copy(held, source),
+        }
+    }
+
     fn pinned(held: Option<Self>, terms: Terms) -> Self {
         let mut record = held.unwrap_or(Self::new(terms, Hold::Pinned));
         record.hold = Hold::Pinned;

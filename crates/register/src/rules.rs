@@ -72,8 +72,10 @@ pub fn proposal(latest: Option<Accepted>, terms: &Terms) -> Settlement {
 ///
 /// A majority of voters share a seat with every earlier majority, and voters have lost nothing. A
 /// source that is itself rejoining may be an old copy, so it counts only if no seat was left unread.
-pub fn sources_suffice(replicas: usize, sources: &[Trust]) -> bool {
-    let at_least = |trust| sources.iter().filter(|source| **source >= trust).count();
+/// If the replica's own seat `is_covered`, that counts as one more voter (S13).
+pub fn sources_suffice(replicas: usize, sources: &[Trust], is_covered: bool) -> bool {
+    let read = |trust| sources.iter().filter(|source| **source >= trust).count();
+    let at_least = |trust| read(trust) + usize::from(is_covered);
     at_least(Trust::Voting) >= majority(replicas)
         || (sources.len() == replicas - 1 && at_least(Trust::Whole) >= majority(replicas))
 }

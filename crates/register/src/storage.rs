@@ -68,9 +68,10 @@ pub struct Saved {
 pub enum Topic {
     Cluster,
     View(ShardId),
+    Stop,
 }
 
-/// The few bytes that a node keeps beside its records, for a ledger that is restored (S15).
+/// The few bytes that a node keeps beside its records, for its next start (S14) and for a restored ledger (S15).
 pub type Notes = BTreeMap<Topic, Vec<u8>>;
 
 /// The settlements that a replica has filed under one epoch of one shard.

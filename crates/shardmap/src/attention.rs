@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use crate::muster::Wait;
-use crate::{Duty, Liveness, NodeId, Shard, ShardMap, Standing};
+use crate::{Bench, Duty, Liveness, NodeId, Seat, Shard, ShardMap, Standing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -72,31 +72,40 @@ enum Kind {
     MajorityBehind,
     Down,
     Behind,
+    Benched,
+    Covered,
     Draining,
     Crowded,
 }
 
 /// What keeps a shard from full health, each with the nodes to name.
 fn kinds(shard: &Shard, liveness: &Liveness) -> Vec<(Kind, Vec<NodeId>)> {
-    let (mut down, mut behind) = (Vec::new(), Vec::new());
-    for seat in &shard.seats {
-        if !liveness.is_up(seat.member.node) {
-            down.push(seat.member.node);
-        } else if seat.standing != Standing::CaughtUp {
-            behind.push(seat.member.node);
-        }
-    }
+    let nodes = |has: &dyn Fn(&Seat, bool) -> bool| -> Vec<NodeId> {
+        let seats = shard.seats.iter().filter(|seat| has(seat, liveness.is_up(seat.member.node)));
+        seats.map(|seat| seat.member.node).collect()
+    };
+    let down = nodes(&|_, is_up| !is_up);
+    let behind = nodes(&|seat, is_up| is_up && !seat.votes());
+    // Only these hold up a rejoin (S13).
+    let needed = nodes(&|seat, is_up| !is_up && seat.bench != Bench::Covered);
     let up = shard.seats.len() - down.len();
     if !shard.open {
         vec![(Kind::Unopened, [down, behind].concat())]
     } else if up < shard.majority() {
         vec![(Kind::MajorityDown, down)]
     } else if up - behind.len() >= shard.majority() {
-        let both = [(Kind::Down, down), (Kind::Behind, behind)];
-        both.into_iter().filter(|(_, nodes)| !nodes.is_empty()).collect()
-    } else if up == shard.majority() {
+        let is_behind =
+            |seat: &Seat| seat.bench == Bench::Active && seat.standing != Standing::CaughtUp;
+        let all = [
+            (Kind::Down, needed),
+            (Kind::Behind, nodes(&|seat, is_up| is_up && is_behind(seat))),
+            (Kind::Benched, nodes(&|seat, _| seat.bench == Bench::Benched)),
+            (Kind::Covered, nodes(&|seat, _| seat.bench == Bench::Covered)),
+        ];
+        all.into_iter().filter(|(_, nodes)| !nodes.is_empty()).collect()
+    } else if shard.seats.len() - needed.len() == shard.majority() {
         // A rejoin reads as many other seats as make a majority (S8).
-        vec![(Kind::SourceDown, behind), (Kind::Down, down)]
+        vec![(Kind::SourceDown, behind), (Kind::Down, needed)]
     } else {
         vec![(Kind::MajorityBehind, behind)]
     }
@@ -198,6 +207,28 @@ impl Kind {
                 Severity::Degraded,
                 format!("{shards} wait for {nodes} to catch up"),
                 "wait before restarting another node".into(),
+            ),
+            Self::Benched => (
+                Severity::Degraded,
+                format!("{shards} have benched {nodes}, and their other replicas are copying each other"),
+                "restart nothing until they are covered, which takes seconds".into(),
+            ),
+            Self::Covered => (
+                Severity::Degraded,
+                format!("{shards} lack a replica, with {nodes} benched and covered"),
+                format!(
+                    "bring them back, or wait while they catch up; meanwhile another node of those \
+                     shards can restart, which stops them until it is back; {}",
+                    match outage {
+                        true => "too many are down to replace automatically, so drain those that \
+                                 are gone for good"
+                            .into(),
+                        false => format!(
+                            "after {} s of silence their seats move to other nodes, if there are any",
+                            liveness.replace_after.as_secs()
+                        ),
+                    }
+                ),
             ),
             Self::Draining => (
                 Severity::Note,

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_NODES, MAX_REGIONS};
+use crate::limits::{MAX_NODES, MAX_REGIONS, VERSION_BITS};
 use crate::{
-    Duty, Incarnation, Member, Node, NodeId, NodeSpec, Seat, ShardId, ShardMap, Showing, Standing,
-    Version, ViewNumber,
+    Duty, Incarnation, Member, Node, NodeId, NodeSpec, Outlook, Seat, ShardId, ShardMap, Showing,
+    Standing, Version, ViewNumber,
 };
 
 /// Any command may be repeated or arrive late. A report that has been overtaken is ignored, so a
@@ -47,7 +47,8 @@ pub enum Command {
     Drain(NodeId),
     /// From the operator: this process runs on a disk that holds all it ever acknowledged.
     Vouch(Member),
-    /// [`Start`](Self::Start), for a map that [is being restored](ShardMap::is_restoring) (S15).
+    /// [`Start`](Self::Start), where the map [wants a showing](ShardMap::wants_showing). It is empty
+    /// unless the map [is being restored](ShardMap::is_restoring) (S15).
     Show {
         node: NodeId,
         nonce: u64,
@@ -56,6 +57,19 @@ pub enum Command {
     },
     /// From the operator: a restored ledger need not wait for this node. Its seats count as damaged.
     WriteOff(NodeId),
+    /// From a member that heeds benching, with its outlook on these shards in these views (S12). A seat
+    /// is benched or covered in the same step, once a majority agrees.
+    Observe {
+        member: Member,
+        shards: Vec<(ShardId, ViewNumber, Outlook)>,
+    },
+}
+
+impl Command {
+    /// Whether version 0.2.0 has this command.
+    pub fn is_original(&self) -> bool {
+        !matches!(self, Self::Show { .. } | Self::WriteOff(_) | Self::Observe { .. })
+    }
 }
 
 /// Why a command changed nothing.
@@ -78,9 +92,9 @@ impl ShardMap {
     pub fn apply(&mut self, command: &Command) -> Result<(), Refusal> {
         let mut next = self.version + 1;
         let changed = match command {
-            Command::Start { .. } if self.muster.is_some() => {
-                let cause = "the ledger was restored, and this node's version cannot show it the \
-                             views that it needs: upgrade the node";
+            Command::Start { node, .. } if self.wants_showing(*node) => {
+                let cause = "version 0.2.0 can neither show a restored ledger its views nor heed a \
+                             benching: upgrade the node";
                 return Err(Refusal::Invalid(cause.into()));
             }
             Command::Start { node, nonce, after } => {
@@ -105,13 +119,21 @@ impl ShardMap {
             Command::Vouch(member) => self.vouch(*member, next)?,
             Command::Show { node, nonce, after, showing } => {
                 // The restore's own version rests on a date, which may have been wrong.
-                next = next.max(showing.version().saturating_add(1));
+                if showing.version() >> (VERSION_BITS - 1) > 0 {
+                    return Err(Refusal::Invalid("no ledger has used such a version".into()));
+                }
+                next = next.max(showing.version() + 1);
                 let starts =
                     self.known(*node)?.incarnation == *after && self.start(*node, *nonce, next);
                 if starts {
+                    self.nodes[node.0 as usize].heeds_benching = true;
                     self.show(*node, showing, next);
                 }
                 starts
+            }
+            Command::Observe { member, shards } => {
+                self.check_current(*member)?;
+                self.observe(*member, shards, next)
             }
             Command::WriteOff(node) => {
                 self.known(*node)?;
@@ -201,7 +223,7 @@ impl ShardMap {
         to: NodeId,
         next: Version,
     ) -> Result<bool, Refusal> {
-        let member = Member { node: to, incarnation: self.known(to)?.incarnation };
+        let &Node { incarnation, heeds_benching, .. } = self.known(to)?;
         let shard = self.shards.get_mut(id.0 as usize).ok_or(Refusal::UnknownShard(id))?;
         match (shard.seat_of(from), shard.seat_of(to)) {
             (Some(_), None) => {}
@@ -212,12 +234,17 @@ impl ShardMap {
                 )));
             }
         }
+        if shard.has_benched() && !heeds_benching {
+            let cause =
+                format!("shard {id} has a benched seat: upgrade the node that is to join it");
+            return Err(Refusal::Invalid(cause));
+        }
         if !shard.can_lose(from) {
             return Err(Refusal::OverBudget(id));
         }
         let standing = if shard.open { Standing::Copying } else { Standing::Founding };
-        *shard.seat_mut(from).expect("checked above") =
-            Seat { member, joined: next, seated: next, standing, closed: 0 };
+        let seat = shard.seat_mut(from).expect("checked above");
+        *seat = Seat::new(Member { node: to, incarnation }, next, standing, seat.bench);
         shard.change_view(next);
         Ok(true)
     }

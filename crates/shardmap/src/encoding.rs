@@ -2,6 +2,9 @@
 //!
 //! Whatever later formats have added shows in the upper bits of what was once the horizon alone. So
 //! every earlier map reads as it did, and an earlier build refuses a map that it would misread.
+//!
+//! Benching is in the upper bits of two numbers that gateways never read, so that those of version
+//! 0.2.0 can follow the map. No store node of that version has a seat where any of a seat's bits is set.
 
 use std::fmt;
 
@@ -10,8 +13,9 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::ShardMap;
+use crate::limits::VERSION_BITS;
 use crate::map::Header;
+use crate::{Bench, Duty, Member, Node, NodeSpec, Seat, ShardMap, Standing};
 
 /// A muster follows the shards.
 const HAS_MUSTER: u64 = 1 << 63;
@@ -66,4 +70,53 @@ impl<'de> Visitor<'de> for Fields {
 
 fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
     fields.next_element()?.ok_or_else(|| Error::custom("the shard map is cut short"))
+}
+
+fn pack(version: u64, flags: u8) -> u64 {
+    u64::from(flags) << VERSION_BITS | version
+}
+
+fn unpack(packed: u64) -> (u64, u8) {
+    (packed & !(u64::MAX << VERSION_BITS), (packed >> VERSION_BITS) as u8)
+}
+
+/// The second field holds `joined`, below two bits of `bench`, one of `has_copied` and five of `misses`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PackedSeat(Member, u64, u64, Standing, Epoch);
+
+impl From<Seat> for PackedSeat {
+    fn from(seat: Seat) -> Self {
+        let flags = (seat.bench as u8) << 6 | u8::from(seat.has_copied) << 5 | seat.misses;
+        Self(seat.member, pack(seat.joined, flags), seat.seated, seat.standing, seat.closed)
+    }
+}
+
+impl From<PackedSeat> for Seat {
+    fn from(PackedSeat(member, packed, seated, standing, closed): PackedSeat) -> Self {
+        let (joined, flags) = unpack(packed);
+        let bench = match flags >> 6 {
+            0 => Bench::Active,
+            2 => Bench::Covered,
+            _ => Bench::Benched,
+        };
+        let (has_copied, misses) = (flags >> 5 & 1 == 1, flags & 0b11111);
+        Self { member, joined, seated, standing, closed, bench, misses, has_copied }
+    }
+}
+
+/// The last field holds `changed`, below `heeds_benching`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PackedNode(NodeSpec, Duty, u64, u64, u64);
+
+impl From<Node> for PackedNode {
+    fn from(Node { spec, duty, incarnation, nonce, heeds_benching, changed }: Node) -> Self {
+        Self(spec, duty, incarnation, nonce, pack(changed, heeds_benching.into()))
+    }
+}
+
+impl From<PackedNode> for Node {
+    fn from(PackedNode(spec, duty, incarnation, nonce, packed): PackedNode) -> Self {
+        let (changed, flags) = unpack(packed);
+        Self { spec, duty, incarnation, nonce, heeds_benching: flags != 0, changed }
+    }
 }

@@ -1,9 +1,10 @@
-//! Which store node holds which shard, and the rules for changing that (S7, S9, S10, S15).
+//! Which store node holds which shard, and the rules for changing that (S7, S9, S10, S12, S13, S15).
 //!
 //! Nothing here has a clock, a socket or a disk. The ledger replicates a [`ShardMap`] and applies
 //! [`Command`]s to it; the simulator does the same in one process.
 
 mod attention;
+mod bench;
 mod command;
 mod encoding;
 mod hash;
@@ -18,6 +19,7 @@ mod showing;
 mod topology;
 
 pub use attention::{Concern, Severity, concerns, is_healthy};
+pub use bench::{Bench, Outlook};
 pub use command::{Command, Refusal};
 pub use hash::{Layout, StoreKey};
 pub use liveness::Liveness;

@@ -5,6 +5,8 @@ use std::time::Duration;
 pub const MAX_NODES: usize = 4096;
 pub const MAX_REGIONS: usize = 32;
 pub const MAX_SHARDS: u32 = 16_384;
+/// The most that a version takes. That of a restore, which is a date in microseconds, has 51.
+pub const VERSION_BITS: u32 = 56;
 /// For a node's name, region and address.
 pub const MAX_NAME_BYTES: usize = 255;
 

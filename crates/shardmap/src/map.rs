@@ -5,10 +5,11 @@ use std::fmt;
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::PackedNode;
 use crate::muster::Muster;
 use crate::{
-    Command, Incarnation, Layout, Member, NodeSpec, Refusal, RoundTrip, Seat, Shard, ShardId,
-    Standing, Topology, Version, placement,
+    Bench, Command, Incarnation, Layout, Member, NodeSpec, Refusal, RoundTrip, Seat, Shard,
+    ShardId, Standing, Topology, Version, placement,
 };
 
 /// A position in [`ShardMap::nodes`]. Never given to a second name.
@@ -29,12 +30,15 @@ pub enum Duty {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "PackedNode", into = "PackedNode")]
 pub struct Node {
     pub spec: NodeSpec,
     pub duty: Duty,
     pub incarnation: Incarnation,
     /// The number that the process drew for its [`Command::Start`].
     pub nonce: u64,
+    /// It runs a release that knows of benching (S12), and no older one may start as this node.
+    pub heeds_benching: bool,
     pub(crate) changed: Version,
 }
 
@@ -85,12 +89,8 @@ impl ShardMap {
             map.apply(&Command::Add(spec.clone()))?;
         }
         let version = map.version;
-        let seat = |node| Seat {
-            member: Member { node, incarnation: 0 },
-            joined: version,
-            seated: version,
-            standing: Standing::Founding,
-            closed: 0,
+        let seat = |node| {
+            Seat::new(Member { node, incarnation: 0 }, version, Standing::Founding, Bench::Active)
         };
         map.shards = placement::initial(&map, shards as usize, topology.replicas.into())
             .into_iter()

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_NODES;
 use crate::{
-    Duty, Holding, Member, NamedView, Node, NodeId, NodeSpec, Refusal, Roster, Seat, Shard,
-    ShardId, ShardMap, Showing, Standing, Version, ViewNumber,
+    Bench, Duty, Holding, Incarnation, Member, NamedView, Node, NodeId, NodeSpec, Refusal, Roster,
+    Seat, Shard, ShardId, ShardMap, Showing, Standing, Version, ViewNumber,
 };
 
 /// What an operator knows when restoring, besides the backup.
@@ -48,6 +48,26 @@ struct Evidence {
     whole: BTreeMap<NodeId, ViewNumber>,
 }
 
+/// A seat, without a process.
+#[derive(Clone, Copy)]
+struct Place {
+    node: NodeId,
+    seated: ViewNumber,
+    bench: Bench,
+}
+
+impl Place {
+    fn all_of(shard: &Shard) -> Vec<Self> {
+        let place = |it: &Seat| Self { node: it.member.node, seated: it.seated, bench: it.bench };
+        shard.seats.iter().map(place).collect()
+    }
+
+    fn taken_by(self, incarnation: Incarnation, joined: ViewNumber, standing: Standing) -> Seat {
+        let member = Member { node: self.node, incarnation };
+        Seat { seated: self.seated, ..Seat::new(member, joined, standing, self.bench) }
+    }
+}
+
 /// Why a shard of a restored map has no view yet, with the nodes to name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Wait {
@@ -73,21 +93,19 @@ impl Muster {
         map.nodes().filter(matters).map(|(id, _)| id).filter(|id| !has_answered(id)).collect()
     }
 
-    /// The shard's nodes and their `seated` numbers, once no node is awaited. `next` is for new seats.
-    fn seating(
-        &self,
-        id: ShardId,
-        shard: &Shard,
-        next: Version,
-    ) -> Result<Vec<(NodeId, ViewNumber)>, Wait> {
+    /// Who gets the shard's seats, once no node is awaited. `next` is for new seats.
+    fn seating(&self, id: ShardId, shard: &Shard, next: Version) -> Result<Vec<Place>, Wait> {
         let Evidence { newest, witnesses, whole } = &self.shards[&id];
         // A seat moves on only after a majority of the others has synced the view that moves it. Any
-        // majority shares a seat with that one, and this seat would have shown the newer view.
-        let silent: Vec<NodeId> = shard.nodes().filter(|node| !witnesses.contains(node)).collect();
+        // majority shares a seat with that one, and this seat would have shown the newer view. A
+        // benched seat was never needed for that, and may have slept through it all.
+        let is_witness = |node: &NodeId| witnesses.contains(node) && shard.is_active(*node);
+        let silent: Vec<NodeId> = shard.nodes().filter(|node| !is_witness(node)).collect();
         let is_witnessed = shard.seats.len() - silent.len() >= shard.majority();
         if is_witnessed && whole.values().all(|seated| seated <= newest) {
-            return Ok(shard.seats.iter().map(|seat| (seat.member.node, seat.seated)).collect());
+            return Ok(Place::all_of(shard));
         }
+        let silent = silent.into_iter().filter(|node| shard.is_active(*node)).collect();
 
         // Disks of version 0.2.0 say only that they are whole. If all of those get seats, the intact
         // members are among them, and each other seat stands for one that was damaged anyway.
@@ -108,12 +126,16 @@ impl Muster {
         let seat = |listed: NodeId| {
             let stays = holders.contains_key(&listed);
             let node = if stays { listed } else { newcomers.next().unwrap_or(listed) };
-            (node, holders.get(&node).copied().unwrap_or(next))
+            Place {
+                node,
+                seated: holders.get(&node).copied().unwrap_or(next),
+                bench: Bench::Active,
+            }
         };
         Ok(shard.nodes().map(seat).collect())
     }
 
-    fn is_whole(&self, shard: ShardId, (node, seated): (NodeId, ViewNumber)) -> bool {
+    fn is_whole(&self, shard: ShardId, Place { node, seated, .. }: Place) -> bool {
         self.shards[&shard].whole.get(&node) == Some(&seated) && !self.written_off.contains(&node)
     }
 
@@ -123,7 +145,7 @@ impl Muster {
         &self,
         map: &ShardMap,
         shard: ShardId,
-        seats: &mut [(NodeId, ViewNumber)],
+        seats: &mut [Place],
         loads: &mut [usize],
         next: Version,
     ) {
@@ -133,20 +155,20 @@ impl Muster {
         }
         let node = |id: NodeId| &map.nodes[id.0 as usize];
         for at in 0..seats.len() {
-            if !self.written_off.contains(&seats[at].0) {
+            if !self.written_off.contains(&seats[at].node) {
                 continue;
             }
             let is_spare = |id: &NodeId| {
-                node(*id).duty == Duty::Serving && seats.iter().all(|(seated, _)| seated != id)
+                node(*id).duty == Duty::Serving && seats.iter().all(|seat| seat.node != *id)
             };
             let crowd = |id: NodeId| {
-                let others = seats.iter().filter(|(other, _)| *other != seats[at].0);
-                others.filter(|(other, _)| node(*other).spec.region == node(id).spec.region).count()
+                let others = seats.iter().filter(|other| other.node != seats[at].node);
+                others.filter(|other| node(other.node).spec.region == node(id).spec.region).count()
             };
             let spares = self.shown.difference(&self.written_off).copied().filter(is_spare);
             if let Some(spare) = spares.min_by_key(|id| (crowd(*id), loads[id.0 as usize])) {
                 loads[spare.0 as usize] += 1;
-                seats[at] = (spare, next);
+                seats[at] = Place { node: spare, seated: next, ..seats[at] };
             }
         }
     }
@@ -183,8 +205,7 @@ impl ShardMap {
         for shard in &mut self.shards {
             // It may have opened since the backup, and a second founding would forget its spends.
             shard.open = true;
-            let seats = shard.seats.iter().map(|seat| (seat.member.node, seat.seated));
-            shard.list(&seats.collect::<Vec<_>>(), version);
+            shard.list(&Place::all_of(shard), version);
         }
         Ok(Self { version, muster: Some(Box::new(muster)), ..self })
     }
@@ -226,7 +247,8 @@ impl ShardMap {
             return Err(Refusal::Invalid(format!("a cluster has at most {MAX_NODES} store nodes")));
         }
         let (spec, duty) = (spec.clone(), Duty::Serving);
-        self.nodes.push(Node { spec, duty, incarnation: next, nonce: 0, changed: next });
+        let (incarnation, heeds_benching) = (next, false);
+        self.nodes.push(Node { spec, duty, incarnation, nonce: 0, heeds_benching, changed: next });
         Ok(NodeId(self.nodes.len() as u32 - 1))
     }
 
@@ -282,10 +304,16 @@ impl ShardMap {
     }
 
     /// `None` for a view that no map of this cluster can have had.
-    fn seats_of(&self, view: &NamedView) -> Option<Vec<(NodeId, ViewNumber)>> {
-        let seats = view.seats.iter().map(|seat| Some((self.node_named(&seat.name)?, seat.seated)));
+    fn seats_of(&self, view: &NamedView) -> Option<Vec<Place>> {
+        let seats = view.seats.iter().map(|seat| {
+            Some(Place {
+                node: self.node_named(&seat.name)?,
+                seated: seat.seated,
+                bench: seat.bench,
+            })
+        });
         let seats: Vec<_> = seats.collect::<Option<_>>()?;
-        let nodes: BTreeSet<NodeId> = seats.iter().map(|(node, _)| *node).collect();
+        let nodes: BTreeSet<NodeId> = seats.iter().map(|seat| seat.node).collect();
         (seats.len() == self.replicas() && nodes.len() == seats.len()).then_some(seats)
     }
 
@@ -306,12 +334,10 @@ impl ShardMap {
                     continue;
                 };
                 muster.replace_written_off(self, id, &mut seats, &mut loads, next);
-                let seat = |&(node, seated): &(NodeId, ViewNumber)| {
-                    let member =
-                        Member { node, incarnation: self.nodes[node.0 as usize].incarnation };
-                    let is_whole = muster.is_whole(id, (node, seated));
+                let seat = |place: &Place| {
+                    let is_whole = muster.is_whole(id, *place);
                     let standing = if is_whole { Standing::Rejoining } else { Standing::Copying };
-                    Seat { member, joined: next, seated, standing, closed: 0 }
+                    place.taken_by(self.nodes[place.node.0 as usize].incarnation, next, standing)
                 };
                 let seats = seats.iter().map(seat).collect();
                 let shard = &mut self.shards[id.0 as usize];
@@ -325,12 +351,9 @@ impl ShardMap {
 }
 
 impl Shard {
-    /// Lists these nodes with their `seated` numbers, in no view, and names no process.
-    fn list(&mut self, seats: &[(NodeId, ViewNumber)], next: Version) {
-        let seat = |&(node, seated): &(NodeId, ViewNumber)| {
-            let member = Member { node, incarnation: 0 };
-            Seat { member, joined: next, seated, standing: Standing::Rejoining, closed: 0 }
-        };
+    /// Lists these seats in no view, and names no process.
+    fn list(&mut self, seats: &[Place], next: Version) {
+        let seat = |place: &Place| place.taken_by(0, next, Standing::Rejoining);
         (self.seats, self.view_number, self.changed) = (seats.iter().map(seat).collect(), 0, next);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::limits::{COPIES_PER_NODE, MOVES_PER_PLAN};
 use crate::placement::{Regions, scatter};
-use crate::{Command, Duty, Liveness, NodeId, Shard, ShardId, ShardMap, Standing};
+use crate::{Bench, Command, Duty, Liveness, NodeId, Shard, ShardId, ShardMap, Standing};
 
 /// The next moves, at most one a shard: off dead and draining nodes first, then across regions, then
 /// towards even loads. Seats go to nodes that hold neighbouring shards where they can. Call it again
@@ -45,6 +45,7 @@ struct Planner<'a> {
     /// The middle one of each node's shards.
     centres: Vec<Option<ShardId>>,
     copies: Vec<usize>,
+    heeds_benching: Vec<bool>,
     moves: Vec<Command>,
 }
 
@@ -66,7 +67,19 @@ impl<'a> Planner<'a> {
             shard.nodes().for_each(|node| held[node.0 as usize].push(id));
         }
         let centres = held.iter().map(|shards| shards.get(shards.len() / 2).copied()).collect();
-        Self { liveness, regions, targets, loads, fair_load, centres, copies, moves: Vec::new() }
+        let heeds_benching = map.nodes.iter().map(|node| node.heeds_benching).collect();
+        let moves = Vec::new();
+        Self {
+            liveness,
+            regions,
+            targets,
+            loads,
+            fair_load,
+            centres,
+            copies,
+            heeds_benching,
+            moves,
+        }
     }
 
     /// The farther a seat is from its node's others, the more gateways must write to that node.
@@ -79,21 +92,25 @@ impl<'a> Planner<'a> {
     }
 
     fn votes(&self, shard: &Shard, node: NodeId) -> bool {
-        let caught_up = shard.seat_of(node).is_some_and(|s| s.standing == Standing::CaughtUp);
-        caught_up && self.liveness.is_up(node)
+        shard.seat_of(node).is_some_and(|seat| seat.votes()) && self.liveness.is_up(node)
     }
 
     /// The map counts a dead member as caught up, but a newcomer could not copy from it.
     fn may_move(&self, shard: &Shard, from: NodeId) -> bool {
         let sources = shard.nodes().filter(|node| *node != from && self.votes(shard, *node));
-        shard.can_lose(from) && (!shard.open || sources.count() >= shard.majority())
+        let covered = shard.seats.iter().filter(|seat| seat.bench == Bench::Covered).count();
+        shard.can_lose(from) && (!shard.open || sources.count() + covered >= shard.majority())
     }
 
     /// The best node for `from`'s seat, with how many of the other seats its region holds.
     fn best_target(&self, id: ShardId, shard: &Shard, from: NodeId) -> Option<(usize, NodeId)> {
         let others: Vec<NodeId> = shard.nodes().filter(|node| *node != from).collect();
         let crowd = |node: NodeId| self.regions.held(&others, self.regions.of(node));
-        let free = || self.targets.iter().copied().filter(|node| shard.seat_of(*node).is_none());
+        let has_benched = shard.has_benched();
+        let fits = |node: &NodeId| {
+            shard.seat_of(*node).is_none() && (self.heeds_benching[node.0 as usize] || !has_benched)
+        };
+        let free = || self.targets.iter().copied().filter(fits);
         // All nodes that are short of their share count as equally light.
         let need = |node| (crowd(node), self.fair_load.max(self.load(node) + 1));
         let least = free().map(need).min()?;

@@ -5,7 +5,8 @@ use std::fmt;
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, NodeId, Version, ViewNumber, majority};
+use crate::encoding::PackedSeat;
+use crate::{Bench, Incarnation, NodeId, Version, ViewNumber, majority};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub u32);
@@ -49,6 +50,7 @@ pub enum Standing {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "PackedSeat", into = "PackedSeat")]
 pub struct Seat {
     pub member: Member,
     /// The first view that named `member` here.
@@ -58,9 +60,29 @@ pub struct Seat {
     pub standing: Standing,
     /// The highest horizon for which the member has closed in the current view (S10).
     pub closed: Epoch,
+    pub bench: Bench,
+    /// These two are the member's [`Outlook`](crate::Outlook) in the current view.
+    pub misses: u8,
+    pub has_copied: bool,
 }
 
 impl Seat {
+    /// A seat that `member` takes in view `joined`.
+    pub(crate) fn new(
+        member: Member,
+        joined: ViewNumber,
+        standing: Standing,
+        bench: Bench,
+    ) -> Self {
+        let seated = joined;
+        Self { member, joined, seated, standing, closed: 0, bench, misses: 0, has_copied: false }
+    }
+
+    /// Whether it has a vote, as far as the ledger knows.
+    pub fn votes(&self) -> bool {
+        self.standing == Standing::CaughtUp && self.bench == Bench::Active
+    }
+
     pub(crate) fn restart(&mut self, incarnation: Incarnation, shard_is_open: bool) {
         self.member.incarnation = incarnation;
         self.joined = incarnation;
@@ -111,12 +133,14 @@ impl Shard {
         self.seats.iter().all(|seat| seat.standing == Standing::CaughtUp)
     }
 
-    /// Whether the fault budget allows giving `node`'s seat to another node (S9).
+    /// Whether the fault budget allows giving `node`'s seat to another node (S9, S13).
     pub fn can_lose(&self, node: NodeId) -> bool {
         let others = || self.seats.iter().filter(|seat| seat.member.node != node);
-        let caught_up = others().filter(|seat| seat.standing == Standing::CaughtUp).count();
-        let copying = others().any(|seat| seat.standing == Standing::Copying);
-        !self.open || (caught_up >= self.majority() && !copying)
+        let voters = others().filter(|seat| seat.votes()).count();
+        let copying =
+            others().any(|seat| seat.standing == Standing::Copying && seat.bench != Bench::Covered);
+        let is_covered = self.seat_of(node).is_some_and(|seat| seat.bench == Bench::Covered);
+        !self.open || (self.has_view() && is_covered) || (voters >= self.majority() && !copying)
     }
 
     /// Without a view nobody has a seat that a start or a report could change.
@@ -129,7 +153,9 @@ impl Shard {
     pub(crate) fn change_view(&mut self, number: ViewNumber) {
         self.view_number = number;
         self.changed = number;
-        self.seats.iter_mut().for_each(|seat| seat.closed = 0);
+        for seat in &mut self.seats {
+            (seat.closed, seat.misses, seat.has_copied) = (0, 0, false);
+        }
     }
 
     pub(crate) fn raise_horizon(&mut self) {

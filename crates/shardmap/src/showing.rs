@@ -6,7 +6,7 @@
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{Duty, NodeId, NodeSpec, Shard, ShardId, ShardMap, Version, ViewNumber};
+use crate::{Bench, Duty, NodeId, NodeSpec, Shard, ShardId, ShardMap, Version, ViewNumber};
 
 /// The store nodes of a map, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +30,7 @@ pub struct NamedSeat {
     pub name: String,
     /// As [`Seat::seated`](crate::Seat::seated).
     pub seated: ViewNumber,
+    pub bench: Bench,
 }
 
 /// What one disk holds of one shard.
@@ -84,7 +85,7 @@ impl Roster {
     pub fn name(&self, view: &Shard) -> Option<NamedView> {
         let seats = view.seats.iter().map(|seat| {
             let (spec, _) = self.nodes.get(seat.member.node.0 as usize)?;
-            Some(NamedSeat { name: spec.name.clone(), seated: seat.seated })
+            Some(NamedSeat { name: spec.name.clone(), seated: seat.seated, bench: seat.bench })
         });
         Some(NamedView { number: view.view_number, seats: seats.collect::<Option<_>>()? })
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use proptest::prelude::*;
 use quietmeter_protocol::{Element, Nullifier, Sector};
 use quietmeter_shardmap::{
-    Command, Layout, Liveness, Member, NodeId, NodeSpec, Refusal, Restoration, RoundTrip, Severity,
-    Shard, ShardId, ShardMap, Standing, StoreKey, Topology, concerns, is_healthy, majority, plan,
+    Command, Layout, Liveness, Member, NodeId, NodeSpec, Outlook, Refusal, Restoration, RoundTrip,
+    Severity, Shard, ShardId, ShardMap, Standing, StoreKey, Topology, concerns, is_healthy,
+    majority, plan,
 };
 
 const FIRST: ShardId = ShardId(0);
@@ -187,6 +188,17 @@ fn a_restored_map_names_no_running_process_and_founds_nothing() {
     let map = backup.restored(&Restoration { version: 1 << 32, ..Default::default() }).unwrap();
     assert!(map.nodes().all(|(_, node)| node.incarnation == 1 << 32));
     assert!(map.shards().all(|(_, shard)| shard.open && !shard.has_view()));
+}
+
+#[test]
+fn no_seat_is_benched_until_all_its_shards_nodes_heed_that() {
+    let mut map = running(&topology(3, 3, 3));
+    for (seat, is_benched) in [(0, false), (1, false), (2, false), (0, false), (1, true)] {
+        let (member, view) = (first(&map).seats[seat].member, first(&map).view_number);
+        let shards = vec![(FIRST, view, Outlook { misses: 0b100, ..Outlook::default() })];
+        map.apply(&Command::Observe { member, shards }).unwrap();
+        assert_eq!(first(&map).has_benched(), is_benched);
+    }
 }
 
 #[test]

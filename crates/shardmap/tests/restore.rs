@@ -1,8 +1,8 @@
 //! S15: what a restored map concludes from what store nodes show it.
 
 use quietmeter_shardmap::{
-    Command, Holding, Liveness, NodeId, NodeSpec, Restoration, ShardId, ShardMap, Showing,
-    Standing, Topology, concerns,
+    Bench, Command, Holding, Liveness, NodeId, NodeSpec, Outlook, Restoration, ShardId, ShardMap,
+    Showing, Standing, Topology, concerns,
 };
 
 const SHARD: ShardId = ShardId(0);
@@ -151,6 +151,29 @@ fn an_empty_disk_is_no_witness() {
     cluster.restore(true);
     (0..6).for_each(|node| cluster.start(node));
     cluster.waits("s2, s3 have shown the restored ledger no view");
+}
+
+#[test]
+fn a_benching_is_kept_and_a_benched_seat_is_no_witness() {
+    let mut cluster = Cluster::new(3, 3);
+    let shard = cluster.map.shard(SHARD).unwrap().clone();
+    for seat in &shard.seats[..2] {
+        let shards =
+            vec![(SHARD, shard.view_number, Outlook { misses: 0b100, ..Default::default() })];
+        cluster.map.apply(&Command::Observe { member: seat.member, shards }).unwrap();
+    }
+    cluster.catch_up();
+    let active = shard.seats[0].member.node.0 as usize;
+    let intact = std::mem::take(&mut cluster.disks[active]);
+    cluster.restore(false);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.waits(&format!("s{active} have shown the restored ledger no view"));
+
+    cluster.disks[active] = intact;
+    cluster.start(active);
+    let shard = cluster.map.shard(SHARD).unwrap();
+    assert!(shard.has_view() && shard.seats[2].bench == Bench::Benched);
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&cluster.map).unwrap()), Ok(cluster.map));
 }
 
 #[test]

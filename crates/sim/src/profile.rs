@@ -11,6 +11,10 @@ use crate::dice::Dice;
 pub enum Fault {
     /// A store process dies, and its unsynced writes may go with it, or be torn.
     Crash,
+    /// A store process ends by itself, and leaves a record of that.
+    CleanStop,
+    /// A store node stays down for the rest of the run.
+    Death,
     PowerCut,
     /// A sync fails.
     FullDisk,
@@ -24,6 +28,8 @@ pub enum Fault {
     MoveShard,
     /// The operator says, truthfully, that a disk is current.
     Vouch,
+    /// A node is benched though it is alive, and is often slow to hear of it.
+    FalseAlarm,
     OneWayCut,
     Partition,
     Pause,
@@ -36,10 +42,12 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 18] = {
+    pub const ALL: [Self; 21] = {
         use Fault::*;
         [
             Crash,
+            CleanStop,
+            Death,
             PowerCut,
             FullDisk,
             EmptyDisk,
@@ -49,6 +57,7 @@ impl Fault {
             FlippedBitInLog,
             MoveShard,
             Vouch,
+            FalseAlarm,
             OneWayCut,
             Partition,
             Pause,
@@ -104,6 +113,8 @@ pub struct Profile {
     pub ambush: u64,
     /// Whether clocks run fast and slow.
     pub skew: bool,
+    /// Without it, the ledger is as one that has yet to be upgraded.
+    pub benching: bool,
 }
 
 impl Profile {
@@ -130,6 +141,7 @@ impl Profile {
             late: 0,
             ambush: 0,
             skew: false,
+            benching: true,
         }
     }
 
@@ -150,12 +162,16 @@ impl Profile {
             latency: dice.pick(&[2, 10, 60]),
             sync: dice.pick(&[2, 10, 60]),
             outage: dice.pick(&[100, 2_000, 12_000]),
+            benching: dice.percent(75),
             ..Self::quiet()
         };
         let menu: Vec<Fault> = match weather {
             Calm => return Self { faults: vec![GatewayCrash], ..mild },
             Rolling => {
-                return Self { faults: vec![Crash, EmptyDisk, StaleDisk, MoveShard], ..mild };
+                return Self {
+                    faults: vec![Crash, CleanStop, EmptyDisk, StaleDisk, MoveShard],
+                    ..mild
+                };
             }
             Storm => Fault::ALL.into(),
             Ruin => {
@@ -164,6 +180,7 @@ impl Profile {
         };
         let mut faults: Vec<Fault> = (0..2 + dice.below(8)).map(|_| dice.pick(&menu)).collect();
         faults.extend((weather == Ruin).then_some(EmptyDisk));
+        faults.extend((mild.benching && dice.percent(40)).then_some(FalseAlarm));
         // A restore is hard only when seats have moved since the backup.
         faults.extend(
             faults.contains(&LedgerRestore).then_some([MoveShard; 3]).into_iter().flatten(),

@@ -23,6 +23,9 @@ pub struct Counts {
     /// Settlements, and whole sealed files, that went from one replica to another.
     pub copied: u64,
     pub files: u64,
+    /// Benchings that became covers, and runs in which all living nodes then restarted at once.
+    pub covers: u64,
+    pub restarts_beside_the_dead: u64,
     pub faults: BTreeMap<Fault, u64>,
 }
 
@@ -54,6 +57,8 @@ impl Report {
         sum.horizons += more.horizons;
         sum.copied += more.copied;
         sum.files += more.files;
+        sum.covers += more.covers;
+        sum.restarts_beside_the_dead += more.restarts_beside_the_dead;
         for (fault, count) in more.faults {
             *sum.faults.entry(fault).or_default() += count;
         }
@@ -75,6 +80,8 @@ impl fmt::Display for Report {
             f,
             "{audits} audits, {horizons} horizons, {copied} settlements and {files} sealed files copied"
         )?;
+        let Counts { covers, restarts_beside_the_dead: restarts, .. } = self.counts;
+        writeln!(f, "{covers} covers, {restarts} power cuts beside a dead node")?;
         let faults: Vec<_> =
             self.counts.faults.iter().map(|(fault, n)| format!("{fault:?} {n}")).collect();
         writeln!(f, "faults: {}", faults.join(", "))?;

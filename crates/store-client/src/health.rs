@@ -1,13 +1,13 @@
 //! How far away a node is, and whether it is dead, judged from one link's traffic.
 //!
-//! This affects only which replicas are asked first and how soon a call is refused.
+//! This affects only which replicas are asked first, and how soon a call is refused or a seat benched.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::limits::{FIRST_PING_GAP, LAST_PING_GAP, PINGS_KEPT, PONG_TIMEOUT, SILENCE};
+use crate::limits::{FIRST_PING_GAP, PINGS_KEPT, PONG_TIMEOUT, SILENCE};
 
 pub struct Health {
     round_trips: VecDeque<Duration>,
@@ -15,10 +15,11 @@ pub struct Health {
     pinged: Option<Instant>,
     next_ping: Instant,
     ping_gap: Duration,
+    last_ping_gap: Duration,
 }
 
 impl Health {
-    pub fn new(now: Instant, handshake: Duration) -> Self {
+    pub fn new(now: Instant, handshake: Duration, last_ping_gap: Duration) -> Self {
         Self {
             // TCP, TLS and the version check take a round trip each.
             round_trips: [handshake / 3].into(),
@@ -26,6 +27,7 @@ impl Health {
             pinged: None,
             next_ping: now,
             ping_gap: FIRST_PING_GAP,
+            last_ping_gap,
         }
     }
 
@@ -49,7 +51,7 @@ impl Health {
         }
         self.pinged = Some(now);
         self.next_ping = now + self.ping_gap;
-        self.ping_gap = LAST_PING_GAP.min(self.ping_gap * 3);
+        self.ping_gap = self.last_ping_gap.min(self.ping_gap * 3);
         true
     }
 
@@ -59,7 +61,7 @@ impl Health {
     }
 
     pub fn needs_watching(&self) -> bool {
-        self.pinged.is_some() || self.ping_gap < PONG_TIMEOUT
+        self.pinged.is_some() || self.ping_gap < PONG_TIMEOUT.min(self.last_ping_gap)
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -70,11 +72,12 @@ impl Health {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::LAST_PING_GAP;
 
     const TRIP: Duration = Duration::from_millis(20);
 
     fn measured(now: Instant) -> Health {
-        let mut health = Health::new(now - TRIP, TRIP * 30);
+        let mut health = Health::new(now - TRIP, TRIP * 30, LAST_PING_GAP);
         assert!(health.start_ping(now - TRIP, false));
         health.on_pong(now);
         health

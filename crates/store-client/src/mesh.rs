@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::health::Health;
-use crate::limits::{BUSY_CHECK, IDLE_CHECK, PONG_TIMEOUT, SILENCE};
+use crate::limits::{BUSY_CHECK, IDLE_CHECK, LAST_PING_GAP, PONG_TIMEOUT, SILENCE};
 use crate::wire::{Frame, PROTOCOL};
 use crate::{Inbox, Post};
 
@@ -59,6 +59,8 @@ pub struct Mesh<M> {
     inbox: Inbox<(NodeId, News<M>)>,
     unflushed: Vec<NodeId>,
     next_check: Instant,
+    /// The longest that a link goes without a ping.
+    ping_gap: Duration,
 }
 
 impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
@@ -71,7 +73,13 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
             inbox,
             unflushed: Vec::new(),
             next_check: Instant::now(),
+            ping_gap: LAST_PING_GAP,
         }
+    }
+
+    /// For an owner that must soon know of a dead node even if it has nothing to send it.
+    pub fn pinging_every(self, ping_gap: Duration) -> Self {
+        Self { ping_gap, ..self }
     }
 
     /// Keeps links to exactly the `wanted` nodes, at their addresses in `map`.
@@ -204,6 +212,7 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
     }
 
     fn on_news(&mut self, now: Instant, node: NodeId, news: News<M>) -> Option<MeshEvent<M>> {
+        let ping_gap = self.ping_gap;
         let peer = self.peer(node)?;
         match news {
             News::Frame(Frame::Message(message)) => {
@@ -214,7 +223,7 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
             News::Frame(Frame::Ping) => {}
             News::Up { sender, handshake, version } => {
                 peer.version = Some(version);
-                let health = Health::new(now, handshake);
+                let health = Health::new(now, handshake, ping_gap);
                 peer.open = Some(Open { sender, health, flush_by: None });
                 self.next_check = self.next_check.min(now + BUSY_CHECK);
             }
@@ -225,7 +234,7 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
 
     fn check_links(&mut self, now: Instant) {
         let was_paused = now > self.next_check + SILENCE;
-        self.next_check = now + IDLE_CHECK;
+        self.next_check = now + IDLE_CHECK.min(self.ping_gap);
         for open in self.peers.iter_mut().flatten().filter_map(|peer| peer.open.as_mut()) {
             if was_paused {
                 // The silence was this process's own.

@@ -17,7 +17,9 @@ pub struct Ledger {
     /// 0 until the ledger has been asked.
     pub epochs: watch::Receiver<Epoch>,
     reports: mpsc::Sender<Command>,
-    _tasks: [AbortOnDropHandle<()>; 2],
+    /// These wait apart, since a ledger of version 0.2.0 keeps each waiting and never takes it.
+    later_reports: mpsc::Sender<Command>,
+    _tasks: [AbortOnDropHandle<()>; 3],
 }
 
 impl Ledger {
@@ -31,18 +33,29 @@ impl Ledger {
             tracing::warn!(name, "the shard map has no such node: waiting for it to be added");
             maps.changed().await.expect("a watch runs for as long as it has a receiver");
         };
-        let (reports, unsent) = mpsc::channel(REPORTS);
+        let [(reports, unsent), (later_reports, later)] = [(); 2].map(|()| mpsc::channel(REPORTS));
         let (epoch, epochs) = watch::channel(0);
         let tasks = [
             tokio::spawn(send_reports(client.clone(), unsent)),
+            tokio::spawn(send_reports(client.clone(), later)),
             tokio::spawn(follow_epoch(client.clone(), epoch)),
         ];
-        (Self { maps, epochs, reports, _tasks: tasks.map(AbortOnDropHandle::new) }, id)
+        (
+            Self {
+                maps,
+                epochs,
+                reports,
+                later_reports,
+                _tasks: tasks.map(AbortOnDropHandle::new),
+            },
+            id,
+        )
     }
 
     /// May drop the report. The node repeats each until the map shows it.
     pub fn report(&self, command: Command) {
-        let _ = self.reports.try_send(command);
+        let queue = if command.is_original() { &self.reports } else { &self.later_reports };
+        let _ = queue.try_send(command);
     }
 }
 

@@ -20,6 +20,9 @@ pub const QUICK_SYNC: Duration = Duration::from_millis(4);
 pub const PEER_TURN: Duration = Duration::from_millis(1);
 pub const WAITING_PEER_MESSAGES: usize = 64;
 
+/// How often an idle link to a peer is pinged. Its silence is what gets a dead peer benched (S12).
+pub const PEER_PING: Duration = Duration::from_secs(1);
+
 /// Reports that wait for the ledger. More are dropped, and the node makes them again.
 pub const REPORTS: usize = 4;
 

@@ -20,7 +20,7 @@ use crate::callers::{Callers, Heard};
 use crate::commits::Commits;
 use crate::ledger::Ledger;
 use crate::limits::{
-    DRAIN, PEER_TURN, SEAL_INTERVAL, STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES,
+    DRAIN, PEER_PING, PEER_TURN, SEAL_INTERVAL, STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES,
 };
 use crate::metrics::{Metrics, record_usage};
 use crate::restarts::Restarts;
@@ -74,7 +74,7 @@ impl Serving {
             node: Node::new(0, id, rand::random(), map.clone(), disk),
             clock: Clock::start(),
             callers: Callers::accept(listener, credentials.clone(), ledger.maps.clone()),
-            peers: Mesh::new(credentials),
+            peers: Mesh::new(credentials).pinging_every(PEER_PING),
             ledger,
             searches: Searches::new(),
             from_peers: VecDeque::new(),
@@ -100,7 +100,7 @@ impl Serving {
         let end = self.serve_until_end(disk_news, rest, restarts, ready, shutdown).await;
         if !matches!(end, End::DiskFailed(_)) {
             drop((self.callers, self.peers));
-            let disk = self.node.into_storage();
+            let disk = self.node.stop();
             let stopped = tokio::task::spawn_blocking(|| disk.stop()).await;
             if let Err(error) = stopped.expect("stopping a disk does not panic") {
                 tracing::error!("{error}: its log shows the order of the last calls until a start");

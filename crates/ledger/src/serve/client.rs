@@ -37,7 +37,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
             Command::Start { .. } | Command::CaughtUp { .. } | Command::Closed { .. } => {
                 role == Role::Store
             }
-            Command::Show { .. } => role == Role::Store,
+            Command::Show { .. } | Command::Observe { .. } => role == Role::Store,
             Command::WriteOff(_) => role == Role::Operator,
             Command::Add(_) | Command::Drain(_) | Command::Replace { .. } | Command::Vouch(_) => {
                 role == Role::Operator
@@ -127,6 +127,7 @@ async fn change_map(node: &Node, caller: &Identity, command: Command) -> Result<
     let replica = node.replica()?;
     let (about, reports) = match &command {
         Command::Start { node, .. } => (Some(*node), 0),
+        Command::Observe { member, shards } => (Some(member.node), shards.len()),
         Command::Show { node, showing, .. } => (Some(*node), showing.holdings.len()),
         Command::CaughtUp { member, shards } => (Some(member.node), shards.len()),
         Command::Closed { member, shards } => (Some(member.node), shards.len()),

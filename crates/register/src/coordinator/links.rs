@@ -1,6 +1,6 @@
 //! Which replicas to ask first, and how long to wait for them.
 
-use quietmeter_shardmap::{NodeId, ShardId};
+use quietmeter_shardmap::{Bench, NodeId, Seat, ShardId};
 
 use crate::limits::{HEAD_START_MARGIN, MAX_HEAD_START, MAX_HEDGE, MAX_REPLICAS, MIN_HEDGE};
 use crate::{Poll, Tick};
@@ -61,8 +61,14 @@ impl Links {
     /// The nearest seats, up to a majority that can be relied on, and the round trip to it.
     ///
     /// A third replica's answer would arrive too late to matter, and costs a third of the store's
-    /// work. It learns the settlement from its peers, in batches.
-    pub fn nearest(&self, shard: ShardId, poll: &Poll) -> ([bool; MAX_REPLICAS], Tick) {
+    /// work. It learns the settlement from its peers, in batches. Seats that `listed` shows as benched
+    /// have no vote (S12).
+    pub fn nearest(
+        &self,
+        shard: ShardId,
+        listed: &[Seat],
+        poll: &Poll,
+    ) -> ([bool; MAX_REPLICAS], Tick) {
         let seats = poll.seats();
         let mut order: [usize; MAX_REPLICAS] = std::array::from_fn(|seat| seat);
         let order = &mut order[..seats.len()];
@@ -72,7 +78,8 @@ impl Links {
         });
         let (mut chosen, mut reliable, mut farthest) = ([false; MAX_REPLICAS], 0, 0);
         for &seat in order.iter() {
-            if reliable < poll.majority() {
+            let is_benched = listed.get(seat).is_some_and(|seat| seat.bench != Bench::Active);
+            if reliable < poll.majority() && !is_benched {
                 let link = self.get(seats[seat].0);
                 chosen[seat] = true;
                 if !link.down && !link.suspect {

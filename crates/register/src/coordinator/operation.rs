@@ -123,7 +123,8 @@ impl Operation {
         if self.purpose == Purpose::Sweep || self.setbacks > 0 {
             self.widen(wire);
         } else {
-            let (nearest, distance) = wire.links.nearest(self.slot.shard, &self.poll);
+            let listed = wire.map.shard(self.slot.shard).map_or(&[][..], |shard| &shard.seats);
+            let (nearest, distance) = wire.links.nearest(self.slot.shard, listed, &self.poll);
             self.distance = distance;
             self.ask(wire, |seat, _| nearest[seat]);
             let wait = wire.links.patience(distance);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::io::{Asker, Io};
-use super::replica::{Replica, Role};
+use super::replica::Replica;
 use crate::limits::{AUDIT_DEADLINE, DEADLINE, MAX_AUDITS_PER_SHARD};
 use crate::{Answer, Coordinator, Damaged, Key, Record, Reply, ShardAudit, Storage, Tag, Tick};
 
@@ -20,7 +20,7 @@ pub(super) struct Audit {
 impl Replica {
     /// Returns the refusal, if any.
     pub fn begin_audit(&mut self, now: Tick, asker: Asker, tag: Tag) -> Option<Answer> {
-        if self.role != Role::Voting {
+        if !self.votes() {
             return Some(Answer::NotVoting);
         }
         if let Some(audit) = self.audits.iter_mut().find(|audit| audit.tag == tag) {
@@ -41,7 +41,7 @@ impl Replica {
     ) -> Result<(), Damaged> {
         for mut audit in std::mem::take(&mut self.audits) {
             if io.now < audit.deadline
-                && self.role == Role::Voting
+                && self.votes()
                 && !self.advance_audit(io, coordinator, &mut audit)?
             {
                 self.audits.push(audit);

@@ -32,7 +32,7 @@ impl Replica {
     /// from there, or with short epochs it might never report one.
     pub fn begin_closing(&mut self, announced: Epoch, recorded: Epoch) {
         let refused = self.lowest_floor();
-        if announced <= refused || recorded.max(self.horizon()) < refused {
+        if !self.votes() || announced <= refused || recorded.max(self.horizon()) < refused {
             return;
         }
         // Safety needs only this replica's own records. But a long call may be open on the others

@@ -1,11 +1,12 @@
-//! What a node asks of the ledger, and what it takes from the map (S7, S9, S15).
+//! What a node asks of the ledger, and what it takes from the map (S7, S9, S12 to S15).
 
 mod notes;
 
 use std::sync::Arc;
 
-use quietmeter_shardmap::{Command, Member, ShardMap, Standing};
+use quietmeter_shardmap::{Command, Member, Outlook, ShardMap, Standing};
 
+pub(super) use self::notes::Stop;
 use super::replica::{Replica, Role};
 use super::{Node, Output};
 use crate::limits::{MAX_RESTART_DELAY, REPORT_DELAY, REPORT_INTERVAL};
@@ -46,6 +47,10 @@ impl<S: Storage> Node<S> {
             Identity::Starting(nonce) => {
                 self.identity =
                     self.map.started(id, nonce).map_or(self.identity, Identity::Started);
+                // Another process has run since, so this disk may be a copy that lacks its votes.
+                if self.member().is_none() {
+                    self.stop.take_if(|stop| newest != Some(stop.incarnation));
+                }
             }
             Identity::Started(member) if newest != Some(member.incarnation) => self.end(),
             _ => {}
@@ -63,6 +68,9 @@ impl<S: Storage> Node<S> {
             replica.adopt(&mut self.io, me, view);
             if let Some(seat) = view.seat_of(id) {
                 replica.heed_vouch(seat);
+            }
+            if self.stop.as_ref().is_some_and(|stop| stop.shards.contains(&shard)) {
+                replica.trust_disk();
             }
             if self.map.announced_horizon() > replica.horizon() {
                 replica.hasten(now + REPORT_INTERVAL);
@@ -109,10 +117,11 @@ impl<S: Storage> Node<S> {
 
     /// Tells the ledger whatever the map does not show yet, and returns when to come back.
     pub(super) fn report(&mut self) -> Tick {
-        let commands = self.unreported();
+        let (outlooks, due) = self.outlooks();
+        let commands: Vec<Command> = self.unreported().into_iter().chain(outlooks).collect();
         if commands.is_empty() {
             self.reported.clear();
-            return Tick::MAX;
+            return due;
         }
         let now = self.io.now;
         if commands != self.reported && self.member().is_some() {
@@ -125,7 +134,28 @@ impl<S: Storage> Node<S> {
             }
             self.reported = commands;
         }
-        self.report_due
+        self.report_due.min(due)
+    }
+
+    /// S12: the outlooks that the map does not show, and when one may next change by itself.
+    fn outlooks(&mut self) -> (Option<Command>, Tick) {
+        let Some(member) = self.member() else { return (None, Tick::MAX) };
+        let (mut shards, mut due) = (Vec::new(), Tick::MAX);
+        for (&id, replica) in &mut self.replicas {
+            // If a peer has passed on a newer view, the ledger is about to bring it too.
+            let listed = self.map.shard(id).filter(|it| it.view_number == replica.view.view_number);
+            let Some(listed) = listed.filter(|it| self.map.may_bench(it)) else { continue };
+            let Some(seat) = listed.seat_of(member.node) else { continue };
+            let (outlook, changes) = replica.outlook(self.io.now, listed, &self.coordinator);
+            due = due.min(changes);
+            if outlook
+                != (Outlook { misses: seat.misses, has_copied: seat.has_copied, returns: false })
+            {
+                shards.push((id, listed.view_number, outlook));
+            }
+        }
+        let is_known = self.map.node(member.node).is_some_and(|node| node.heeds_benching);
+        ((!is_known || !shards.is_empty()).then_some(Command::Observe { member, shards }), due)
     }
 
     fn unreported(&self) -> Vec<Command> {
@@ -135,7 +165,7 @@ impl<S: Storage> Node<S> {
             Identity::Superseded => return Vec::new(),
             Identity::Starting(nonce) => {
                 let after = self.map.node(node).map_or(0, |entry| entry.incarnation);
-                return vec![match self.map.is_restoring() {
+                return vec![match self.map.wants_showing(node) {
                     true => Command::Show { node, nonce, after, showing: self.showing().into() },
                     false => Command::Start { node, nonce, after },
                 }];
@@ -165,9 +195,7 @@ impl<S: Storage> Node<S> {
         self.member().is_some()
             && self.replicas.iter().all(|(&shard, replica)| {
                 let listed = self.map.shard(shard).and_then(|view| view.seat_of(self.io.me));
-                listed.is_none_or(|seat| {
-                    replica.role == Role::Voting && seat.standing == Standing::CaughtUp
-                })
+                listed.is_none_or(|seat| replica.votes() && seat.votes())
             })
     }
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod audit;
+mod benching;
 mod holes;
 mod horizon;
 mod io;
@@ -19,7 +20,7 @@ use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap};
 use self::admission::Admission;
 pub use self::admission::room_for;
 use self::io::{Asker, Io};
-use self::membership::Identity;
+use self::membership::{Identity, Stop};
 use self::replica::{Replica, Role};
 use crate::limits::{LEASE, PAUSE, PULL_BUSY, PULL_IDLE, REASK, SWEEP_INTERVAL};
 use crate::{
@@ -51,6 +52,8 @@ pub enum Output {
 pub struct Node<S> {
     io: Io<S>,
     identity: Identity,
+    /// The last clean stop, for as long as no other start can have come between it and this one (S14).
+    stop: Option<Stop>,
     map: Arc<ShardMap>,
     replicas: BTreeMap<ShardId, Replica>,
     /// For the sweep.
@@ -75,6 +78,7 @@ impl<S: Storage> Node<S> {
         let mut node = Self {
             replicas: replicas.collect(),
             identity: Identity::Starting(io.draw()),
+            stop: io.last_stop(),
             coordinator: Coordinator::new(io.seed(), map.clone()),
             io,
             map,
@@ -104,6 +108,9 @@ impl<S: Storage> Node<S> {
             self.replicas.values_mut().for_each(|replica| replica.on_link_up(now, node));
             self.due = now;
         }
+        if round_trip.is_none() && !self.coordinator.is_down(node) {
+            self.due = now;
+        }
         self.coordinator.on_link(now, node, round_trip);
         self.settle_down();
     }
@@ -119,7 +126,7 @@ impl<S: Storage> Node<S> {
     /// no wide search. A driver can have them read elsewhere first, which spares the node's allowance.
     pub fn wide_reads(&self, slot: Slot, question: &Question) -> u64 {
         let replica = question.is_wide().then(|| self.replicas.get(&slot.shard)).flatten();
-        let voter = replica.filter(|replica| replica.role == Role::Voting);
+        let voter = replica.filter(|replica| replica.votes());
         voter.map_or(0, |voter| voter.wide_reads(&self.io.storage, slot.key, question))
     }
 
@@ -220,7 +227,7 @@ impl<S: Storage> Node<S> {
     ) -> Result<(), Damaged> {
         let io = &mut self.io;
         let (view, answer) = match self.replicas.get_mut(&slot.shard) {
-            Some(replica) if replica.role == Role::Voting => {
+            Some(replica) if replica.votes() => {
                 let admitted = self.admission.admits(io, replica, slot.key, tag, question);
                 let answer =
                     if admitted { replica.ask(io, slot.key, tag, question)? } else { Answer::Busy };

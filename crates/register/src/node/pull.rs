@@ -1,7 +1,7 @@
 //! When a replica reads its peers, and what it concludes from having read them.
 //!
-//! One mechanism serves four ends. A rejoin is a full round with enough sources (S8). So are an audit
-//! and the last look before pruning. In between, light rounds fetch the settlements that this replica
+//! One mechanism serves five ends. A rejoin is a full round with enough sources (S8). So are an audit, a
+//! cover (S12), and the last look before pruning. In between, light rounds fetch the settlements that this replica
 //! was not asked about, and keep its cursors fresh, so that the next rejoin costs what was missed.
 //!
 //! While settlements flow, light rounds go only to the next seat, which passes on its own cursors into
@@ -15,7 +15,7 @@ use super::replica::{Replica, Role};
 use super::round::{Round, Step};
 use crate::limits::{PULL_BUSY, PULL_IDLE, PULL_RELAYED, PULL_RETRY, PULL_THOROUGH};
 use crate::{
-    Damaged, Fetched, Key, Output, PeerMessage, Record, Storage, Tag, Tick, Totals, Trust, rules,
+    Damaged, Fetched, Key, Output, PeerMessage, Record, Storage, Tag, Tick, Totals, Trust,
 };
 
 /// What a full round found. The reader now holds every settlement that the source held after the
@@ -27,6 +27,8 @@ pub(super) struct Reading {
     pub horizon: Epoch,
     /// The lowest that the source showed during the round.
     pub trust: Trust,
+    /// Whether the source's undecided records were copied for a cover (S12).
+    pub covers: bool,
     pub closable: Epoch,
     /// The source's undecided records, if an audit wanted them.
     pub undecided: Vec<(Key, Record)>,
@@ -98,29 +100,35 @@ impl Replica {
         }
     }
 
-    /// The full rounds of this view.
-    pub fn readings(&self) -> impl Iterator<Item = &Reading> + Clone {
-        let readings = self.pulls.values().filter_map(|pull| pull.reading.as_ref());
-        readings.filter(|reading| reading.view == self.view.view_number)
+    /// The last full round with `node`, if it was in this view.
+    pub fn reading(&self, node: NodeId) -> Option<&Reading> {
+        let reading = self.pulls.get(&node)?.reading.as_ref();
+        reading.filter(|reading| reading.view == self.view.view_number)
     }
 
-    /// The `wanted` readings of voters, if with this replica they make a majority.
+    /// The `wanted` readings of voters, if with this replica they make a majority. A benched seat
+    /// counts in none (S12).
     pub fn majority_read(&self, wanted: impl Fn(&Reading) -> bool) -> Option<Vec<&Reading>> {
-        let voters = self.readings().filter(|read| read.trust == Trust::Voting && wanted(read));
-        let voters: Vec<_> = voters.collect();
-        (self.role == Role::Voting && voters.len() + 1 >= self.view.majority()).then_some(voters)
+        let active = self.view.nodes().filter(|node| self.view.is_active(*node));
+        let readings = active.filter_map(|node| self.reading(node));
+        let voters: Vec<_> =
+            readings.filter(|it| it.trust == Trust::Voting && wanted(it)).collect();
+        let is_majority = voters.len() + usize::from(self.votes()) >= self.view.majority();
+        (self.role == Role::Voting && is_majority).then_some(voters)
     }
 
     /// Whether something waits for a better reading than this pull has.
-    fn is_behind(&self, pull: &Pull) -> bool {
+    fn is_behind(&self, node: NodeId, pull: &Pull) -> bool {
+        let covers = self.owes_copy() && self.view.is_active(node);
         let waits =
             self.role == Role::Rejoining || !self.audits.is_empty() || self.tidied < self.horizon();
         let current = |reading: &Reading| {
             reading.demand == self.demand
                 && reading.horizon == self.horizon()
                 && reading.trust == Trust::Voting
+                && (reading.covers || !covers)
         };
-        waits && !pull.reading.as_ref().is_some_and(current)
+        (waits || covers) && !pull.reading.as_ref().is_some_and(current)
     }
 
     /// Begins the rounds that are due, repeats unanswered fetches, and returns when to come back.
@@ -132,7 +140,7 @@ impl Replica {
         for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
             let mut pull = self.pulls.remove(&node).expect("it was just listed");
             if pull.round.is_none() {
-                let full = self.is_behind(&pull)
+                let full = self.is_behind(node, &pull)
                     || announced > self.horizon()
                     || io.now >= pull.thorough_due;
                 let is_needed = full || io.now >= pull.spared_until;
@@ -171,7 +179,7 @@ impl Replica {
                 let pause = if news { PULL_BUSY } else { longer(PULL_IDLE).max(PULL_BUSY) };
                 let retry = longer(PULL_BUSY);
                 if let Some(reading) = round.into_reading() {
-                    if let Some(horizon) = closing.filter(|_| self.role == Role::Voting) {
+                    if let Some(horizon) = closing.filter(|_| self.votes()) {
                         let (shard, view) = (self.id, reading.view);
                         let copied = PeerMessage::Copied { shard, view, horizon };
                         io.send_when_synced(Output::Peer(from, copied));
@@ -182,7 +190,7 @@ impl Replica {
                     pull.thorough_due = io.now;
                 }
                 let voter = pull.reading.as_ref().is_none_or(|read| read.trust == Trust::Voting);
-                pull.pause = match self.is_behind(&pull) {
+                pull.pause = match self.is_behind(from, &pull) {
                     true if voter => 0,
                     true => retry,
                     false if closing.is_some() => PULL_BUSY,
@@ -193,10 +201,13 @@ impl Replica {
         pull.due = io.now + pull.pause;
         self.pulls.insert(from, pull);
         self.fill_holes(io);
-        let sources: Vec<Trust> = self.readings().map(|reading| reading.trust).collect();
-        if self.role == Role::Rejoining && rules::sources_suffice(self.view.seats.len(), &sources) {
+        if self.role == Role::Rejoining && self.has_enough_sources(io.me) {
             self.finish(io, Role::Voting);
+            if self.owes_copy() {
+                self.hasten(io.now);
+            }
         }
+        self.note_copies();
         Ok(())
     }
 }

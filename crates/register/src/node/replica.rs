@@ -7,6 +7,7 @@ use quietmeter_shardmap::{Member, NodeId, Seat, Shard, ShardId, Standing};
 use rustc_hash::FxHashMap;
 
 use super::audit::Audit;
+use super::benching::Benching;
 use super::horizon::Closing;
 use super::io::Io;
 use super::pull::Pull;
@@ -32,6 +33,7 @@ pub(super) enum Role {
     Rejoining,
     /// It has founded the shard, and waits for the other founders.
     Founded,
+    /// It has caught up, and votes unless it is benched.
     Voting,
 }
 
@@ -55,6 +57,7 @@ pub(super) struct Replica {
     /// The horizon behind which this process has cleared away everything.
     pub tidied: Epoch,
     pub audits: Vec<Audit>,
+    pub benching: Benching,
 }
 
 impl Replica {
@@ -74,6 +77,7 @@ impl Replica {
             closing: None,
             tidied: 0,
             audits: Vec::new(),
+            benching: Benching::default(),
         }
     }
 
@@ -132,7 +136,14 @@ impl Replica {
     /// The operator's word stands in for the sources, but not for a disk that was never whole.
     pub fn heed_vouch(&mut self, listed: &Seat) {
         let mine = self.seat.is_some_and(|seat| seat.joined == listed.joined);
-        if mine && listed.standing == Standing::Vouched && self.trust() == Trust::Whole {
+        if mine && listed.standing == Standing::Vouched {
+            self.trust_disk();
+        }
+    }
+
+    /// Ends a rejoin without sources, for a disk that is known to have lost nothing.
+    pub fn trust_disk(&mut self) {
+        if self.trust() == Trust::Whole {
             self.role = Role::Voting;
         }
     }
@@ -214,15 +225,16 @@ impl Replica {
         Ok(news)
     }
 
-    /// S8: takes in a source's undecided record.
-    pub fn copy<S: Storage>(
+    /// Takes in a source's undecided record, by the rule of a rejoin (S8) or of a cover (S12).
+    pub fn merge<S: Storage>(
         &mut self,
         io: &mut Io<S>,
         key: Key,
         source: &Record,
+        rule: fn(Option<Record>, &Record) -> Record,
     ) -> Result<(), Damaged> {
         let held = self.open.get(&key).map(|open| open.record);
-        let record = Record::copy(held, source);
+        let record = rule(held, source);
         if held != Some(record) && (held.is_some() || !self.is_settled(io, key, source)?) {
             self.put(io, key, record, true);
         }

@@ -14,8 +14,8 @@ use super::replica::{Replica, Role};
 use crate::limits::{MAX_FETCH_RESEND, PAGE_SETTLEMENTS, RESEND};
 use crate::rules::{Cursors, Span};
 use crate::{
-    Batches, Damaged, Fetch, Fetched, Filed, Key, Order, Output, Page, PeerMessage, Storage,
-    Summary, Tag, Tick, Totals, Trust,
+    Batches, Damaged, Fetch, Fetched, Filed, Key, Order, Output, Page, PeerMessage, Record,
+    Storage, Summary, Tag, Tick, Totals, Trust,
 };
 
 pub(super) enum Step {
@@ -60,7 +60,8 @@ pub(super) struct Round {
 
 impl Round {
     pub fn new<S: Storage>(replica: &Replica, io: &mut Io<S>, source: NodeId, full: bool) -> Self {
-        let wants_open = replica.role == Role::Rejoining || !replica.audits.is_empty();
+        let covers = replica.owes_copy() && replica.view.is_active(source);
+        let wants_open = replica.role == Role::Rejoining || !replica.audits.is_empty() || covers;
         Self {
             tag: io.draw(),
             news: false,
@@ -72,6 +73,7 @@ impl Round {
                 demand: replica.demand,
                 horizon: replica.horizon(),
                 trust: Trust::Voting,
+                covers,
                 closable: 0,
                 undecided: Vec::new(),
             },
@@ -143,7 +145,11 @@ impl Round {
                 self.stage = if more { Stage::Open { after } } else { Stage::Summary };
                 if replica.role == Role::Rejoining {
                     for (key, record) in &records {
-                        replica.copy(io, *key, record)?;
+                        replica.merge(io, *key, record, Record::copy)?;
+                    }
+                } else if self.reading.covers && trust == Trust::Voting {
+                    for (key, record) in &records {
+                        replica.cover(io, *key, record)?;
                     }
                 }
                 if !replica.audits.is_empty() {

@@ -119,7 +119,7 @@ impl State {
                 .flat_map(|seat| &seat.reads)
                 .filter(|read| read.reader == reader && read.finished);
             let sources: Vec<Trust> = finished.map(|read| read.trust).collect();
-            if rules::sources_suffice(self.seats.len(), &sources) {
+            if rules::sources_suffice(self.seats.len(), &sources, false) {
                 let process = next.get_mut(at);
                 (process.voting, process.disk.whole) = (true, true);
                 next.seats[at.0].damaged &= at.1;

@@ -156,7 +156,7 @@ impl Register {
             let others = |seat: usize| [&all[..seat], &all[seat + 1..]].concat();
             let can_finish = |seat: &usize| {
                 let sources: Vec<Trust> = others(*seat).iter().map(Process::trust).collect();
-                !all[*seat].voting && rules::sources_suffice(self.replicas, &sources)
+                !all[*seat].voting && rules::sources_suffice(self.replicas, &sources, false)
             };
             let seat = (0..self.replicas).find(can_finish)?;
             for source in others(seat) {

@@ -1,7 +1,7 @@
 //! Breaks things, as far as the fault budget allows.
 
 use quietmeter_register::Tick;
-use quietmeter_shardmap::{Command, Member, NodeId, ShardId, Standing};
+use quietmeter_shardmap::{Bench, Command, Member, NodeId, Outlook, ShardId, Standing};
 
 use super::process::{Input, Pid};
 use super::{Event, World};
@@ -28,6 +28,8 @@ impl World {
             | Fault::Zombie
             | Fault::FlippedBitInTable
             | Fault::FlippedBitInLog => self.may_damage(node) && self.damage(fault, node, outage),
+            Fault::FalseAlarm => self.raise_false_alarm(node, outage),
+            Fault::Death => self.kill_for_good(node),
             Fault::MoveShard => self.move_shard(node).is_some(),
             Fault::Vouch => self.vouch(node).is_some(),
             Fault::LedgerRestore => self.restore_ledger(),
@@ -48,6 +50,13 @@ impl World {
         let pid = self.dice.pick(&pids);
         match fault {
             Fault::Crash => self.kill_store(node, outage),
+            Fault::CleanStop => {
+                self.stop_store(node, outage);
+                // The disk of a stopped node is the one that operators copy.
+                if self.dice.percent(50) {
+                    self.back_up(node);
+                }
+            }
             Fault::FullDisk => self.machine(node).full_until = until,
             Fault::PowerCut => {
                 for node in self.nodes() {
@@ -78,6 +87,34 @@ impl World {
             Fault::LedgerOutage => self.network.ledger_down_until = until,
             _ => self.crash_gateway(),
         }
+    }
+
+    fn kill_for_good(&mut self, node: NodeId) -> bool {
+        let dead = self.machines.iter().filter(|machine| machine.is_dead).count();
+        if dead >= self.profile.replicas / 2 || self.machine(node).is_dead {
+            return false;
+        }
+        self.kill_store(node, 0);
+        self.machine(node).is_dead = true;
+        true
+    }
+
+    fn raise_false_alarm(&mut self, node: NodeId, outage: Tick) -> bool {
+        if let Ok(pid) = self.machine(node).running
+            && self.dice.percent(70)
+        {
+            self.network.ledger_cuts.insert(pid, self.now + outage);
+        }
+        let map = self.map.clone();
+        for (id, shard) in map.shards() {
+            let Some(at) = shard.nodes().position(|seated| seated == node) else { continue };
+            let outlook = Outlook { misses: 1 << at, ..Outlook::default() };
+            for seat in shard.seats.iter().filter(|seat| seat.member.node != node) {
+                let shards = vec![(id, shard.view_number, outlook)];
+                self.apply(&Command::Observe { member: seat.member, shards });
+            }
+        }
+        self.map.version() > map.version()
     }
 
     /// Two sides, of which one has the ledger.
@@ -186,15 +223,32 @@ impl World {
             || self.disk(node).has_rot()
     }
 
+    /// S13: a covered seat's damage does not count, unless a process that has not met it could still
+    /// end the cover.
+    fn is_excused(&mut self, shard: ShardId, node: NodeId) -> bool {
+        let seat = *self.restores.seating(shard).seat_of(node).expect("it has a seat");
+        seat.bench == Bench::Covered
+            && seat.member.incarnation > self.machine(node).damaged_at
+            && !self.disk(node).has_rot()
+            && !self.map.is_restoring()
+    }
+
     fn damaged_beside(&mut self, shard: ShardId, node: NodeId) -> usize {
         let seats = self.restores.seating(shard).seats.clone();
         let others = seats.iter().map(|seat| seat.member.node).filter(|other| *other != node);
-        others.filter(|other| self.is_damaged(shard, *other)).count()
+        others.filter(|it| self.is_damaged(shard, *it) && !self.is_excused(shard, *it)).count()
     }
 
     pub(super) fn may_damage(&mut self, node: NodeId) -> bool {
         let shards = self.restores.shards_of(node);
         shards.into_iter().all(|shard| self.damaged_beside(shard, node) < self.profile.budget())
+    }
+
+    fn back_up(&mut self, node: NodeId) {
+        let (backup, at) = (self.disk(node).clone(), self.dice.below(MAX_BACKUPS));
+        let backups = &mut self.machine(node).backups;
+        backups.resize(MAX_BACKUPS, backup.clone());
+        backups[at] = backup;
     }
 
     /// What goes on in the background of a real cluster.
@@ -207,10 +261,7 @@ impl World {
         self.report_links(pid);
         let node = NodeId(self.dice.below(self.profile.nodes) as u32);
         if self.dice.percent(30) && !self.healing {
-            let (backup, at) = (self.disk(node).clone(), self.dice.below(MAX_BACKUPS));
-            let backups = &mut self.machine(node).backups;
-            backups.resize(MAX_BACKUPS, backup.clone());
-            backups[at] = backup;
+            self.back_up(node);
         }
         let Ok(pid) = self.machine(node).running else { return Ok(()) };
         if self.dice.percent(30) {

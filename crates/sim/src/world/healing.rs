@@ -1,12 +1,13 @@
 //! The end of a run: the faults stop, and everything must finish without help.
 
-use quietmeter_register::Tick;
-use quietmeter_shardmap::{Command, ShardId};
+use quietmeter_register::{Node, Tick};
+use quietmeter_shardmap::{Bench, Command, NodeId, ShardId};
 
 use super::World;
 use super::network::Network;
 use super::process::Input;
 use crate::checker::{Verdict, ensure};
+use crate::disk::SimDisk;
 use crate::profile::Weather;
 
 /// Long enough for a slow clock to wait out the longest back-off, and a round of sealed epochs.
@@ -27,7 +28,10 @@ impl World {
         self.wait_for("every call to end", |world| {
             world.calls.is_empty() && world.errands.is_empty()
         })?;
-        if self.profile.weather == Weather::Ruin && !self.is_healthy() {
+        self.serve_without_the_dead()?;
+        let may_stay_shut = self.profile.weather == Weather::Ruin
+            || (self.restores.met_benching && self.map.is_restoring());
+        if may_stay_shut && !self.is_healthy() {
             return self.try_everything_again();
         }
         self.wait_for("every node to catch up", Self::is_healthy)?;
@@ -41,6 +45,37 @@ impl World {
         self.check_refunds()?;
         self.try_everything_again()?;
         self.check_service()
+    }
+
+    /// S12 and S13: dead nodes are covered wherever a majority votes. If they all are, the others
+    /// can lose power and still come back with no help. Then the dead are started after all.
+    fn serve_without_the_dead(&mut self) -> Verdict {
+        let (dead, living): (Vec<NodeId>, Vec<NodeId>) =
+            self.nodes().partition(|node| self.machine(*node).is_dead);
+        if dead.is_empty() {
+            return Ok(());
+        }
+        let are_ready = |world: &mut Self| {
+            let is_ready =
+                |store: &mut Node<SimDisk>| store.is_ready() && !store.storage().has_rot();
+            living.iter().all(|node| world.store(*node).is_some_and(is_ready))
+        };
+        let are_covered = |world: &mut Self| {
+            let mut seats = world.map.shards().flat_map(|(_, shard)| &shard.seats);
+            seats.all(|seat| seat.bench == Bench::Covered || !dead.contains(&seat.member.node))
+        };
+        let may_bench = self.map.shards().all(|(_, it)| it.has_view() && self.map.may_bench(it));
+        if self.profile.benching && may_bench && are_ready(self) {
+            self.wait_for("the dead to be covered", are_covered)?;
+            living.iter().for_each(|node| self.kill_store(*node, 10));
+            self.wait_for("the others to restart beside the dead", are_ready)?;
+            self.counts.restarts_beside_the_dead += 1;
+        }
+        for node in dead {
+            self.machine(node).is_dead = false;
+            self.start_store(node)?;
+        }
+        self.pass(QUIET)
     }
 
     fn pass(&mut self, time: Tick) -> Verdict {

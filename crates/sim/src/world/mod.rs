@@ -52,6 +52,8 @@ struct Machine {
     backups: Vec<SimDisk>,
     /// Until then every sync fails, which ends the process.
     full_until: Tick,
+    /// No process starts on it until the others have been seen to serve without it.
+    is_dead: bool,
     /// The shards in which its disk is damaged, until an incarnation after `damaged_at` catches up.
     damaged: BTreeSet<ShardId>,
     damaged_at: Version,
@@ -96,6 +98,7 @@ impl World {
             running: Err(SimDisk::blank(dice.fork())),
             backups: Vec::new(),
             full_until: 0,
+            is_dead: false,
             damaged: BTreeSet::new(),
             damaged_at: 0,
         };
@@ -224,6 +227,7 @@ impl World {
     fn apply(&mut self, command: &Command) {
         let mut map = ShardMap::clone(&self.map);
         if self.network.ledger_down_until > self.now
+            || (!self.profile.benching && matches!(command, Command::Observe { .. }))
             || map.apply(command).is_err()
             || map.version() == self.map.version()
         {
@@ -237,6 +241,13 @@ impl World {
             .shards()
             .zip(self.map.shards())
             .filter(|((_, new), (_, old))| new.horizon > old.horizon)
+            .count() as u64;
+        self.counts.covers += map
+            .shards()
+            .zip(self.map.shards())
+            .filter(|((_, new), (_, old))| {
+                old.awaits_cover() && new.has_benched() && !new.awaits_cover()
+            })
             .count() as u64;
         self.map = Arc::new(map);
         self.note_seatings();

@@ -116,7 +116,7 @@ impl World {
     }
 
     pub(super) fn start_store(&mut self, node: NodeId) -> Verdict {
-        if self.machine(node).running.is_ok() {
+        if self.machine(node).running.is_ok() || self.machine(node).is_dead {
             return Ok(());
         }
         if self.map.node(node).is_none() {
@@ -138,11 +138,30 @@ impl World {
 
     /// Ends a node's process, if it has one, and starts another after `outage`.
     pub(super) fn kill_store(&mut self, node: NodeId, outage: Tick) {
+        self.end_store(node, outage, Node::into_storage);
+    }
+
+    /// Likewise, by a clean stop. Now and then the process is killed before its last sync.
+    pub(super) fn stop_store(&mut self, node: NodeId, outage: Tick) {
+        let syncs = self.dice.percent(90) && self.machine(node).full_until <= self.now;
+        self.end_store(node, outage, |store| {
+            let mut disk = store.stop();
+            disk.sync(if syncs { disk.writes() } else { 0 });
+            disk
+        });
+    }
+
+    fn end_store(
+        &mut self,
+        node: NodeId,
+        outage: Tick,
+        end: impl FnOnce(Node<SimDisk>) -> SimDisk,
+    ) {
         if let Ok(pid) = self.machine(node).running
             && let Some(Process { core: Core::Store(_, store), .. }) = self.processes[pid].take()
         {
             self.note(format_args!("node {node} ends as process {pid}"));
-            self.machine(node).running = Err(store.into_storage());
+            self.machine(node).running = Err(end(*store));
             self.schedule(outage, Event::StartStore(node));
         }
         self.disk(node).kill();

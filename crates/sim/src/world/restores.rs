@@ -21,12 +21,20 @@ pub(super) struct Restores {
     first_since: Pid,
     /// Whether the disks have ever been made to look as if version 0.2.0 had written them.
     had_no_views: bool,
+    /// A benched seat is no witness. So beside one, a single lost disk can keep a restored shard shut.
+    pub met_benching: bool,
 }
 
 impl Restores {
     pub fn new(map: &Arc<ShardMap>) -> Self {
         let seatings = map.shards().map(|(_, shard)| shard.clone()).collect();
-        Self { backups: vec![map.clone()], seatings, first_since: 0, had_no_views: false }
+        Self {
+            backups: vec![map.clone()],
+            seatings,
+            first_since: 0,
+            had_no_views: false,
+            met_benching: false,
+        }
     }
 
     pub fn seating(&self, shard: ShardId) -> &Shard {
@@ -60,7 +68,8 @@ impl World {
         }
         // With several shards, a write-off that one needs could be a second fault in another.
         let may_lack_views = self.profile.shards == 1 && self.profile.weather == Weather::Storm;
-        if may_lack_views && self.dice.percent(15) {
+        self.restores.met_benching |= self.restores.seatings.iter().any(Shard::has_benched);
+        if may_lack_views && !self.profile.benching && self.dice.percent(50) {
             self.restores.had_no_views = true;
             for node in self.nodes() {
                 let outage = self.dice.between(0..=self.profile.outage);
@@ -84,6 +93,8 @@ impl World {
 
     /// Follows the map's views, so that faults are counted against the seats that hold the records.
     pub(super) fn note_seatings(&mut self) {
+        let mut viewless = self.map.shards().filter(|(_, shard)| !shard.has_view());
+        self.restores.met_benching |= viewless.any(|(_, shard)| shard.has_benched());
         for (id, shard) in self.map.shards().filter(|(_, shard)| shard.has_view()) {
             let before = &mut self.restores.seatings[id.0 as usize];
             for seat in &shard.seats {

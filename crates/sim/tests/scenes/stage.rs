@@ -23,6 +23,8 @@ pub struct Stage {
     pub processes: Vec<(NodeId, Node<SimDisk>)>,
     /// Settlements that have gone between replicas one by one, and sealed files.
     pub copied: (usize, usize),
+    /// How many audits have been answered while processes talked.
+    pub audits: usize,
     /// A process that answers its peers, but never hears their answers.
     pub deaf: Option<Pid>,
     /// While set, no page of settlements arrives.
@@ -75,6 +77,7 @@ impl Stage {
             map,
             processes: Vec::new(),
             copied: (0, 0),
+            audits: 0,
             deaf: None,
             loses_pages: false,
             dice: Dice::new(0),
@@ -118,6 +121,13 @@ impl Stage {
         self.start(self.processes[pid].0, disk)
     }
 
+    /// A clean stop, which leaves a process with no seat in its place.
+    pub fn stop(&mut self, pid: Pid) -> SimDisk {
+        let (map, disk) = (Arc::new(self.map.clone()), SimDisk::blank(self.dice.fork()));
+        let idle = Node::new(self.now, self.processes[pid].0, self.dice.seed(), map, disk);
+        std::mem::replace(self.node(pid), idle).stop()
+    }
+
     pub fn wipe(&mut self, pid: Pid) -> Pid {
         self.start_blank(self.processes[pid].0)
     }
@@ -159,6 +169,9 @@ impl Stage {
                         Output::Peer(to, message) => self.carry(pid, to, &all, message),
                         Output::Ledger(command) if pids.contains(&pid) => {
                             _ = self.map.apply(&command)
+                        }
+                        Output::Reply(_, Reply { answer: Answer::Audited(_), .. }) => {
+                            self.audits += 1
                         }
                         _ => {}
                     }

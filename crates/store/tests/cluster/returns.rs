@@ -77,9 +77,24 @@ async fn five_replicas_serve_with_two_down() {
 
 #[tokio::test]
 async fn two_blank_disks_make_the_shard_refuse() {
+    let cluster = lose_two_disks(true).await;
+    assert!((0..3).all(|index| !cluster.is_ready(index)));
+}
+
+#[tokio::test]
+async fn a_clean_stop_does_not_make_up_for_two_blank_disks() {
+    let cluster = lose_two_disks(false).await;
+    assert!((0..2).all(|index| !cluster.is_ready(index)));
+}
+
+/// The third node was away for every spend, and none may run again.
+async fn lose_two_disks(third_crashed: bool) -> Cluster {
     let mut cluster = Cluster::start(Plan::default()).await;
     let gateway = cluster.gateway().await;
     cluster.stop_store(2).await;
+    if third_crashed {
+        cluster.crash_on_start(2).await;
+    }
     let history = pay_many(&gateway, 200, 1).await;
     for index in 0..2 {
         cluster.stop_store(index).await;
@@ -90,7 +105,7 @@ async fn two_blank_disks_make_the_shard_refuse() {
     for replay in gateway.claim_all(history.settled.iter().map(|(claim, _)| *claim)) {
         assert!(replay.await.is_err());
     }
-    assert!((0..3).all(|index| !cluster.is_ready(index)));
+    cluster
 }
 
 #[tokio::test]
@@ -100,9 +115,9 @@ async fn a_restart_beside_a_dead_node_waits_for_the_operators_word() {
     let mut history = pay_many(&gateway, 500, 1).await;
     let incarnation =
         |cluster: &Cluster| cluster.maps.borrow().node(NodeId(1)).unwrap().incarnation;
+    cluster.stop_stores(&[0, 1]).await;
+    cluster.crash_on_start(1).await;
     let before = incarnation(&cluster);
-    cluster.stop_store(0).await;
-    cluster.stop_store(1).await;
     cluster.start_store(1);
     until("it has started", async || incarnation(&cluster) > before).await;
     assert!(gateway.claim(fresh_claim(1)).await.is_err());
@@ -111,6 +126,18 @@ async fn a_restart_beside_a_dead_node_waits_for_the_operators_word() {
     let member = Member { node: NodeId(1), incarnation: incarnation(&cluster) };
     cluster.ledger.change_map(Command::Vouch(member)).await.unwrap();
     cluster.until_caught_up().await;
+    history.absorb(pay_many(&gateway, 500, 1).await);
+    history.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn after_a_clean_stop_the_store_starts_with_a_node_missing() {
+    let mut cluster = Cluster::start(Plan::default()).await;
+    let gateway = cluster.gateway().await;
+    let mut history = pay_many(&gateway, 500, 1).await;
+    cluster.stop_stores(&[0, 1, 2]).await;
+    [0, 1].into_iter().for_each(|index| cluster.start_store(index));
+    until("both vote", async || cluster.is_ready(0) && cluster.is_ready(1)).await;
     history.absorb(pay_many(&gateway, 500, 1).await);
     history.check(&cluster).await;
 }

@@ -1,15 +1,20 @@
-//! S15: what a node writes down so that a restored ledger can learn it again.
+//! What a node writes down for its next start (S14), and for a restored ledger to learn again (S15).
 //!
 //! A view is written as it is adopted. Votes, reports and summaries all wait for every earlier write
 //! to be synced, so none of them can leave in a view that a power cut would make the disk forget.
 
+use std::collections::BTreeSet;
+
 use quietmeter_protocol::Epoch;
-use quietmeter_shardmap::{Holding, Member, NamedView, Roster, Shard, ShardId, Showing};
+use quietmeter_shardmap::{
+    Holding, Incarnation, Member, NamedView, Roster, Shard, ShardId, Showing,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 use crate::node::io::Io;
+use crate::node::replica::Role;
 use crate::{Storage, Topic};
 
 /// A note's format. Variants are only ever added, at the end.
@@ -24,7 +29,19 @@ struct Cluster {
     roster: Roster,
 }
 
+/// A process's last write. No vote follows it, so a disk that has it has all that the process promised.
+#[derive(Serialize, Deserialize)]
+pub(in crate::node) struct Stop {
+    pub incarnation: Incarnation,
+    /// Those in which it had caught up.
+    pub shards: BTreeSet<ShardId>,
+}
+
 impl<S: Storage> Io<S> {
+    pub(in crate::node) fn last_stop(&self) -> Option<Stop> {
+        self.note(Topic::Stop)
+    }
+
     /// A note that a later release wrote counts as none, like an empty disk's.
     fn note<T: DeserializeOwned>(&self, topic: Topic) -> Option<T> {
         let Note::First(note) = postcard::from_bytes(self.storage.notes().get(&topic)?).ok()?;
@@ -57,6 +74,16 @@ impl<S: Storage> Io<S> {
 }
 
 impl<S: Storage> Node<S> {
+    /// S14: ends the process. Once the storage is synced, the next one can vote without its peers.
+    pub fn stop(mut self) -> S {
+        if let Some(Member { incarnation, .. }) = self.member() {
+            let caught_up = self.replicas.values().filter(|replica| replica.role == Role::Voting);
+            let shards = caught_up.map(|replica| replica.id).collect();
+            self.io.put_note(Topic::Stop, Stop { incarnation, shards });
+        }
+        self.io.storage
+    }
+
     /// The ledger's epoch. It is kept so that no restore sets it back.
     pub fn on_epoch(&mut self, epoch: Epoch) {
         let noted: Cluster = self.io.note(Topic::Cluster).unwrap_or_default();
@@ -78,6 +105,9 @@ impl<S: Storage> Node<S> {
     }
 
     pub(super) fn showing(&self) -> Showing {
+        if !self.map.is_restoring() {
+            return Showing::default();
+        }
         let Cluster { epoch, roster } = self.io.note(Topic::Cluster).unwrap_or_default();
         let viewless = self.map.shards().filter(|(_, shard)| !shard.has_view());
         let holdings = viewless.filter_map(|(shard, _)| {

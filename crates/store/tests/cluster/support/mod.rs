@@ -200,6 +200,24 @@ impl Cluster {
         self.stores[index].running.take().expect("it was running").stop().await;
     }
 
+    /// At one moment, so that none is benched meanwhile.
+    pub async fn stop_stores(&mut self, indexes: &[usize]) {
+        let running = indexes.iter().map(|at| self.stores[*at].running.take().expect("it ran"));
+        let tasks: Vec<_> = running.map(|Running { task, .. }| task).collect();
+        for task in tasks {
+            task.await.unwrap().unwrap();
+        }
+    }
+
+    /// As if a process had started on the stopped node's disk, and crashed at once.
+    pub async fn crash_on_start(&mut self, index: usize) {
+        let node = NodeId(index as u32);
+        let after = self.maps.borrow().node(node).unwrap().incarnation;
+        let start = Command::Show { node, nonce: 1, after, showing: Default::default() };
+        let version = self.config(index).ledger.change_map(start).await.unwrap();
+        self.maps.wait_for(|map| map.version() >= version).await.unwrap();
+    }
+
     pub async fn add_store(&mut self) -> usize {
         let index = self.stores.len();
         let spec = spec(index, self.maps.borrow().replicas());

@@ -1,0 +1,127 @@
+//! S12 and S13: taking a seat out of its shard's count, so that the others can restart without it.
+//!
+//! A replica distrusts its disk at every start, and so needs its peers. Once those that remain have
+//! copied each other, each holds all that the benched seat could have told.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Member, NodeId, Shard, ShardId, ShardMap, Standing, Version, ViewNumber};
+
+/// Whether a seat counts. It is part of the view, and outlasts starts and moves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Bench {
+    #[default]
+    Active,
+    /// It has no vote, and counts in no majority.
+    Benched,
+    /// Benched, and a majority holds all that it ever voted for. A rejoin counts it as read.
+    Covered,
+}
+
+/// What one member says of its shard in one view.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outlook {
+    /// One bit for each seat that it has long been unable to reach, or that is long behind.
+    pub misses: u8,
+    /// It has synced a copy of enough active voters to make a majority with itself.
+    pub has_copied: bool,
+    /// It is benched and caught up, and asks to vote again.
+    pub returns: bool,
+}
+
+impl Shard {
+    /// Whether `node` has a seat that is not benched.
+    pub fn is_active(&self, node: NodeId) -> bool {
+        self.seat_of(node).is_some_and(|seat| seat.bench == Bench::Active)
+    }
+
+    /// Whether the active voters must copy each other.
+    pub fn awaits_cover(&self) -> bool {
+        self.seats.iter().any(|seat| seat.bench == Bench::Benched)
+    }
+
+    /// Whether any seat is benched, covered or not.
+    pub fn has_benched(&self) -> bool {
+        self.seats.iter().any(|seat| seat.bench != Bench::Active)
+    }
+
+    /// Takes in what `node` says, and returns whether that changed anything.
+    fn observe(&mut self, node: NodeId, outlook: Outlook, next: Version) -> bool {
+        let (awaits_cover, seats) = (self.awaits_cover(), self.seats.len());
+        let Some(seat) = self.seat_mut(node) else { return false };
+        if seat.bench != Bench::Active {
+            let returns = outlook.returns && seat.standing == Standing::CaughtUp;
+            if returns {
+                seat.bench = Bench::Active;
+                self.change_view(next);
+            }
+            return returns;
+        }
+        let before = *seat;
+        seat.misses = outlook.misses & !(u8::MAX << seats);
+        seat.has_copied |= outlook.has_copied && awaits_cover;
+        let is_news = *seat != before;
+        if is_news {
+            self.changed = next;
+        }
+        self.cover(next) || self.bench(next) || is_news
+    }
+
+    fn cover(&mut self, next: Version) -> bool {
+        let is_due = self.seats.iter().filter(|seat| seat.has_copied).count() >= self.majority();
+        if is_due {
+            let benched = self.seats.iter_mut().filter(|seat| seat.bench == Bench::Benched);
+            benched.for_each(|seat| seat.bench = Bench::Covered);
+            self.change_view(next);
+        }
+        is_due
+    }
+
+    /// The majority that asks is made of other seats, so a majority always stays active.
+    fn bench(&mut self, next: Version) -> bool {
+        let is_missed = |at: usize| {
+            let others = self.seats.iter().enumerate().filter(|(other, _)| *other != at);
+            let asking = others.filter(|(_, seat)| seat.votes() && seat.misses >> at & 1 == 1);
+            self.seats[at].bench == Bench::Active && asking.count() >= self.majority()
+        };
+        let Some(at) = (0..self.seats.len()).find(|at| is_missed(*at)) else { return false };
+        self.seats[at].bench = Bench::Benched;
+        self.change_view(next);
+        true
+    }
+}
+
+impl ShardMap {
+    /// Whether all of a shard's nodes run a release that heeds a benching. An older one would vote on.
+    pub fn may_bench(&self, shard: &Shard) -> bool {
+        shard.open && shard.nodes().all(|id| self.node(id).is_some_and(|node| node.heeds_benching))
+    }
+
+    /// Whether `node` must start by [`Command::Show`](crate::Command::Show), which no older release sends.
+    pub fn wants_showing(&self, node: NodeId) -> bool {
+        self.node(node).is_some_and(|node| node.heeds_benching)
+            || self.is_restoring()
+            || self.shards_of(node).any(|(_, shard)| shard.has_benched())
+    }
+
+    /// `member` is its node's current process.
+    pub(crate) fn observe(
+        &mut self,
+        member: Member,
+        reports: &[(ShardId, ViewNumber, Outlook)],
+        next: Version,
+    ) -> bool {
+        let node = &mut self.nodes[member.node.0 as usize];
+        let mut changed = !std::mem::replace(&mut node.heeds_benching, true);
+        if changed {
+            node.changed = next;
+        }
+        for &(id, view, outlook) in reports {
+            // A copy speaks for one view only: in a later one another seat may have been benched.
+            if self.shard(id).is_some_and(|it| it.view_number == view && self.may_bench(it)) {
+                changed |= self.shards[id.0 as usize].observe(member.node, outlook, next);
+            }
+        }
+        changed
+    }
+}

@@ -1,0 +1,150 @@
+//! S12 to S14: schedules that a simulator seldom reaches, each up to the step that would be fatal.
+
+use quietmeter_register::Request;
+use quietmeter_shardmap::{Bench, Command, Member, NodeId, Outlook, Refusal, Seat};
+
+use crate::stage::{A, B, Pid, SHARD, Stage};
+
+const X: usize = 0;
+const Y: usize = 1;
+const Z: usize = 2;
+/// Long enough for any copy that can finish, and too short for the sweep or for a benching.
+const A_WHILE: u64 = 1_500;
+
+impl Stage {
+    /// The seat of the node with this number, and its position.
+    fn seat(&self, node: usize) -> (usize, Seat) {
+        let mut seats = self.map.shard(SHARD).unwrap().seats.iter().copied().enumerate();
+        seats.find(|(_, seat)| seat.member.node == NodeId(node as u32)).unwrap()
+    }
+
+    fn view(&self) -> u64 {
+        self.map.shard(SHARD).unwrap().view_number
+    }
+
+    fn bench_of(&self, node: usize) -> Bench {
+        self.seat(node).1.bench
+    }
+
+    fn say(&mut self, node: usize, view: u64, outlook: Outlook) {
+        let (member, shards) = (self.seat(node).1.member, vec![(SHARD, view, outlook)]);
+        self.map.apply(&Command::Observe { member, shards }).unwrap();
+    }
+
+    /// The other seats ask for it, whatever its state.
+    fn bench(&mut self, node: usize) {
+        let (view, misses) = (self.view(), 1 << self.seat(node).0);
+        for other in (0..self.map.replicas()).filter(|other| *other != node) {
+            self.say(other, view, Outlook { misses, ..Outlook::default() });
+        }
+        assert_eq!(self.bench_of(node), Bench::Benched);
+    }
+
+    fn restart_cleanly(&mut self, pid: Pid) -> Pid {
+        let mut disk = self.stop(pid);
+        disk.sync(disk.writes());
+        self.start(self.processes[pid].0, disk)
+    }
+}
+
+#[test]
+fn a_dead_peer_is_covered_and_then_a_lost_disk_needs_no_operator() {
+    let mut stage = Stage::new(3, 0);
+    assert!(stage.grants(X, A) && stage.grants(Z, A));
+    for pid in [X, Y] {
+        let now = stage.now;
+        stage.node(pid).on_link(now, NodeId(2), None);
+    }
+    stage.talk(&[X, Y], 2_500);
+    assert_eq!(stage.bench_of(Z), Bench::Covered);
+
+    let x = stage.wipe(X);
+    stage.talk(&[x, Y], A_WHILE);
+    assert!(stage.votes(x) && !stage.grants(x, B) && !stage.grants(Y, B));
+}
+
+#[test]
+fn a_claim_that_a_cover_has_copied_can_still_win() {
+    let mut stage = Stage::new(3, 0);
+    assert!(stage.grants(X, A));
+    stage.bench(Z);
+    stage.talk(&[X, Y], A_WHILE);
+    assert_eq!(stage.bench_of(Z), Bench::Covered);
+    assert!(stage.grants(X, A) && stage.grants(Y, A));
+}
+
+#[test]
+fn a_cover_waits_for_a_peer_that_is_rejoining() {
+    let mut stage = Stage::new(5, 0);
+    let before = [stage.backup(2), stage.backup(3)];
+    assert!([2, 3, 4].iter().all(|pid| stage.grants(*pid, A)));
+    stage.bench(4);
+    let old = [stage.restore(2, &before[0]), stage.restore(3, &before[1])];
+    // These four are all the active seats, and none of them knows of A.
+    stage.talk(&[X, Y, old[0], old[1]], A_WHILE);
+    assert!(stage.map.shard(SHARD).unwrap().seats.iter().all(|seat| !seat.has_copied));
+
+    stage.talk(&[X, Y, old[0], old[1], 4], A_WHILE);
+    assert!(old.iter().all(|pid| stage.votes(*pid) && !stage.grants(*pid, B)));
+}
+
+#[test]
+fn a_copy_from_an_earlier_benching_covers_nothing() {
+    let mut stage = Stage::new(3, 0);
+    stage.bench(Z);
+    let first = stage.view();
+    stage.say(Z, first, Outlook { returns: true, ..Outlook::default() });
+    stage.bench(Z);
+    for node in [X, Y] {
+        stage.say(node, first, Outlook { has_copied: true, ..Outlook::default() });
+    }
+    assert_eq!(stage.bench_of(Z), Bench::Benched);
+}
+
+#[test]
+fn an_audit_does_not_count_a_benched_seat() {
+    let mut stage = Stage::new(5, 0);
+    stage.bench(4);
+    stage.talk(&[0, 1, 2, 3], A_WHILE);
+    stage.tell(X, Request::Audit { tag: 9, shard: SHARD });
+    // With the benched seat these would be three of five. They must not answer without a third voter.
+    stage.talk_without_ledger(&[X, Y], &[4], A_WHILE);
+    assert_eq!(stage.audits, 0);
+    stage.talk(&[0, 1, 2, 3], 4 * A_WHILE);
+    assert_eq!(stage.audits, 1);
+}
+
+#[test]
+fn a_replica_that_is_benched_again_and_again_waits_unless_it_is_needed() {
+    let mut stage = Stage::new(3, 0);
+    for is_back_at_once in [true, false] {
+        stage.bench(Z);
+        stage.talk(&[X, Y, Z], 500);
+        assert_eq!(stage.bench_of(Z) == Bench::Active, is_back_at_once);
+    }
+    let now = stage.now;
+    stage.node(Z).on_link(now, NodeId(0), None);
+    stage.talk(&[Y, Z], 100);
+    assert!(stage.grants(Y, A) && stage.grants(Z, A));
+}
+
+#[test]
+fn a_release_that_would_vote_on_the_bench_cannot_start() {
+    let mut stage = Stage::new(3, 0);
+    let Member { node, incarnation: after } = stage.seat(Z).1.member;
+    let refusal = stage.map.apply(&Command::Start { node, nonce: 1, after });
+    assert!(matches!(refusal, Err(Refusal::Invalid(cause)) if cause.contains("upgrade the node")));
+}
+
+#[test]
+fn a_clean_stop_is_believed_once() {
+    let mut stage = Stage::new(3, 0);
+    let [x, y] = [X, Y].map(|pid| stage.restart_cleanly(pid));
+    let stopped = stage.backup(x);
+    stage.talk(&[x, y], 0);
+    assert!(stage.grants(x, A) && stage.grants(y, A));
+
+    let rolled_back = stage.restore(x, &stopped);
+    stage.talk(&[rolled_back, Z], A_WHILE);
+    assert!(!stage.votes(rolled_back));
+}

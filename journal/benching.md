@@ -1,0 +1,31 @@
+# Restarting beside a dead node
+
+## The problem
+
+A replica distrusts its disk at every start. In version 0.2.0, with one store node dead, restarting a second on its intact disk refused 165 of 165
+calls until an operator vouched. While a region is down, every restart does that, and a second lost disk closes the shard for good.
+
+| Option | Result |
+|---|---|
+| A witness on tmpfs, to prove that a disk is current | It can be made safe, but needs plumbing in every unit and container, survives neither a reboot nor a lost disk, and believes a memory snapshot that was reverted |
+| A high-water mark that a peer or the gateways keep | It lets a spend run twice |
+| Keep the distrust, and take the dead seat out of the count (S12, S13). Believe a disk only directly after a clean stop (S14) | Holds in [the model](../experiments/benching). Chosen |
+
+The one new cost is that a benched node cannot vote again while the ledger is down. And since a benched seat is no witness in a restore, one more
+lost disk at that moment keeps its shard shut.
+
+## What building it decided
+
+- **Benching is gated by shard,** not by the whole cluster. Only a shard's own nodes ever see its view, and one dead node of the old release would otherwise
+  switch benching off everywhere. A node says that it heeds benching in its first report. From then on the ledger takes only its new kind of start.
+- **The flags ride in the top byte of a view number,** which gateways never read, so those of 0.2.0 go on following the map. New variants would have stopped them.
+- **New reports have a queue of their own.** A ledger of 0.2.0 keeps each waiting for 20 s, which would have held up catch-ups during an upgrade.
+- **The stop record is written before the disk's last flush,** not after. It is still the last change, and a crash keeps a prefix of the changes, so a disk that has it has every vote.
+- **The ring of cursors is left alone.** With two seats in it, a spoilt cursor could pass back and forth. A replica already reads its peers directly when the next one stalls.
+- **A drain is still a plain move.** The newcomer is benched and covered if it is behind for 5 s, so a long copy uses the fault budget for only that long.
+
+## What the checks found
+
+The simulator was clean at its first run, so the planted bugs had to show that it could fail. With only natural benchings it made 0.4 covers a seed. A fault that
+benches a living node raised that to 1.3. It catches 14 of the 19 bugs within 20,000 seeds, the slowest at seed 10,204. The other five need one exact order, and are
+scripted: a benched seat in an audit's majority, a report from an earlier view, a copy from a rejoiner, a cover that pins every claim, and a benched witness.
