@@ -48,7 +48,7 @@ The slowest single proofs of the last row took 423 and 77 ms.
 | Prepare with another reserve | 175 to 178 | 33 to 35 |
 | Check the key, once | 5,300 | 790 to 880 |
 
-A new root is dear here because the tree is tiny and all 14 levels change. In a large tree the levels below the new leaves stay.
+The row for a new root is from when the levels below the new leaves cost nothing. That showed a deposit's age, so a new root now costs what a cold start does.
 
 The only IFMA machine at hand, a Zen 5, was carrying twice as many busy threads as it has cores. There a cold proof had medians of 231 to 283 ms
 on one thread and 55 to 81 on eight. Its fastest proofs, over several runs, took 136 and 38 ms, and without IFMA 318 and 79.

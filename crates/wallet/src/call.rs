@@ -184,6 +184,7 @@ impl Wallet {
                     continue;
                 }
             };
+            self.gateways.check_keys()?;
             let cost = match quoted.take().filter(|(table, _)| Arc::ptr_eq(table, &prices)) {
                 Some((_, cost)) => cost,
                 None => {

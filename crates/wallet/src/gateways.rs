@@ -243,6 +243,11 @@ impl Gateways {
             return Ok(());
         }
         self.adopt(self.ask(2, |relay| async move { self.offered_key(&relay).await }).await?);
+        Ok(())
+    }
+
+    /// Whether paid calls may be made. Collecting refunds and renewing credit never wait for this.
+    pub fn check_keys(&self) -> Result<()> {
         self.sealing().keys.lock().check(now())
     }
 

@@ -148,11 +148,10 @@ async fn keys_and_prices_that_the_provider_made_for_one_wallet_are_noticed() -> 
         assert!(std::mem::take(&mut *said.lock().unwrap()).contains("changed out of turn"));
     }
     relay.rule(|_| Act::Pass);
-    assert!(matches!(wallet.deposit_code().await, Err(Error::KeyBreaks)));
-    let stopped = async || Ok(pay(&wallet, "marked").await.err());
-    assert!(matches!(
-        eventually("spends stop", stopped).await?.downcast_ref(),
-        Some(Error::KeyBreaks)
-    ));
+    // The fourth change stops paid calls, and nothing that keeps the money safe.
+    wallet.deposit_code().await?;
+    let stopped = pay(&wallet, "marked").await.unwrap_err();
+    assert!(matches!(stopped.downcast_ref(), Some(Error::KeyBreaks)), "{stopped}");
+    assert_books_balance(&testbed, &wallet).await?;
     Ok(())
 }
