@@ -22,10 +22,14 @@ impl Drop for Scheduled<'_> {
     }
 }
 
+/// How long ago the clock's present period began.
+fn into_period(now: Millis, period: Duration) -> Duration {
+    Duration::from_millis(now % period.as_millis() as u64)
+}
+
 /// The wait for a random moment in the first quarter of the clock's next period.
 fn until_next_fetch(now: Millis, period: Duration) -> Duration {
-    let into_period = Duration::from_millis(now % period.as_millis() as u64);
-    period - into_period + period.mul_f64(rand::random::<f64>() / 4.0)
+    period - into_period(now, period) + period.mul_f64(rand::random::<f64>() / 4.0)
 }
 
 impl Wallet {
@@ -42,13 +46,13 @@ impl Wallet {
     }
 
     /// Every wallet fetches in the same part of each period, whatever it is doing. So neither the
-    /// fetches nor the roots that it then knows say which wallet it is (P3).
+    /// fetches nor the roots and prices that it then knows say which wallet it is (P3).
     async fn follow_schedule(&self) -> Infallible {
         let (period, mut complaint) = (self.head_period(), None);
         loop {
             let fetched = tokio::try_join!(
                 self.confirmed_head(Duration::ZERO),
-                self.prices(limits::PRICE_AGE)
+                self.prices(into_period(wall(), limits::PRICE_AGE))
             );
             self.complain(&mut complaint, fetched.map(drop));
             sleep(until_next_fetch(wall(), period)).await;

@@ -240,12 +240,6 @@ impl Delivery<'_> {
     }
 
     async fn give_up(&self, cause: &Error) -> Result<()> {
-        if matches!(
-            cause.code(),
-            Some(Code::StaleRoot | Code::PaymentRequired | Code::InvalidSpend)
-        ) {
-            self.wallet.freshness.forget();
-        }
         let (ticket, salt) = (self.draft.ticket, self.spend.claim.salt);
         let stage = self.stage;
         let unreachable =
@@ -260,7 +254,11 @@ impl Delivery<'_> {
                 lanes.unreachable(ticket, now());
             }
         });
-        note.await
+        note.await?;
+        if let Some(refusal) = cause.code() {
+            self.wallet.heed(refusal).await;
+        }
+        Ok(())
     }
 
     async fn offer(&self, gateway: &Hop, channel: Channel<'_>, detour: bool) -> Heard {

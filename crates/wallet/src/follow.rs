@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_credit::tree::{Frontier, Progress, Tracker};
 use quietmeter_meter::PriceTable;
+use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{CHECKPOINT_ROOTS, Commitment, Head, Height};
 use tokio::time::sleep;
 
@@ -16,6 +17,7 @@ use crate::error::{Error, Result};
 use crate::heads::{self, Lag, Window, frontier, tiles};
 use crate::history::Event;
 use crate::identity::Mark;
+use crate::lanes::{Millis, elapsed};
 use crate::limits;
 use crate::prices::Prices;
 use crate::state::{State, now};
@@ -23,8 +25,8 @@ use crate::wallet::{Wallet, blocking};
 
 #[derive(Default)]
 pub(crate) struct Freshness {
-    /// When the last successful fetch of heads began.
-    heads: Mutex<Option<Instant>>,
+    /// When the last successful fetch of heads began, on the clock that counts the machine's sleep.
+    heads: Mutex<Option<Millis>>,
     /// The gateways are behind the newest head that this wallet holds.
     pub lag: Mutex<Option<Lag>>,
     pub prices: Prices,
@@ -35,7 +37,6 @@ pub(crate) struct Freshness {
 }
 
 impl Freshness {
-    /// For when a gateway has said that they are out of date.
     pub fn forget(&self) {
         *self.heads.lock() = None;
         self.prices.forget();
@@ -72,15 +73,35 @@ impl Wallet {
     }
 
     pub(crate) fn is_fresh(&self) -> bool {
-        self.freshness.heads.lock().is_some_and(|at| at.elapsed() <= self.max_ages().0)
+        self.freshness.heads.lock().is_some_and(|at| elapsed(at, now()) <= self.max_ages().0)
+    }
+
+    /// For when a gateway has refused a spend. If it calls the root stale, this waits for the
+    /// schedule: a fetch on the provider's word could be given a root that no other wallet has (R5).
+    pub(crate) async fn heed(&self, refusal: Code) {
+        let Freshness { heads, prices, scheduled, .. } = &self.freshness;
+        if !matches!(refusal, Code::StaleRoot | Code::PaymentRequired | Code::InvalidSpend) {
+            return;
+        }
+        if !scheduled.load(Ordering::Relaxed) {
+            return self.freshness.forget();
+        }
+        if refusal != Code::StaleRoot {
+            return prices.forget();
+        }
+        self.mention("a gateway calls a recent root stale: the call waits for the next one".into());
+        let refused = *heads.lock();
+        while *heads.lock() == refused && self.is_fresh() {
+            sleep(limits::POLL).await;
+        }
     }
 
     /// Fetches heads unless they are under `max_age`, and follows the tree to the newest.
     /// Returns the number of deposits found. If that would mean reading many leaves, they are left
     /// for [`Self::read_backlog`], since a slow link might never get to the end of them.
     pub(crate) async fn refresh(&self, max_age: Duration) -> Result<usize> {
-        let asked = Instant::now();
-        let fresh = || self.freshness.heads.lock().is_some_and(|at| at + max_age >= asked);
+        let (asked, max_age) = (now(), max_age.as_millis() as Millis);
+        let fresh = || self.freshness.heads.lock().is_some_and(|at| at + max_age > asked);
         if fresh() {
             return Ok(0);
         }
@@ -88,9 +109,9 @@ impl Wallet {
         if fresh() {
             return Ok(0);
         }
-        let (began, mut found) = (Instant::now(), 0);
+        let (began, mut found) = (now(), 0);
         loop {
-            let may_wait = began.elapsed() < limits::DEPOSIT_DELAY;
+            let may_wait = elapsed(began, now()) < limits::DEPOSIT_DELAY;
             let window = self.window().await?;
             // Read after the heads, so that it has every code that can be funded under them.
             let before = self.snapshot().await?;

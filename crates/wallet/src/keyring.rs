@@ -9,7 +9,7 @@ use std::time::Duration;
 use quietmeter_seal::SealingKey;
 
 use crate::error::{Error, Result};
-use crate::lanes::Millis;
+use crate::lanes::{Millis, elapsed};
 use crate::limits;
 
 pub(crate) struct Keyring {
@@ -26,10 +26,8 @@ struct Held {
     confirmed: Option<Millis>,
     /// The number of the key before it.
     earlier: Option<u64>,
-}
-
-fn since(then: Millis, now: Millis) -> Duration {
-    Duration::from_millis(now.saturating_sub(then))
+    /// That key and its first sight, unless this one came out of turn.
+    turned_from: Option<(Arc<SealingKey>, Millis)>,
 }
 
 impl Keyring {
@@ -40,7 +38,7 @@ impl Keyring {
     /// The key, if gateways are sure to open it still.
     pub fn current(&self, now: Millis) -> Option<Arc<SealingKey>> {
         let held = self.held.as_ref()?;
-        (since(held.confirmed?, now) < self.period / 2).then(|| held.key.clone())
+        (elapsed(held.confirmed?, now) < self.period / 2).then(|| held.key.clone())
     }
 
     /// For when a gateway is said not to know the key.
@@ -68,14 +66,22 @@ impl Keyring {
             "relays show different sealing keys under one number, which lets the provider tell \
              their users apart",
         );
+        let mut turned_from = None;
         if let Some(held) = &mut self.held {
-            let age = since(held.first_seen, now);
+            let age = elapsed(held.first_seen, now);
             let lags = newest.number().checked_add(1) == Some(held.key.number());
             if *newest == *held.key || lags && age < limits::KEY_LAG {
                 held.confirmed = Some(now);
                 return (held.key.clone(), oddity);
             }
-            if !newest.may_follow(&held.key, age, self.period) {
+            // One turn may come at any moment, so only two in a row show the pace.
+            let last = (held.key.clone(), held.first_seen);
+            let follows = |(key, seen): &(Arc<_>, _)| {
+                newest.may_follow(key, elapsed(*seen, now), self.period)
+            };
+            if follows(&last) && held.turned_from.iter().all(follows) {
+                turned_from = Some(last);
+            } else {
                 self.breaks.push(now);
                 oddity = Some(
                     "the sealing key has changed out of turn: either the provider has restarted \
@@ -84,13 +90,14 @@ impl Keyring {
             }
         }
         let (key, earlier) = (Arc::new(newest.clone()), self.held.take().map(|it| it.key.number()));
-        self.held = Some(Held { key: key.clone(), first_seen: now, confirmed: Some(now), earlier });
+        let (first_seen, confirmed) = (now, Some(now));
+        self.held = Some(Held { key: key.clone(), first_seen, confirmed, earlier, turned_from });
         (key, oddity)
     }
 
     /// A ledger seldom restarts, so keys that keep changing out of turn stop all spending.
     pub fn check(&mut self, now: Millis) -> Result<()> {
-        self.breaks.retain(|at| since(*at, now) < limits::KEY_BREAK_TIME);
+        self.breaks.retain(|at| elapsed(*at, now) < limits::KEY_BREAK_TIME);
         if self.breaks.len() > limits::KEY_BREAKS { Err(Error::KeyBreaks) } else { Ok(()) }
     }
 }
@@ -141,6 +148,14 @@ mod tests {
             assert_eq!(*keys.current(20_000).unwrap(), public);
         }
         assert_eq!(offer(&mut holding(&public), &[&public, &key(7)], 1), (7, true));
+    }
+
+    #[test]
+    fn keys_that_turn_too_fast_are_noticed_though_each_has_the_next_number() {
+        for (gap, odd) in [(HOUR, [false; 4]), (10_000, [false, true, false, true])] {
+            let mut keys = holding(&key(0));
+            assert_eq!([1, 2, 3, 4].map(|it| offer(&mut keys, &[&key(it)], (it - 1) * gap).1), odd);
+        }
     }
 
     #[test]

@@ -136,6 +136,18 @@ impl Wallet {
                     .into(),
             );
         }
+        if shown
+            .first()
+            .zip(route.relays.as_ref())
+            .is_some_and(|(it, ours)| it.number < ours.number)
+        {
+            self.mention(
+                "a relay shows an older list of relays than this wallet's. Unless the list has just \
+                 changed, the relay withholds it or the provider made it for this wallet alone. \
+                 Compare `quietmeter wallet status` with other users'"
+                    .into(),
+            );
+        }
         let is_newer =
             |list: &RelayList| route.relays.as_ref().is_none_or(|it| it.number < list.number);
         match shown.pop().filter(is_newer) {

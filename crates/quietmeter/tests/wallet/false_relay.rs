@@ -4,8 +4,9 @@ use std::sync::{Arc, Mutex};
 
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Bundle, NodeRole};
+use quietmeter_protocol::RelayList;
 use quietmeter_protocol::api::{
-    HEADS_PATH, SEALED_PATH, SEALING_KEYS_PATH, SIGNED_PRICES_PATH, TILES_PATH,
+    HEADS_PATH, RELAYS_PATH, SEALED_PATH, SEALING_KEYS_PATH, SIGNED_PRICES_PATH, TILES_PATH,
 };
 use quietmeter_seal::{KeySecret, OpeningKey};
 use quietmeter_wallet::{Error, Options};
@@ -153,5 +154,25 @@ async fn keys_and_prices_that_the_provider_made_for_one_wallet_are_noticed() -> 
     let stopped = pay(&wallet, "marked").await.unwrap_err();
     assert!(matches!(stopped.downcast_ref(), Some(Error::KeyBreaks)), "{stopped}");
     assert_books_balance(&testbed, &wallet).await?;
+    Ok(())
+}
+
+/// `init` is the one request that shows the provider an address, so there it can choose whom to cheat.
+#[tokio::test]
+async fn a_list_of_relays_that_the_provider_made_for_one_wallet_is_noticed() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (cluster, gateway) = (&testbed.operator.cluster, Relay::to(&testbed.gateways()[0]).await?);
+    let (id, signer) =
+        (cluster.deployment.id(), Bundle::open(&cluster.bundle_path("ledger-0"))?.head_key()?);
+    let public = fetch::get(&format!("{}{RELAYS_PATH}", gateway.url)).await?.into_body();
+    let public = RelayList::verify(&public, &id, &signer.public())?;
+    for (name, raised) in [("honest", 0), ("cheated", 1)] {
+        let list = RelayList { number: public.number + raised, ..public.clone() };
+        gateway.replace(RELAYS_PATH, list.sign(&signer, &id));
+        Wallet::init(&testbed.scratch(name), Setup::new([&gateway.url])).await?;
+        let said = Cli(testbed.scratch(name)).command(&["prices"]).output().await?.stderr;
+        let is_noticed = String::from_utf8(said)?.contains("an older list of relays");
+        assert_eq!(is_noticed, raised > 0, "{name}");
+    }
     Ok(())
 }

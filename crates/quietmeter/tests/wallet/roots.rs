@@ -99,3 +99,31 @@ async fn heads_are_fetched_once_a_period_whether_or_not_calls_are_made() -> Resu
     assert!(fetched <= periods, "{fetched} fetches in {periods} periods, with {calls} calls");
     until_two_more(&fetches).await
 }
+
+/// Or the provider could pick a wallet, and have a root of its own ready for that one's fetch.
+#[tokio::test]
+async fn no_refusal_brings_on_a_fetch_of_heads() -> Result<()> {
+    let credit = Credit { epoch: 4 * PERIOD, ..Credit::default() };
+    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let relay = Relay::to(&testbed.gateways()[0]).await?;
+    wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let fetches = record_fetches(&relay);
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    until_two_more(&fetches).await?;
+    assert_eq!(post(&url, &chat("first"), &[]).await?.status(), 200);
+
+    for (code, calls) in [("payment_required", 8), ("stale_root", 4)] {
+        let began = Instant::now();
+        relay.take();
+        for _ in 0..calls {
+            let refusal =
+                format!(r#"{{"error":{{"code":"{code}","message":"","retryable":false}}}}"#);
+            relay.next_spend(Act::Reply(400, refusal.into()));
+            assert_eq!(post(&url, &chat("refused once"), &[]).await?.status(), 200);
+        }
+        let fetched = relay.take().iter().filter(|seen| seen.request.uri() == HEADS_PATH).count();
+        let periods = began.elapsed().div_duration_f64(PERIOD).ceil() as usize + 1;
+        assert!(fetched <= periods, "{code}: {fetched} fetches in {periods} periods");
+    }
+    Ok(())
+}

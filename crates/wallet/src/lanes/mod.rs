@@ -27,7 +27,7 @@ pub(crate) type LaneId = u64;
 /// Milliseconds on the steady clock. They set the pace of things, and never decide whose money is whose.
 pub(crate) type Millis = u64;
 
-fn elapsed(since: Millis, now: Millis) -> Duration {
+pub(crate) fn elapsed(since: Millis, now: Millis) -> Duration {
     Duration::from_millis(now.saturating_sub(since))
 }
 
