@@ -4,6 +4,7 @@
 
 pub mod bench;
 mod billing;
+mod caller;
 pub mod chaos;
 pub mod deposits;
 mod lane;

@@ -20,7 +20,8 @@ use serde_json::{Value, json};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::bench::{Route, self_signed};
+use crate::bench::self_signed;
+use crate::caller::Route;
 use crate::{CHAT, Lane, Terms, Testbed, eventually};
 
 /// Slow enough for one nginx worker to open them while it serves the others.

@@ -75,6 +75,14 @@ fn the_calls_of_a_killed_gateway_get_their_tickets() {
 }
 
 #[test]
+fn the_calls_of_a_killed_relay_get_their_tickets_through_another() {
+    let workload = format!("connections = 'sealed'\n{}", include_str!("../workloads/orphans.toml"));
+    let (_, report) = bench(&workload, "50", &["--kill", "relay-0"]);
+    assert_eq!(report["wrong"], 0, "{report}");
+    assert!(report["events"]["orphan got its ticket"].is_u64(), "{report}");
+}
+
+#[test]
 fn a_schedule_that_cannot_be_kept_voids_the_run() {
     let workload = "wallets = 10\nreal_wallets = 0\n[[calls]]\n\
                     request_bytes = [200, 200]\nanswer_tokens = [1, 1]";

@@ -1,19 +1,31 @@
-//! A short slice of chaos. Longer runs are by hand: see docs/lab.md.
+//! Short slices of chaos. Longer runs are by hand: see docs/lab.md.
 
 use std::process::Command;
 
 use serde_json::Value;
 
-#[test]
-fn a_few_episodes_of_faults_break_no_promise() {
+/// Returns the report of a run that broke no promise.
+fn chaos(options: &str) -> Value {
     let mut command = Command::new(env!("CARGO_BIN_EXE_quietmeter-lab"));
-    command.args(["chaos", "--json", "--seed", "1", "--duration", "15s", "--lanes", "30"]);
+    command.args(["chaos", "--json", "--seed", "1", "--lanes", "30"]).args(options.split(' '));
     let output = command.output().unwrap();
     let [report, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success(), "{report}{errors}");
     let report: Value = serde_json::from_str(&report).unwrap();
     assert_eq!(report["violations"], 0, "{report}");
-    for figure in ["accepted", "faults", "real_proofs", "deposits"] {
+    for figure in ["accepted", "faults", "real_proofs", "deposits", "sealed"] {
         assert!(report[figure].as_u64().unwrap() > 0, "{figure}: {report}");
     }
+    report
+}
+
+#[test]
+fn a_few_episodes_of_faults_break_no_promise() {
+    chaos("--duration 15s");
+}
+
+#[test]
+fn calls_go_on_while_relays_are_struck_and_keys_turn_over() {
+    let report = chaos("--duration 25s --faults relays --tls --backend-http2");
+    assert!(report["keys_in_calm"].as_array().unwrap().len() >= 2, "{report}");
 }

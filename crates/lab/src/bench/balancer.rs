@@ -1,43 +1,12 @@
 //! Which gateway gets a call, chosen as a balancer with health checks would.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
-use quietmeter::operator::NodeState;
 use quietmeter_deploy::{Node, NodeRole, Topology};
 use quietmeter_protocol::Sector;
 use rand::seq::IteratorRandom;
 use rand_distr::{Distribution, Zipf};
 
-use super::route::Route;
-
-const CHECK_EVERY: Duration = Duration::from_millis(500);
-const CHECK_WITHIN: Duration = Duration::from_millis(1500);
-
-/// Whether a node passed its last health check.
-pub struct Health(Arc<AtomicBool>);
-
-impl Health {
-    /// Checks it until this is dropped.
-    pub fn watch(node: &Node) -> Self {
-        let health = Self(Arc::new(true.into()));
-        let (node, is_ready) = (node.clone(), Arc::downgrade(&health.0));
-        tokio::spawn(async move {
-            while let Some(is_ready) = is_ready.upgrade() {
-                let state = tokio::time::timeout(CHECK_WITHIN, NodeState::probe(&node)).await;
-                is_ready.store(state == Ok(NodeState::Ready), Ordering::Relaxed);
-                tokio::time::sleep(CHECK_EVERY).await;
-            }
-        });
-        health
-    }
-
-    pub fn is_ready(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
-    }
-}
+use crate::caller::{Health, Route};
 
 pub struct Gateway {
     pub node: Node,
@@ -77,7 +46,7 @@ impl Balancer {
             Ok(Gateway {
                 node: (*node).clone(),
                 route: Route::to(node)?,
-                health: Health(Arc::new(true.into())),
+                health: Health::fixed(true),
                 region: (0..nodes.len()).filter(|at| nodes[*at].region == node.region).collect(),
             })
         };
@@ -161,8 +130,8 @@ mod tests {
 
     #[test]
     fn only_the_sectors_of_a_gateway_that_is_not_ready_move() {
-        let balancer = balancer(None);
-        balancer.gateways[2].health.0.store(false, Ordering::Relaxed);
+        let mut balancer = balancer(None);
+        balancer.gateways[2].health = Health::fixed(false);
         let (moved, kept): (Vec<_>, Vec<_>) = Sector::all().partition(|it| it.run_among(4) == 2);
         assert!(kept.into_iter().all(|sector| balancer.draw(sector) == sector.run_among(4)));
         let heirs: BTreeSet<_> = moved.into_iter().map(|sector| balancer.draw(sector)).collect();

@@ -4,15 +4,17 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use http::{HeaderValue, Uri};
+use bytes::Bytes;
+use http::{HeaderValue, Request, Uri, header};
 use quietmeter_protocol::api::{Code, ErrorBody, REFUNDS_PATH};
 use quietmeter_protocol::{Money, RefundTicket};
 
-use super::client::{Failure, Outgoing, Reply};
+use super::client::{Answered, Failure, Outgoing};
 use super::events::Timeline;
 use super::order::Order;
 use super::worker::Worker;
 use super::workload::Conduct;
+use crate::caller::{Reading, Reply};
 use crate::{CHAT, Lane, Terms};
 
 /// A refund that cannot be had for this long counts as stranded.
@@ -33,7 +35,7 @@ pub struct Call<'a> {
 }
 
 enum Outcome {
-    Served(Reply),
+    Served(Answered),
     Spent(RefundTicket),
     /// With the time of its first byte.
     Refused(Code, Instant),
@@ -158,17 +160,18 @@ impl Call<'_> {
         })
     }
 
-    async fn served(&mut self, gateway: usize, reply: &Reply) -> Result<RefundTicket> {
-        let worker = self.worker;
+    async fn served(&mut self, gateway: usize, answered: &Answered) -> Result<RefundTicket> {
+        let (worker, Answered { reply, connected }) = (self.worker, answered);
         let hung_up = self.conduct == Conduct::HangUp;
+        let is_prompt = self.order.reading == Reading::Promptly;
         let overhead = (reply.first_byte - self.due).saturating_sub(reply.backend_time);
         let trip = worker.shared.distances.as_ref().map_or(Duration::ZERO, |distances| {
             distances.round_trip(gateway, &self.lane.nullifier())
-        });
+        }) + worker.shared.client_distance;
         worker.count(self.second, |slice| {
             slice.paid += 1;
-            slice.connected += u64::from(reply.connected);
-            if !self.order.stream && !hung_up {
+            slice.connected += u64::from(*connected);
+            if !self.order.stream && !hung_up && is_prompt {
                 slice.ticket.record(reply.last_byte - reply.first_byte);
             }
             // A race may be won in a far region, or wait for the loser's claim to be released.
@@ -179,7 +182,9 @@ impl Call<'_> {
         });
         let mut timeline = Timeline::default();
         let ticket = if hung_up { None } else { self.order.check(reply, &mut timeline)? };
-        worker.count_stream(&timeline);
+        if is_prompt {
+            worker.count_stream(&timeline);
+        }
         let ticket = match ticket {
             Some(ticket) => ticket,
             None => {
@@ -197,16 +202,22 @@ impl Call<'_> {
     }
 
     async fn send(&self, gateway: usize, spend: &HeaderValue) -> Result<Outcome> {
+        let request = Request::post(Uri::from_static(CHAT))
+            .header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))
+            .header(header::TE, HeaderValue::from_static("trailers"))
+            .header(header::AUTHORIZATION, spend)
+            .body(self.order.body.clone())?;
         let outgoing = Outgoing {
-            gateway,
             due: self.due,
             limit: self.order.length + SILENCE,
-            target: Uri::from_static(CHAT),
-            paid: Some((spend.clone(), self.order.body.clone())),
-            hang_up: self.conduct == Conduct::HangUp,
-            sealed: None,
+            reading: if self.conduct == Conduct::HangUp {
+                Reading::HangUp
+            } else {
+                self.order.reading
+            },
+            message: self.worker.address(request, gateway, self.lane.nullifier().sector()),
         };
-        let sent = self.worker.send(outgoing, self.lane.nullifier().sector()).await;
+        let sent = self.worker.wire.send(outgoing).await;
         if !self.has_left.replace(true) {
             self.worker.count(self.second, |slice| slice.lag.record(sent.at - self.due));
         }
@@ -230,19 +241,14 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
     let target = format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", lane.nullifier().0);
     let (deadline, mut pause) = (Instant::now() + REFUND_WITHIN, Duration::from_millis(20));
     loop {
-        let gateway = worker.shared.balancer.draw(lane.nullifier().sector());
-        let (due, target) = (Instant::now(), target.parse()?);
-        let outgoing = Outgoing {
-            gateway,
-            due,
-            limit: SILENCE,
-            target,
-            paid: None,
-            hang_up: false,
-            sealed: None,
-        };
-        match outcome(worker.send(outgoing, lane.nullifier().sector()).await.reply)? {
-            Outcome::Served(reply) => return ticket_of(&reply).map(Some),
+        let (sector, request) =
+            (lane.nullifier().sector(), Request::get(&target).body(Bytes::new())?);
+        let message = worker.address(request, worker.shared.balancer.draw(sector), sector);
+        let (due, reading) = (Instant::now(), Reading::Promptly);
+        match outcome(
+            worker.wire.send(Outgoing { due, limit: SILENCE, reading, message }).await.reply,
+        )? {
+            Outcome::Served(Answered { reply, .. }) => return ticket_of(&reply).map(Some),
             Outcome::Refused(Code::NotSpent, _) => return Ok(None),
             _ => ensure!(Instant::now() < deadline, "a refund is stranded"),
         }
@@ -251,14 +257,14 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
     }
 }
 
-fn outcome(reply: Result<Reply, Failure>) -> Result<Outcome> {
-    let reply = match reply {
-        Ok(reply) => reply,
+fn outcome(reply: Result<Answered, Failure>) -> Result<Outcome> {
+    let Answered { reply, connected } = match reply {
+        Ok(answered) => answered,
         Err(Failure::Lost) => return Ok(Outcome::Lost),
         Err(Failure::NoSocket) => return Ok(Outcome::NoSocket),
     };
     if reply.status.is_success() && !reply.is_outer {
-        return Ok(Outcome::Served(reply));
+        return Ok(Outcome::Served(Answered { reply, connected }));
     }
     let refusal = serde_json::from_slice::<ErrorBody>(&reply.body);
     if reply.is_outer {
@@ -293,10 +299,12 @@ mod tests {
             (204, "", "204 No Content"),
         ];
         for (status, body, wanted) in cases {
-            let mut reply = Reply::begun(StatusCode::from_u16(status).unwrap());
+            let mut reply = Reply::begun(StatusCode::from_u16(status).unwrap(), |_| None);
             reply.push(body.as_bytes());
             reply.is_outer = true;
-            assert!(matches!(outcome(Ok(reply)), Ok(Outcome::Outer(cause, _)) if cause == wanted));
+            assert!(
+                matches!(outcome(Ok(Answered { reply, connected: false })), Ok(Outcome::Outer(cause, _)) if cause == wanted)
+            );
         }
     }
 }

@@ -7,15 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use http::{HeaderValue, Method, Request, StatusCode, Uri, header};
-use http_body_util::{BodyExt, Full};
-use quietmeter_backend::TIMING_HEADER;
-use quietmeter_protocol::api::REFUND_HEADER;
+use http::{HeaderValue, Request, header};
 use rustix::process::{Resource, getrlimit};
 
-use super::relays::Sealed;
-use super::route::{self, ClosesFirst, Route};
 use super::workload::Connections;
+use crate::caller::{self, ClosesFirst, Reading, Reply, Route, Sealed, direct, sealed};
 
 /// A gateway closes a connection that has been idle for 75 s, perhaps just as a request goes out.
 const LONGEST_IDLE: Duration = Duration::from_secs(60);
@@ -47,78 +43,27 @@ impl Sockets {
 }
 
 pub struct Outgoing {
-    pub gateway: usize,
     pub due: Instant,
-    /// A silent gateway is given up after this.
+    /// A silent server is given up after this.
     pub limit: Duration,
-    pub target: Uri,
-    /// The `Authorization` value and the body. Without them it is a `GET`.
-    pub paid: Option<(HeaderValue, Bytes)>,
-    /// Leave after the first piece of the body.
-    pub hang_up: bool,
-    /// If given, this is what leaves, for a relay.
-    pub sealed: Option<Box<Sealed>>,
+    pub reading: Reading,
+    pub message: Box<Message>,
 }
 
-pub struct Reply {
-    pub status: StatusCode,
-    pub body: Vec<u8>,
-    /// From the header or the trailer.
-    pub ticket: Option<HeaderValue>,
-    pub first_byte: Instant,
-    pub last_byte: Instant,
-    /// What the backend says that it took before its own first byte.
-    pub backend_time: Duration,
+pub enum Message {
+    /// For this gateway.
+    Direct(usize, Request<Bytes>),
+    Sealed(Sealed),
+}
+
+pub struct Answered {
+    pub reply: Reply,
     /// The call had to open its connection, and waited for that too.
     pub connected: bool,
-    /// It came outside the seal, so it says nothing about the spend (R7).
-    pub is_outer: bool,
-    /// How long the body was after each piece, and when that came.
-    pieces: Vec<(usize, Instant)>,
-}
-
-impl Reply {
-    /// One whose head has just come.
-    pub fn begun(status: StatusCode) -> Self {
-        let (now, (body, ticket, backend_time, connected)) = (Instant::now(), Default::default());
-        let (first_byte, last_byte, is_outer, pieces) = (now, now, false, Vec::new());
-        Self {
-            status,
-            body,
-            ticket,
-            first_byte,
-            last_byte,
-            backend_time,
-            connected,
-            is_outer,
-            pieces,
-        }
-    }
-
-    pub fn push(&mut self, piece: &[u8]) {
-        self.last_byte = Instant::now();
-        if self.body.is_empty() {
-            self.first_byte = self.last_byte;
-        }
-        self.body.extend_from_slice(piece);
-        self.pieces.push((self.body.len(), self.last_byte));
-    }
-
-    /// When the body's first `bytes` had all come.
-    pub fn came(&self, bytes: usize) -> Instant {
-        let piece = self.pieces.get(self.pieces.partition_point(|(length, _)| *length < bytes));
-        piece.map_or(self.last_byte, |(_, came)| *came)
-    }
-}
-
-/// What the backend's header says that it took before its own first byte.
-pub fn backend_time(header: Option<&HeaderValue>) -> Duration {
-    let millis = header.and_then(|value| value.to_str().ok()?.rsplit_once("dur=")?.1.parse().ok());
-    Duration::from_secs_f64(millis.unwrap_or(0.0) / 1000.0)
 }
 
 enum Connection {
-    ToGateway(route::Connection),
+    ToGateway(caller::Connection),
     ToRelay(quietmeter_mux::Client),
 }
 
@@ -146,74 +91,70 @@ impl Client {
         Self { routes, connections, idle, open, sockets }
     }
 
-    pub async fn send(&self, mut outgoing: Outgoing) -> Result<Reply, Failure> {
-        let to = outgoing.sealed.as_ref().map_or(outgoing.gateway, |sealed| sealed.relay);
+    pub async fn send(&self, outgoing: Outgoing) -> Result<Answered, Failure> {
+        let Outgoing { limit, reading, message, .. } = outgoing;
+        let (Message::Direct(to, _) | Message::Sealed(Sealed { relay: to, .. })) = *message;
         let kept = self.take_idle(to).await;
         if kept.is_none() && !self.make_room(to) {
             return Err(Failure::NoSocket);
         }
-        let (connected, limit) = (kept.is_none(), outgoing.limit);
+        let (connected, mut reply) = (kept.is_none(), None);
         let exchange = async {
-            match outgoing.sealed.take() {
-                Some(sealed) => self.through_relay(kept, *sealed, outgoing.hang_up).await,
-                None => self.exchange(kept, outgoing).await,
+            match *message {
+                Message::Sealed(sealed) => {
+                    self.through_relay(kept, sealed, reading, &mut reply).await
+                }
+                Message::Direct(_, request) => {
+                    self.straight(kept, to, request, reading, &mut reply).await
+                }
             }
         };
-        let reply = tokio::time::timeout(limit, exchange).await.ok().and_then(Result::ok);
-        let (mut reply, reusable) = reply.ok_or(Failure::Lost)?;
+        let reusable = tokio::time::timeout(limit, exchange).await.ok().and_then(Result::ok);
+        let (reply, reusable) = reply.zip(reusable).ok_or(Failure::Lost)?;
         self.idle.borrow_mut()[to].extend(reusable.map(|connection| (connection, reply.last_byte)));
-        reply.connected = connected;
-        Ok(reply)
+        Ok(Answered { reply, connected })
     }
 
+    /// Returns the connection, for the next call.
     async fn through_relay(
         &self,
         kept: Option<Connection>,
         sealed: Sealed,
-        hang_up: bool,
-    ) -> Result<(Reply, Option<Connection>)> {
+        reading: Reading,
+        reply: &mut Option<Reply>,
+    ) -> Result<Option<Connection>> {
         let route = &self.routes[sealed.relay];
         let client = match kept {
             Some(Connection::ToRelay(client)) => client,
             _ => Box::pin(route.multiplex(self.open[sealed.relay].clone())).await?,
         };
-        let reply = super::sealed::exchange(&client, route, sealed, hang_up).await?;
-        Ok((reply, Some(Connection::ToRelay(client))))
+        sealed::exchange(&client, route, sealed, reading, reply).await?;
+        Ok(Some(Connection::ToRelay(client)))
     }
 
-    async fn exchange(
+    /// Returns the connection if another call can use it.
+    async fn straight(
         &self,
         kept: Option<Connection>,
-        outgoing: Outgoing,
-    ) -> Result<(Reply, Option<Connection>)> {
-        let Outgoing { gateway, hang_up, .. } = outgoing;
-        let mut is_reusable = self.connections == Connections::Kept;
-        let first = if is_reusable || hang_up { ClosesFirst::Caller } else { ClosesFirst::Gateway };
+        gateway: usize,
+        mut request: Request<Bytes>,
+        reading: Reading,
+        reply: &mut Option<Reply>,
+    ) -> Result<Option<Connection>> {
+        let (route, is_kept) = (&self.routes[gateway], self.connections == Connections::Kept);
+        let hangs_up = reading == Reading::HangUp;
+        let first = if is_kept || hangs_up { ClosesFirst::Caller } else { ClosesFirst::Gateway };
         let mut connection = match kept {
             Some(Connection::ToGateway(connection)) => connection,
             // Boxed, or every call would carry room for a TLS handshake.
-            _ => Box::pin(self.routes[gateway].open(first, self.open[gateway].clone())).await?,
+            _ => Box::pin(route.open(first, self.open[gateway].clone())).await?,
         };
-        let (head, mut incoming) =
-            connection.send_request(self.request(outgoing)?).await?.into_parts();
-        // Copied, since a share of the connection's buffer would make it take a new one.
-        let copy = |value: &HeaderValue| HeaderValue::from_bytes(value.as_bytes()).ok();
-        let mut reply = Reply {
-            ticket: head.headers.get(REFUND_HEADER).and_then(copy),
-            backend_time: backend_time(head.headers.get(TIMING_HEADER)),
-            ..Reply::begun(head.status)
-        };
-        while let Some(frame) = incoming.frame().await {
-            let frame = frame?;
-            reply.push(frame.data_ref().map_or(&[], |data| data));
-            let trailer = || frame.trailers_ref()?.get(REFUND_HEADER).and_then(copy);
-            reply.ticket = reply.ticket.or_else(trailer);
-            if hang_up && head.status.is_success() {
-                is_reusable = false;
-                break;
-            }
+        if !is_kept {
+            request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
-        Ok((reply, is_reusable.then_some(Connection::ToGateway(connection))))
+        direct::exchange(&mut connection, route, request, reading, reply).await?;
+        let is_reusable = is_kept && reply.as_ref().is_some_and(|reply| reply.is_whole);
+        Ok(is_reusable.then_some(Connection::ToGateway(connection)))
     }
 
     /// Also closes one that is too old, so that those of a burst are not all closed at once.
@@ -246,23 +187,6 @@ impl Client {
         let pools = idle.iter_mut().filter(|pool| !pool.is_empty());
         pools.max_by_key(|pool| pool.len()).and_then(VecDeque::pop_front).is_some()
     }
-
-    fn request(&self, outgoing: Outgoing) -> Result<Request<Full<Bytes>>> {
-        let host = &self.routes[outgoing.gateway].address;
-        let mut request = Request::get(outgoing.target).header(header::HOST, host);
-        if self.connections == Connections::New {
-            request = request.header(header::CONNECTION, HeaderValue::from_static("close"));
-        }
-        let Some((authorization, body)) = outgoing.paid else {
-            return Ok(request.body(Full::default())?);
-        };
-        let request = request
-            .method(Method::POST)
-            .header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))
-            .header(header::TE, HeaderValue::from_static("trailers"))
-            .header(header::AUTHORIZATION, authorization);
-        Ok(request.body(Full::new(body))?)
-    }
 }
 
 #[cfg(test)]
@@ -283,16 +207,10 @@ mod tests {
         let sockets = Sockets { in_all: 9, per_gateway: 1 };
         let client = Client::new(vec![Route::to(&node).unwrap()], Connections::Kept, sockets);
         let get = || {
-            let (due, limit, target) = (Instant::now(), Duration::from_secs(120), Uri::default());
-            client.send(Outgoing {
-                gateway: 0,
-                due,
-                limit,
-                target,
-                paid: None,
-                hang_up: false,
-                sealed: None,
-            })
+            let (due, limit, reading) =
+                (Instant::now(), Duration::from_secs(120), Reading::Promptly);
+            let message = Message::Direct(0, Request::default()).into();
+            client.send(Outgoing { due, limit, reading, message })
         };
         let calls = async { [get().await, get().await].map(|it| it.ok().unwrap().connected) };
         let gateway = async {

@@ -12,7 +12,7 @@ use super::tally::{Slice, Tally};
 #[derive(clap::Args)]
 #[group(multiple = false, conflicts_with = "cluster")]
 pub struct Fault {
-    /// Kill this node, such as store-0, halfway through the run
+    /// Kill this node, such as store-0 or relay-0, halfway through the run
     #[arg(long, value_name = "NODE")]
     kill: Option<String>,
     /// The same, but freeze it, so that its connections stay open and silent
@@ -61,17 +61,25 @@ pub struct Effect {
     /// For the one second with the fault in its middle, which a longer stretch would hide.
     pub p99_at_fault_ms: f64,
     pub failed_after: u64,
+    /// Real wallets find their own way round a lost node. These are their calls from that second on.
+    pub real_calls_after: u64,
+    pub real_failed_after: u64,
+    pub real_slowest_after_ms: f64,
 }
 
 impl Effect {
     pub fn new(tally: &Tally, second: usize) -> Option<Self> {
         let (before, after) = tally.seconds.split_at_checked(second)?;
         let p99 = |slice: &Slice| slice.beyond_trip.millis_at(0.99);
+        let total = Slice::total(after);
         Some(Self {
             p99_before_ms: p99(&Slice::total(before)),
-            p99_after_ms: p99(&Slice::total(after)),
+            p99_after_ms: p99(&total),
             p99_at_fault_ms: p99(after.first()?),
-            failed_after: Slice::total(after).failed,
+            failed_after: total.failed,
+            real_calls_after: total.real.count(),
+            real_failed_after: total.real_failed,
+            real_slowest_after_ms: total.real.millis_at(1.0),
         })
     }
 }
@@ -80,6 +88,9 @@ impl fmt::Display for Effect {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { p99_before_ms: before, p99_after_ms: after, p99_at_fault_ms: at, .. } = self;
         write!(f, "p99 {before} ms before, {at} ms in its second, {after} ms from then on; ")?;
-        write!(f, "{} failed", self.failed_after)
+        writeln!(f, "{} failed", self.failed_after)?;
+        let Self { real_calls_after: calls, real_failed_after: failed, .. } = self;
+        write!(f, "             of real wallets' {calls} calls since, {failed} failed, ")?;
+        write!(f, "and the slowest took {} ms", self.real_slowest_after_ms)
     }
 }

@@ -15,6 +15,7 @@ use super::tally::Tally;
 use crate::{CHAT, chat};
 
 pub const PAID: &str = "paid with a real proof";
+pub const FAILED: &str = "real wallet's call failed";
 const PAUSE: Duration = Duration::from_secs(1);
 const DEPOSIT: &str = "1000";
 
@@ -42,16 +43,23 @@ impl HonestWallet {
     }
 
     /// Calls until `end`. Its charges are read off its balance, so fees and lost replies count too.
-    pub async fn run(&mut self, end: Instant) -> Result<Tally> {
+    /// Calls that begin from `start` on are timed.
+    pub async fn run(&mut self, start: Instant, end: Instant) -> Result<Tally> {
         let mut tally = Tally::default();
         while Instant::now() < end {
             let body = chat(&format!("question {}", rand::random::<u64>()));
-            match self.ask(&body).await {
+            let began = Instant::now();
+            let outcome = self.ask(&body).await;
+            let slice =
+                tally.slice(began.checked_duration_since(start).map(|it| it.as_secs() as usize));
+            slice.real.record(began.elapsed());
+            slice.real_failed += u64::from(outcome.is_err());
+            match outcome {
                 Ok(answer) => match check(&body, &answer) {
                     Ok(()) => tally.note(PAID),
                     Err(cause) => tally.note_wrong(&cause),
                 },
-                Err(_) => tally.note("real wallet's call failed"),
+                Err(_) => tally.note(FAILED),
             }
             tokio::time::sleep_until(end.min(Instant::now() + PAUSE)).await;
         }

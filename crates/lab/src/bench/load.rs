@@ -19,7 +19,6 @@ use super::distance::Distances;
 use super::events::Clock;
 use super::honest::HonestWallet;
 use super::measurement::Measurement;
-use super::relays::Relays;
 use super::report::Report;
 use super::tally::Tally;
 use super::wallets::{Funding, Origins};
@@ -27,6 +26,7 @@ use super::wire::Wire;
 use super::worker::{self, Handle, Plan, Shared};
 use super::workload::{Connections, Workload};
 use crate::Mint;
+use crate::caller::Relays;
 
 /// Many machines may be funding at once, and one that gives up spoils the run for all.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(120);
@@ -49,6 +49,8 @@ pub(super) struct Options {
     pub threads: usize,
     /// If given, only its gateways are called.
     pub region: Option<String>,
+    /// A round trip that is added between forged wallets and the servers.
+    pub client_distance: Duration,
     pub funding: Funding,
     /// Others may be loading the cluster too.
     pub is_shared: bool,
@@ -101,6 +103,7 @@ impl Load {
             head: worker::follow_heads(operator.ledger.watch_heads(&deployment).await),
             prices: PriceTable::from_toml(&files::read_text(&topology.prices)?)?,
             distances,
+            client_distance: options.client_distance,
             balancer,
             workload,
             mint,
@@ -108,8 +111,15 @@ impl Load {
         });
         let workers = (1..=threads).rev().map(|left| {
             let routes = match &shared.relays {
-                Some(relays) => relays.all.iter().map(|it| it.route.clone()).collect(),
-                None => shared.balancer.gateways.iter().map(|it| it.route.clone()).collect(),
+                Some(relays) => {
+                    relays.all.iter().map(|it| it.route.at(options.client_distance)).collect()
+                }
+                None => shared
+                    .balancer
+                    .gateways
+                    .iter()
+                    .map(|it| it.route.at(options.client_distance))
+                    .collect(),
             };
             let connections = shared.workload.connections;
             let wire = Wire::spawn(routes, connections, Sockets::share(threads, connections))?;
@@ -151,7 +161,7 @@ impl Load {
         let plan = Plan { rate: rate / self.workers.len() as f64, warm_up, start, length };
         let forged = try_join_all(self.workers.iter().map(|worker| worker.run(plan)));
         let (start, end) = (start.into(), (start + length).into());
-        let honest = try_join_all(self.honest.iter_mut().map(|wallet| wallet.run(end)));
+        let honest = try_join_all(self.honest.iter_mut().map(|wallet| wallet.run(start, end)));
         let cpu = async { Ok(Cpu::between(&self.operator.cluster.topology, start, end).await) };
         let own_cpu = async {
             tokio::time::sleep_until(start).await;

@@ -14,14 +14,10 @@ mod load;
 mod measurement;
 pub mod merge;
 mod order;
-mod relays;
 mod report;
-mod route;
-mod sealed;
 mod shape;
 mod tally;
 mod text;
-mod tls;
 mod wallets;
 mod wire;
 mod worker;
@@ -44,7 +40,6 @@ use fault::{Effect, Fault};
 pub use load::Load;
 use load::Options;
 pub use report::Report;
-pub(crate) use route::Route;
 use wallets::Funding;
 use workload::Connections;
 pub use workload::Workload;
@@ -86,6 +81,9 @@ pub struct Args {
     /// Load this running cluster, made by `quietmeter-lab provision`, instead of starting one
     #[arg(long, value_name = "DIR", conflicts_with_all = ["gateways", "relays", "relay_threads", "stores", "regions", "threads"])]
     cluster: Option<PathBuf>,
+    /// Put the forged wallets this far from the relays and gateways, as a round trip
+    #[arg(long, value_name = "D", value_parser = humantime::parse_duration, default_value = "0s")]
+    client_distance: Duration,
     /// Call only the gateways of this region
     #[arg(long, value_name = "NAME")]
     region: Option<String>,
@@ -214,8 +212,13 @@ impl Args {
             file: self.keep_wallets.clone(),
         };
         eprintln!("funding wallets");
-        let options =
-            Options { threads, region: self.region.clone(), funding, is_shared: own.is_none() };
+        let options = Options {
+            threads,
+            region: self.region.clone(),
+            client_distance: self.client_distance,
+            funding,
+            is_shared: own.is_none(),
+        };
         let mut load = Load::with_options(operator, mint, workload, options).await?;
         let report = self.offer(&mut load, rate, length, own).await?;
         let charged = load.charged();

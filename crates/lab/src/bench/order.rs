@@ -9,10 +9,10 @@ use quietmeter_protocol::{Deployment, Money, RefundTicket};
 use rand::Rng;
 use serde::Deserialize;
 
-use super::client::Reply;
 use super::events::{Stamped, Timeline};
 use super::shape::CallShape;
 use crate::CHAT;
+use crate::caller::{Reading, Reply};
 
 const ENDING: &str = r#""}]}"#;
 
@@ -20,8 +20,9 @@ pub struct Order {
     pub body: Bytes,
     pub reserve: Money,
     pub charge: Money,
-    /// How long the backend will take.
+    /// How long the backend and a slow caller will take.
     pub length: std::time::Duration,
+    pub reading: Reading,
     pub stream: bool,
     answer: String,
 }
@@ -72,7 +73,8 @@ impl Order {
             body: body.into(),
             reserve: deployment.tier_for(quote.price).context("a call costs more than any tier")?,
             charge: quote.tariff.for_usage(expected.usage),
-            length: timing.length(),
+            length: timing.length() + shape.time_to_read(tokens),
+            reading: shape.read_bytes_per_s.map_or(Reading::Promptly, Reading::Slowly),
             stream,
             answer: expected.text,
         })

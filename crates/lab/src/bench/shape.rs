@@ -1,5 +1,6 @@
 //! A kind of call in a workload file, and the ranges from which each one is drawn.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -10,6 +11,8 @@ use super::workload::LONGEST;
 
 /// The simulated backend refuses longer answers.
 const MOST_TOKENS: f64 = 4e6;
+/// More than a token takes in a reply, even with an event of its own.
+const REPLY_BYTES_PER_TOKEN: u64 = 256;
 
 /// One `[[calls]]` table.
 #[derive(Clone, Debug, Deserialize)]
@@ -32,6 +35,8 @@ pub struct CallShape {
     /// The backend's time for each token. One answer keeps one pace.
     #[serde(default)]
     pace: Times,
+    /// A caller that reads no faster than this.
+    pub read_bytes_per_s: Option<NonZeroU32>,
 }
 
 fn one() -> f64 {
@@ -60,10 +65,19 @@ impl CallShape {
         Ok(())
     }
 
-    /// The most time that the backend takes.
+    /// The most time that the backend and the caller take.
     pub fn longest(&self) -> Duration {
-        let by_tokens = || self.pace.1 * self.answer_tokens.map_or(0, |span| span.1);
-        self.delay.1 + self.lasts.map_or_else(by_tokens, |lasts| lasts.1)
+        let (tokens, making) = match (self.lasts, self.answer_tokens.map_or(0, |span| span.1)) {
+            (Some(lasts), _) => (lasts.1.div_duration_f64(self.pace.0) as u32, lasts.1),
+            (None, tokens) => (tokens, self.pace.1 * tokens),
+        };
+        self.delay.1 + making.max(self.time_to_read(tokens))
+    }
+
+    /// The most time that a slow caller adds to an answer of this length.
+    pub fn time_to_read(&self, tokens: u32) -> Duration {
+        let at_one_byte_a_second = Duration::from_secs(u64::from(tokens) * REPLY_BYTES_PER_TOKEN);
+        self.read_bytes_per_s.map_or(Duration::ZERO, |rate| at_one_byte_a_second / rate.get())
     }
 
     pub fn draw_timing(&self) -> Timing {

@@ -78,6 +78,11 @@ pub struct Slice {
     pub refusal: Waits,
     /// From the loss of an accepted call's connection to its ticket.
     pub orphan: Waits,
+    /// The calls of real wallets, from asking to their tickets, and how many of them failed.
+    #[serde(default)]
+    pub real: Waits,
+    #[serde(default)]
+    pub real_failed: u64,
 }
 
 impl Slice {
@@ -99,6 +104,8 @@ impl AddAssign<&Slice> for Slice {
         self.ticket.0 += &other.ticket.0;
         self.event.0 += &other.event.0;
         self.stream_ticket.0 += &other.stream_ticket.0;
+        self.real.0 += &other.real.0;
+        self.real_failed += other.real_failed;
         self.lag.0 += &other.lag.0;
         self.refusal.0 += &other.refusal.0;
         self.orphan.0 += &other.orphan.0;

@@ -12,9 +12,9 @@ use anyhow::Result;
 use tokio::sync::{mpsc, oneshot};
 
 use super::alarm::Alarm;
-use super::client::{Client, Failure, Outgoing, Reply, Sockets};
-use super::route::Route;
+use super::client::{Answered, Client, Failure, Outgoing, Sockets};
 use super::workload::Connections;
+use crate::caller::Route;
 
 /// Requests that are due within this of the last wake-up share the next one.
 const LEAST_PAUSE: Duration = Duration::from_micros(200);
@@ -31,7 +31,7 @@ struct Errand {
 pub struct Sent {
     /// When the request began to leave.
     pub at: Instant,
-    pub reply: Result<Reply, Failure>,
+    pub reply: Result<Answered, Failure>,
 }
 
 /// Its queue is bounded by the lanes, each of which has two requests in it at most.

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures_util::StreamExt;
+use http::Request;
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::{Deployment, Head, Money, RefundTicket, Sector, Spend};
@@ -19,15 +21,15 @@ use tokio_util::task::TaskTracker;
 use super::balancer::Balancer;
 use super::batch::Batch;
 use super::call::{self, Call};
-use super::client::Outgoing;
+use super::client::Message;
 use super::distance::Distances;
 use super::events::{Clock, Stamped, Timeline};
 use super::order::Order;
-use super::relays::Relays;
 use super::tally::{Slice, Tally};
 use super::wallets::Wallet;
-use super::wire::{Sent, Wire};
+use super::wire::Wire;
 use super::workload::Workload;
+use crate::caller::Relays;
 use crate::lane::{Hashes, Unhashed};
 use crate::mint::{Signed, Unproved};
 use crate::{Lane, Mint};
@@ -53,6 +55,8 @@ pub struct Shared {
     /// For sealed calls.
     pub relays: Option<Relays>,
     pub distances: Option<Distances>,
+    /// The round trip that was added between wallets and servers.
+    pub client_distance: Duration,
     pub clock: Clock,
     /// The head that every gateway has had time to see.
     pub head: watch::Receiver<Head>,
@@ -77,7 +81,7 @@ impl Plan {
 
 pub struct Worker {
     pub shared: Arc<Shared>,
-    wire: Wire,
+    pub wire: Wire,
     pub hashes: Batch<Unhashed, Hashes>,
     pub proofs: Batch<Unproved, Spend>,
     signatures: Batch<RefundTicket, Result<Signed>>,
@@ -257,14 +261,12 @@ impl Worker {
     }
 
     /// Sealing is done here, and not on the thread that keeps time.
-    pub async fn send(&self, mut outgoing: Outgoing, sector: Sector) -> Sent {
+    pub fn address(&self, request: Request<Bytes>, gateway: usize, sector: Sector) -> Box<Message> {
         let Shared { relays, balancer, .. } = &*self.shared;
-        if let Some(relays) = relays {
-            let gateway = &balancer.gateways[outgoing.gateway].node;
-            let is_detour = !balancer.owns(outgoing.gateway, sector);
-            outgoing.sealed = Some(relays.seal(&outgoing, gateway, sector, is_detour).into());
-        }
-        self.wire.send(outgoing).await
+        let Some(relays) = relays else { return Message::Direct(gateway, request).into() };
+        let relay = relays.near(&balancer.gateways[gateway].node);
+        Message::Sealed(relays.seal(&request, relay, sector, !balancer.owns(gateway, sector)))
+            .into()
     }
 
     pub fn head(&self) -> Head {
@@ -278,6 +280,7 @@ impl Worker {
     /// Each delay counts in the second that it ended in, since a stream may outlast the load.
     pub fn count_stream(&self, timeline: &Timeline) {
         let (delay, mut tally) = (timeline.delays(self.shared.clock), self.tally.borrow_mut());
+        let delay = |it| delay(it).saturating_sub(self.shared.client_distance / 2);
         let second = |it: &Stamped| self.plan.get()?.second_of(it.came);
         for event in &timeline.events {
             tally.slice(second(event)).event.record(delay(event));

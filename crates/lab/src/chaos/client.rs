@@ -8,23 +8,20 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use http::{Request, header};
-use http_body_util::{BodyExt, Full};
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
 use parking_lot::Mutex;
 use quietmeter::operator::Operator;
 use quietmeter_backend::Behaviour;
-use quietmeter_deploy::{Bundle, Node, NodeRole};
+use quietmeter_deploy::Bundle;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::api::{
-    BUILT_IN_PATH, ErrorBody, REFUND_COMMENT, REFUND_HEADER, REFUNDS_PATH,
-};
+use quietmeter_protocol::api::{BUILT_IN_PATH, ErrorBody, REFUND_COMMENT, REFUNDS_PATH};
 use quietmeter_protocol::{
     Claim, Epoch, Head, Height, Money, Nullifier, ROOT_WINDOW, RefundTicket,
 };
 use serde_json::{Value, json};
 
 use super::history::{Answer, Ask, Event, Exchange, Mark, Offer, Recorder};
+use super::ways::{Prepared, Way, Ways};
+use crate::caller::{Reading, Reply};
 use crate::{CHAT, Lane, Mint, Terms};
 
 /// Longer than the longest call, and than most pauses, so that a woken gateway's answer is read.
@@ -34,12 +31,11 @@ pub struct Client {
     pub history: Arc<Recorder>,
     pub operator: Operator,
     pub mint: Mint,
-    pub gateways: Vec<Node>,
+    pub ways: Ways,
     pub base_fee: Money,
     /// Sets this run's marks apart from those of earlier runs on the same backend.
     pub prefix: String,
     prices: PriceTable,
-    http: hyper_util::client::legacy::Client<HttpConnector, Full<Bytes>>,
     marks: AtomicU64,
     heads: Mutex<BTreeMap<Height, Head>>,
 }
@@ -60,35 +56,26 @@ pub struct Paid {
     text: String,
 }
 
-#[derive(Default)]
-struct Reply {
-    is_success: Option<bool>,
-    is_whole: bool,
-    body: Vec<u8>,
-    ticket: Option<String>,
-}
-
 impl Client {
-    pub async fn new(operator: Operator, history: Arc<Recorder>) -> Result<Self> {
-        let gateways: Vec<_> =
-            operator.cluster.topology.with_role(NodeRole::Gateway).cloned().collect();
-        ensure!(gateways.iter().all(|it| it.tls.is_none()), "chaos needs plain HTTP gateways");
+    pub async fn new(
+        operator: Operator,
+        history: Arc<Recorder>,
+        distance: Duration,
+    ) -> Result<Self> {
+        let ways = Ways::open(&operator.cluster, distance).await?;
         let mint = Mint::open(&operator.cluster)?;
-        let prices = Bundle::open(&operator.cluster.bundle_path(&gateways[0].name))?.prices()?;
+        let prices =
+            Bundle::open(&operator.cluster.bundle_path(&ways.gateways[0].name))?.prices()?;
         let head = operator.ledger.head().await?;
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
         Ok(Self {
             base_fee: prices.quote("POST", BUILT_IN_PATH, b"")?.price,
             prefix: format!("c{:08x}x", rand::random::<u32>()),
-            http: hyper_util::client::legacy::Client::builder(TokioExecutor::new())
-                .build(connector),
             marks: AtomicU64::new(0),
             heads: Mutex::new([(head.height, head)].into()),
             history,
             operator,
             mint,
-            gateways,
+            ways,
             prices,
         })
     }
@@ -112,10 +99,6 @@ impl Client {
         let old = self.heads.lock().values().nth(rand::random_range(0..20)).copied();
         let old = old.filter(|_| rand::random_ratio(1, 4));
         Head { epoch: newest.epoch, ..old.unwrap_or(newest) }
-    }
-
-    pub fn any_gateway(&self) -> usize {
-        rand::random_range(0..self.gateways.len())
     }
 
     /// Proves the lane's ticket, or returns `None` if it has outlived its lifetime.
@@ -154,66 +137,59 @@ impl Client {
         Ok((CHAT, body, expected.text, price))
     }
 
-    pub async fn pay(&self, gateway: usize, paid: &Paid, hang_up: bool) -> Exchange {
-        let request = Request::post(format!("{}{}", self.gateways[gateway].url(), paid.target))
+    pub async fn pay(&self, way: Way, paid: &Paid, reading: Reading) -> Exchange {
+        let request = Request::post(paid.target)
             .header(header::CONTENT_TYPE, "application/json")
             .header(header::AUTHORIZATION, &paid.authorization)
             .header(header::TE, if rand::random() { "trailers" } else { "identity" })
-            .body(Full::new(paid.body.clone()));
+            .body(paid.body.clone());
+        let sector = paid.offer.claim.nullifier.sector();
+        let request = self.ways.prepare(way, request.expect("a valid request"), sector);
         let text = paid.offer.for_backend.then_some(&*paid.text);
-        let ask = Ask::Pay(paid.offer.mark);
-        self.exchange(gateway, ask, request.expect("a valid request"), text, hang_up).await
+        self.exchange(way, Ask::Pay(paid.offer.mark), request, text, reading).await
+    }
+
+    /// Pays by any way, and reads all of the reply.
+    pub async fn pay_anywhere(&self, paid: &Paid) -> Exchange {
+        self.pay(self.ways.any(), paid, Reading::Promptly).await
     }
 
     pub async fn look_up(&self, nullifier: Nullifier, (first, last): (Epoch, Epoch)) -> Exchange {
-        let gateway = self.any_gateway();
-        let url = self.gateways[gateway].url();
-        let url = format!("{url}{REFUNDS_PATH}{}?epoch={last}&from={first}", nullifier.0);
-        let request = Request::get(url).body(Full::default()).expect("a valid request");
-        self.exchange(gateway, Ask::LookUp(nullifier), request, None, false).await
+        let target = format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", nullifier.0);
+        let request = Request::get(target).body(Bytes::new()).expect("a valid request");
+        let way = self.ways.any();
+        let request = self.ways.prepare(way, request, nullifier.sector());
+        self.exchange(way, Ask::LookUp(nullifier), request, None, Reading::Promptly).await
     }
 
     async fn exchange(
         &self,
-        gateway: usize,
+        way: Way,
         ask: Ask,
-        request: Request<Full<Bytes>>,
+        request: Prepared,
         text: Option<&str>,
-        hang_up: bool,
+        reading: Reading,
     ) -> Exchange {
-        let (from, mut reply) = (self.history.now(), Reply::default());
-        // Whatever was read before an error or the timeout is in `reply`.
-        let _ = tokio::time::timeout(SILENCE, self.receive(request, hang_up, &mut reply)).await;
+        let key = if let Prepared::Sealed(sealed) = &request { Some(sealed.key) } else { None };
+        let (from, mut reply) = (self.history.now(), None);
+        let sent =
+            tokio::time::timeout(SILENCE, self.ways.send(request, reading, &mut reply)).await;
         let span = self.history.since(from);
+        // A reply may be cut short anywhere, but nothing here alters one.
+        let is_spoilt = |error: &anyhow::Error| {
+            error.downcast_ref().is_some_and(|it| !matches!(it, quietmeter_seal::Error::Truncated))
+        };
+        let interpreted = match (sent, reply) {
+            (Ok(Err(error)), _) if is_spoilt(&error) => Err(error),
+            (_, Some(reply)) => self.interpret(&reply, text),
+            (_, None) => Ok((Answer::Lost, None)),
+        };
         let garbled = |cause: anyhow::Error| (Answer::Garbled(format!("{cause:#}")), None);
-        let (answer, ticket) = self.interpret(&reply, text).unwrap_or_else(garbled);
-        let gateway = self.gateways[gateway].name.to_string();
-        let exchange = Exchange { span, gateway, ask, answer, ticket };
+        let (answer, ticket) = interpreted.unwrap_or_else(garbled);
+        let gateway = self.ways.first_hop(way).name.to_string();
+        let exchange = Exchange { span, gateway, key, ask, answer, ticket };
         self.history.record(Event::Exchange(exchange.clone()));
         exchange
-    }
-
-    async fn receive(
-        &self,
-        request: Request<Full<Bytes>>,
-        hang_up: bool,
-        reply: &mut Reply,
-    ) -> Result<()> {
-        let ticket_in = |headers: &http::HeaderMap| {
-            headers.get(REFUND_HEADER).map(|it| String::from_utf8_lossy(it.as_bytes()).into_owned())
-        };
-        let (head, mut body) = self.http.request(request).await?.into_parts();
-        reply.is_success = Some(head.status.is_success());
-        reply.ticket = ticket_in(&head.headers);
-        while let Some(frame) = body.frame().await.transpose()? {
-            reply.body.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
-            reply.ticket = reply.ticket.take().or_else(|| ticket_in(frame.trailers_ref()?));
-            if hang_up && head.status.is_success() {
-                return Ok(());
-            }
-        }
-        reply.is_whole = true;
-        Ok(())
     }
 
     fn interpret(
@@ -221,19 +197,25 @@ impl Client {
         reply: &Reply,
         text: Option<&str>,
     ) -> Result<(Answer, Option<RefundTicket>)> {
+        if reply.is_outer {
+            let code =
+                serde_json::from_slice::<ErrorBody>(&reply.body).ok().map(|it| it.error.code);
+            return Ok((Answer::Outer(code), None));
+        }
         let body = String::from_utf8_lossy(&reply.body);
         let mut lines = body.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n'));
         let comment = lines.find_map(|line| line.strip_prefix(REFUND_COMMENT));
-        let ticket = reply.ticket.as_deref().or(comment).map(str::parse).transpose()?;
+        let ticket = reply.ticket.as_ref().map(|value| value.to_str()).transpose()?;
+        let ticket = ticket.or(comment).map(str::parse).transpose()?;
         ticket.as_ref().map(|ticket| self.mint.check(ticket)).transpose()?;
-        let answer = match (reply.is_success, reply.is_whole) {
-            (None, _) | (Some(false), false) => Answer::Lost,
-            (Some(false), true) => {
+        let answer = match (reply.status.is_success(), reply.is_whole) {
+            (false, false) => Answer::Lost,
+            (false, true) => {
                 let refusal = serde_json::from_str::<ErrorBody>(&body);
                 Answer::Refused(refusal.with_context(|| format!("no refusal: {body}"))?.error.code)
             }
-            (Some(true), false) => Answer::Part,
-            (Some(true), true) => text.map_or(Ok(Answer::Whole), |text| compare(&body, text))?,
+            (true, false) => Answer::Part,
+            (true, true) => text.map_or(Ok(Answer::Whole), |text| compare(&body, text))?,
         };
         Ok((answer, ticket))
     }

@@ -6,12 +6,14 @@
 
 mod restore;
 
+mod relays;
+
 use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use quietmeter::local::{LocalCluster, Signal};
-use quietmeter_deploy::NodeRole::{self, Backend, Gateway, Ledger, Store};
+use quietmeter_deploy::NodeRole::{self, Backend, Gateway, Ledger, Relay, Store};
 use quietmeter_shardmap::Command;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -30,6 +32,14 @@ pub const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
 /// Time for a signal to reach every thread of a busy process.
 const TAKES_EFFECT: Duration = Duration::from_millis(300);
 
+/// Which nodes a run strikes.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Scope {
+    All,
+    /// One relay at a time. No call through another may fail
+    Relays,
+}
+
 /// Leaves running only the nodes that have lost their disks and those that were away just before.
 /// Together they are a majority that knows nothing of the last few seconds, and it must not serve.
 struct Ambush {
@@ -43,6 +53,7 @@ pub struct Faults {
     random: StdRng,
     free: Deck,
     damaging: Deck,
+    relays: relays::RelayFaults,
     /// The nodes that were meant to stop, or that may.
     struck: HashSet<String>,
     /// Told to stop. Any that is still draining when the episode ends is killed.
@@ -63,6 +74,7 @@ impl Faults {
             random,
             free,
             damaging,
+            relays: relays::RelayFaults::new(seed),
             struck,
             terminated,
             damaged,
@@ -119,7 +131,7 @@ impl Faults {
                 self.pick(&[Store], replicas / 2)
             }
             Kind::Wipe(role) | Kind::RollBack(role) | Kind::FlipBits(role) => self.pick(&[role], 1),
-            // A node that is added has no relay, and two such would be a majority that no cut reaches.
+            // A node that is added has no proxy, and two such would be a majority that no cut reaches.
             Kind::Grow if std::mem::replace(&mut self.has_grown, true) => return Ok(None),
             Kind::Grow => vec![self.cluster.grow(Store)?],
             _ => self.pick(&[Store], 1),
@@ -220,6 +232,7 @@ impl Faults {
             let kind = self.free.deal(&mut self.random);
             let nodes = self.strike(kind)?;
             record(history, kind, &nodes);
+            self.perhaps_strike_relay(history);
             if matches!(kind, Kind::MajorityDown | Kind::IsolateGateway) {
                 sleep(TAKES_EFFECT).await;
                 let gateway = (kind == Kind::IsolateGateway).then(|| nodes[0].clone());
@@ -266,11 +279,7 @@ impl Faults {
                     });
                 }
                 Kind::FillDisks(_) => disk::set_full(self.cluster.process(name), true)?,
-                Kind::Terminate => {
-                    self.struck.insert(name.clone());
-                    self.terminated.push(name.clone());
-                    self.cluster.process(name).signal(Signal::TERM);
-                }
+                Kind::Terminate => self.terminate(name),
                 _ if by_pausing => self.cluster.process(name).signal(Signal::STOP),
                 _ => self.kill(name),
             }
@@ -296,7 +305,7 @@ impl Faults {
             self.revive(name)?;
             self.wait(0.0, 0.2).await;
         }
-        Ok(())
+        self.revive_relays()
     }
 
     fn revive(&mut self, name: &str) -> Result<()> {
@@ -306,7 +315,7 @@ impl Faults {
     }
 
     pub fn note_crashes(&mut self, history: &Recorder) {
-        for name in self.names(&[Gateway, Store, Ledger, Backend]) {
+        for name in self.names(&[Gateway, Store, Ledger, Relay, Backend]) {
             let process = self.cluster.process(&name);
             if !self.struck.contains(&name) && process.pid().is_none() {
                 let line = process.last_log_line();
@@ -336,6 +345,12 @@ impl Faults {
     fn kill(&mut self, name: &str) {
         self.struck.insert(name.to_owned());
         self.cluster.process(name).kill();
+    }
+
+    fn terminate(&mut self, name: &str) {
+        self.struck.insert(name.to_owned());
+        self.terminated.push(name.to_owned());
+        self.cluster.process(name).signal(Signal::TERM);
     }
 
     fn back_up(&mut self, name: &str) -> Result<()> {

@@ -66,6 +66,8 @@ pub enum Event {
     /// A stretch of the real wallet's calls, after which it had all its refunds.
     Wallet {
         paid: u64,
+        #[serde(default)]
+        failed: u64,
         charged: u128,
     },
     Fault {
@@ -78,8 +80,13 @@ pub enum Event {
         span: Span,
         gateway: Option<String>,
     },
-    /// The cluster was healthy and nothing was done to it.
+    /// The cluster was healthy and nothing was done to it, apart from any relay that was `Down`.
     Calm(Span),
+    /// A relay was dead, frozen or cut off.
+    Down {
+        span: Span,
+        relay: String,
+    },
     /// The audit after healing.
     Audit(Totals),
     /// Seen directly: a crash, a cluster that does not heal, a secret in a file.
@@ -100,7 +107,10 @@ pub struct Offer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {
     pub span: Span,
+    /// For a sealed call this is the relay, since its caller cannot know which gateway it reached.
     pub gateway: String,
+    /// The number of the key that sealed it, unless it went direct.
+    pub key: Option<u64>,
     pub ask: Ask,
     pub answer: Answer,
     pub ticket: Option<RefundTicket>,
@@ -122,6 +132,8 @@ pub enum Answer {
     /// A success that the caller left, or that broke off.
     Part,
     Refused(Code),
+    /// An error outside the seal. Whatever its code, it says no more about the spend than a loss (R7).
+    Outer(Option<Code>),
     Lost,
     /// Not the backend's text, not a refusal, or a ticket with a false signature.
     Garbled(String),

@@ -25,6 +25,11 @@ pub enum Kind {
     Drain,
     Grow,
     Ambush,
+    KillRelay,
+    PauseRelay,
+    TerminateRelay,
+    CutRelayFromGateways,
+    CutRelayFromCallers,
     /// Every ledger disk is lost while seats move, and the ledger is restored from an old backup.
     Restore,
 }
@@ -69,6 +74,11 @@ const DAMAGING: [Kind; 15] = {
     ]
 };
 
+const FOR_RELAYS: [Kind; 6] = {
+    use Kind::*;
+    [KillRelay, KillRelay, PauseRelay, TerminateRelay, CutRelayFromGateways, CutRelayFromCallers]
+};
+
 /// Kinds are dealt and not drawn, so that even a short run meets most of them.
 pub struct Deck {
     all: &'static [Kind],
@@ -82,6 +92,10 @@ impl Deck {
 
     pub fn damaging() -> Self {
         Self { all: &DAMAGING, left: Vec::new() }
+    }
+
+    pub fn for_relays() -> Self {
+        Self { all: &FOR_RELAYS, left: Vec::new() }
     }
 
     pub fn deal(&mut self, random: &mut StdRng) -> Kind {

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::client::{Client, Paid, Wish};
 use super::history::{Answer, Exchange};
 use crate::Lane;
+use crate::caller::Reading;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// How often the last round of replays asks for one spend before it moves on.
@@ -59,23 +60,24 @@ impl Load {
     ) -> Result<Option<RefundTicket>> {
         let (client, wish) = (&self.client, draw_wish());
         offers.push(client.offer(lane, wish)?.context("a new ticket has a floor")?);
-        let one = client.any_gateway();
-        let other = (one + 1) % client.gateways.len();
+        let one = client.ways.any();
+        let other = client.ways.other_than(one);
         let conduct = rand::random_range(0..10);
         if conduct == 0 {
             offers.extend(client.offer(lane, wish)?);
         }
         let mut last = match conduct {
-            // Two proofs of one ticket, or one proof twice, at two gateways.
+            // Two proofs of one ticket, or one proof twice, by two ways at once.
             0 | 1 => {
                 let twin = offers.last().expect("just made");
                 let (one, other) = tokio::join!(
-                    client.pay(one, &offers[0], false),
-                    client.pay(other, twin, false)
+                    client.pay(one, &offers[0], Reading::Promptly),
+                    client.pay(other, twin, Reading::Promptly)
                 );
                 if one.ticket.is_some() { one } else { other }
             }
-            _ => client.pay(one, &offers[0], conduct == 2).await,
+            2 => client.pay(one, &offers[0], Reading::HangUp).await,
+            _ => client.pay(one, &offers[0], Reading::Promptly).await,
         };
         while last.ticket.is_none() {
             sleep(RETRY_AFTER).await;
@@ -87,7 +89,7 @@ impl Load {
             last = if !is_stale && rand::random_ratio(1, 3) {
                 self.look_up(lane).await
             } else {
-                client.pay(client.any_gateway(), offers.last().expect("one was made"), false).await
+                client.pay_anywhere(offers.last().expect("one was made")).await
             };
         }
         Ok(last.ticket)
@@ -97,13 +99,13 @@ impl Load {
     pub async fn replay(self: Arc<Self>, mean_gap: Duration) -> Result<()> {
         while self.rest(mean_gap).await {
             let Some(spent) = self.draw_spent() else { continue };
-            let (client, gateway) = (&self.client, self.client.any_gateway());
+            let client = &self.client;
             match rand::random_range(0..3) {
                 0 => drop(self.look_up(&spent.lane).await),
-                1 => drop(client.pay(gateway, &spent.paid, false).await),
+                1 => drop(client.pay_anywhere(&spent.paid).await),
                 _ => {
                     let again = client.offer(&mut spent.lane.clone(), Wish::default())?;
-                    client.pay(gateway, again.as_ref().unwrap_or(&spent.paid), false).await;
+                    client.pay_anywhere(again.as_ref().unwrap_or(&spent.paid)).await;
                 }
             }
         }
@@ -116,8 +118,8 @@ impl Load {
         spent.retain(|it| it.paid.offer.claim.epoch >= epoch || rand::random_ratio(1, 20));
         let replay = async |spent: Arc<Spent>| {
             for _ in 0..LAST_TRIES {
-                match self.client.pay(self.client.any_gateway(), &spent.paid, false).await.answer {
-                    Answer::Lost => sleep(RETRY_AFTER).await,
+                match self.client.pay_anywhere(&spent.paid).await.answer {
+                    Answer::Lost | Answer::Outer(_) => sleep(RETRY_AFTER).await,
                     Answer::Refused(code) if code.retryable() => sleep(RETRY_AFTER).await,
                     _ => break,
                 }

@@ -11,6 +11,7 @@ mod network;
 mod report;
 mod search;
 mod watch;
+mod ways;
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
@@ -26,10 +27,11 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::bench::honest::{self, HonestWallet};
+use crate::bench::self_signed;
 use crate::{Lane, Mint, eventually};
 use client::Client;
 pub use disk::set_full as set_disk_full;
-use faults::Faults;
+use faults::{Faults, Scope};
 use history::{Event, Recorder};
 use load::Load;
 use network::Network;
@@ -63,6 +65,18 @@ pub struct Args {
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration, default_value = "0s")]
     #[arg(conflicts_with = "cluster")]
     distance: Duration,
+    /// Put the forged wallets this far from the relays and gateways, as a round trip
+    #[arg(long, value_name = "D", value_parser = humantime::parse_duration, default_value = "0s")]
+    client_distance: Duration,
+    /// Which nodes are struck
+    #[arg(long, value_enum, default_value_t = Scope::All, conflicts_with = "cluster")]
+    faults: Scope,
+    /// Gateways and relays serve TLS
+    #[arg(long, conflicts_with = "cluster")]
+    tls: bool,
+    /// Gateways speak HTTP/2 to the backend
+    #[arg(long, conflicts_with = "cluster")]
+    backend_http2: bool,
     /// Of each gateway, and of the backend. From 3 on, connections move between I/O threads
     #[arg(long, value_name = "N", default_value = "2", conflicts_with = "cluster")]
     threads: NonZeroUsize,
@@ -119,9 +133,11 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     let operator = Operator::open(args.cluster.as_ref().unwrap_or(&directory.join("cluster")))?;
     let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
     let history = Arc::new(Recorder::create(&directory.join(HISTORY))?);
-    let client = Arc::new(Client::new(operator.clone(), history.clone()).await?);
+    let client =
+        Arc::new(Client::new(operator.clone(), history.clone(), args.client_distance).await?);
     let wallet = directory.join("wallet");
-    let mut wallet = HonestWallet::fund(&operator, &client.gateways, false, &wallet).await?;
+    let direct = client.ways.relays.is_none();
+    let mut wallet = HonestWallet::fund(&operator, &client.ways.gateways, direct, &wallet).await?;
     let lanes = Lane::funded(&operator, args.lanes, "1000".parse()?).await?;
     let (lifetime, before) =
         (operator.cluster.deployment.lifetime(), watch::audit(&operator).await?);
@@ -133,7 +149,7 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     let (mut watchers, mut callers) = (JoinSet::new(), JoinSet::new());
     watch.read_ledger().await;
     watchers.spawn(watch.clone().follow_ledger());
-    for gateway in 0..client.gateways.len() {
+    for gateway in 0..client.ways.gateways.len() {
         watchers.spawn(watch.clone().follow_gateway(gateway));
     }
     let depositing = watch.clone().deposit(stop.clone());
@@ -153,7 +169,10 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
             tokio::time::sleep_until(end).await;
             return until_at_rest(&operator).await;
         };
-        faults.run(&history, &watch, end).await
+        match args.faults {
+            Scope::All => faults.run(&history, &watch, end).await,
+            Scope::Relays => faults.run_on_relays(&history, end).await,
+        }
     };
     let paying = async {
         pay_honestly(&mut wallet, end, &history).await?;
@@ -204,6 +223,11 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
     let (epoch, root_interval) = (Duration::from_secs(2), Duration::from_millis(200));
     let shape = Shape {
         gateways: 3,
+        relays: 2,
+        // Every caller reaches a relay through its proxy, and so from one address.
+        calls_per_address: NonZeroUsize::new(1 << 20),
+        tls: args.tls.then(|| self_signed(&directory.with_file_name(""))).transpose()?,
+        simulate_http2: args.backend_http2,
         stores: args.stores.unwrap_or(usize::from(args.replicas) + 1),
         regions: usize::from(args.replicas) + 1,
         credit: Credit { epoch, lifetime: 30, root_interval, ..Credit::default() },
@@ -229,10 +253,11 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
 
 /// Returns how many calls the wallet paid for.
 async fn pay_honestly(wallet: &mut HonestWallet, end: Instant, history: &Recorder) -> Result<u64> {
-    let running = tokio::time::timeout_at(end + 2 * HEALS_WITHIN, wallet.run(end));
+    let running = tokio::time::timeout_at(end + 2 * HEALS_WITHIN, wallet.run(end, end));
     let tally = running.await.context("a call of the real wallet never ended")??;
     let paid = tally.events.get(honest::PAID).copied().unwrap_or(0);
-    history.record(Event::Wallet { paid, charged: tally.charged });
+    let failed = tally.events.get(honest::FAILED).copied().unwrap_or(0);
+    history.record(Event::Wallet { paid, failed, charged: tally.charged });
     tally.wrong.into_keys().for_each(|wrong| history.record(Event::Trouble(wrong)));
     Ok(paid)
 }

@@ -1,5 +1,5 @@
-//! Partitions without privileges. Store and ledger nodes listen on a second loopback address, and a
-//! relay stands at the one that the topology gives. A cut holds bytes back, as lost packets do.
+//! Partitions without privileges. Nodes listen on a second loopback address, and a
+//! proxy stands at the one that the topology gives. A cut holds bytes back, as lost packets do.
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs;
@@ -12,24 +12,25 @@ use anyhow::{Context, Result};
 use quietmeter_deploy::{NodeRole, Topology};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OnceCell, mpsc, watch};
+use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+
+use crate::caller::far::delay;
 
 const BEHIND: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 2));
 const READ_BYTES: usize = 1 << 16;
-/// Reads that can be on their way over one distant connection.
-const READS_IN_FLIGHT: usize = 256;
+/// The kernel lists sockets in several reads, and can skip one while others open and close.
+const LOOKS: usize = 4;
 
 /// The pairs of nodes of which the second does not hear the first.
 pub type Cuts = HashSet<(String, String)>;
 
 pub struct Network {
     pub cuts: watch::Sender<Cuts>,
-    _relays: JoinSet<()>,
+    _proxies: JoinSet<()>,
 }
 
-struct Relay {
+struct Proxy {
     node: String,
     port: u16,
     round_trip: Duration,
@@ -38,7 +39,7 @@ struct Relay {
 }
 
 impl Network {
-    /// Moves the topology's store and ledger nodes behind relays. `pid_files` has a `NAME.pid` for each node.
+    /// Moves the topology's nodes behind proxies. `pid_files` has a `NAME.pid` for each node.
     /// The store nodes of each region are `distance` farther from everyone than those of the one before.
     pub async fn interpose(
         topology: &mut Topology,
@@ -46,29 +47,29 @@ impl Network {
         distance: Duration,
     ) -> Result<Self> {
         let regions: BTreeSet<_> = topology.nodes.iter().map(|it| it.region.to_string()).collect();
-        let (cuts, mut relays) = (watch::Sender::default(), JoinSet::new());
+        let (cuts, mut proxies) = (watch::Sender::default(), JoinSet::new());
         let nodes = topology.nodes.iter_mut();
-        for node in nodes.filter(|node| matches!(node.role, NodeRole::Store | NodeRole::Ledger)) {
+        for node in nodes.filter(|node| node.role != NodeRole::Backend) {
             node.bind = Some(BEHIND);
             let nearer = regions.range(..node.region.to_string()).count() as u32;
             let round_trip = distance * if node.role == NodeRole::Store { nearer } else { 0 };
             for port in [node.address.port(), node.admin.port()] {
                 let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
                 let (node, pid_files) = (node.name.to_string(), pid_files.to_owned());
-                let relay =
-                    Arc::new(Relay { node, port, round_trip, cuts: cuts.subscribe(), pid_files });
-                relays.spawn(async move {
+                let proxy =
+                    Arc::new(Proxy { node, port, round_trip, cuts: cuts.subscribe(), pid_files });
+                proxies.spawn(async move {
                     while let Ok((socket, _)) = listener.accept().await {
-                        tokio::spawn(relay.clone().carry(socket));
+                        tokio::spawn(proxy.clone().carry(socket));
                     }
                 });
             }
         }
-        Ok(Self { cuts, _relays: relays })
+        Ok(Self { cuts, _proxies: proxies })
     }
 }
 
-impl Relay {
+impl Proxy {
     async fn carry(self: Arc<Self>, mut near: TcpStream) -> Result<()> {
         let mut far = TcpStream::connect((BEHIND, self.port)).await?;
         near.set_nodelay(true)?;
@@ -95,7 +96,7 @@ impl Relay {
         let (mut cuts, mut buffer) = (self.cuts.clone(), vec![0; READ_BYTES]);
         loop {
             let length = from.read(&mut buffer).await.unwrap_or(0);
-            if !cuts.borrow().is_empty() {
+            if cuts.borrow().iter().any(|(one, other)| [one, other].contains(&&self.node)) {
                 let find = || self.find_caller(caller.port);
                 let ends = (caller.name.get_or_try_init(find).await?.clone(), self.node.clone());
                 let pair = if is_inward { ends } else { (ends.1, ends.0) };
@@ -113,7 +114,7 @@ impl Relay {
     async fn find_caller(&self, port: u16) -> Result<String> {
         let (ends, directory) = ([port, self.port], self.pid_files.clone());
         tokio::task::spawn_blocking(move || {
-            let socket = socket_name(ends)?;
+            let socket = (0..LOOKS).find_map(|_| socket_name(ends).ok()).context("no caller")?;
             let owns = |file: &PathBuf| {
                 let pid = fs::read_to_string(file).unwrap_or_default();
                 let open = fs::read_dir(format!("/proc/{}/fd", pid.trim())).into_iter().flatten();
@@ -125,30 +126,6 @@ impl Relay {
         })
         .await?
     }
-}
-
-/// Passes each byte on `by` later, however many others are on their way.
-async fn delay(
-    mut from: impl AsyncRead + Unpin,
-    mut to: impl AsyncWrite + Unpin,
-    by: Duration,
-) -> Result<()> {
-    let (sender, mut receiver) = mpsc::channel(READS_IN_FLIGHT);
-    let reading = async move {
-        let mut buffer = vec![0; READ_BYTES];
-        while let Ok(length @ 1..) = from.read(&mut buffer).await {
-            sender.send((Instant::now() + by, buffer[..length].to_vec())).await?;
-        }
-        anyhow::Ok(())
-    };
-    let writing = async {
-        while let Some((due, bytes)) = receiver.recv().await {
-            sleep_until(due).await;
-            to.write_all(&bytes).await?;
-        }
-        Ok(to.shutdown().await?)
-    };
-    tokio::try_join!(reading, writing).map(drop)
 }
 
 struct Caller {

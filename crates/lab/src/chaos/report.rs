@@ -1,5 +1,6 @@
 //! What a history shows, and how much it exercised.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::Serialize;
@@ -17,6 +18,12 @@ pub struct Report {
     pub violations: usize,
     seconds: u64,
     real_proofs: u64,
+    /// Calls of the real wallet that ended in an error.
+    real_failed: u64,
+    /// Requests that went through a relay, those that `relay_serves` holds for, and the keys of these.
+    sealed: usize,
+    sealed_in_calm: usize,
+    keys_in_calm: BTreeSet<u64>,
     deposits: usize,
     epochs: u32,
     /// Calls that ran the backend and were charged nothing.
@@ -45,7 +52,10 @@ impl Report {
         for event in events {
             match event {
                 Event::Fault { kind, .. } => count(&mut report.fault_kinds, kind),
-                Event::Wallet { paid, .. } => report.real_proofs += paid,
+                Event::Wallet { paid, failed, .. } => {
+                    report.real_proofs += paid;
+                    report.real_failed += failed;
+                }
                 Event::Ledger { span, head } => {
                     (report.seconds, report.epochs) = (span.to / 1_000_000, head.epoch);
                 }
@@ -65,10 +75,16 @@ impl Report {
                 let answer = match (&exchange.answer, exchange.ask) {
                     (Answer::Garbled(_), _) => "Garbled".into(),
                     (Answer::Refused(code), _) => format!("{code:?}"),
+                    (Answer::Outer(Some(code)), _) => format!("Outer {code:?}"),
                     (Answer::Whole, Ask::LookUp(_)) => "Found".into(),
                     (answer, _) => format!("{answer:?}"),
                 };
                 count(&mut report.answers, &answer);
+                report.sealed += usize::from(exchange.key.is_some());
+                if index.is_sealed_in_calm(exchange) {
+                    report.sealed_in_calm += 1;
+                    report.keys_in_calm.extend(exchange.key);
+                }
                 if let Some((_, ticket)) = settled.filter(|(at, _)| *at < exchange.span.from)
                     && let Some(head) = index.ledger_after(exchange.span.to)
                 {
@@ -95,7 +111,13 @@ impl fmt::Display for Report {
             counts.iter().map(|(name, n)| format!("{name} {n}")).collect::<Vec<_>>().join(", ")
         };
         writeln!(f, "accepted    {} in {} s", self.accepted, self.seconds)?;
-        writeln!(f, "real proofs {}", self.real_proofs)?;
+        writeln!(f, "real proofs {}, and {} calls failed", self.real_proofs, self.real_failed)?;
+        let (calm, keys) = (self.sealed_in_calm, self.keys_in_calm.len());
+        writeln!(
+            f,
+            "sealed      {} requests, {calm} of them in a calm, under {keys} keys",
+            self.sealed
+        )?;
         writeln!(f, "deposits    {}", self.deposits)?;
         writeln!(f, "faults      {} ({})", self.faults, list(&self.fault_kinds))?;
         writeln!(f, "answers     {}", list(&self.answers))?;

@@ -19,6 +19,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::client::Client;
 use super::history::{Event, Mark, Standing, Totals};
+use super::ways::Prepared;
+use crate::caller::Reading;
 
 const POLL: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -52,18 +54,19 @@ impl Watch {
     }
 
     pub async fn follow_gateway(self: Arc<Self>, gateway: usize) {
-        let Client { history, operator, gateways, .. } = &*self.client;
-        let (node, deployment) = (&gateways[gateway], &operator.cluster.deployment);
-        let (url, id) = (format!("{}{HEADS_PATH}", node.url()), deployment.id());
-        let mut verified = HashMap::new();
+        let Client { history, operator, ways, .. } = &*self.client;
+        let (node, deployment) = (&ways.gateways[gateway], &operator.cluster.deployment);
+        let (id, mut verified) = (deployment.id(), HashMap::new());
         loop {
             sleep(POLL).await;
-            let Ok(Ok(reply)) = timeout(PATIENCE, fetch::get(&url)).await else { continue };
-            if !reply.status().is_success() {
+            let request = http::Request::get(HEADS_PATH).body(<_>::default()).expect("it is valid");
+            let (request, mut reply) = (Prepared::Direct(gateway, request), None);
+            _ = timeout(PATIENCE, ways.send(request, Reading::Promptly, &mut reply)).await;
+            let Some(reply) = reply.filter(|it| it.is_whole && it.status.is_success()) else {
                 continue;
-            }
+            };
             let (mut heads, mut unseen) = (Vec::new(), Vec::new());
-            for bytes in reply.body().chunks(SignedHead::BYTES) {
+            for bytes in reply.body.chunks(SignedHead::BYTES) {
                 if !verified.contains_key(bytes) {
                     let Ok(signed) = SignedHead::verify(bytes, &id, &deployment.head_key) else {
                         history.record(Event::Trouble(format!("{} lists a false head", node.name)));

@@ -79,7 +79,7 @@ fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, findings: &mut Findings
     let mut charged = before.charged + charges.map(u128::from).sum::<u128>();
     for event in index.events {
         match event {
-            Event::Wallet { paid, charged: more } => {
+            Event::Wallet { paid, charged: more, .. } => {
                 (spends, charged) = (spends + paid, charged + more)
             }
             Event::Audit(totals) => after = Some(totals),

@@ -6,11 +6,15 @@ mod spends;
 mod tests;
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use quietmeter_protocol::{Epoch, Head, Nullifier, RefundTicket};
 use serde::Serialize;
 
-use super::history::{Answer, Ask, Event, Exchange, Mark, Micros, Offer, Span, Totals};
+use super::history::{Answer, Ask, Event, Exchange, Mark, Micros, Offer, Span, Totals, micros};
+
+/// How long a relay may take to find its gateways again, and their newest key.
+const RELAY_WITHIN: Micros = micros(Duration::from_secs(3));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -18,6 +22,8 @@ pub enum Promise {
     RunsOnce,
     NeedsMajority,
     RightAnswer,
+    /// Sealed calls reach a gateway and come back, whatever other relays do and as keys turn over.
+    RelayServes,
     RootWindow,
     RootInTime,
     OneTicket,
@@ -119,6 +125,7 @@ pub struct Index<'a> {
     ledger: Vec<(Span, Head)>,
     outages: Vec<(Span, Option<&'a str>)>,
     calms: Vec<Span>,
+    downs: Vec<(Span, &'a str)>,
 }
 
 impl<'a> Index<'a> {
@@ -151,6 +158,7 @@ impl<'a> Index<'a> {
                 Event::Ledger { span, head } => index.ledger.push((*span, *head)),
                 Event::Outage { span, gateway } => index.outages.push((*span, gateway.as_deref())),
                 Event::Calm(span) => index.calms.push(*span),
+                Event::Down { span, relay } => index.downs.push((*span, relay)),
                 _ => {}
             }
         }
@@ -172,6 +180,17 @@ impl<'a> Index<'a> {
         self.ledger[..self.ledger.partition_point(|(span, _)| span.to <= time)]
             .last()
             .map(|it| it.1)
+    }
+
+    /// Whether a sealed call met only nodes that had been well for 3 s, and stayed so until its end.
+    pub fn is_sealed_in_calm(&self, exchange: &Exchange) -> bool {
+        let (from, to) = (exchange.span.from.saturating_sub(RELAY_WITHIN), exchange.span.to);
+        let was_down = |(down, relay): &(Span, &str)| {
+            *relay == exchange.gateway && down.from <= to && from <= down.to
+        };
+        exchange.key.is_some()
+            && self.calms.iter().any(|calm| calm.from <= from && to <= calm.to)
+            && !self.downs.iter().any(was_down)
     }
 
     /// Each offer that was sent during an outage, and until that ended only to gateways in it.

@@ -84,7 +84,7 @@ fn answer(
     exchange: &Exchange,
     require: &mut impl FnMut(bool, Promise, &str),
 ) {
-    let Exchange { span, gateway, ask, answer, ticket } = exchange;
+    let Exchange { span, gateway, ask, answer, ticket, .. } = exchange;
     let mut require = |holds: bool, promise: Promise| {
         if !holds {
             require(
@@ -109,7 +109,10 @@ fn answer(
         (Ask::Pay(mark), Answer::Refused(Code::RootUnknown)) => {
             require(!is_overdue(index, index.offers[mark], exchange), Promise::RootInTime);
         }
-        (_, Answer::Whole | Answer::Part | Answer::Lost) => {}
+        (_, Answer::Whole | Answer::Part) => {}
+        (_, Answer::Lost | Answer::Outer(_)) => {
+            require(!index.is_sealed_in_calm(exchange), Promise::RelayServes);
+        }
         (_, Answer::Refused(code)) => {
             use Code::{
                 BackendFailed, InProgress, Overloaded, RateLimited, RootUnknown, ShardUnavailable,

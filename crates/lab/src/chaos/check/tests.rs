@@ -48,7 +48,14 @@ fn ticket(mark: Mark, charge: u64) -> Option<RefundTicket> {
 }
 
 fn exchange(second: u64, ask: Ask, answer: Answer, ticket: Option<RefundTicket>) -> Event {
-    Event::Exchange(Exchange { span: at(second), gateway: "a".into(), ask, answer, ticket })
+    Event::Exchange(Exchange {
+        span: at(second),
+        gateway: "a".into(),
+        key: None,
+        ask,
+        answer,
+        ticket,
+    })
 }
 
 fn refused(second: u64, mark: Mark, code: Code) -> Event {
@@ -149,6 +156,40 @@ fn an_honest_call_gets_an_honest_answer() {
     assert_eq!(broken(&history), [RightAnswer, RightCharge]);
 }
 
+/// Through the relay `r`.
+fn sealed(second: u64, ask: Ask, answer: Answer) -> Event {
+    let (gateway, key) = ("r".into(), Some(1));
+    Event::Exchange(Exchange { span: at(second), gateway, key, ask, answer, ticket: None })
+}
+
+#[test]
+fn an_error_outside_the_seal_says_nothing_about_the_spend() {
+    for code in Code::ALL.map(Some).into_iter().chain([None]) {
+        for ask in [Ask::Pay(0), Ask::LookUp(offer(0).claim.nullifier)] {
+            assert_eq!(with([sealed(15, ask, Answer::Outer(code))]), [], "{code:?}");
+        }
+    }
+    let look_up = Ask::LookUp(offer(0).claim.nullifier);
+    assert_eq!(with([sealed(15, look_up, Answer::Refused(Code::NotSpent))]), [NeverForgotten]);
+    // The backend may have run a call that a relay refused, and it must not run again.
+    let refused = || sealed(5, Ask::Pay(0), Answer::Outer(Some(Code::Overloaded)));
+    assert_eq!(with([refused(), ran(12, 0, 2)]), [RunsOnce]);
+}
+
+#[test]
+fn a_relay_that_is_well_fails_no_call_in_a_calm_cluster() {
+    let calm = || Event::Calm(between(1, 9));
+    let down = |relay: &str| Event::Down { span: between(2, 3), relay: relay.into() };
+    for answer in [Answer::Lost, Answer::Outer(Some(Code::UnknownKey))] {
+        let failed = |second| sealed(second, Ask::Pay(0), answer.clone());
+        assert_eq!(with([calm(), failed(5)]), [RelayServes]);
+        assert_eq!(with([calm(), down("another"), failed(5)]), [RelayServes]);
+        assert_eq!(with([calm(), down("r"), failed(5)]), []);
+        assert_eq!(with([calm(), down("r"), failed(7)]), [RelayServes]);
+        assert_eq!(with([calm(), failed(3)]), []);
+    }
+}
+
 #[test]
 fn the_last_64_roots_are_accepted() {
     assert_eq!(with([refused(15, 1, Code::StaleRoot)]), [RootWindow]);
@@ -241,7 +282,7 @@ fn the_audit_is_the_sum_of_the_tickets() {
         assert_eq!(with([Event::Audit(audit)]), [AuditExact]);
     }
     let overdrawn = Event::Audit(Totals { charged: AUDIT.charged + 500, ..AUDIT });
-    assert_eq!(with([Event::Wallet { paid: 0, charged: 500 }, overdrawn]), [AuditExact]);
+    assert_eq!(with([Event::Wallet { paid: 0, failed: 0, charged: 500 }, overdrawn]), [AuditExact]);
     let mut unaudited = sound(ticket(0, PRICE));
     unaudited.pop();
     assert_eq!(broken(&unaudited), [AuditExact]);

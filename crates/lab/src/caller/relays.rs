@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use http::Request;
 use quietmeter_deploy::{Node, NodeRole, Topology};
 use quietmeter_protocol::api::{SEALED_PATH, SEALING_KEYS_PATH};
 use quietmeter_protocol::{Deployment, Sector};
@@ -11,9 +13,7 @@ use quietmeter_seal::{ReplyReader, SealingKey};
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 
-use super::balancer::Health;
-use super::client::Outgoing;
-use super::route::Route;
+use super::{Health, Route};
 
 const KEY_POLL: Duration = Duration::from_secs(1);
 
@@ -24,7 +24,7 @@ pub struct Relays {
 }
 
 pub struct Relay {
-    node: Node,
+    pub node: Node,
     pub route: Route,
     health: Health,
 }
@@ -32,6 +32,8 @@ pub struct Relay {
 /// A request as a relay gets it.
 pub struct Sealed {
     pub relay: usize,
+    /// The number of the key that sealed it.
+    pub key: u64,
     pub path: String,
     /// Asks for any gateway but the sector's own.
     pub is_detour: bool,
@@ -60,37 +62,33 @@ impl Relays {
         tokio::spawn(async move {
             while !publish.is_closed() {
                 tokio::time::sleep(KEY_POLL).await;
-                _ = fetch().await.map(|key| publish.send_replace(key));
+                // A relay that has just woken may still have an older one.
+                let is_newer = |key: &Arc<SealingKey>| key.number() > publish.borrow().number();
+                fetch().await.ok().filter(is_newer).map(|key| publish.send_replace(key));
             }
         });
         Ok(Self { all, key })
     }
 
-    /// Seals `outgoing` for a relay in the region of `gateway`, or for any if none there is ready.
+    /// A relay in the region of `gateway`, or any if none there is ready.
+    pub fn near(&self, gateway: &Node) -> usize {
+        let ready = || (0..self.all.len()).filter(|at| self.all[*at].health.is_ready());
+        let near = ready().filter(|at| self.all[*at].node.region == gateway.region);
+        near.choose(&mut rand::rng()).or_else(|| ready().choose(&mut rand::rng())).unwrap_or(0)
+    }
+
     pub fn seal(
         &self,
-        outgoing: &Outgoing,
-        gateway: &Node,
+        request: &Request<Bytes>,
+        relay: usize,
         sector: Sector,
         is_detour: bool,
     ) -> Sealed {
-        let ready = || (0..self.all.len()).filter(|at| self.all[*at].health.is_ready());
-        let near = ready().filter(|at| self.all[*at].node.region == gateway.region);
-        let relay = near.choose(&mut rand::rng()).or_else(|| ready().choose(&mut rand::rng()));
-        let (key, target) = (self.key.borrow().clone(), outgoing.target.to_string());
-        let (bytes, reader) = match &outgoing.paid {
-            Some((spend, body)) => {
-                let headers = [
-                    ("content-type", &b"application/json"[..]),
-                    ("te", b"trailers"),
-                    ("authorization", spend.as_bytes()),
-                ];
-                key.seal("POST", &target, headers, body)
-            }
-            None => key.seal("GET", &target, [], &[]),
-        };
+        let (key, target) = (self.key.borrow().clone(), request.uri().to_string());
+        let headers = request.headers().iter().map(|(name, it)| (name.as_str(), it.as_bytes()));
+        let (bytes, reader) = key.seal(request.method().as_str(), &target, headers, request.body());
         let path = format!("{SEALED_PATH}/{:02}", sector.number());
-        Sealed { relay: relay.unwrap_or(0), path, is_detour, bytes, reader }
+        Sealed { relay, key: key.number(), path, is_detour, bytes, reader }
     }
 }
 

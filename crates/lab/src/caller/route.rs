@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use quietmeter_deploy::{Node, NodeRole};
 use quietmeter_mux::Settings;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, DuplexStream};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
@@ -29,6 +29,7 @@ const WALLET: Settings = Settings {
     gather: Duration::ZERO,
 };
 
+type Socket = Either<TcpStream, DuplexStream>;
 pub type Connection = SendRequest<Full<Bytes>>;
 
 /// The end that closes first cannot use its port for that peer for a minute. A machine that stands
@@ -48,6 +49,8 @@ pub struct Route {
     tls: Option<(TlsConnector, ServerName<'static>)>,
     /// A relay on loopback, which limits each address. Every connection comes from another.
     near_relay: Option<SocketAddr>,
+    /// A round trip that is added to the real one.
+    distance: Duration,
 }
 
 impl Route {
@@ -66,7 +69,17 @@ impl Route {
             has_many && gateway.role == NodeRole::Relay
         };
         let near_relay = address.parse().ok().filter(is_near_relay);
-        Ok(Self { tls: tls.transpose()?, address, resolved: Arc::default(), near_relay })
+        Ok(Self {
+            tls: tls.transpose()?,
+            address,
+            resolved: Arc::default(),
+            near_relay,
+            distance: Duration::ZERO,
+        })
+    }
+
+    pub fn at(&self, distance: Duration) -> Self {
+        Self { distance, ..self.clone() }
     }
 
     pub async fn connect(&self) -> Result<Connection> {
@@ -74,11 +87,7 @@ impl Route {
     }
 
     /// `held` is dropped with the socket.
-    pub(super) async fn open(
-        &self,
-        first: ClosesFirst,
-        held: impl Sized + 'static,
-    ) -> Result<Connection> {
+    pub async fn open(&self, first: ClosesFirst, held: impl Send + 'static) -> Result<Connection> {
         let socket = self.dial().await?;
         match &self.tls {
             Some((connector, name)) => {
@@ -90,10 +99,7 @@ impl Route {
     }
 
     /// An HTTP/2 connection. `held` is dropped with the socket.
-    pub(super) async fn multiplex(
-        &self,
-        held: impl Send + 'static,
-    ) -> Result<quietmeter_mux::Client> {
+    pub async fn multiplex(&self, held: impl Send + 'static) -> Result<quietmeter_mux::Client> {
         let socket = match (&self.tls, self.dial().await?) {
             (Some((tls, name)), socket) => Either::Left(tls.connect(name.clone(), socket).await?),
             (None, socket) => Either::Right(socket),
@@ -122,7 +128,16 @@ impl Route {
         fields.into_iter().map(|(name, value)| (name, value.as_bytes()))
     }
 
-    async fn dial(&self) -> Result<TcpStream> {
+    async fn dial(&self) -> Result<Socket> {
+        if self.distance.is_zero() {
+            return self.reach().await.map(Either::Left);
+        }
+        // What TCP's handshake would take.
+        tokio::time::sleep(self.distance).await;
+        Ok(Either::Right(super::far::lengthen(self.reach().await?, self.distance)))
+    }
+
+    async fn reach(&self) -> Result<TcpStream> {
         let resolved = *self.resolved.lock();
         let socket = match (self.near_relay, resolved) {
             (Some(address), _) => {
@@ -142,14 +157,14 @@ impl Route {
     }
 }
 
-async fn speak_http<S: AsyncRead + AsyncWrite + Unpin + 'static>(
+async fn speak_http<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
     stream: S,
-    into_socket: fn(S) -> TcpStream,
+    into_socket: fn(S) -> Socket,
     first: ClosesFirst,
-    held: impl Sized + 'static,
+    held: impl Send + 'static,
 ) -> Result<Connection> {
     let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
-    tokio::task::spawn_local(async move {
+    tokio::spawn(async move {
         let _held = held;
         if first == ClosesFirst::Caller {
             let _ = driver.await;

@@ -1,0 +1,35 @@
+//! One direct call, on a connection to a gateway.
+
+use anyhow::Result;
+use bytes::Bytes;
+use http::{HeaderValue, Request, header};
+use http_body_util::{BodyExt, Full};
+
+use super::{Connection, Reading, Reply, Route};
+
+/// Whatever was read stays in `reply`, even if this fails or is dropped.
+pub async fn exchange(
+    connection: &mut Connection,
+    route: &Route,
+    mut request: Request<Bytes>,
+    reading: Reading,
+    reply: &mut Option<Reply>,
+) -> Result<()> {
+    request.headers_mut().insert(header::HOST, route.address.parse()?);
+    let (head, mut body) = connection.send_request(request.map(Full::new)).await?.into_parts();
+    let header = |name: &str| head.headers.get(name).map(HeaderValue::as_bytes);
+    let reply = reply.insert(Reply::begun(head.status, header));
+    while let Some(frame) = body.frame().await.transpose()? {
+        match frame.trailers_ref() {
+            Some(trailers) => {
+                reply.take_trailers(|name| trailers.get(name).map(HeaderValue::as_bytes))
+            }
+            None => reply.push(frame.data_ref().map_or(&[], |data| data)),
+        }
+        if !reply.wants_more(reading).await {
+            return Ok(());
+        }
+    }
+    reply.is_whole = true;
+    Ok(())
+}
