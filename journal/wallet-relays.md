@@ -47,6 +47,8 @@ have moved on, and a provider could then shrink a wallet's tree at will. The hal
 
 Sealing keys have the same weakness and no paths, so there the wallet simply takes what is on offer, and counts the changes that are out of turn. The count is kept
 only in memory. On disk, four restarts of a `dev` cluster would stop its wallet for an hour.
+At first the count covered an hour whatever the period, and stopped everything. In chaos runs, which restart the whole ledger every minute or two, the wallet
+then never collected its refunds. Now it covers one period, and stops only paid calls.
 
 ## A deposit's age in the time of a proof
 

@@ -110,8 +110,8 @@ pub enum Error {
     )]
     HeadAhead { held: String, shown: String, signed: String },
     #[error(
-        "the sealing key has changed out of turn more than {} times in an hour, which sorts users \
-         into small groups, so the wallet makes no paid call. If the provider can account for \
+        "the sealing key has changed out of turn more than {} times in one period, which sorts \
+         users into small groups, so the wallet makes no paid call. If the provider can account for \
          it, as by restarts of its ledger, start the wallet again",
         limits::KEY_BREAKS
     )]

@@ -95,9 +95,10 @@ impl Keyring {
         (key, oddity)
     }
 
-    /// A ledger seldom restarts, so keys that keep changing out of turn stop all spending.
+    /// A ledger seldom restarts, so keys that keep changing out of turn stop paid calls.
+    /// Where periods are short, turns alone sort users as finely, so breaks count for one period.
     pub fn check(&mut self, now: Millis) -> Result<()> {
-        self.breaks.retain(|at| elapsed(*at, now) < limits::KEY_BREAK_TIME);
+        self.breaks.retain(|at| elapsed(*at, now) < self.period);
         if self.breaks.len() > limits::KEY_BREAKS { Err(Error::KeyBreaks) } else { Ok(()) }
     }
 }
@@ -159,7 +160,7 @@ mod tests {
     }
 
     #[test]
-    fn a_fourth_break_in_an_hour_stops_spending_until_the_first_is_an_hour_old() {
+    fn a_fourth_break_in_a_period_stops_calls_until_the_first_is_a_period_old() {
         let mut keys = holding(&key(0));
         for count in 1..=4 {
             assert!(keys.check(count).is_ok());

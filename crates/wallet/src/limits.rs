@@ -85,9 +85,8 @@ pub const LARGE_UPLOAD: usize = 64 << 10;
 pub const TRIAL_TIME: Duration = Duration::from_secs(3);
 /// How long the sealing key before the newest may still be on offer.
 pub const KEY_LAG: Duration = Duration::from_secs(15);
-/// Sealing keys that may come out of turn within [`KEY_BREAK_TIME`].
+/// Sealing keys that may come out of turn within one key's period.
 pub const KEY_BREAKS: usize = 3;
-pub const KEY_BREAK_TIME: Duration = Duration::from_secs(3600);
 /// Names of one URL with `{sector}` that a request tries, in sectors after a random one. They lie
 /// far apart, so that they are different gateways.
 pub const SECTOR_OFFSETS: [usize; 4] = [0, 32, 16, 48];
