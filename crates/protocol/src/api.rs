@@ -42,6 +42,19 @@ pub const SEALED_REPLY_TYPE: &str = "message/ohttp-chunked-res";
 /// The media type of [`OHTTP_KEYS_PATH`].
 pub const OHTTP_KEYS_TYPE: &str = "application/ohttp-keys";
 
+/// The only headers of a backend's that a gateway or a wallet passes on. Others may describe the
+/// provider's account there, or have an app identify itself, as a cookie, an `ETag` or a `Link` does.
+pub const RETURNED_HEADERS: [&str; 8] = [
+    "content-type",
+    "content-encoding",
+    "content-disposition",
+    "content-language",
+    "retry-after",
+    "retry-after-ms",
+    "server-timing",
+    "x-should-retry",
+];
+
 /// The header or trailer that carries a refund ticket.
 pub const REFUND_HEADER: &str = "quietmeter-refund";
 /// The reply header that gives the output cap, if the gateway added it or lowered the caller's.

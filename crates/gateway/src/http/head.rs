@@ -3,22 +3,11 @@
 use std::borrow::Cow;
 
 use httparse::{EMPTY_HEADER, Status};
+use quietmeter_protocol::api::RETURNED_HEADERS;
 use quietmeter_protocol::{DecodeError, FORWARDED_HEADERS, Spend};
 
 use super::{Body, Fault};
 use crate::limits;
-
-/// The only headers of the backend's that reach a caller. The rest may describe our account there.
-const RETURNED_HEADERS: [&str; 8] = [
-    "content-type",
-    "content-encoding",
-    "content-disposition",
-    "content-language",
-    "retry-after",
-    "retry-after-ms",
-    "server-timing",
-    "x-should-retry",
-];
 
 /// A head and its length, once the bytes hold all of it.
 type Parsed<T> = Result<Option<(T, usize)>, Fault>;

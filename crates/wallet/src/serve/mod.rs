@@ -18,7 +18,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
-use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER};
+use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER, RETURNED_HEADERS};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -32,21 +32,6 @@ use crate::request::Request;
 use crate::wallet::{Wallet, blocking};
 
 type Body = UnsyncBoxBody<Bytes, Error>;
-
-/// The only headers of an answer that go on to the app. Many others would have it identify itself or
-/// fetch from elsewhere, as a cookie, an `ETag`, a redirect, `Link` and `Refresh` do.
-const PASSED: [&str; 10] = [
-    "content-type",
-    "content-encoding",
-    "content-disposition",
-    "content-language",
-    "retry-after",
-    "retry-after-ms",
-    "server-timing",
-    "x-should-retry",
-    CAP_HEADER,
-    CHARGE_HEADER,
-];
 
 /// A proxy that is listening, and serves once it is [run](Self::run).
 pub struct Proxy {
@@ -189,10 +174,13 @@ fn whole(bytes: Bytes) -> Body {
 
 /// Passes each piece on as it arrives. If the app hangs up, dropping the answer hangs up too.
 fn pass_on(answer: Answer) -> Response<Body> {
+    let is_passed = |name: &str| {
+        RETURNED_HEADERS.contains(&name) || [CAP_HEADER, CHARGE_HEADER].contains(&name)
+    };
     let mut response = Response::new(());
     *response.status_mut() = answer.status;
     let headers = response.headers_mut();
-    for (name, value) in answer.headers.iter().filter(|(name, _)| PASSED.contains(&name.as_str())) {
+    for (name, value) in answer.headers.iter().filter(|(name, _)| is_passed(name.as_str())) {
         headers.append(name, value.clone());
     }
     if let Some(length) = answer.headers.get(CONTENT_LENGTH).filter(|_| answer.is_free()) {
