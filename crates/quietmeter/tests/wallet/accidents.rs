@@ -10,7 +10,7 @@ use quietmeter_protocol::DepositCode;
 use quietmeter_protocol::api::TILES_PATH;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::relay::{Act, Relay};
+use super::stand_in::{Act, StandIn};
 use super::*;
 
 #[tokio::test]
@@ -165,20 +165,20 @@ async fn backups_hand_out_codes_of_their_own_and_the_secret_alone_finds_them_all
 #[tokio::test]
 async fn leaves_that_are_slow_to_come_hold_up_no_call() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     pay(&wallet, "first").await?;
     let codes = [wallet.deposit_code().await?, wallet.deposit_code().await?];
     for (round, code) in (0..).zip(codes) {
         let slow = format!("{TILES_PATH}0/{}", 5 * round + 2);
-        relay.rule(move |request| if request.uri() == &*slow { Act::Freeze } else { Act::Pass });
+        stand_in.rule(move |request| if request.uri() == &*slow { Act::Freeze } else { Act::Pass });
         testbed.lanes(600).await?;
         testbed.operator.deposit(code, "2".parse()?).await?;
         testbed.lanes(700).await?;
         until_gateways_are_current(&testbed).await?;
         Cli(testbed.scratch("w")).call("from the balance that it has").await?;
 
-        relay.rule(|_| Act::Pass);
+        stand_in.rule(|_| Act::Pass);
         let deposits = async || {
             let history = wallet.history().await?;
             anyhow::Ok(history.iter().filter(|entry| entry.event == Event::Deposit).count())

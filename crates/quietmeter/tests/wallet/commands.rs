@@ -8,14 +8,14 @@ use quietmeter::local::Shape;
 use quietmeter_deploy::Credit;
 use quietmeter_wallet::Error;
 
-use super::relay::{Act, Relay, spend_in};
+use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 #[tokio::test]
 async fn one_dollar_pays_for_many_dollars_of_reserves_down_to_the_last_cent() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateways = testbed.gateways();
-    let relays = [Relay::to(&gateways[0]).await?, Relay::to(&gateways[1]).await?];
+    let relays = [StandIn::to(&gateways[0]).await?, StandIn::to(&gateways[1]).await?];
     let wallet = wallet_via(&testbed, "w", &[&relays[0].url, &relays[1].url]).await?;
     let body = chat("hello").replace("1000", "10000");
     let (mut reserved, mut served) = (0, [0, 0]);
@@ -23,8 +23,8 @@ async fn one_dollar_pays_for_many_dollars_of_reserves_down_to_the_last_cent() ->
         let mut answer = wallet.call(&Request::post(CHAT, body.clone())?).await?;
         answer.bytes().await?;
         reserved += answer.receipt().await?.reserve.nanos();
-        for (served, relay) in served.iter_mut().zip(&relays) {
-            *served += relay.take().iter().filter_map(|seen| spend_in(&seen.request)).count();
+        for (served, stand_in) in served.iter_mut().zip(&relays) {
+            *served += stand_in.take().iter().filter_map(|seen| spend_in(&seen.request)).count();
         }
     }
     assert_eq!(fees(&wallet).await?, 0);
@@ -48,7 +48,7 @@ async fn one_dollar_pays_for_many_dollars_of_reserves_down_to_the_last_cent() ->
 async fn signed_spends_wait_side_by_side_until_sent_or_cancelled() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (cli, gateways) = (Cli(testbed.scratch("w")), testbed.gateways());
-    let dead = Relay::to(&gateways[0]).await?;
+    let dead = StandIn::to(&gateways[0]).await?;
     dead.rule(|_| Act::LoseRequest);
     assert_fails_with(cli.balance().await, "there is no wallet");
     cli.run(&["init", &dead.url, &gateways[0], &gateways[1]]).await?;
@@ -78,7 +78,7 @@ async fn signed_spends_wait_side_by_side_until_sent_or_cancelled() -> Result<()>
     assert_eq!(post(&gateways[0], &body, &[("authorization", &signed[2])]).await?.status(), 409);
     assert_eq!((testbed.runs("signed").await?, cli.balance().await?.1), (1, 0));
 
-    let moved = Relay::to(&gateways[1]).await?;
+    let moved = StandIn::to(&gateways[1]).await?;
     cli.run(&["gateways", &moved.url, "--direct"]).await?;
     cli.call("at a new address").await?;
     assert!(moved.take().iter().any(|seen| seen.request.uri() == CHAT));
@@ -92,15 +92,16 @@ async fn signed_spends_wait_side_by_side_until_sent_or_cancelled() -> Result<()>
 #[tokio::test]
 async fn processes_on_one_directory_never_take_the_same_ticket() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (wallet, cli) =
-        (wallet_via(&testbed, "w", &[&relay.url]).await?, Cli(testbed.scratch("w")));
+        (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
     try_join_all((0..8).map(|_| cli.call("[sim mark=each delay=200ms]"))).await?;
     let mut codes = try_join_all((0..8).map(|_| cli.run(&["deposit-code"]))).await?;
     codes.sort();
     codes.dedup();
     assert_eq!((testbed.runs("each").await?, codes.len()), (8, 8));
-    let spends: Vec<_> = relay.take().iter().filter_map(|seen| spend_in(&seen.request)).collect();
+    let spends: Vec<_> =
+        stand_in.take().iter().filter_map(|seen| spend_in(&seen.request)).collect();
     assert!(
         spends
             .iter()

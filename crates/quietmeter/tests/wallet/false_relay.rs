@@ -11,12 +11,12 @@ use quietmeter_protocol::api::{
 use quietmeter_seal::{KeySecret, OpeningKey};
 use quietmeter_wallet::{Error, Options};
 
-use super::relay::{Act, Relay};
+use super::stand_in::{Act, StandIn};
 use super::*;
 
 /// A funded wallet whose only relay is a stand-in before the real one. It speaks only HTTP/1.1.
-async fn behind_a_stand_in(testbed: &Testbed) -> Result<(Wallet, Relay)> {
-    let relay = Relay::to(&testbed.urls(NodeRole::Relay)[0]).await?;
+async fn behind_a_stand_in(testbed: &Testbed) -> Result<(Wallet, StandIn)> {
+    let relay = StandIn::to(&testbed.urls(NodeRole::Relay)[0]).await?;
     let wallet = testbed.wallet("w", "1").await?;
     Cli(testbed.scratch("w")).run(&["gateways", "--relay", &relay.url]).await?;
     Ok((wallet, relay))
@@ -26,7 +26,7 @@ fn is_sealed(request: &http::Request<Bytes>) -> bool {
     request.uri().path().starts_with(SEALED_PATH)
 }
 
-fn next_sealed(relay: &Relay, act: Act) {
+fn next_sealed(relay: &StandIn, act: Act) {
     let mut act = Some(act);
     relay.rule(move |request| act.take_if(|_| is_sealed(request)).unwrap_or(Act::Pass));
 }
@@ -161,7 +161,8 @@ async fn keys_and_prices_that_the_provider_made_for_one_wallet_are_noticed() -> 
 #[tokio::test]
 async fn a_list_of_relays_that_the_provider_made_for_one_wallet_is_noticed() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let (cluster, gateway) = (&testbed.operator.cluster, Relay::to(&testbed.gateways()[0]).await?);
+    let (cluster, gateway) =
+        (&testbed.operator.cluster, StandIn::to(&testbed.gateways()[0]).await?);
     let (id, signer) =
         (cluster.deployment.id(), Bundle::open(&cluster.bundle_path("ledger-0"))?.head_key()?);
     let public = fetch::get(&format!("{}{RELAYS_PATH}", gateway.url)).await?.into_body();

@@ -7,14 +7,14 @@ use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::REFUND_HEADER;
 use quietmeter_wallet::Error;
 
-use super::relay::{Act, Relay, spend_in};
+use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 #[tokio::test]
 async fn lost_messages_never_make_a_call_pay_twice() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let no_ticket = |reply: &mut Response<Bytes>| drop(reply.headers_mut().remove(REFUND_HEADER));
     let false_ticket = |reply: &mut Response<Bytes>| {
         let mut ticket: RefundTicket = fetch::ticket(reply).unwrap();
@@ -30,12 +30,12 @@ async fn lost_messages_never_make_a_call_pay_twice() -> Result<()> {
         ("bare", Act::Alter(no_ticket)),
         ("false", Act::Alter(false_ticket)),
     ] {
-        relay.next_spend(act);
+        stand_in.next_spend(act);
         let receipt = pay(&wallet, &format!("[sim mark={mark}]")).await.context(mark)?;
         assert!(receipt.charge < receipt.reserve);
         assert_eq!(testbed.runs(mark).await?, 1, "{mark}");
     }
-    relay.next_spend(Act::LoseReply);
+    stand_in.next_spend(Act::LoseReply);
     let lost = wallet.call(&Request::post(CHAT, chat("[sim mark=reply]"))?).await;
     assert!(matches!(lost, Err(Error::AnswerLost(_))));
     assert_eq!((testbed.runs("reply").await?, fees(&wallet).await?), (1, 0));
@@ -79,15 +79,15 @@ async fn an_answer_ends_when_its_gateway_falls_silent_for_good() -> Result<()> {
 #[tokio::test]
 async fn a_lane_on_a_dead_shard_does_not_block_the_others() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let refusal = || {
         Act::Reply(
             503,
             r#"{"error":{"code":"shard_unavailable","message":"down","retryable":true}}"#.into(),
         )
     };
-    relay.rule(move |request| spend_in(request).map_or(Act::Pass, |_| refusal()));
+    stand_in.rule(move |request| spend_in(request).map_or(Act::Pass, |_| refusal()));
     assert_fails_with(pay(&wallet, "refused").await, "Try again later");
     let balance = wallet.balance().await?;
     assert_eq!((balance.balance, balance.pending, testbed.all_runs().await?), (DOLLAR, 0, 0));
@@ -98,23 +98,23 @@ async fn a_lane_on_a_dead_shard_does_not_block_the_others() -> Result<()> {
     })
     .await?;
     let mut stuck = None;
-    relay.rule(move |request| match spend_in(request).map(|spend| spend.claim.nullifier) {
+    stand_in.rule(move |request| match spend_in(request).map(|spend| spend.claim.nullifier) {
         Some(nullifier) if *stuck.get_or_insert(nullifier) == nullifier => refusal(),
         _ => Act::Pass,
     });
     pay(&wallet, "by the other lane").await?;
-    relay.rule(|_| Act::Pass);
+    stand_in.rule(|_| Act::Pass);
     assert_books_balance(&testbed, &wallet).await
 }
 
 #[tokio::test]
 async fn a_spend_is_on_disk_before_a_gateway_sees_it() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let (state, (report, saved)) = (testbed.scratch("w").join("state"), std::sync::mpsc::channel());
-    relay.rule(move |request| {
-        if let Some(spend) = super::relay::spend_in(request) {
+    stand_in.rule(move |request| {
+        if let Some(spend) = super::stand_in::spend_in(request) {
             let file = String::from_utf8_lossy(&std::fs::read(&state).unwrap()).into_owned();
             report.send(file.contains(&serde_json::to_string(&spend.claim).unwrap())).unwrap();
         }

@@ -6,7 +6,7 @@ use quietmeter::local::Shape;
 use quietmeter_protocol::api::{HEADS_PATH, TILES_PATH};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::relay::{Act, Relay};
+use super::stand_in::{Act, StandIn};
 use super::*;
 
 async fn one_region() -> Testbed {
@@ -14,7 +14,7 @@ async fn one_region() -> Testbed {
 }
 
 /// A new wallet behind a balancer, and heads from before the tree that it starts at.
-async fn wallet_newer_than_some_heads(testbed: &Testbed) -> Result<(Wallet, Relay, Bytes)> {
+async fn wallet_newer_than_some_heads(testbed: &Testbed) -> Result<(Wallet, StandIn, Bytes)> {
     let gateway = &testbed.gateways()[0];
     let heads = async || fetch::get(&format!("{gateway}{HEADS_PATH}")).await.map(|r| r.into_body());
     let old = heads().await?;
@@ -23,7 +23,7 @@ async fn wallet_newer_than_some_heads(testbed: &Testbed) -> Result<(Wallet, Rela
     eventually("the gateway has the root", async || Ok((heads().await? != old).then_some(())))
         .await?;
 
-    let balancer = Relay::to(gateway).await?;
+    let balancer = StandIn::to(gateway).await?;
     let wallet = Wallet::init(&testbed.scratch("w"), Setup::direct([&*balancer.url])).await?;
     Ok((wallet, balancer, old))
 }
@@ -31,7 +31,7 @@ async fn wallet_newer_than_some_heads(testbed: &Testbed) -> Result<(Wallet, Rela
 #[tokio::test]
 async fn a_tile_may_come_from_a_gateway_that_lags_the_heads() -> Result<()> {
     let testbed = one_region().await;
-    let balancer = Relay::to(&testbed.gateways()[0]).await?;
+    let balancer = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&balancer.url]).await?;
     let lag = r#"{"error": {"code": "root_unknown", "message": "not yet", "retryable": true}}"#;
     let mut lag = Some(Act::Reply(503, lag.into()));
@@ -73,7 +73,7 @@ async fn a_repaired_wallet_waits_for_heads_as_new_as_itself() -> Result<()> {
 async fn a_slow_look_does_not_use_up_the_time_that_a_deposit_may_take() -> Result<()> {
     let testbed = one_region().await;
     let gateway = &testbed.gateways()[0];
-    let balancer = Relay::to(gateway).await?;
+    let balancer = StandIn::to(gateway).await?;
     let old = fetch::get(&format!("{gateway}{HEADS_PATH}")).await?.into_body();
     balancer.replace(HEADS_PATH, old.to_vec());
     let wallet = Wallet::init(&testbed.scratch("w"), Setup::direct([&*balancer.url])).await?;

@@ -15,12 +15,12 @@ mod prices;
 mod privacy;
 mod provider;
 mod proxy;
-mod relay;
 mod relayed;
 mod requests;
 mod roots;
 mod sectors;
 mod socks;
+mod stand_in;
 mod surroundings;
 
 use std::path::{Path, PathBuf};

@@ -7,31 +7,31 @@ use futures_util::future::try_join_all;
 use quietmeter::local::Shape;
 use quietmeter_protocol::api::REFUNDS_PATH;
 
-use super::relay::Relay;
+use super::stand_in::StandIn;
 use super::*;
 
 /// The tickets that the wallet has asked about since the last time.
-fn looked_up(relay: &Relay) -> BTreeSet<String> {
-    let paths = relay.take().into_iter().map(|seen| seen.request.uri().path().to_owned());
+fn looked_up(stand_in: &StandIn) -> BTreeSet<String> {
+    let paths = stand_in.take().into_iter().map(|seen| seen.request.uri().path().to_owned());
     paths.filter(|path| path.starts_with(REFUNDS_PATH)).collect()
 }
 
 #[tokio::test]
 async fn balance_notices_a_restored_snapshot_by_asking_about_one_ticket() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (wallet, cli) =
-        (wallet_via(&testbed, "w", &[&relay.url]).await?, Cli(testbed.scratch("w")));
+        (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
     until_gateways_are_current(&testbed).await?;
     assert!(wallet.balance().await?.exhaustive, "one look-up covers a wallet with one lane");
     try_join_all((0..6).map(|_| pay(&wallet, "[sim delay=300ms]"))).await?;
 
-    relay.take();
+    stand_in.take();
     let before = wallet.balance().await?;
     assert!(before.lanes > 2 && before.current && !before.exhaustive, "{before:?}");
     let said = cli.command(&["balance"]).output().await?.stderr;
     assert!(String::from_utf8(said)?.contains("--catch-up"));
-    assert_eq!(looked_up(&relay).len(), 1, "both commands ask about the same ticket");
+    assert_eq!(looked_up(&stand_in).len(), 1, "both commands ask about the same ticket");
 
     // A hard link keeps the very file, with its inode and birth time, as a snapshot does.
     let (state, snapshot) = (cli.0.join("state"), testbed.scratch("snapshot"));
@@ -40,10 +40,10 @@ async fn balance_notices_a_restored_snapshot_by_asking_about_one_ticket() -> Res
     std::fs::rename(&snapshot, &state)?;
     assert_eq!(cli.balance().await?, (before.balance - charge, 0));
 
-    relay.take();
+    stand_in.take();
     let json = cli.run(&["balance", "--json", "--catch-up"]).await?;
     assert_eq!(serde_json::from_str::<Value>(&json)?["exhaustive"], true);
-    assert_eq!(looked_up(&relay).len(), before.lanes);
+    assert_eq!(looked_up(&stand_in).len(), before.lanes);
     assert_books_balance(&testbed, &wallet).await
 }
 

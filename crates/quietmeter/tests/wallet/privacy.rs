@@ -11,14 +11,14 @@ use quietmeter_protocol::{Deployment, Head, Root};
 use quietmeter_wallet::Error;
 use sha2::{Digest, Sha256};
 
-use super::relay::{Act, Relay, spend_in};
+use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 #[tokio::test]
 async fn a_proving_key_or_a_deployment_of_its_own_is_refused() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (gateway, honest) = (&testbed.gateways()[0], &testbed.operator.cluster.deployment);
-    let (relay, dir) = (Relay::to(gateway).await?, testbed.scratch("w"));
+    let (stand_in, dir) = (StandIn::to(gateway).await?, testbed.scratch("w"));
     // With the identity for delta, a proof's first point is not blinded, and so is a fingerprint.
     let mut key = fetch::get(&format!("{gateway}{PROVING_KEY_PATH}")).await?.into_body().to_vec();
     // After a short header come alpha, beta and delta, of 96 bytes each.
@@ -27,25 +27,25 @@ async fn a_proving_key_or_a_deployment_of_its_own_is_refused() -> Result<()> {
     key[delta] = 0x40;
     let leaky = Deployment { proving_key_sha256: Sha256::digest(&key).into(), ..honest.clone() };
 
-    relay.replace(PROVING_KEY_PATH, key.clone());
+    stand_in.replace(PROVING_KEY_PATH, key.clone());
     assert_fails_with(
-        Wallet::init(&dir, Setup::direct([&relay.url])).await,
+        Wallet::init(&dir, Setup::direct([&stand_in.url])).await,
         "the deployment does not name",
     );
     let (key, json) = (Bytes::from(key), Bytes::from(serde_json::to_vec(&leaky)?));
-    relay.rule(move |request| match request.uri().path() {
+    stand_in.rule(move |request| match request.uri().path() {
         PROVING_KEY_PATH => Act::Reply(200, key.clone()),
         DEPLOYMENT_PATH => Act::Reply(200, json.clone()),
         _ => Act::Pass,
     });
-    let alone = Wallet::init(&dir, Setup::direct([&relay.url])).await;
+    let alone = Wallet::init(&dir, Setup::direct([&stand_in.url])).await;
     assert!(
         matches!(&alone, Err(Error::ProvingKey(cause)) if !cause.contains("curve")),
         "{:?}",
         alone.err()
     );
-    let pinned = Setup { deployment: Some(honest.id()), ..Setup::direct([&relay.url]) };
-    for setup in [pinned, Setup::direct([&relay.url, gateway])] {
+    let pinned = Setup { deployment: Some(honest.id()), ..Setup::direct([&stand_in.url]) };
+    for setup in [pinned, Setup::direct([&stand_in.url, gateway])] {
         assert!(matches!(Wallet::init(&dir, setup).await, Err(Error::WrongDeployment { .. })));
     }
     assert!(!dir.exists());
@@ -56,35 +56,35 @@ async fn a_proving_key_or_a_deployment_of_its_own_is_refused() -> Result<()> {
 async fn a_root_of_its_own_halts_the_wallet_before_any_spend() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (gateways, cluster) = (testbed.gateways(), &testbed.operator.cluster);
-    let relay = Relay::to(&gateways[0]).await?;
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(&gateways[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     pay(&wallet, "before").await?;
     let (cli, head) = (Cli(testbed.scratch("w")), testbed.head().await?);
     let key = Bundle::open(&cluster.bundle_path("ledger-0"))?.head_key()?;
     let show = |head| {
-        relay.replace(HEADS_PATH, key.sign(&cluster.deployment.id(), head).to_bytes().into())
+        stand_in.replace(HEADS_PATH, key.sign(&cluster.deployment.id(), head).to_bytes().into())
     };
     let root = Root(7.into());
     testbed.lanes(1).await?;
-    relay.take();
+    stand_in.take();
 
     let stranger =
         quietmeter_protocol::HeadKey::from_seed(&[1; 32]).sign(&cluster.deployment.id(), head);
-    relay.replace(HEADS_PATH, stranger.to_bytes().into());
+    stand_in.replace(HEADS_PATH, stranger.to_bytes().into());
     assert_fails_with(cli.call("other keys").await, "signature is not this deployment's");
     show(Head { root, height: head.height + 1, size: head.size + 1, ..head });
     assert_fails_with(cli.call("no extension").await, "extends the tree seen before");
     show(Head { root, ..head });
     assert_fails_with(cli.call("another root").await, "contradict each other");
-    relay.rule(|_| Act::Pass);
+    stand_in.rule(|_| Act::Pass);
     assert_fails_with(cli.call("still halted").await, "contradict each other");
-    assert!(relay.take().iter().all(|seen| spend_in(&seen.request).is_none()));
+    assert!(stand_in.take().iter().all(|seen| spend_in(&seen.request).is_none()));
     cli.run(&["repair"]).await?;
     cli.call("after").await?;
 
     // A wallet with no memory of the true root hears it from a second gateway.
     show(Head { root, ..head });
-    let two = Setup::direct([&relay.url, &gateways[1]]);
+    let two = Setup::direct([&stand_in.url, &gateways[1]]);
     eventually("both gateways answer in time", async || {
         let dir = tempfile::tempdir()?;
         Ok(matches!(Wallet::init(dir.path(), two.clone()).await, Err(Error::Fork(..)))
@@ -97,8 +97,8 @@ async fn a_root_of_its_own_halts_the_wallet_before_any_spend() -> Result<()> {
 async fn requests_carry_nothing_of_the_app_and_the_tree_costs_under_a_megabyte() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     testbed.lanes(3000).await?;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
-    let wallet = Wallet::init(&testbed.scratch("w"), Setup::direct([&relay.url])).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = Wallet::init(&testbed.scratch("w"), Setup::direct([&stand_in.url])).await?;
     let code = wallet.deposit_code().await?;
     testbed.lanes(5000).await?;
     testbed.operator.deposit(code, "1".parse()?).await?;
@@ -115,7 +115,7 @@ async fn requests_carry_nothing_of_the_app_and_the_tree_costs_under_a_megabyte()
     for _ in 0..3 {
         assert_eq!(post(&url, &body, &names.map(|name| (name, "MARK"))).await?.status(), 200);
     }
-    let seen = relay.take();
+    let seen = stand_in.take();
     let tiles = seen.iter().filter(|seen| seen.request.uri().path().starts_with(TILES_PATH));
     let tree_bytes: usize = tiles.map(|seen| seen.reply_bytes).sum();
     println!("{tree_bytes} bytes of tree for a first call, with 10,000 deposits since the code");
@@ -143,16 +143,16 @@ async fn requests_carry_nothing_of_the_app_and_the_tree_costs_under_a_megabyte()
 async fn a_price_table_cannot_switch_off_the_removal_of_fields() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
-    let relay = Relay::to(gateway).await?;
+    let stand_in = StandIn::to(gateway).await?;
     let prices = fetch::get(&format!("{gateway}{PRICES_V2_PATH}")).await?.into_body();
     // The wallet is told that chat has the fixed price of `/echo`.
     let prices = String::from_utf8(prices.into())?.replace(CHAT, "/moved").replace("/echo", CHAT);
-    relay.replace(PRICES_V2_PATH, prices.into());
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    stand_in.replace(PRICES_V2_PATH, prices.into());
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let plain = chat("hello").replace("1000", "10");
     let body = plain.replacen('{', r#"{"user":"ann","#, 1);
     assert_eq!(wallet.call(&Request::post(CHAT, body)?).await?.status, 200);
-    let sent = relay.take().into_iter().find(|seen| seen.request.uri() == CHAT).unwrap().request;
+    let sent = stand_in.take().into_iter().find(|seen| seen.request.uri() == CHAT).unwrap().request;
     assert_eq!(serde_json::from_slice::<Value>(sent.body())?, plain.parse::<Value>()?);
     Ok(())
 }
@@ -192,9 +192,9 @@ async fn each_connection_has_its_own_circuit_and_its_own_handshake() -> Result<(
 #[tokio::test]
 async fn no_request_marks_the_end_of_a_slow_call() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
-    wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     Cli(testbed.scratch("w")).call("[sim delay=1500ms]").await?;
-    assert_eq!(relay.take().last().unwrap().request.uri(), CHAT);
+    assert_eq!(stand_in.take().last().unwrap().request.uri(), CHAT);
     Ok(())
 }

@@ -13,7 +13,7 @@ use quietmeter_protocol::{Head, Height};
 use quietmeter_wallet::{Error, Options};
 use serde_json::json;
 
-use super::relay::{Act, Relay, spend_in};
+use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 /// What a gateway would serve, had the ledger signed these heads.
@@ -31,8 +31,8 @@ async fn grow(testbed: &Testbed, deposits: usize) -> Result<Head> {
 }
 
 /// A funded wallet that is running, and has paid for a call.
-async fn running(testbed: &Testbed, relay: &Relay) -> Result<Wallet> {
-    let wallet = wallet_via(testbed, "w", &[&relay.url]).await?;
+async fn running(testbed: &Testbed, stand_in: &StandIn) -> Result<Wallet> {
+    let wallet = wallet_via(testbed, "w", &[&stand_in.url]).await?;
     pay(&wallet, "first").await?;
     let warm = wallet.clone();
     tokio::spawn(async move { warm.keep_warm().await });
@@ -40,27 +40,27 @@ async fn running(testbed: &Testbed, relay: &Relay) -> Result<Wallet> {
 }
 
 /// The root of a call that is made after a pause in which to prepare its proof.
-async fn height_used(wallet: &Wallet, relay: &Relay) -> Result<Height> {
+async fn height_used(wallet: &Wallet, stand_in: &StandIn) -> Result<Height> {
     tokio::time::sleep(Duration::from_millis(500)).await;
     pay(wallet, "next").await?;
-    Ok(relay.take().iter().rev().find_map(|seen| spend_in(&seen.request)).unwrap().height)
+    Ok(stand_in.take().iter().rev().find_map(|seen| spend_in(&seen.request)).unwrap().height)
 }
 
 /// Under a checkpoint with one leaf, a spend would name its depositor.
 #[tokio::test]
 async fn a_checkpoint_that_is_held_back_is_not_used() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
-    let wallet = running(&testbed, &relay).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = running(&testbed, &stand_in).await?;
     let checkpoint = testbed.head().await?.height;
     let show = async |head| {
-        relay.replace(HEADS_PATH, signed(&testbed, &[Head { checkpoint, ..head }])?);
+        stand_in.replace(HEADS_PATH, signed(&testbed, &[Head { checkpoint, ..head }])?);
         anyhow::Ok(wallet.balance().await?)
     };
     show(testbed.head().await?).await?;
     show(grow(&testbed, 1).await?).await?;
     eventually("a recent checkpoint is used", async || {
-        Ok((height_used(&wallet, &relay).await? == checkpoint).then_some(()))
+        Ok((height_used(&wallet, &stand_in).await? == checkpoint).then_some(()))
     })
     .await?;
 
@@ -70,7 +70,7 @@ async fn a_checkpoint_that_is_held_back_is_not_used() -> Result<()> {
     let newest = testbed.head().await?;
     show(newest).await?;
     for _ in 0..3 {
-        assert_eq!(height_used(&wallet, &relay).await?, newest.height);
+        assert_eq!(height_used(&wallet, &stand_in).await?, newest.height);
     }
     Ok(())
 }
@@ -80,9 +80,9 @@ async fn a_checkpoint_that_is_held_back_is_not_used() -> Result<()> {
 async fn a_checkpoint_that_the_newest_tree_does_not_extend_is_refused() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
-    let relay = Relay::to(gateway).await?;
-    let wallet = running(&testbed, &relay).await?;
-    relay.replace(HEADS_PATH, signed(&testbed, &[testbed.head().await?])?);
+    let stand_in = StandIn::to(gateway).await?;
+    let wallet = running(&testbed, &stand_in).await?;
+    stand_in.replace(HEADS_PATH, signed(&testbed, &[testbed.head().await?])?);
     let (marked, newest) = (grow(&testbed, 5).await?, grow(&testbed, 5).await?);
 
     let id = Frontier::tiles(marked.size)[0];
@@ -94,7 +94,7 @@ async fn a_checkpoint_that_the_newest_tree_does_not_extend_is_refused() -> Resul
     let checkpoint = marked.height;
     let heads = [Head { root, checkpoint, ..marked }, Head { checkpoint, ..newest }];
     let heads = signed(&testbed, &heads)?;
-    relay.rule(move |request| match request.uri().path() {
+    stand_in.rule(move |request| match request.uri().path() {
         HEADS_PATH => Act::Reply(200, heads.clone().into()),
         asked if asked == path => Act::Reply(200, tile.clone().into()),
         _ => Act::Pass,
@@ -108,27 +108,27 @@ async fn a_checkpoint_that_the_newest_tree_does_not_extend_is_refused() -> Resul
 async fn a_head_from_the_future_stops_the_spends_that_would_name_it() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
-    let relay = Relay::to(gateway).await?;
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(gateway).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     pay(&wallet, "first").await?;
     let (cli, public) = (Cli(testbed.scratch("w")), testbed.head().await?);
     let (next, epoch) = (grow(&testbed, 1).await?, public.epoch + 1);
     // Everyone else is held at `public`, while this wallet is shown something later just once.
     for future in [Head { epoch, ..public }, next] {
-        relay.replace(HEADS_PATH, signed(&testbed, &[future])?);
+        stand_in.replace(HEADS_PATH, signed(&testbed, &[future])?);
         wallet.balance().await?;
-        relay.replace(HEADS_PATH, signed(&testbed, &[public])?);
-        relay.take();
+        stand_in.replace(HEADS_PATH, signed(&testbed, &[public])?);
+        stand_in.take();
         assert_fails_with(cli.call("marked").await, "until the provider catches up");
-        assert!(relay.take().iter().all(|seen| spend_in(&seen.request).is_none()));
+        assert!(stand_in.take().iter().all(|seen| spend_in(&seen.request).is_none()));
         cli.run(&["repair"]).await?;
         cli.call("after").await?;
-        let spend = relay.take().iter().rev().find_map(|seen| spend_in(&seen.request)).unwrap();
+        let spend = stand_in.take().iter().rev().find_map(|seen| spend_in(&seen.request)).unwrap();
         assert_eq!((spend.height, spend.claim.epoch), (public.height, public.epoch));
     }
 
     // A root takes at least one deposit, so this one needs no second fetch to be found out.
-    relay.replace(HEADS_PATH, signed(&testbed, &[Head { height: 1_000_042, ..next }])?);
+    stand_in.replace(HEADS_PATH, signed(&testbed, &[Head { height: 1_000_042, ..next }])?);
     assert_fails_with(cli.call("far ahead").await, "contradict each other");
     Ok(())
 }
@@ -139,11 +139,11 @@ async fn a_head_from_the_future_stops_the_spends_that_would_name_it() -> Result<
 async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
-    let relay = Relay::to(gateway).await?;
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(gateway).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let refused = Arc::new(Mutex::new(Vec::new()));
     let kept = refused.clone();
-    relay.rule(move |request| {
+    stand_in.rule(move |request| {
         if spend_in(request).is_none() {
             return Act::Pass;
         }
@@ -159,11 +159,11 @@ async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own() -> R
     *first.uri_mut() = format!("{gateway}{}", first.uri()).parse()?;
     first.headers_mut().remove("te");
     assert_eq!(fetch::send(first).await?.status(), 200);
-    relay.rule(|_| Act::Pass);
-    relay.take();
+    stand_in.rule(|_| Act::Pass);
+    stand_in.take();
     pay(&wallet, "next").await?;
-    let look_up = |seen: &relay::Seen| seen.request.uri().path().starts_with(REFUNDS_PATH);
-    assert_eq!(relay.take().iter().filter(|seen| look_up(seen)).count(), 0);
+    let look_up = |seen: &stand_in::Seen| seen.request.uri().path().starts_with(REFUNDS_PATH);
+    assert_eq!(stand_in.take().iter().filter(|seen| look_up(seen)).count(), 0);
     assert!(wallet.history().await?.iter().all(|entry| entry.event != Event::OtherCopy));
     assert_books_balance(&testbed, &wallet).await
 }
@@ -180,7 +180,7 @@ async fn prices_with_fee(gateway: &str, fee: u64) -> Result<Vec<u8>> {
 async fn a_gateway_with_prices_of_its_own_is_outvoted_and_reported() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
-    let (odd, plain) = (Relay::to(gateway).await?, Relay::to(gateway).await?);
+    let (odd, plain) = (StandIn::to(gateway).await?, StandIn::to(gateway).await?);
     wallet_via(&testbed, "w", &[&odd.url, &plain.url]).await?;
     odd.replace(PRICES_V2_PATH, prices_with_fee(gateway, FEE + 7).await?);
 
@@ -210,10 +210,10 @@ async fn a_gateway_with_prices_of_its_own_is_outvoted_and_reported() -> Result<(
 async fn a_base_fee_above_the_owners_cap_is_not_paid() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
-    let relay = Relay::to(gateway).await?;
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(gateway).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let (report, mut sent) = tokio::sync::mpsc::unbounded_channel();
-    relay.rule(move |request| {
+    stand_in.rule(move |request| {
         spend_in(request).and_then(|_| report.send(()).ok()).map_or(Act::Pass, |()| Act::Freeze)
     });
     let unsent = pay(&wallet, "never arrives");
@@ -225,7 +225,7 @@ async fn a_base_fee_above_the_owners_cap_is_not_paid() -> Result<()> {
     };
     tokio::select! { outcome = unsent => panic!("{outcome:?}"), out = pending => out? }
 
-    relay.replace(PRICES_V2_PATH, prices_with_fee(gateway, DOLLAR / 2).await?);
+    stand_in.replace(PRICES_V2_PATH, prices_with_fee(gateway, DOLLAR / 2).await?);
     let options = Options { max_call: Some("0.1".parse()?), ..Options::default() };
     let capped = Wallet::open_with(&testbed.scratch("w"), options)?;
     assert!(matches!(capped.cancel().await, Err(Error::CallCap { .. })));

@@ -10,7 +10,7 @@ use quietmeter_protocol::api::{DEPLOYMENT_PATH, RELAYS_PATH, SEALING_KEYS_PATH};
 use quietmeter_wallet::Error;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::relay::{Relay, spend_in};
+use super::stand_in::{StandIn, spend_in};
 use super::*;
 
 /// Passes connections on to `url`. Returns its own URL, and how many it has had.
@@ -99,7 +99,7 @@ fn as_from_before_relays(dir: &Path) -> Result<()> {
 #[tokio::test]
 async fn a_wallet_from_before_relays_moves_to_one_and_a_direct_one_stays() -> Result<()> {
     let mut testbed = common::start(Shape { relays: 0, ..Shape::default() }).await;
-    let gateway = Relay::to(&testbed.gateways()[0]).await?;
+    let gateway = StandIn::to(&testbed.gateways()[0]).await?;
     let (old, direct) = (Cli(testbed.scratch("old")), Cli(testbed.scratch("direct")));
     for name in ["old", "direct"] {
         wallet_via(&testbed, name, &[&gateway.url]).await?;
@@ -132,7 +132,7 @@ async fn a_wallet_from_before_relays_moves_to_one_and_a_direct_one_stays() -> Re
 #[tokio::test]
 async fn a_running_proxy_follows_each_choice_of_way() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let gateway = Relay::to(&testbed.gateways()[0]).await?;
+    let gateway = StandIn::to(&testbed.gateways()[0]).await?;
     wallet_via(&testbed, "w", &[&gateway.url]).await?;
     let (cli, listed) = (Cli(testbed.scratch("w")), &testbed.urls(NodeRole::Relay)[0]);
     let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
@@ -160,7 +160,7 @@ async fn a_running_proxy_follows_each_choice_of_way() -> Result<()> {
 async fn only_a_pinned_id_lets_a_relay_introduce_the_deployment() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (gateway, connections) = counting(&testbed.gateways()[0]).await?;
-    let relay = Relay::to(&testbed.urls(NodeRole::Relay)[0]).await?;
+    let relay = StandIn::to(&testbed.urls(NodeRole::Relay)[0]).await?;
     let setup = Setup { relays: vec![relay.url.clone()], ..Setup::new([gateway]) };
     let honest = &testbed.operator.cluster.deployment;
     let pinned = Setup { deployment: Some(honest.id()), ..setup.clone() };

@@ -11,13 +11,13 @@ use quietmeter_protocol::api::{
 };
 use serde_json::json;
 
-use super::relay::{Act, Relay};
+use super::stand_in::{Act, StandIn};
 use super::*;
 
 /// A proxy, with a stand-in between it and its gateway.
 struct Rig {
     testbed: Testbed,
-    gateway: Relay,
+    gateway: StandIn,
     cli: Cli,
     url: String,
     _proxy: Child,
@@ -26,7 +26,7 @@ struct Rig {
 impl Rig {
     async fn start() -> Result<Self> {
         let testbed = common::start(Shape::default()).await;
-        let gateway = Relay::to(&testbed.gateways()[0]).await?;
+        let gateway = StandIn::to(&testbed.gateways()[0]).await?;
         wallet_via(&testbed, "w", &[&gateway.url]).await?;
         let cli = Cli(testbed.scratch("w"));
         let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;

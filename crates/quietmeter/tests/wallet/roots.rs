@@ -9,17 +9,17 @@ use quietmeter_protocol::Head;
 use quietmeter_protocol::api::HEADS_PATH;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::relay::{Act, Relay, spend_in};
+use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 /// Heads are due every quarter of an epoch, if that is under ten seconds.
 const PERIOD: Duration = Duration::from_secs(2);
 
 /// Notes the time of each request for heads.
-fn record_fetches(relay: &Relay) -> Arc<Mutex<Vec<Instant>>> {
+fn record_fetches(stand_in: &StandIn) -> Arc<Mutex<Vec<Instant>>> {
     let fetches = Arc::<Mutex<Vec<_>>>::default();
     let record = fetches.clone();
-    relay.rule(move |request| {
+    stand_in.rule(move |request| {
         record.lock().unwrap().extend((request.uri() == HEADS_PATH).then(Instant::now));
         Act::Pass
     });
@@ -44,14 +44,14 @@ async fn next_root(testbed: &Testbed) -> Result<Head> {
 async fn a_proof_names_the_newest_root_or_if_made_ahead_the_checkpoint() -> Result<()> {
     let credit = Credit { root_interval: Duration::from_millis(20), ..Credit::default() };
     let testbed = common::start(Shape { credit, ..Shape::default() }).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let height_named = async |body: String| {
-        relay.take();
+        stand_in.take();
         let mut answer = wallet.call(&Request::post(CHAT, body)?).await?;
         answer.bytes().await?;
         answer.receipt().await?;
-        let spend = relay.take().iter().find_map(|seen| spend_in(&seen.request));
+        let spend = stand_in.take().iter().find_map(|seen| spend_in(&seen.request));
         anyhow::Ok(spend.context("nothing was spent")?.height)
     };
     let last_call = height_named(chat("first")).await?;
@@ -81,10 +81,10 @@ async fn a_proof_names_the_newest_root_or_if_made_ahead_the_checkpoint() -> Resu
 async fn heads_are_fetched_once_a_period_whether_or_not_calls_are_made() -> Result<()> {
     let credit = Credit { epoch: 4 * PERIOD, ..Credit::default() };
     let testbed = common::start(Shape { credit, ..Shape::default() }).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
-    let wallet = wallet_via(&testbed, "w", &[&relay.url]).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     pay(&wallet, "first").await?;
-    let fetches = record_fetches(&relay);
+    let fetches = record_fetches(&stand_in);
     let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
     until_two_more(&fetches).await?;
 
@@ -105,23 +105,24 @@ async fn heads_are_fetched_once_a_period_whether_or_not_calls_are_made() -> Resu
 async fn no_refusal_brings_on_a_fetch_of_heads() -> Result<()> {
     let credit = Credit { epoch: 4 * PERIOD, ..Credit::default() };
     let testbed = common::start(Shape { credit, ..Shape::default() }).await;
-    let relay = Relay::to(&testbed.gateways()[0]).await?;
-    wallet_via(&testbed, "w", &[&relay.url]).await?;
-    let fetches = record_fetches(&relay);
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let fetches = record_fetches(&stand_in);
     let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
     until_two_more(&fetches).await?;
     assert_eq!(post(&url, &chat("first"), &[]).await?.status(), 200);
 
     for (code, calls) in [("payment_required", 8), ("stale_root", 4)] {
         let began = Instant::now();
-        relay.take();
+        stand_in.take();
         for _ in 0..calls {
             let refusal =
                 format!(r#"{{"error":{{"code":"{code}","message":"","retryable":false}}}}"#);
-            relay.next_spend(Act::Reply(400, refusal.into()));
+            stand_in.next_spend(Act::Reply(400, refusal.into()));
             assert_eq!(post(&url, &chat("refused once"), &[]).await?.status(), 200);
         }
-        let fetched = relay.take().iter().filter(|seen| seen.request.uri() == HEADS_PATH).count();
+        let fetched =
+            stand_in.take().iter().filter(|seen| seen.request.uri() == HEADS_PATH).count();
         let periods = began.elapsed().div_duration_f64(PERIOD).ceil() as usize + 1;
         assert!(fetched <= periods, "{code}: {fetched} fetches in {periods} periods");
     }

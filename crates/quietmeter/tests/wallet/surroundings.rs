@@ -9,7 +9,7 @@ use rustix::process::{Pid, kill_process};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::relay::{Act, Relay, spend_in};
+use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 const PAGE: &str = "<html>Sign in to use this network</html>";
@@ -18,7 +18,7 @@ const PAGE: &str = "<html>Sign in to use this network</html>";
 async fn the_page_of_something_that_is_no_gateway_never_reaches_the_app() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
-    let (odd, plain) = (Relay::to(gateway).await?, Relay::to(gateway).await?);
+    let (odd, plain) = (StandIn::to(gateway).await?, StandIn::to(gateway).await?);
     let wallet = wallet_via(&testbed, "w", &[&odd.url, &plain.url]).await?;
     let models = Request::new(http::Method::GET, "/v1/models", &Default::default(), Bytes::new())?;
     let portal = |_: &http::Request<Bytes>| Act::Reply(200, PAGE.into());
@@ -42,7 +42,7 @@ async fn the_page_of_something_that_is_no_gateway_never_reaches_the_app() -> Res
                     let list = wallet.call(&models).await?.bytes().await?;
                     assert!(serde_json::from_slice::<Value>(&list)?["data"].is_array());
                 }
-                let asked = |seen: &relay::Seen| seen.request.uri().path().starts_with("/v1/");
+                let asked = |seen: &stand_in::Seen| seen.request.uri().path().starts_with("/v1/");
                 Ok(odd.take().iter().any(asked).then_some(()))
             })
             .await?;
@@ -59,7 +59,7 @@ async fn the_page_of_something_that_is_no_gateway_never_reaches_the_app() -> Res
 async fn a_running_proxy_takes_a_new_route_with_its_next_connection() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
-    let (direct, tunnelled) = (Relay::to(gateway).await?, Relay::to(gateway).await?);
+    let (direct, tunnelled) = (StandIn::to(gateway).await?, StandIn::to(gateway).await?);
     wallet_via(&testbed, "w", &[&direct.url]).await?;
     let cli = Cli(testbed.scratch("w"));
     let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
@@ -70,7 +70,7 @@ async fn a_running_proxy_takes_a_new_route_with_its_next_connection() -> Result<
     cli.run(&["gateways", "http://gateway.invalid", "--socks5", &socks5]).await?;
     direct.take();
     assert_eq!(post(&url, &chat("after"), &[]).await?.status(), 200);
-    let spends = |at: &Relay| at.take().iter().filter_map(|seen| spend_in(&seen.request)).count();
+    let spends = |at: &StandIn| at.take().iter().filter_map(|seen| spend_in(&seen.request)).count();
     assert_eq!((spends(&direct), spends(&tunnelled).min(1)), (0, 1));
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! A stand-in for a gateway, which records what a wallet sends and can misbehave.
+//! A stand-in for a gateway or a relay, which records what a wallet sends and can misbehave.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -36,7 +36,7 @@ pub struct Seen {
 }
 
 #[derive(Clone)]
-pub struct Relay {
+pub struct StandIn {
     pub url: String,
     gateway: String,
     rule: Arc<Mutex<Rule>>,
@@ -47,16 +47,16 @@ pub fn spend_in(request: &Request<Bytes>) -> Option<Spend> {
     Spend::from_authorization(request.headers().get("authorization")?.as_bytes())?.ok()
 }
 
-impl Relay {
+impl StandIn {
     pub async fn to(gateway: &str) -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let relay = Self {
+        let stand_in = Self {
             url: format!("http://{}", listener.local_addr()?),
             gateway: gateway.to_owned(),
             rule: Arc::new(Mutex::new(Box::new(|_| Act::Pass))),
             seen: Arc::default(),
         };
-        let server = relay.clone();
+        let server = stand_in.clone();
         tokio::spawn(async move {
             for connection in 0.. {
                 let (stream, server) = (listener.accept().await.unwrap().0, server.clone());
@@ -65,7 +65,7 @@ impl Relay {
                 tokio::spawn(http.serve_connection(TokioIo::new(stream), service));
             }
         });
-        Ok(relay)
+        Ok(stand_in)
     }
 
     pub fn rule(&self, rule: impl FnMut(&Request<Bytes>) -> Act + Send + 'static) {
