@@ -138,7 +138,7 @@ pub const MESSAGE_BYTES: usize = 1024;
 
 /// The part of the memory budget that callers may hold. The rest is for the process itself, the
 /// deposit tree, and what the allocator has yet to hand back.
-pub const COUNTED_SIXTEENTHS: usize = 10;
+pub const COUNTED_SIXTEENTHS: usize = 8;
 /// What a connection is counted as, with its task, its backend's connection and its first
 /// [`UNCOUNTED_BYTES`] of each buffer.
 pub const CONNECTION_BYTES: usize = 12 << 10;
@@ -149,6 +149,9 @@ pub const HANDSHAKE_BYTES: usize = 48 << 10;
 /// What HTTP/2 adds, and what each of its streams is counted as.
 pub const MULTIPLEXED_BYTES: usize = 768 << 10;
 pub const STREAM_BYTES: usize = CONNECTION_BYTES;
+/// A connection whose unpaid streams outnumber its paid ones by more than this is read in turns, and
+/// begins no more while memory is short.
+pub const UNPAID_STREAMS: usize = 64;
 /// What unpacking a reply adds.
 pub const GZIP_BYTES: usize = 128 << 10;
 /// The most that one read of a body adds to it.

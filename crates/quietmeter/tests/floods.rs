@@ -225,8 +225,9 @@ async fn bodies_that_are_held_give_way_even_to_their_own_address() -> Result<()>
     let mut siege = Siege::start(2000, Shape::default()).await?;
     let string = format!("\"{}\"", "\x7f".repeat(32 * MIB - 2));
     let whole = head(CHAT, string.len(), None) + &string;
-    siege.outlasts("unread refusals", HERE, Habit::Holds, many(17, whole.clone())).await?;
-    let short = whole[..whole.len() - 1].to_owned();
+    siege.outlasts("unread refusals", HERE, Habit::Holds, many(17, whole)).await?;
+    // With a spend, so that only their stall tells them from the paid calls.
+    let short = head(CHAT, string.len(), Some(&siege.spend(CHAT, b"").await?)) + &string[1..];
     siege.outlasts("uploads one byte short", HERE, Habit::Holds, many(33, short)).await?;
     let small = head(CHAT, 500_000, None) + &" ".repeat(499_999);
     siege.outlasts("smaller uploads", HERE, Habit::Holds, many(1500, small)).await
@@ -235,7 +236,8 @@ async fn bodies_that_are_held_give_way_even_to_their_own_address() -> Result<()>
 #[tokio::test]
 async fn connections_that_are_held_give_way_even_to_their_own_address() -> Result<()> {
     let mut siege = Siege::start(1000 * scale().min(9), Shape::default()).await?;
-    siege.outlasts("heads alone", HERE, Habit::Holds, many(2000, head(CHAT, 99, None))).await?;
+    let alone = head(CHAT, 99, Some(&siege.spend(CHAT, b"").await?));
+    siege.outlasts("heads alone", HERE, Habit::Holds, many(2000, alone)).await?;
     siege.outlasts("half heads", HERE, Habit::Holds, many(2000, "POST / HT")).await?;
     siege.outlasts("unread keys", HERE, Habit::Holds, many(1100, get(PROVING_KEY_PATH))).await?;
     let long = format!("GET /{}", "a".repeat(16_000));
@@ -260,6 +262,33 @@ async fn unpaid_requests_and_false_proofs_wait_behind_paid_calls() -> Result<()>
     siege
         .outlasts("trailers", HERE, Habit::Repeats, many(20, trailers + &"a: b\r\n".repeat(MIB)))
         .await
+}
+
+/// An HTTP/2 connection's greeting, and then frames of one kind.
+fn frames(kind: u8, flags: u8, streams: impl Iterator<Item = u32>, payload: &[u8]) -> Vec<u8> {
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+    for stream in streams {
+        bytes.extend([0, 0, payload.len() as u8, kind, flags]);
+        bytes.extend(stream.to_be_bytes().iter().chain(payload));
+    }
+    bytes
+}
+
+#[tokio::test]
+async fn streams_and_frames_of_http2_give_way_as_connections_do() -> Result<()> {
+    const HEADERS: u8 = 1;
+    const PRIORITY: u8 = 2;
+    // `:method`, `:scheme` and `:path` from HPACK's static table.
+    const GET: &[u8] = &[0x82, 0x86, 0x84];
+    const POST: &[u8] = &[0x83, 0x86, 0x84];
+    let mut siege = Siege::start(2000, Shape::default()).await?;
+    let streams = |count: u32| (0..count).map(|number| 2 * number + 1);
+    let open = frames(HEADERS, 4, streams(16_000), POST);
+    siege.outlasts("open streams", ELSEWHERE, Habit::Holds, many(50, open)).await?;
+    let whole = frames(HEADERS, 5, streams(200_000), GET);
+    siege.outlasts("unpaid streams", ELSEWHERE, Habit::Repeats, many(50, whole)).await?;
+    let idle = frames(PRIORITY, 0, streams(1_000_000), &[0; 5]);
+    siege.outlasts("idle frames", ELSEWHERE, Habit::Repeats, many(200, idle)).await
 }
 
 /// Answers an embedding with 78 MiB, and anything else with a few bytes.

@@ -273,6 +273,10 @@ impl<C: Caller> Forward<'_, C> {
                 next = self.attend(answer.next(), HangUp::Cancel) => next.ok(),
             };
             match next {
+                Some(data) if data.len() >= limits::READ_BYTES / 2 => {
+                    self.holder.turn_to_move(data.len()).await;
+                    held.extend(data);
+                }
                 Some(data) => held.extend(data),
                 None if deadline.is_some() => return self.caller.end(&held, None).await,
                 None => return,

@@ -176,7 +176,7 @@ impl Connection {
         }
         self.flush().await?;
         for piece in bytes.chunks(WRITTEN_BYTES) {
-            self.holder.turn_to_send(piece.len()).await;
+            self.holder.turn_to_move(piece.len()).await;
             self.write(piece).await?;
         }
         Ok(())

@@ -99,9 +99,11 @@ trait Upload: Caller {
 async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
     let gateway = &context.gateway;
     let is_sealed = head.method == "POST" && is_sealed_path(&head.target);
-    if (is_sealed || head.spend.is_some()) && !caller.holder().source().is_suspect() {
+    let may_pay = is_sealed || head.spend.is_some();
+    if may_pay && !caller.holder().source().is_suspect() {
         caller.holder().renew();
     }
+    caller.holder().may_pay(may_pay);
     let limit = match is_sealed {
         true => sealed_limit(limits::HEAD_BYTES + limits::BODY_BYTES),
         false => limits::BODY_BYTES,

@@ -152,7 +152,7 @@ impl<C: Caller> Caller for Sealed<'_, C> {
             if piece.is_empty() {
                 return Ok(());
             }
-            self.holder().turn_to_send(next.len()).await;
+            self.holder().turn_to_move(next.len()).await;
         }
     }
 

@@ -3,16 +3,15 @@
 //! A call stays on one thread, and so does the backend connection that it uses. Between calls a
 //! connection moves to the thread that [`Spread`] names.
 
-use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use futures_util::{pending, poll};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
@@ -208,7 +207,7 @@ impl Place {
         let (stop, mut buffers) = (workers.draining.clone().cancelled_owned(), holder.memory());
         buffers.set(limits::MULTIPLEXED_BYTES);
         let accept = move |fields, stream| {
-            let (_counted, holder) = (&buffers, holder.stream());
+            let (_counted, Some(holder)) = (&buffers, holder.stream()) else { return };
             let here = Handle::current().id();
             let worker =
                 workers.all.iter().find(|it| it.runtime.id() == here).expect("an I/O thread");
@@ -234,14 +233,17 @@ impl Place {
     fn follow_spread(mut self, mut life: BoxFuture<'static, ()>) {
         self.thread = self.workers.spread.thread_of(self.number);
         self.spawn(async |it| {
-            let is_moved =
-                poll_fn(|cx| match it.workers.spread.thread_of(it.number) == it.thread {
-                    true => life.as_mut().poll(cx).map(|()| false),
-                    false => Poll::Ready(true),
-                });
-            if is_moved.await {
-                it.follow_spread(life);
+            while it.workers.spread.thread_of(it.number) == it.thread {
+                if !it.holder.carries_paid_calls() {
+                    it.holder.turn().await;
+                }
+                if poll!(&mut life).is_ready() {
+                    return;
+                }
+                // Until it is woken. Each poll takes one read from the socket.
+                pending!();
             }
+            it.follow_spread(life);
         });
     }
 

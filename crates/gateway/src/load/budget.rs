@@ -38,6 +38,10 @@ impl Stock {
         self.sixteenths(14)
     }
 
+    pub fn is_nearly_gone(&self) -> bool {
+        self.used.load(Relaxed) >= self.sixteenths(15)
+    }
+
     pub fn limit(&self) -> usize {
         self.limit
     }

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -61,8 +61,12 @@ pub(super) struct Account {
     paced: AtomicU64,
     /// Since when the gateway has been holding up its body, or zero.
     held_up: AtomicU64,
+    /// Its request has a spend or a seal. One with neither gains nothing by making progress.
+    may_pay: AtomicBool,
     /// Of a connection that carries many requests at once: those that have come as far as a claim.
     paying_streams: AtomicUsize,
+    /// And all of them.
+    streams: AtomicUsize,
     task: AtomicWaker,
 }
 
@@ -98,8 +102,8 @@ impl Account {
     /// would wait for good.
     fn excuse(&self, now: u64) -> u64 {
         match self.held_up.load(Relaxed) {
-            0 => 0,
-            since => now.saturating_sub(since) / 8 * 7,
+            since @ 1.. if self.may_pay.load(Relaxed) => now.saturating_sub(since) / 8 * 7,
+            _ => 0,
         }
     }
 
@@ -157,7 +161,9 @@ impl Holder {
             since: 0.into(),
             paced: 0.into(),
             held_up: 0.into(),
+            may_pay: false.into(),
             paying_streams: 0.into(),
+            streams: 0.into(),
             task: AtomicWaker::new(),
         });
         let key = budget.accounts.lock().insert(account.clone());
@@ -167,10 +173,30 @@ impl Holder {
         holder
     }
 
-    /// The holder of one of the many requests that this connection carries at once.
-    pub fn stream(&self) -> Self {
-        let (budget, source) = (self.0.budget.clone(), self.source().clone());
-        Self::new(budget, source, Some(self.clone()), limits::STREAM_BYTES)
+    /// The holder of one of the many requests that this connection carries at once. A request takes
+    /// a dozen bytes to begin and cannot be made to wait, so one too many gets `None`.
+    pub fn stream(&self) -> Option<Self> {
+        let Entry { budget, account, .. } = &*self.0;
+        if self.is_mostly_unpaid() && budget.memory.is_nearly_gone() {
+            return None;
+        }
+        account.streams.fetch_add(1, Relaxed);
+        Some(Self::new(
+            budget.clone(),
+            self.source().clone(),
+            Some(self.clone()),
+            limits::STREAM_BYTES,
+        ))
+    }
+
+    /// Whether reading this connection's frames counts as paid work.
+    pub fn carries_paid_calls(&self) -> bool {
+        self.0.account.paying_streams.load(Relaxed) > 0 && !self.is_mostly_unpaid()
+    }
+
+    fn is_mostly_unpaid(&self) -> bool {
+        let Account { streams, paying_streams, .. } = &*self.0.account;
+        streams.load(Relaxed) > 2 * paying_streams.load(Relaxed) + limits::UNPAID_STREAMS
     }
 
     pub fn source(&self) -> &Arc<Source> {
@@ -186,8 +212,15 @@ impl Holder {
 
     /// So many bytes of a body have come or gone. Speed cannot be saved up for a later stall.
     pub fn progressed(&self, bytes: usize) {
-        let paced = &self.0.account.paced;
-        paced.store(self.now().min(paced.load(Relaxed) + bytes as u64), Relaxed);
+        let Account { paced, may_pay, .. } = &*self.0.account;
+        if may_pay.load(Relaxed) {
+            paced.store(self.now().min(paced.load(Relaxed) + bytes as u64), Relaxed);
+        }
+    }
+
+    /// Says whether the request that has just begun can turn out to be a paid one.
+    pub fn may_pay(&self, may_pay: bool) {
+        self.0.account.may_pay.store(may_pay, Relaxed);
     }
 
     /// Runs a wait of the gateway's own making, in the middle of a body.
@@ -200,11 +233,8 @@ impl Holder {
         outcome
     }
 
-    /// Comes before each large piece of a reply. Only a paid one gains by being read quickly.
-    pub async fn turn_to_send(&self, bytes: usize) {
-        if self.0.account.standing() == Standing::Unpaid {
-            return self.turn().await;
-        }
+    /// Comes between the pieces of a long reply, which would otherwise hold up every short call.
+    pub async fn turn_to_move(&self, bytes: usize) {
         self.progressed(bytes);
         self.held_up_by(self.turn()).await;
     }
@@ -290,6 +320,7 @@ impl Holder {
 impl Drop for Entry {
     fn drop(&mut self) {
         self.budget.accounts.lock().remove(self.key);
+        self.parent.iter().for_each(|it| _ = it.0.account.streams.fetch_sub(1, Relaxed));
         self.budget.memory.used.fetch_sub(self.account.bytes(), Relaxed);
         self.budget.connections.used.fetch_sub(self.account.connections(), Relaxed);
     }

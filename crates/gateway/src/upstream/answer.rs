@@ -118,8 +118,8 @@ impl Answer {
             let before = body.len();
             self.append_to(body).await?;
             memory.set(body.capacity());
-            if !self.is_done() {
-                memory.holder().progressed(body.len() - before);
+            if !self.is_done() && body.len() >= READ_BYTES {
+                memory.holder().turn_to_move(body.len() - before).await;
             }
         }
         Ok(())

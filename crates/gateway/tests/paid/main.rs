@@ -2,6 +2,7 @@
 
 mod cheats;
 mod client;
+mod handshakes;
 mod metering;
 mod multiplexed;
 mod pools;

@@ -67,7 +67,7 @@ async fn memory_comes_from_the_unpaid_first_and_then_from_paid_hoarders() {
 async fn a_connection_stays_while_one_of_its_streams_pays() {
     let budget = start(32);
     let relay = connect(&budget, 1);
-    let stream = hold(relay.stream(), 0, Standing::Running);
+    let stream = hold(relay.stream().unwrap(), 0, Standing::Running);
     let relay = hold(relay, 0, Standing::Unpaid);
     a_while().await;
     let mut flood = Vec::new();
