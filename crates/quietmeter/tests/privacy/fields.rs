@@ -2,13 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use quietmeter_protocol::Spend;
 use quietmeter_protocol::api::REFUNDS_PATH;
 
+use crate::sealed::Arrival;
 use crate::tap::Connection;
 
 /// With this many values, an honest bit stays the same throughout less than once in 10^8 runs.
 pub const SAMPLES: usize = 48;
 const KEY_SHARE: usize = 51;
+/// What a sealed request begins with: the key's id and the algorithms, and then X-Wing's ciphertext.
+const SUITE_BYTES: usize = 7;
+const EXCHANGE_BYTES: usize = 1120;
 
 #[derive(Default)]
 pub struct Fields {
@@ -29,18 +34,42 @@ impl Fields {
             let kind = fields.request(&connection.request);
             // A spend that is offered again is the same call.
             if let Some(spend) = connection.spend().filter(|it| spends.insert(it.to_bytes())) {
-                let claim = spend.claim;
-                fields.plain(format!("{kind}: root"), spend.height.to_string());
-                fields.plain(format!("{kind}: epoch"), claim.epoch.to_string());
-                fields.plain(format!("{kind}: floor"), claim.floor.to_string());
-                fields.plain(format!("{kind}: reserve"), claim.reserve.to_string());
-                fields.random("nullifier", claim.nullifier.0.as_bytes());
-                fields.random("salt", &claim.salt.to_le_bytes());
-                fields.random("state", claim.state.as_bytes());
-                fields.random("proof", &spend.proof);
+                fields.spend(&kind, &spend);
             }
         }
         fields
+    }
+
+    pub fn of_sealed(arrivals: &[Arrival]) -> Self {
+        let (mut fields, mut spends) = (Self::default(), BTreeSet::new());
+        for Arrival { outer, inner } in arrivals {
+            let (kind, sealed) = (fields.request(&inner.request), outer.body.concat());
+            let (head, sector) = outer.head_and_sector();
+            fields.plain("connection", outer.connection.to_string());
+            fields.plain("outer head", head);
+            fields.plain("key and suite", &sealed[..SUITE_BYTES]);
+            fields.random("key exchange", &sealed[SUITE_BYTES..][..EXCHANGE_BYTES]);
+            let frames: Vec<_> = outer.body.iter().map(|frame| frame.len()).collect();
+            fields.plain(format!("{kind}: frames"), format!("{frames:?}"));
+            if let Some(spend) = inner.spend().filter(|it| spends.insert(it.to_bytes())) {
+                let is_own = sector == spend.claim.nullifier.sector().number();
+                fields.plain("sector", if is_own { "the nullifier's" } else { "another" });
+                fields.spend(&kind, &spend);
+            }
+        }
+        fields
+    }
+
+    fn spend(&mut self, kind: &str, spend: &Spend) {
+        let claim = spend.claim;
+        self.plain(format!("{kind}: root"), spend.height.to_string());
+        self.plain(format!("{kind}: epoch"), claim.epoch.to_string());
+        self.plain(format!("{kind}: floor"), claim.floor.to_string());
+        self.plain(format!("{kind}: reserve"), claim.reserve.to_string());
+        self.random("nullifier", claim.nullifier.0.as_bytes());
+        self.random("salt", &claim.salt.to_le_bytes());
+        self.random("state", claim.state.as_bytes());
+        self.random("proof", &spend.proof);
     }
 
     fn plain(&mut self, name: impl Into<String>, value: impl AsRef<[u8]>) {
@@ -138,6 +167,12 @@ impl Fields {
         }
         found
     }
+}
+
+#[track_caller]
+pub fn assert_alike(ours: &Fields, theirs: &Fields) {
+    let found = ours.telling_apart(theirs);
+    assert!(found.is_empty(), "these fields tell the wallets apart: {found:#?}");
 }
 
 /// A known limit: a look-up shows which floor its ticket needs, as that ticket's spend will. A search

@@ -2,23 +2,31 @@
 //!
 //! Each test ends by planting leaks in its own evidence, and fails if it overlooks one.
 
+mod choice;
 #[path = "../common/mod.rs"]
 mod common;
 mod fields;
 mod guessers;
 mod likeness;
+mod marks;
 mod pairing;
 mod scan;
+mod sealed;
+mod sizes;
+mod spy;
 mod tap;
+mod users;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use quietmeter::local::Shape;
-use quietmeter_deploy::{Credit, NodeRole};
+use quietmeter_deploy::{Bundle, Credit, NodeRole};
 use quietmeter_lab::{Testbed, eventually};
+use quietmeter_ledger_client::LedgerClient;
 use quietmeter_protocol::{Epoch, Money};
+use quietmeter_seal::KeyRing;
 use quietmeter_wallet::Wallet;
 
 /// Credit ages and records are sealed within seconds, and nothing expires.
@@ -41,6 +49,18 @@ async fn let_epochs_pass(testbed: &Testbed, epochs: Epoch) -> Result<()> {
 fn stop_time(testbed: &mut Testbed) {
     let ledgers = testbed.processes.iter_mut().filter(|it| it.node.role == NodeRole::Ledger);
     ledgers.for_each(|process| process.kill());
+}
+
+/// The ledger gives the private sealing keys to whoever has a gateway's certificate.
+fn as_a_gateway(testbed: &Testbed) -> Result<LedgerClient> {
+    let cluster = &testbed.operator.cluster;
+    let credentials = Bundle::open(&cluster.bundle_path("gateway-0"))?.credentials()?;
+    Ok(LedgerClient::new(credentials, cluster.topology.ledger_peers()))
+}
+
+async fn sealing_keys(ledger: &LedgerClient) -> Result<KeyRing> {
+    let given = async || Ok(ledger.sealing_keys(None).await.ok().flatten());
+    Ok(*eventually("the ledger has sealing keys", given).await?)
 }
 
 async fn fund(testbed: &Testbed, wallet: &Wallet, amount: &str) -> Result<()> {

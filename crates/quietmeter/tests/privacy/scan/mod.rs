@@ -1,6 +1,6 @@
 //! Marked callers go down every path, and no server keeps a trace of them (P1).
 
-mod marks;
+mod relayed;
 mod traffic;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,20 +14,22 @@ use base64::engine::general_purpose::{STANDARD, URL_SAFE};
 use quietmeter::local::Shape;
 use quietmeter_deploy::{NodeRole, Tls};
 use quietmeter_lab::{Lane, Testbed};
+use quietmeter_ledger_client::LedgerClient;
 use quietmeter_wallet::Setup;
 use rustls::ClientConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
-use crate::{common, metrics, read_files, short_epochs, until_sealed};
-use marks::{Kind, Marks};
+use crate::marks::{Kind, Marks};
+use crate::{as_a_gateway, common, metrics, read_files, short_epochs, until_sealed};
 
 const HOST: &str = "127.0.0.1";
 
 /// A cluster, and a caller whose every value is marked.
 struct Run {
     testbed: Testbed,
+    ledger: LedgerClient,
     marks: Marks,
     source: Ipv4Addr,
     tls: Arc<ClientConfig>,
@@ -57,6 +59,7 @@ async fn no_server_keeps_a_trace_of_a_caller() -> Result<()> {
     run.paid_calls().await?;
     run.refused_calls().await?;
     run.broken_connections().await?;
+    run.sealed_calls().await?;
     run.collect().await?;
     run.outages().await?;
     until_sealed(&run.testbed, 20).await?;
@@ -70,6 +73,9 @@ async fn no_server_keeps_a_trace_of_a_caller() -> Result<()> {
     };
     assert!(held("data/ledger", Kind::Commitment), "the scan cannot read the ledger's disk");
     assert!(run.evidence.iter().any(|(place, _)| place.ends_with(".sealed")));
+    for place in ["logs/relay-0.log", "metrics/relay-0"] {
+        assert!(run.evidence.iter().any(|(name, bytes)| name == place && !bytes.is_empty()));
+    }
     let bytes: usize = run.evidence.iter().map(|(_, bytes)| bytes.len()).sum();
     println!(
         "{} patterns, {} files and pages, {bytes} bytes",
@@ -114,6 +120,7 @@ impl Run {
             provisioned.filter(|(path, _)| !path.starts_with(testbed.directory().join("data")));
         let (provisioned, lanes) = (provisioned.collect(), testbed.lanes(64).await?);
         Ok(Self {
+            ledger: as_a_gateway(&testbed)?,
             testbed,
             marks,
             source,
@@ -127,6 +134,7 @@ impl Run {
 
     /// Takes down every node's files, with their names, and its logs and metrics.
     async fn collect(&mut self) -> Result<()> {
+        self.mark_sealing_keys().await?;
         for (path, bytes) in read_files(self.testbed.directory())? {
             if self.provisioned.get(&path) != Some(&bytes) {
                 let place = path.strip_prefix(self.testbed.directory())?.display().to_string();
@@ -184,6 +192,8 @@ impl Run {
         for (file, kind, bytes) in [
             (format!("data/gateway-0/{source}.seen"), Kind::Address, Vec::new()),
             ("data/ledger-1/payers".into(), Kind::Address, source.to_bits().to_le_bytes().into()),
+            ("logs/relay-0.log".into(), Kind::Address, format!("{source}:4711").into()),
+            ("data/ledger-2/ring".into(), Kind::SealingKey, examples[&Kind::SealingKey].clone()),
             ("nodes/gateway-1/cache".into(), Kind::Prompt, examples[&Kind::Prompt].clone()),
             (
                 "logs/ledger-0.log".into(),

@@ -17,8 +17,8 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use super::marks::Kind;
 use super::{HOST, Run};
+use crate::marks::Kind;
 
 type Spoil = fn(&mut Spend);
 
@@ -29,7 +29,7 @@ impl Run {
         Ok(socket.connect(address.parse()?).await?)
     }
 
-    async fn secure(
+    pub(super) async fn secure(
         &self,
         address: &str,
         tls: Arc<ClientConfig>,
@@ -44,7 +44,7 @@ impl Run {
     }
 
     /// `start` is the method and the target, and `more` is whole header lines.
-    fn request(&mut self, start: &str, more: &str, body: &str) -> String {
+    pub(super) fn request(&mut self, start: &str, more: &str, body: &str) -> String {
         let (method, target) = start.split_once(' ').expect("it has both");
         let forwarded: [&[u8]; 3] = [b"application/json", b"", b""];
         let digest = request_digest(
@@ -65,7 +65,7 @@ impl Run {
     }
 
     /// A request with a valid spend of a new lane, unless `alter` spoils it.
-    async fn paid(&mut self, target: &str, body: &str, alter: Spoil) -> Result<String> {
+    pub(super) async fn paid(&mut self, target: &str, body: &str, alter: Spoil) -> Result<String> {
         let (head, mut lane) = (self.testbed.head().await?, self.lanes.pop().context("no lane")?);
         let terms = Terms { head, reserve: "1".parse()?, split: false };
         let mut spend = lane.spend(&self.testbed.mint, terms, target, body.as_bytes());
@@ -77,7 +77,7 @@ impl Run {
         Ok(self.request(&format!("POST {target}"), &header, body))
     }
 
-    fn prompt(&mut self, directive: &str) -> String {
+    pub(super) fn prompt(&mut self, directive: &str) -> String {
         chat(&format!("{} [sim {directive}]", self.marks.word(Kind::Prompt)))
     }
 
@@ -171,18 +171,19 @@ impl Run {
         let request = self.request(&free, "", "");
         self.expect(&request, "HTTP/1.1 404").await?;
 
-        // A line for each call would give each call's time, whatever else it said.
-        let lines = |run: &Self| {
-            let logs = run.testbed.processes.iter().map(|it| std::fs::read_to_string(&it.log));
-            logs.map(|log| log.unwrap().lines().count()).sum::<usize>()
-        };
-        let (before, calls) = (lines(self), 20);
+        let (before, calls) = (self.log_lines(), 20);
         for _ in 0..calls {
             let body = self.prompt("");
             self.expect_paid(CHAT, &body, "200 OK").await?;
         }
-        assert!(lines(self) - before < calls);
+        assert!(self.log_lines() - before < calls);
         Ok(())
+    }
+
+    /// A line for each call would give each call's time, whatever else it said.
+    pub(super) fn log_lines(&self) -> usize {
+        let logs = self.testbed.processes.iter().map(|it| std::fs::read_to_string(&it.log));
+        logs.map(|log| log.unwrap().lines().count()).sum()
     }
 
     pub(super) async fn refused_calls(&mut self) -> Result<()> {
@@ -294,7 +295,7 @@ impl Run {
         Ok(stream)
     }
 
-    async fn until_runs(&self, mark: &str, runs: u64) -> Result<()> {
+    pub(super) async fn until_runs(&self, mark: &str, runs: u64) -> Result<()> {
         let reached = async || Ok((self.testbed.runs(mark).await? >= runs).then_some(()));
         eventually("the call reaches the backend", reached).await
     }
@@ -336,7 +337,10 @@ impl Run {
 }
 
 /// All of the reply, however the connection ends.
-async fn exchange(mut stream: impl AsyncReadExt + AsyncWriteExt + Unpin, request: &str) -> String {
+pub(super) async fn exchange(
+    mut stream: impl AsyncReadExt + AsyncWriteExt + Unpin,
+    request: &str,
+) -> String {
     let mut reply = Vec::new();
     let _ = stream.write_all(request.as_bytes()).await;
     let _ = stream.flush().await;

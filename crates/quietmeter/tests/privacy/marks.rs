@@ -20,6 +20,10 @@ pub enum Kind {
     Commitment,
     Root,
     Gateway,
+    Ticket,
+    /// A sealed request, which a relay and a gateway could both recognize.
+    Seal,
+    SealingKey,
 }
 
 #[derive(Default)]

@@ -1,0 +1,169 @@
+//! Two wallets pay through one relay. The gateway must find them alike (P2), and the relay must find
+//! nothing of their calls (R2).
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use quietmeter::fetch;
+use quietmeter::local::Shape;
+use quietmeter_lab::{CHAT, eventually};
+use quietmeter_protocol::api::{
+    BUILT_IN_PATH, HEADS_PATH, REFUNDS_PATH, SEALING_KEYS_PATH, SIGNED_PRICES_PATH, TILES_PATH,
+};
+use quietmeter_seal::{OpeningKey, Request};
+use quietmeter_wallet::Setup;
+
+use crate::fields::{Fields, SAMPLES, assert_alike};
+use crate::likeness::PLANTS;
+use crate::marks::{Kind, Marks};
+use crate::spy::{Exchange, Manner, Spy, relay_to};
+use crate::tap::Connection;
+use crate::users::{MESSAGES, old_and_young, until_checkpoint};
+use crate::{as_a_gateway, common, sealing_keys, short_epochs, stop_time};
+
+/// A sealed request as a gateway gets it, and what it finds inside, written out as HTTP/1.1.
+#[derive(Clone)]
+pub struct Arrival {
+    pub outer: Exchange,
+    pub inner: Connection,
+}
+
+impl Arrival {
+    fn open(outer: Exchange, keys: &[OpeningKey]) -> Result<Self> {
+        let opened = keys.iter().find_map(|key| key.open(outer.body.concat()).ok());
+        let (Request { method, target, headers, body }, _) = opened.context("no key opens it")?;
+        let mut request = format!("{method} {target} HTTP/1.1\r\n").into_bytes();
+        for (name, value) in headers {
+            request.extend([name.as_bytes(), b": ", &value, b"\r\n"].concat());
+        }
+        request.extend([&b"\r\n"[..], &body].concat());
+        Ok(Self { outer, inner: Connection { request, ..Connection::default() } })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them() -> Result<()> {
+    let mut testbed = common::start(Shape { gateways: 1, relays: 0, ..short_epochs() }).await;
+    let (gateway, deployment) =
+        (&testbed.gateways()[0], testbed.operator.cluster.deployment.clone());
+    let at_gateway = Spy::before(gateway, Manner::Unchanged).await?;
+    let (_relay, relay) = relay_to(&at_gateway.url).await?;
+    let at_relay =
+        [Spy::before(&relay, Manner::Odd).await?, Spy::before(&relay, Manner::Unchanged).await?];
+    let setups = at_relay.each_ref().map(|spy| Setup {
+        relays: vec![spy.url.clone()],
+        deployment: Some(deployment.id()),
+        ..Setup::new([gateway])
+    });
+    let [old, young] = old_and_young(&testbed, setups).await?;
+
+    until_checkpoint(&testbed).await?;
+    let ring = sealing_keys(&as_a_gateway(&testbed)?).await?;
+    stop_time(&mut testbed);
+    let keys = ring.keys().map(|key| OpeningKey::new(key, &deployment.id(), &deployment.head_key));
+    let keys = keys.collect::<Result<Vec<_>, _>>()?;
+    for path in [HEADS_PATH, SEALING_KEYS_PATH] {
+        let at = async |url| anyhow::Ok(fetch::get(&format!("{url}{path}")).await?.into_body());
+        let is_same = async || Ok((at(gateway).await? == at(&relay).await?).then_some(()));
+        eventually("the relay has caught up", is_same).await?;
+    }
+    at_relay.iter().chain([&at_gateway]).for_each(|spy| drop(spy.take()));
+    tokio::try_join!(old.use_commands(), young.use_commands())?;
+    tokio::try_join!(old.use_proxy(), young.use_proxy())?;
+    let sent = at_relay.each_ref().map(Spy::take);
+    let (sealed, fetches): (Vec<_>, Vec<_>) =
+        at_gateway.take().into_iter().partition(Exchange::is_sealed);
+
+    // The wallet that was away reads many tiles, and the provider hears of none (R5).
+    assert!(sent[0].iter().any(|it| it.path == format!("{TILES_PATH}0/0")));
+    assert!(!fetches.is_empty() && !fetches.iter().any(|it| it.path.starts_with(TILES_PATH)));
+
+    let arrivals = sealed.into_iter().map(|outer| Arrival::open(outer, &keys));
+    let olds: BTreeSet<_> = sent[0].iter().map(|it| it.body.concat()).collect();
+    let (ours, theirs): (Vec<_>, Vec<_>) = (arrivals.collect::<Result<Vec<_>>>()?.into_iter())
+        .partition(|it| olds.contains(&it.outer.body.concat()));
+    the_gateway_finds_them_alike(&ours, &theirs);
+    the_relay_finds_nothing(&sent, &[ours, theirs].concat());
+    Ok(())
+}
+
+fn the_gateway_finds_them_alike(arrivals: &[Arrival], others: &[Arrival]) {
+    let [ours, theirs] = [arrivals, others].map(Fields::of_sealed);
+    assert_alike(&ours, &theirs);
+    assert!([REFUNDS_PATH, "/v1/models"].iter().all(|path| ours.has(&format!("GET {path}"))));
+    assert!([CHAT, MESSAGES, BUILT_IN_PATH].iter().all(|path| ours.has(&format!("POST {path}"))));
+    let spends = [&ours, &theirs].map(|fields| fields.samples("proof"));
+    assert!(spends.iter().all(|&spends| spends >= SAMPLES));
+
+    let assert_found = |field: &str, plant: &dyn Fn(&mut Arrival)| {
+        let mut leaky = arrivals.to_vec();
+        leaky.iter_mut().for_each(plant);
+        let found = Fields::of_sealed(&leaky).telling_apart(&theirs);
+        assert!(found.keys().any(|name| name.ends_with(field)), "a leak in `{field}` was missed");
+    };
+    let inner = PLANTS.iter().filter(|(field, _)| INSIDE.contains(field));
+    inner.clone().for_each(|(field, plant)| assert_found(field, &|it| plant(&mut it.inner)));
+    OUTSIDE.iter().for_each(|(field, plant)| assert_found(field, &|it| plant(&mut it.outer)));
+    let (requests, plants) = ([arrivals.len(), others.len()], inner.count() + OUTSIDE.len());
+    println!("{requests:?} sealed requests with {spends:?} spends; found {plants} planted leaks");
+}
+
+/// The leaks of a direct call that a sealed one could have too.
+const INSIDE: [&str; 8] =
+    ["body", "refunds/: query", "root", "floor", "reserve", "salt", "state", "proof"];
+
+type Plant = fn(&mut Exchange);
+
+/// Ways for a wallet or a relay to mark a caller outside the seal.
+const OUTSIDE: [(&str, Plant); 8] = [
+    ("outer head", |it| it.head += "x-forwarded-for: 127.0.0.9\n"),
+    ("connection", |it| it.connection &= !1),
+    ("sector", |it| it.head = it.head.replace(&format!(": {}\n", it.head_and_sector().1), ": 7\n")),
+    ("key and suite", |it| edit(it, |sealed| sealed[0] ^= 1)),
+    ("key exchange", |it| edit(it, |sealed| sealed[1095..1127].fill(7))),
+    ("key exchange", |it| edit(it, |sealed| sealed[500] |= 4)),
+    ("frames", |it| edit(it, |sealed| sealed.push(0))),
+    ("frames", |it| it.body = it.body.concat().chunks(500).map(|it| it.to_vec().into()).collect()),
+];
+
+fn edit(exchange: &mut Exchange, change: fn(&mut Vec<u8>)) {
+    let mut first = exchange.body[0].to_vec();
+    change(&mut first);
+    exchange.body[0] = first.into();
+}
+
+fn the_relay_finds_nothing(sent: &[Vec<Exchange>; 2], arrivals: &[Arrival]) {
+    let mut marks = Marks::default();
+    for (kind, text) in [
+        (Kind::Prompt, "café <b> a/b"),
+        (Kind::Prompt, r#""text":"Hi""#),
+        (Kind::Prompt, "output_tokens"),
+        (Kind::Path, "/completions"),
+        (Kind::Path, "/v1/refunds/"),
+        (Kind::Ticket, "meter-refund"),
+    ] {
+        marks.add(kind, text);
+    }
+    for spend in arrivals.iter().filter_map(|it| it.inner.spend()) {
+        marks.add(Kind::Nullifier, spend.claim.nullifier.0.as_bytes());
+        marks.add(Kind::Proof, spend.proof);
+    }
+    let search = marks.search();
+    let found_in = |it: &Exchange| {
+        let (head, reply_head) = (it.head.as_bytes(), it.reply_head.as_bytes());
+        search.kinds_in(&[head, &it.body.concat(), reply_head, &it.reply].concat())
+    };
+    for exchanges in sent {
+        // The price table names every route.
+        let others = exchanges.iter().filter(|it| it.path != SIGNED_PRICES_PATH);
+        assert_eq!(others.flat_map(found_in).collect::<Vec<_>>(), []);
+        // Nor can it tell a short call from a look-up, a split or a free route by its request.
+        let sealed = exchanges.iter().filter(|it| it.is_sealed());
+        let shape = |it: &Exchange| (it.head_and_sector().0, it.body.concat().len());
+        assert_eq!(sealed.map(shape).collect::<BTreeSet<_>>().len(), 1);
+    }
+    // A relay that could open them would find it all.
+    let opened = |it: &Arrival| Exchange { reply: it.inner.request.clone(), ..it.outer.clone() };
+    let found: BTreeSet<_> = arrivals.iter().flat_map(|it| found_in(&opened(it))).collect();
+    assert_eq!(found, [Kind::Prompt, Kind::Path, Kind::Nullifier, Kind::Proof].into());
+}
