@@ -22,7 +22,7 @@ pub(crate) fn events(script: &Script, part: Part) -> String {
                 None => r#","index":0,"delta":{"type":"text_delta","text":""#,
                 Some(_) => r#","index":0,"delta":{"type":"input_json_delta","partial_json":""#,
             });
-            script.token(0, index, &mut members);
+            script.event_text(0, index, &mut members);
             named_event("content_block_delta", &(members + r#""}"#))
         }
         Part::Closing => {

@@ -22,6 +22,10 @@ pub struct Behaviour {
     pub delay: Duration,
     /// `pace=20ms`: the time that each token takes.
     pub pace: Duration,
+    /// `stall=2s`: a silence halfway through the answer.
+    pub stall: Duration,
+    /// `group=4`: the tokens in each event of a stream.
+    pub group: u64,
     /// `tokens=100`: the length of the answer, unless the request's cap is lower.
     pub tokens: u64,
     /// `cached=8`: how many of the input tokens are reported as read from a cache.
@@ -42,6 +46,8 @@ impl Default for Behaviour {
         Self {
             delay: Duration::ZERO,
             pace: Duration::ZERO,
+            stall: Duration::ZERO,
+            group: 1,
             tokens: 16,
             cached: 0,
             failure: None,
@@ -75,6 +81,10 @@ impl Behaviour {
             ("delay", time) => self.delay = duration(time)?,
             ("pace", time) => self.pace = duration(time)?,
             ("tokens", count) => self.tokens = count.parse().ok().filter(|n| *n <= MOST_TOKENS)?,
+            ("stall", time) => self.stall = duration(time)?,
+            ("group", count) => {
+                self.group = count.parse().ok().filter(|n| (1..=MOST_TOKENS).contains(n))?;
+            }
             ("cached", count) => self.cached = count.parse().ok()?,
             ("fail", "drop") => self.failure = Some(Failure::Drop),
             ("fail", status) => {

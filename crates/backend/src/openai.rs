@@ -53,7 +53,7 @@ pub(crate) fn events(script: &Script, part: Part) -> String {
                     ),
                 };
                 let mut answer = String::with_capacity(EVENT_BYTES) + before;
-                script.token(index, position, &mut answer);
+                script.event_text(index, position, &mut answer);
                 (answer + after, "null")
             }
             (Part::Closing, _) if is_chat => (r#""delta":{}"#.into(), finish_reason(script)),
@@ -61,7 +61,7 @@ pub(crate) fn events(script: &Script, part: Part) -> String {
         };
         let so_far = match part {
             Part::Opening => 0,
-            Part::Token(position) => position + 1,
+            Part::Token(position) => script.event_end(position),
             Part::Closing => script.tokens,
         };
         let usage = match (counts, script.continuous_usage) {

@@ -46,7 +46,7 @@ pub(crate) fn events(script: &Script, part: Part) -> String {
         }
         Part::Token(index) => {
             let mut delta = String::new();
-            script.token(0, index, &mut delta);
+            script.event_text(0, index, &mut delta);
             emit(&format!("{content}.delta"), format!(r#"{place},"delta":"{delta}"{logprobs}"#));
         }
         Part::Closing => {

@@ -115,7 +115,7 @@ impl Script {
     }
 
     /// Appends one token as it stands inside a JSON string. A tool's are `{"text":"..."}` together.
-    pub fn token(&self, choice: u64, index: u64, json: &mut String) {
+    fn token(&self, choice: u64, index: u64, json: &mut String) {
         if self.tool.is_some() && index == 0 {
             json.push_str(r#"{\"text\":\""#);
         }
@@ -123,6 +123,16 @@ impl Script {
         if self.tool.is_some() && index + 1 == self.tokens {
             json.push_str(r#"\"}"#);
         }
+    }
+
+    /// The index after the last token of the event that begins with `first`.
+    pub fn event_end(&self, first: u64) -> u64 {
+        self.tokens.min(first + self.behaviour.group)
+    }
+
+    /// Appends the tokens of the event that begins with `first`.
+    pub fn event_text(&self, choice: u64, first: u64, json: &mut String) {
+        (first..self.event_end(first)).for_each(|index| self.token(choice, index, json));
     }
 
     /// A whole choice as it stands inside a JSON string.
@@ -163,6 +173,7 @@ impl Script {
 #[derive(Clone, Copy)]
 pub(crate) enum Part {
     Opening,
+    /// The event that begins with this token.
     Token(u64),
     Closing,
 }

@@ -162,7 +162,7 @@ async fn perform(work: Work, behaviour: Behaviour, running: Running) -> io::Resu
         }
         (Some(_), _) => return Err(io::ErrorKind::ConnectionAborted.into()),
         (None, Work::Model(script)) => {
-            pause(behaviour.pace * script.tokens as u32).await;
+            pause(behaviour.pace * script.tokens as u32 + behaviour.stall).await;
             script.whole().into()
         }
         (None, Work::Fixed(body)) => body,
@@ -179,18 +179,25 @@ fn event_stream(script: Box<Script>, running: Running) -> Reply {
             Part::Token(index) => Some(index),
             Part::Closing => Some(script.tokens),
         };
-        if sent.is_some_and(|sent| behaviour.failure == Some(Failure::Break(sent))) {
+        if sent
+            .is_some_and(|sent| matches!(behaviour.failure, Some(Failure::Break(at)) if sent >= at))
+        {
             pause(BEFORE_BREAKING).await;
             let broken = Err(io::ErrorKind::ConnectionAborted.into());
             return Some((broken, (script, running, None, due)));
         }
-        if matches!(part, Part::Token(_)) && !behaviour.pace.is_zero() {
-            due += behaviour.pace;
-            tokio::time::sleep_until(due).await;
+        let end = sent.map_or(0, |first| script.event_end(first));
+        if let Part::Token(first) = part {
+            let is_halfway = (first..end).contains(&(script.tokens / 2));
+            let wait = behaviour.pace * (end - first) as u32 + behaviour.stall * is_halfway.into();
+            if !wait.is_zero() {
+                due += wait;
+                tokio::time::sleep_until(due).await;
+            }
         }
-        let next = match sent.map_or(0, |sent| sent + 1) {
-            index if index < script.tokens => Some(Part::Token(index)),
-            index => (index == script.tokens).then_some(Part::Closing),
+        let next = match part {
+            Part::Closing => None,
+            _ => Some(if end < script.tokens { Part::Token(end) } else { Part::Closing }),
         };
         Some((Ok(Frame::data(script.events(part).into())), (script, running, next, due)))
     });

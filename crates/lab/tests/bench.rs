@@ -25,6 +25,24 @@ request_bytes = [200, 2000]
 answer_tokens = [1, 400]
 "#;
 
+const ROUGH: &str = r#"
+wallets = 2000
+connections = "sealed"
+gateway_skew = 3.0
+swings = { every = "100ms", ratio = 4 }
+groups = { share = 0.2, size = [2, 8] }
+retries = { times = 3, first_pause = "50ms" }
+calls = [
+    { request_bytes = [200, 2000], rpc_calls = [1, 9] },
+    { request_bytes = [200, 2000], answer_tokens = [1, 9], fail = "error" },
+    { request_bytes = [200, 2000], answer_tokens = [1, 9], fail = "drop" },
+    { request_bytes = [200, 2000], answer_tokens = [1, 99], stream = true, fail = "break" },
+    { request_bytes = [200, 2000], answer_tokens = [1, 99], stream = true, tokens_per_event = [2, 9] },
+    { request_bytes = [200, 2000], lasts = "50ms", pace = "5ms", stream = true, stall = "200ms" },
+    { request_bytes = [200, 2000], answer_tokens = [50, 99], stream = true, read_bytes_per_s = 50000 },
+]
+"#;
+
 fn bench(workload: &str, rate: &str, more: &[&str]) -> (bool, Value) {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, workload).unwrap();
@@ -80,6 +98,26 @@ fn the_calls_of_a_killed_relay_get_their_tickets_through_another() {
     let (_, report) = bench(&workload, "50", &["--kill", "relay-0"]);
     assert_eq!(report["wrong"], 0, "{report}");
     assert!(report["events"]["orphan got its ticket"].is_u64(), "{report}");
+}
+
+#[test]
+fn failures_stalls_and_slow_readers_are_billed_as_documented() {
+    let (_, report) = bench(ROUGH, "100", &[]);
+    assert_eq!(report["wrong"], 0, "{report}");
+    assert!(report["events"]["the backend failed as asked"].is_u64(), "{report}");
+    // Eight calls in nine are aimed at it.
+    assert!(report["busiest_gateway_share"].as_f64().unwrap() > 0.7, "{report}");
+}
+
+#[test]
+fn far_callers_wait_for_the_round_trip_and_retry_round_a_dead_gateway() {
+    let retries = "retries = { times = 9, first_pause = '100ms' }";
+    let workload = format!("{retries}\n{}", include_str!("../workloads/orphans.toml"));
+    let (_, report) =
+        bench(&workload, "50", &["--client-distance", "200ms", "--kill", "gateway-0"]);
+    assert_eq!(report["wrong"], 0, "{report}");
+    assert!(report["first_byte_overhead_p50_ms"].as_f64().unwrap() >= 200.0, "{report}");
+    assert!(report["events"]["a retry found its first try accepted"].is_u64(), "{report}");
 }
 
 #[test]

@@ -16,6 +16,14 @@ pub struct Gateway {
     region: Vec<usize>,
 }
 
+/// Where a request is meant to go. Behind a relay, it decides only the region.
+#[derive(Clone, Copy)]
+pub struct Aim {
+    pub gateway: usize,
+    /// It is to avoid the gateway that got the same spend before.
+    pub is_repeat: bool,
+}
+
 /// Gateways are named by their position in `gateways`.
 pub struct Balancer {
     /// Those that take this load come first.
@@ -62,24 +70,26 @@ impl Balancer {
         &self.gateways[..self.near]
     }
 
-    pub fn draw(&self, sector: Sector) -> usize {
+    pub fn aim(&self, sector: Sector) -> Aim {
+        Aim { gateway: self.draw(sector), is_repeat: false }
+    }
+
+    pub fn aim_repeat(&self, first: Aim, sector: Sector) -> Aim {
+        Aim { gateway: self.other_than(first.gateway, sector), is_repeat: true }
+    }
+
+    fn draw(&self, sector: Sector) -> usize {
         let drawn = self.in_region_of(self.choice.sample(&mut rand::rng()) as usize - 1, sector);
         let instead = || (0..self.near).filter(|at| self.is_ready(*at)).choose(&mut rand::rng());
         Some(drawn).filter(|at| self.is_ready(*at)).or_else(instead).unwrap_or(drawn)
     }
 
     /// Where a repeat goes: to another region if there is one, and else to another gateway.
-    pub fn other_than(&self, first: usize, sector: Sector) -> usize {
+    fn other_than(&self, first: usize, sector: Sector) -> usize {
         let all = 0..self.gateways.len();
         let elsewhere = all.filter(|at| !self.gateways[first].region.contains(at));
         let drawn = elsewhere.choose(&mut rand::rng()).map(|at| self.in_region_of(at, sector));
         drawn.unwrap_or((first + 1) % self.gateways.len())
-    }
-
-    /// Whether a relay of its region would send this sector to `gateway`.
-    pub fn owns(&self, gateway: usize, sector: Sector) -> bool {
-        let region = &self.gateways[gateway].region;
-        region[sector.run_among(region.len())] == gateway
     }
 
     /// The gateway that takes this sector. The sectors of one that is not ready are dealt out.

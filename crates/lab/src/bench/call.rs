@@ -6,21 +6,28 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http::{HeaderValue, Request, Uri, header};
-use quietmeter_protocol::api::{Code, ErrorBody, REFUNDS_PATH};
+use quietmeter_protocol::api::{Code, REFUNDS_PATH};
 use quietmeter_protocol::{Money, RefundTicket};
+use quietmeter_transport::Backoff;
 
-use super::client::{Answered, Failure, Outgoing};
+use super::balancer::Aim;
+use super::client::{Answered, Outgoing};
 use super::events::Timeline;
 use super::order::Order;
-use super::worker::Worker;
+use super::outcome::{Outcome, outcome, ticket_of};
+use super::worker::{Shared, Worker};
 use super::workload::Conduct;
-use crate::caller::{Reading, Reply};
-use crate::{CHAT, Lane, Terms};
+use crate::caller::Reading;
+use crate::{Lane, Terms};
 
 /// A refund that cannot be had for this long counts as stranded.
 const REFUND_WITHIN: Duration = Duration::from_secs(60);
 /// A silent gateway is given up after this, beyond the time that the backend was told to take.
 const SILENCE: Duration = Duration::from_secs(20);
+/// How long a gateway may take to learn a root (promise 3), and how often it is asked meanwhile.
+const ROOT_WITHIN: Duration = Duration::from_secs(3);
+const ROOT_POLL: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
 pub struct Call<'a> {
     pub worker: &'a Worker,
@@ -34,32 +41,21 @@ pub struct Call<'a> {
     pub has_left: Cell<bool>,
 }
 
-enum Outcome {
-    Served(Answered),
-    Spent(RefundTicket),
-    /// With the time of its first byte.
-    Refused(Code, Instant),
-    /// An error outside the seal, with its cause and time. The spend may have been accepted.
-    Outer(String, Instant),
-    /// No reply, so the spend may or may not have been accepted.
-    Lost,
-    NoSocket,
-}
-
 impl Call<'_> {
     pub async fn run(mut self) -> Result<()> {
         let worker = self.worker;
-        let (head, reserve) = (worker.head(), self.order.reserve);
+        let ((head, published), Order { reserve, target, .. }) = (worker.head(), &self.order);
+        let (reserve, target) = (*reserve, *target);
         let split = worker.wants_lane(self.wallet, self.lane.balance(), reserve);
         let (mint, terms) = (&worker.shared.mint, Terms { head, reserve, split });
         let hashes = worker.hashes.run(self.lane.unhashed()).await;
         let sector = self.lane.nullifier().sector();
-        let gateway = worker.shared.balancer.draw(sector);
+        let mut aim = worker.shared.balancer.aim(sector);
         if self.conduct == Conduct::Invalid {
             // The proof is for another request, so it fails nothing but the pairing.
             let claim = self.lane.clone().offer(terms, hashes);
-            let spend = worker.proofs.run(mint.bind(claim, &head, CHAT, b"")).await;
-            worker.note(match self.send(gateway, &spend.to_authorization().try_into()?).await? {
+            let spend = worker.proofs.run(mint.bind(claim, &head, target, b"")).await;
+            worker.note(match self.send(aim, &spend.to_authorization().try_into()?).await? {
                 Outcome::Refused(Code::InvalidSpend, _) => "false proof refused",
                 Outcome::Served(_) => bail!("a false proof ran the backend"),
                 _ => "false proof turned away unread",
@@ -68,14 +64,15 @@ impl Call<'_> {
         }
 
         let was_offered = self.lane.offered().is_some();
-        let unproved = mint.bind(self.lane.offer(terms, hashes), &head, CHAT, &self.order.body);
+        let unproved = mint.bind(self.lane.offer(terms, hashes), &head, target, &self.order.body);
         let spend: HeaderValue = worker.proofs.run(unproved).await.to_authorization().try_into()?;
-        let (outcome, twin) = match self.conduct {
-            Conduct::Duplicate => self.race(gateway, &spend).await?,
-            _ => (self.send(gateway, &spend).await?, None),
+        let (first, twin) = match self.conduct {
+            Conduct::Duplicate => self.race(aim, &spend).await?,
+            _ => (self.send(aim, &spend).await?, None),
         };
+        let (outcome, was_retried) = self.insist(first, &mut aim, &spend, published).await?;
         let ticket = match outcome {
-            Outcome::Served(reply) => self.served(gateway, &reply).await?,
+            Outcome::Served(reply) => self.served(aim.gateway, &reply).await?,
             // An earlier arrival's offer was accepted after all, so this one pays with the next ticket.
             Outcome::Spent(ticket) if was_offered => {
                 worker.note("already spent by an earlier try");
@@ -90,6 +87,11 @@ impl Call<'_> {
                 self.fail("race ended in a full refund");
                 worker.redeem(self.wallet, self.lane, &ticket).await?;
                 ticket
+            }
+            Outcome::Spent(ticket) if was_retried => {
+                self.fail("a retry found its first try accepted");
+                worker.redeem(self.wallet, self.lane, &ticket).await?;
+                return Ok(());
             }
             Outcome::Spent(_) => bail!("a fresh ticket was called spent"),
             Outcome::Refused(code, told) if code.retryable() || code == Code::StaleRoot => {
@@ -113,7 +115,7 @@ impl Call<'_> {
 
         let again = match self.conduct {
             Conduct::Retry => {
-                Some(self.send(worker.shared.balancer.other_than(gateway, sector), &spend).await?)
+                Some(self.send(worker.shared.balancer.aim_repeat(aim, sector), &spend).await?)
             }
             _ => twin,
         };
@@ -127,6 +129,42 @@ impl Call<'_> {
             None => {}
         }
         Ok(())
+    }
+
+    /// Sends the spend again for as long as the workload's callers would. Returns the last outcome,
+    /// and whether an earlier one left it open that the spend was accepted.
+    async fn insist(
+        &self,
+        mut outcome: Outcome,
+        aim: &mut Aim,
+        spend: &HeaderValue,
+        published: Instant,
+    ) -> Result<(Outcome, bool)> {
+        let Shared { workload, balancer, .. } = &*self.worker.shared;
+        let mut sent = self.due;
+        while workload.wait_for_roots
+            && matches!(outcome, Outcome::Refused(Code::RootUnknown, _))
+            && sent < published + ROOT_WITHIN
+        {
+            self.worker.note("waited for a root");
+            tokio::time::sleep(ROOT_POLL).await;
+            sent = Instant::now();
+            outcome = self.send(*aim, spend).await?;
+        }
+        let Some(retries) = workload.retries.as_ref().filter(|_| outcome.is_passing()) else {
+            return Ok((outcome, false));
+        };
+        let mut backoff = Backoff::new(retries.first_pause, LONGEST_PAUSE);
+        for _ in 0..retries.times {
+            self.worker.note("sent again after a pause");
+            backoff.wait().await;
+            *aim = balancer.aim(self.lane.nullifier().sector());
+            outcome = self.send(*aim, spend).await?;
+            if !outcome.is_passing() {
+                break;
+            }
+        }
+        Ok((outcome, retries.times > 0))
     }
 
     async fn ask_after_loss(&mut self) -> Result<()> {
@@ -143,14 +181,9 @@ impl Call<'_> {
     }
 
     /// Returns the outcome that got further first.
-    async fn race(
-        &self,
-        gateway: usize,
-        spend: &HeaderValue,
-    ) -> Result<(Outcome, Option<Outcome>)> {
-        let second =
-            self.worker.shared.balancer.other_than(gateway, self.lane.nullifier().sector());
-        let (one, other) = tokio::try_join!(self.send(gateway, spend), self.send(second, spend))?;
+    async fn race(&self, aim: Aim, spend: &HeaderValue) -> Result<(Outcome, Option<Outcome>)> {
+        let second = self.worker.shared.balancer.aim_repeat(aim, self.lane.nullifier().sector());
+        let (one, other) = tokio::try_join!(self.send(aim, spend), self.send(second, spend))?;
         Ok(match (&one, &other) {
             (Outcome::Served(_), _)
             | (_, Outcome::Refused(..) | Outcome::Outer(..) | Outcome::Lost | Outcome::NoSocket) => {
@@ -162,8 +195,10 @@ impl Call<'_> {
 
     async fn served(&mut self, gateway: usize, answered: &Answered) -> Result<RefundTicket> {
         let (worker, Answered { reply, connected }) = (self.worker, answered);
-        let hung_up = self.conduct == Conduct::HangUp;
-        let is_prompt = self.order.reading == Reading::Promptly;
+        let (status, expected) = (reply.status, self.order.status());
+        ensure!(status == expected, "an honest call got {status}, and not {expected}");
+        let hung_up = self.conduct == Conduct::HangUp && status.is_success();
+        let is_usual = self.order.reading == Reading::Promptly && self.order.failure.is_none();
         let overhead = (reply.first_byte - self.due).saturating_sub(reply.backend_time);
         let trip = worker.shared.distances.as_ref().map_or(Duration::ZERO, |distances| {
             distances.round_trip(gateway, &self.lane.nullifier())
@@ -171,18 +206,19 @@ impl Call<'_> {
         worker.count(self.second, |slice| {
             slice.paid += 1;
             slice.connected += u64::from(*connected);
-            if !self.order.stream && !hung_up && is_prompt {
+            if !self.order.stream && !hung_up && is_usual {
                 slice.ticket.record(reply.last_byte - reply.first_byte);
             }
             // A race may be won in a far region, or wait for the loser's claim to be released.
-            if self.conduct != Conduct::Duplicate {
+            if self.conduct != Conduct::Duplicate && status.is_success() {
                 slice.overhead.record(overhead);
                 slice.beyond_trip.record(overhead.saturating_sub(trip));
             }
         });
+        self.order.failure.inspect(|_| worker.note("the backend failed as asked"));
         let mut timeline = Timeline::default();
         let ticket = if hung_up { None } else { self.order.check(reply, &mut timeline)? };
-        if is_prompt {
+        if is_usual {
             worker.count_stream(&timeline);
         }
         let ticket = match ticket {
@@ -193,16 +229,17 @@ impl Call<'_> {
             }
         };
         match worker.redeem(self.wallet, self.lane, &ticket).await? {
-            charge if charge == self.order.charge => {}
+            charge if self.order.charge.contains(&charge) => {}
             // A recovery overtook the gateway (S4). That is the provider's loss, and no wrong ticket.
             Money::ZERO => worker.note("served but refunded in full"),
-            _ => ensure!(hung_up, "the charge is not the price of the usage"),
+            charge if hung_up => ensure!(charge < *self.order.charge.end(), "a hang-up cost more"),
+            _ => bail!("the charge is not the price of the usage"),
         }
         Ok(ticket)
     }
 
-    async fn send(&self, gateway: usize, spend: &HeaderValue) -> Result<Outcome> {
-        let request = Request::post(Uri::from_static(CHAT))
+    async fn send(&self, aim: Aim, spend: &HeaderValue) -> Result<Outcome> {
+        let request = Request::post(Uri::from_static(self.order.target))
             .header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .header(header::TE, HeaderValue::from_static("trailers"))
             .header(header::AUTHORIZATION, spend)
@@ -215,7 +252,7 @@ impl Call<'_> {
             } else {
                 self.order.reading
             },
-            message: self.worker.address(request, gateway, self.lane.nullifier().sector()),
+            message: self.worker.address(request, aim, self.lane.nullifier().sector()),
         };
         let sent = self.worker.wire.send(outgoing).await;
         if !self.has_left.replace(true) {
@@ -243,7 +280,7 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
     loop {
         let (sector, request) =
             (lane.nullifier().sector(), Request::get(&target).body(Bytes::new())?);
-        let message = worker.address(request, worker.shared.balancer.draw(sector), sector);
+        let message = worker.address(request, worker.shared.balancer.aim(sector), sector);
         let (due, reading) = (Instant::now(), Reading::Promptly);
         match outcome(
             worker.wire.send(Outgoing { due, limit: SILENCE, reading, message }).await.reply,
@@ -254,57 +291,5 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
         }
         tokio::time::sleep(pause).await;
         pause = (pause * 2).min(Duration::from_secs(1));
-    }
-}
-
-fn outcome(reply: Result<Answered, Failure>) -> Result<Outcome> {
-    let Answered { reply, connected } = match reply {
-        Ok(answered) => answered,
-        Err(Failure::Lost) => return Ok(Outcome::Lost),
-        Err(Failure::NoSocket) => return Ok(Outcome::NoSocket),
-    };
-    if reply.status.is_success() && !reply.is_outer {
-        return Ok(Outcome::Served(Answered { reply, connected }));
-    }
-    let refusal = serde_json::from_slice::<ErrorBody>(&reply.body);
-    if reply.is_outer {
-        let cause = refusal.map(|it| format!("{:?} ({})", it.error.code, it.error.message));
-        return Ok(Outcome::Outer(cause.unwrap_or(reply.status.to_string()), reply.first_byte));
-    }
-    Ok(
-        match refusal.with_context(|| format!("a {} that is no refusal", reply.status))?.error.code
-        {
-            Code::AlreadySpent => Outcome::Spent(ticket_of(&reply)?),
-            code => Outcome::Refused(code, reply.first_byte),
-        },
-    )
-}
-
-fn ticket_of(reply: &Reply) -> Result<RefundTicket> {
-    Ok(reply.ticket.as_ref().context("a settled spend came with no ticket")?.to_str()?.parse()?)
-}
-
-#[cfg(test)]
-mod tests {
-    use http::StatusCode;
-
-    use super::*;
-
-    #[test]
-    fn what_comes_outside_the_seal_is_a_refusal_with_its_cause_and_no_verdict() {
-        let unspent = r#"{"error":{"code":"not_spent","message":"no","retryable":false}}"#;
-        let cases = [
-            (404, unspent, "NotSpent (no)"),
-            (502, "<html>", "502 Bad Gateway"),
-            (204, "", "204 No Content"),
-        ];
-        for (status, body, wanted) in cases {
-            let mut reply = Reply::begun(StatusCode::from_u16(status).unwrap(), |_| None);
-            reply.push(body.as_bytes());
-            reply.is_outer = true;
-            assert!(
-                matches!(outcome(Ok(Answered { reply, connected: false })), Ok(Outcome::Outer(cause, _)) if cause == wanted)
-            );
-        }
     }
 }

@@ -19,6 +19,9 @@ pub struct Cpu {
     /// What the gateways charged for meanwhile, whoever sent it.
     #[serde(default)]
     pub calls: f64,
+    /// The most of those at one gateway.
+    #[serde(default)]
+    pub most_calls: f64,
 }
 
 impl Cpu {
@@ -41,6 +44,7 @@ impl Cpu {
                 Some((role, seconds, calls)) => {
                     *cpu.seconds.entry(role).or_default() += seconds;
                     cpu.calls += calls;
+                    cpu.most_calls = cpu.most_calls.max(calls);
                 }
                 None => cpu.unread_nodes += 1,
             }

@@ -65,6 +65,7 @@ pub struct Effect {
     pub real_calls_after: u64,
     pub real_failed_after: u64,
     pub real_slowest_after_ms: f64,
+    pub real_slowest_before_ms: f64,
 }
 
 impl Effect {
@@ -79,6 +80,7 @@ impl Effect {
             failed_after: total.failed,
             real_calls_after: total.real.count(),
             real_failed_after: total.real_failed,
+            real_slowest_before_ms: Slice::total(before).real.millis_at(1.0),
             real_slowest_after_ms: total.real.millis_at(1.0),
         })
     }
@@ -91,6 +93,7 @@ impl fmt::Display for Effect {
         writeln!(f, "{} failed", self.failed_after)?;
         let Self { real_calls_after: calls, real_failed_after: failed, .. } = self;
         write!(f, "             of real wallets' {calls} calls since, {failed} failed, ")?;
-        write!(f, "and the slowest took {} ms", self.real_slowest_after_ms)
+        let (after, before) = (self.real_slowest_after_ms, self.real_slowest_before_ms);
+        write!(f, "and the slowest took {after:.0} ms ({before:.0} before)")
     }
 }

@@ -12,6 +12,7 @@ use quietmeter_deploy::files;
 use quietmeter_meter::PriceTable;
 use tempfile::TempDir;
 
+use super::arrivals::Plan;
 use super::balancer::Balancer;
 use super::client::Sockets;
 use super::cpu::Cpu;
@@ -23,7 +24,7 @@ use super::report::Report;
 use super::tally::Tally;
 use super::wallets::{Funding, Origins};
 use super::wire::Wire;
-use super::worker::{self, Handle, Plan, Shared};
+use super::worker::{self, Handle, Shared};
 use super::workload::{Connections, Workload};
 use crate::Mint;
 use crate::caller::Relays;
@@ -94,7 +95,7 @@ impl Load {
 
         let deployment = operator.cluster.deployment.clone();
         let relays = match workload.connections {
-            Connections::Sealed => Some(Relays::start(topology, &deployment).await?),
+            Connections::Sealed => Some(Relays::start(&operator.cluster).await?),
             Connections::Kept | Connections::New => None,
         };
         let shared = Arc::new(Shared {

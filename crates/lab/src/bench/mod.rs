@@ -1,6 +1,7 @@
 //! `quietmeter-lab bench`: open-loop load, with every answer and ticket checked.
 
 mod alarm;
+mod arrivals;
 mod balancer;
 mod batch;
 mod call;
@@ -14,6 +15,7 @@ mod load;
 mod measurement;
 pub mod merge;
 mod order;
+mod outcome;
 mod report;
 mod shape;
 mod tally;
@@ -100,7 +102,7 @@ pub struct Args {
     /// all for new TLS connections to a --cluster]
     #[arg(long, value_name = "N")]
     load_threads: Option<NonZeroUsize>,
-    /// [default: 1, or 2 if calls are repeated or a node is lost]
+    /// [default: 1, or 2 if calls are repeated or skewed, or a node is lost]
     #[arg(long, value_name = "N")]
     gateways: Option<NonZeroUsize>,
     /// For sealed calls [default: 1, or 2 if a node is lost]
@@ -172,7 +174,9 @@ impl Args {
 
     /// Gateways on one machine only split its batches, so there are as few as the run needs.
     fn shape(&self, workload: &Workload) -> Shape {
-        let needs_another = workload.shares.has_repeats() || self.fault.is_planned();
+        let needs_another = workload.shares.has_repeats()
+            || workload.gateway_skew.is_some()
+            || self.fault.is_planned();
         let gateways = self.gateways.map_or(1 + usize::from(needs_another), usize::from);
         let relays = self.relays.map_or(1 + usize::from(self.fault.is_planned()), usize::from);
         let share = NonZeroUsize::new(process::cores() / 2 / gateways);

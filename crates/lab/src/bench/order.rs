@@ -1,36 +1,56 @@
 //! One fresh request, with the answer and the charge that it must get.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
+use http::StatusCode;
 use quietmeter_backend::Behaviour;
-use quietmeter_meter::PriceTable;
-use quietmeter_protocol::api::REFUND_COMMENT;
+use quietmeter_meter::{PriceTable, Usage};
+use quietmeter_protocol::api::{BUILT_IN_PATH, REFUND_COMMENT};
 use quietmeter_protocol::{Deployment, Money, RefundTicket};
 use rand::Rng;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
 
 use super::events::{Stamped, Timeline};
-use super::shape::CallShape;
+use super::shape::{CallShape, Failure, Timing};
 use crate::CHAT;
 use crate::caller::{Reading, Reply};
 
+const RPC: &str = "/rpc";
 const ENDING: &str = r#""}]}"#;
+/// What a JSON-RPC call takes beside its parameter.
+const RPC_CALL_BYTES: usize = 60;
 
 pub struct Order {
+    pub target: &'static str,
     pub body: Bytes,
     pub reserve: Money,
-    pub charge: Money,
+    /// One amount, unless the backend breaks off and the charge is an estimate.
+    pub charge: RangeInclusive<Money>,
     /// How long the backend and a slow caller will take.
-    pub length: std::time::Duration,
+    pub length: Duration,
     pub reading: Reading,
     pub stream: bool,
-    answer: String,
+    pub failure: Option<Failure>,
+    answer: Answer,
+}
+
+enum Answer {
+    Text(String),
+    Json(Value),
 }
 
 #[derive(Deserialize)]
 struct Completion {
+    #[serde(default)]
     created: i64,
+    #[serde(default)]
     choices: Vec<Choice>,
+    error: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -47,68 +67,193 @@ struct Message {
 impl Order {
     pub fn draw(shape: &CallShape, prices: &PriceTable, deployment: &Deployment) -> Result<Self> {
         let timing = shape.draw_timing();
-        let (stream, tokens) = (shape.stream, timing.tokens);
-        let cap = shape.max_tokens.map_or(0, |span| span.draw()).max(tokens);
-        let (delay, pace) = (timing.delay.as_micros(), timing.pace.as_micros());
-        let stamp = if stream { " stamp=on" } else { "" };
-        let mut body = format!(
-            r#"{{"model":"sim","stream":{stream},"max_tokens":{cap},"messages":[{{"role":"user","content":"[sim tokens={tokens} delay={delay}us pace={pace}us{stamp}] "#
-        )
-        .into_bytes();
-        let start = body.len();
-        body.resize(
-            (shape.request_bytes.draw() as usize).saturating_sub(ENDING.len()).max(start + 16),
-            0,
-        );
-        rand::rng().fill_bytes(&mut body[start..]);
-        body[start..]
-            .iter_mut()
-            .for_each(|byte| *byte = b"abcdefghijklmnopqrstuvwxyz      "[usize::from(*byte & 31)]);
-        body.extend(ENDING.as_bytes());
-
-        let quote = prices.quote("POST", CHAT, &body)?;
-        let expected = quietmeter_backend::expected(CHAT, &body, &Behaviour::default());
-        let expected = expected.map_err(|cause| anyhow!(cause))?;
+        let (directive, bytes) = (directive(shape, &timing), shape.request_bytes.draw() as usize);
+        let (target, body, echo) = match shape.rpc_calls {
+            Some(calls) => {
+                let (body, echo) = json_rpc(&directive, calls.draw(), bytes);
+                (RPC, body, Some(echo))
+            }
+            None => (CHAT, chat(&directive, shape, timing.tokens, bytes), None),
+        };
+        let quote = prices.quote("POST", target, &body)?;
+        let (answer, charge) = match echo {
+            Some(echo) => (Answer::Json(echo), quote.price..=quote.price),
+            None => {
+                let expected = quietmeter_backend::expected(CHAT, &body, &Behaviour::default());
+                let expected = expected.map_err(|cause| anyhow!(cause))?;
+                let price = |usage| quote.tariff.for_usage(usage);
+                let charge = match shape.fail {
+                    // An estimate may fall a fifth short of the work done.
+                    Some(Failure::Break) => {
+                        let (input, output) = (expected.usage.input, expected.usage.output / 2);
+                        let (input, output) = (input * 4 / 5, output * 4 / 5);
+                        price(Usage { input, output, ..Usage::default() })..=quote.price
+                    }
+                    _ => price(expected.usage)..=price(expected.usage),
+                };
+                (Answer::Text(expected.text), charge)
+            }
+        };
+        let charge = match shape.fail {
+            Some(Failure::Error | Failure::Drop) => {
+                let base_fee = prices.quote("POST", BUILT_IN_PATH, b"")?.price;
+                base_fee..=base_fee
+            }
+            _ => charge,
+        };
         Ok(Self {
+            target,
             body: body.into(),
             reserve: deployment.tier_for(quote.price).context("a call costs more than any tier")?,
-            charge: quote.tariff.for_usage(expected.usage),
-            length: timing.length() + shape.time_to_read(tokens),
+            charge,
+            length: timing.length() + shape.time_to_read(timing.tokens),
             reading: shape.read_bytes_per_s.map_or(Reading::Promptly, Reading::Slowly),
-            stream,
-            answer: expected.text,
+            stream: shape.stream,
+            failure: shape.fail,
+            answer,
         })
     }
 
-    /// Checks a successful reply's text, and returns the ticket that came with it, if one did.
-    /// A stream's times are added to `timeline`.
+    pub fn status(&self) -> StatusCode {
+        match self.failure {
+            Some(Failure::Error) => StatusCode::INTERNAL_SERVER_ERROR,
+            Some(Failure::Drop) => StatusCode::BAD_GATEWAY,
+            Some(Failure::Break) | None => StatusCode::OK,
+        }
+    }
+
+    /// Checks the body of a reply that has the right status, and returns the ticket that came with
+    /// it, if one did. A stream's times are added to `timeline`.
     pub fn check(&self, reply: &Reply, timeline: &mut Timeline) -> Result<Option<RefundTicket>> {
         let body = std::str::from_utf8(&reply.body)?;
         let mut ticket = reply.ticket.as_ref().map(|value| value.to_str()).transpose()?;
-        let mut answer = String::with_capacity(self.answer.len());
-        let mut take = |json: &str| -> Result<i64> {
-            let completion: Completion = serde_json::from_str(json)?;
-            answer
-                .extend(completion.choices.into_iter().filter_map(|choice| choice.message.content));
-            Ok(completion.created)
-        };
-        if self.stream {
-            let events = body.strip_suffix("data: [DONE]\n\n").context("the stream has no end")?;
-            let mut end = 0;
-            for line in events.split_inclusive('\n') {
-                end += line.len();
-                let stamped = |made| Stamped { made, came: reply.came(end) };
-                if let Some(json) = line.strip_prefix("data: ") {
-                    timeline.events.push(stamped(take(json)?));
-                } else if let Some(comment) = line.strip_prefix(REFUND_COMMENT) {
-                    ticket = ticket.or(Some(comment.trim_end()));
-                    timeline.ticket = timeline.events.last().map(|last| stamped(last.made));
+        let is_right = match &self.answer {
+            _ if !reply.status.is_success() => parse(body)?.error.is_some(),
+            Answer::Json(echo) => serde_json::from_str::<Value>(body)? == *echo,
+            Answer::Text(text) if !self.stream => parse(body)?.text().collect::<String>() == *text,
+            Answer::Text(text) => {
+                let stream = Stream::read(body, reply, timeline)?;
+                ticket = ticket.or(stream.ticket);
+                match self.failure {
+                    Some(_) => {
+                        let has_half = stream.text.len() + 4 > text.len() / 2;
+                        stream.end == Some(End::Error) && has_half && text.starts_with(&stream.text)
+                    }
+                    None => {
+                        ensure!(stream.end == Some(End::Done), "the stream has no end");
+                        stream.text == *text
+                    }
                 }
             }
-        } else {
-            take(body)?;
-        }
-        ensure!(answer == self.answer, "the answer is not the backend's");
+        };
+        ensure!(is_right, "the answer is not the backend's");
         Ok(ticket.map(str::parse).transpose()?)
     }
+}
+
+/// What the events of a reply add up to.
+#[derive(Default)]
+struct Stream<'a> {
+    text: String,
+    ticket: Option<&'a str>,
+    /// What the last event was, if it ends a stream.
+    end: Option<End>,
+}
+
+#[derive(PartialEq)]
+enum End {
+    Done,
+    Error,
+}
+
+impl<'a> Stream<'a> {
+    fn read(body: &'a str, reply: &Reply, timeline: &mut Timeline) -> Result<Self> {
+        ensure!(body.ends_with("\n\n"), "the stream has no end");
+        let (mut stream, mut read) = (Self::default(), 0);
+        for line in body.split_inclusive('\n') {
+            read += line.len();
+            let stamped = |made| Stamped { made, came: reply.came(read) };
+            if let Some(comment) = line.strip_prefix(REFUND_COMMENT) {
+                stream.ticket = stream.ticket.or(Some(comment.trim_end()));
+                timeline.ticket = timeline.events.last().map(|last| stamped(last.made));
+            }
+            let Some(data) = line.strip_prefix("data: ") else { continue };
+            ensure!(stream.end.is_none(), "the stream goes on after its end");
+            match (data != "[DONE]\n").then(|| parse(data)).transpose()? {
+                None => stream.end = Some(End::Done),
+                Some(Completion { error: Some(_), .. }) => stream.end = Some(End::Error),
+                Some(event) => {
+                    timeline.events.push(stamped(event.created));
+                    stream.text.extend(event.text());
+                }
+            }
+        }
+        Ok(stream)
+    }
+}
+
+impl Completion {
+    fn text(self) -> impl Iterator<Item = String> {
+        self.choices.into_iter().filter_map(|choice| choice.message.content)
+    }
+}
+
+fn parse(json: &str) -> Result<Completion> {
+    Ok(serde_json::from_str(json)?)
+}
+
+/// Tells the simulated backend how to behave.
+fn directive(shape: &CallShape, timing: &Timing) -> String {
+    let Timing { delay, pace, stall, tokens } = timing;
+    let (delay, pace) = (delay.as_micros(), pace.as_micros());
+    let more = [
+        shape.stream.then(|| " stamp=on".to_owned()),
+        (!stall.is_zero()).then(|| format!(" stall={}us", stall.as_micros())),
+        shape.tokens_per_event.map(|span| format!(" group={}", span.draw())),
+        shape.fail.map(|failure| match failure {
+            Failure::Error => " fail=500".to_owned(),
+            Failure::Drop => " fail=drop".to_owned(),
+            Failure::Break => format!(" break={}", tokens.div_ceil(2)),
+        }),
+    ];
+    let more: String = more.into_iter().flatten().collect();
+    format!("[sim tokens={tokens} delay={delay}us pace={pace}us{more}] ")
+}
+
+fn chat(directive: &str, shape: &CallShape, tokens: u32, bytes: usize) -> Vec<u8> {
+    let (stream, cap) = (shape.stream, shape.max_tokens.map_or(0, |span| span.draw()).max(tokens));
+    let start = format!(
+        r#"{{"model":"sim","stream":{stream},"max_tokens":{cap},"messages":[{{"role":"user","content":"{directive}"#
+    );
+    let words = words(bytes.saturating_sub(start.len() + ENDING.len()));
+    [start.as_bytes(), &words, ENDING.as_bytes()].concat()
+}
+
+/// A request, and its answer: each method of the simulated backend returns its parameters.
+fn json_rpc(directive: &str, calls: u32, bytes: usize) -> (Vec<u8>, Value) {
+    let each = (bytes / calls as usize).saturating_sub(RPC_CALL_BYTES + directive.len());
+    let call = |id| {
+        let params = json!([format!("{directive}{}", String::from_utf8_lossy(&words(each)))]);
+        let method = if rand::random_ratio(1, 4) { "sim_work" } else { "sim_ping" };
+        let call = json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params });
+        (call, json!({ "jsonrpc": "2.0", "id": id, "result": params }))
+    };
+    let (request, answer) = match calls {
+        1 => call(0),
+        _ => {
+            let (calls, answers) = (0..calls).map(call).unzip();
+            (Value::Array(calls), Value::Array(answers))
+        }
+    };
+    (request.to_string().into_bytes(), answer)
+}
+
+/// Enough of them that no two requests are alike.
+fn words(bytes: usize) -> Vec<u8> {
+    let mut words = vec![0; bytes.max(16)];
+    rand::rng().fill_bytes(&mut words);
+    words
+        .iter_mut()
+        .for_each(|it| *it = b"abcdefghijklmnopqrstuvwxyz      "[usize::from(*it & 31)]);
+    words
 }

@@ -34,6 +34,8 @@ pub struct Report {
     pub server_cores_by_role: BTreeMap<NodeRole, f64>,
     /// Nodes whose CPU time could not be read, and is missing from the figures above.
     pub unread_nodes: usize,
+    /// Of all calls, whoever sent them.
+    pub busiest_gateway_share: f64,
     pub first_byte_overhead_p50_ms: f64,
     pub first_byte_overhead_p99_ms: f64,
     /// The same, less each call's own round trip to its nearest majority. The limit is on this.
@@ -149,6 +151,7 @@ impl Report {
             cost: is_whole.then(|| Cost::new(&cpu.seconds, total.paid)),
             server_cores_by_role: cores.collect(),
             unread_nodes: cpu.unread_nodes,
+            busiest_gateway_share: (100.0 * cpu.most_calls / cpu.calls.max(1.0)).round() / 100.0,
             first_byte_overhead_p50_ms: total.overhead.millis_at(0.5),
             first_byte_overhead_p99_ms: total.overhead.millis_at(0.99),
             beyond_round_trip_p99_ms: p99,
@@ -252,7 +255,7 @@ mod tests {
     /// One of two machines, each with 10,000 calls, on gateways that used 2 s of CPU time.
     fn half(region: &str, wait_ms: u64) -> Measurement {
         let cpu =
-            Cpu { seconds: [(NodeRole::Gateway, 2.0)].into(), unread_nodes: 0, calls: 20_000.0 };
+            Cpu { seconds: [(NodeRole::Gateway, 2.0)].into(), calls: 20_000.0, ..Cpu::default() };
         let length = Duration::from_secs(1);
         let mut half = Measurement { cpu, length, is_shared: true, ..Measurement::default() };
         let calls = half.tally.slice(Some(0));

@@ -35,8 +35,27 @@ pub struct CallShape {
     /// The backend's time for each token. One answer keeps one pace.
     #[serde(default)]
     pace: Times,
+    /// A silence halfway through the answer.
+    #[serde(default)]
+    stall: Times,
+    pub tokens_per_event: Option<Span>,
+    pub fail: Option<Failure>,
+    /// In place of a model's answer: a JSON-RPC batch of this many calls. One alone is no batch.
+    pub rpc_calls: Option<Span>,
     /// A caller that reads no faster than this.
     pub read_bytes_per_s: Option<NonZeroU32>,
+}
+
+/// How the backend is told to fail.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Failure {
+    /// With status 500.
+    Error,
+    /// With no reply at all.
+    Drop,
+    /// Halfway through a stream.
+    Break,
 }
 
 fn one() -> f64 {
@@ -47,19 +66,24 @@ fn one() -> f64 {
 pub struct Timing {
     pub delay: Duration,
     pub pace: Duration,
+    pub stall: Duration,
     pub tokens: u32,
 }
 
 impl Timing {
     pub fn length(&self) -> Duration {
-        self.delay + self.pace * self.tokens
+        self.delay + self.stall + self.pace * self.tokens
     }
 }
 
 impl CallShape {
     pub(super) fn check(&self) -> Result<()> {
-        let has_one_length = self.answer_tokens.is_some() != self.lasts.is_some();
-        ensure!(has_one_length, "give each [[calls]] table either `answer_tokens` or `lasts`");
+        let lengths =
+            [self.answer_tokens.is_some(), self.lasts.is_some(), self.rpc_calls.is_some()];
+        let has_one_length = lengths.into_iter().filter(|is_given| *is_given).count() == 1;
+        ensure!(has_one_length, "give [[calls]] one of `answer_tokens`, `lasts` and `rpc_calls`");
+        ensure!(!self.stream || self.rpc_calls.is_none(), "JSON-RPC has no `stream`");
+        ensure!(self.stream || self.fail != Some(Failure::Break), "only a `stream` can break");
         let fits = |lasts: Times| lasts.1.div_duration_f64(self.pace.0) <= MOST_TOKENS;
         ensure!(self.lasts.is_none_or(fits), "`lasts` needs a `pace` that fills it in 4M tokens");
         Ok(())
@@ -71,7 +95,7 @@ impl CallShape {
             (Some(lasts), _) => (lasts.1.div_duration_f64(self.pace.0) as u32, lasts.1),
             (None, tokens) => (tokens, self.pace.1 * tokens),
         };
-        self.delay.1 + making.max(self.time_to_read(tokens))
+        self.delay.1 + self.stall.1 + making.max(self.time_to_read(tokens))
     }
 
     /// The most time that a slow caller adds to an answer of this length.
@@ -84,7 +108,7 @@ impl CallShape {
         let pace = self.pace.draw();
         let in_time = self.lasts.map(|lasts| lasts.draw().div_duration_f64(pace) as u32);
         let tokens = self.answer_tokens.map(Span::draw).or(in_time).unwrap_or(0).max(1);
-        Timing { delay: self.delay.draw(), pace, tokens }
+        Timing { delay: self.delay.draw(), pace, stall: self.stall.draw(), tokens }
     }
 }
 

@@ -64,6 +64,10 @@ impl fmt::Display for Report {
             )?;
         }
         writeln!(f, "cores used   {}", by_role(&self.server_cores_by_role))?;
+        if self.busiest_gateway_share < 1.0 {
+            let share = 100.0 * self.busiest_gateway_share;
+            writeln!(f, "             the busiest gateway had {share:.0}% of the calls")?;
+        }
         if self.unread_nodes > 0 {
             writeln!(f, "             without {} nodes that could not be read", self.unread_nodes)?;
         }

@@ -14,11 +14,12 @@ use http::Request;
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::{Deployment, Head, Money, RefundTicket, Sector, Spend};
-use rand_distr::{Distribution, Exp1, Zipf};
+use rand_distr::{Distribution, Zipf};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::TaskTracker;
 
-use super::balancer::Balancer;
+use super::arrivals::{self, AHEAD, Plan};
+use super::balancer::{Aim, Balancer};
 use super::batch::Batch;
 use super::call::{self, Call};
 use super::client::Message;
@@ -39,8 +40,6 @@ const CALLS_PER_HALF: u64 = 64;
 /// How many wallets an arrival tries before it is skipped.
 const MOST_DRAWS: usize = 256;
 const LOOK_UPS_AT_ONCE: usize = 64;
-/// How long before it is due a call is made ready. A worker may stall for most of this unnoticed.
-const AHEAD: Duration = Duration::from_millis(100);
 /// A worker with nothing to do sleeps for this long, and is not woken for each reply.
 const NAP: Duration = Duration::from_millis(4);
 /// How old a head is when the first call that names it is sent.
@@ -58,25 +57,8 @@ pub struct Shared {
     /// The round trip that was added between wallets and servers.
     pub client_distance: Duration,
     pub clock: Clock,
-    /// The head that every gateway has had time to see.
-    pub head: watch::Receiver<Head>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Plan {
-    /// This thread's calls a second at a load of 1.
-    pub rate: f64,
-    pub warm_up: Instant,
-    pub start: Instant,
-    pub length: Duration,
-}
-
-impl Plan {
-    /// `None` outside the measured time.
-    fn second_of(&self, time: Instant) -> Option<usize> {
-        let into = time.checked_duration_since(self.start).filter(|into| *into < self.length)?;
-        Some(into.as_secs() as usize)
-    }
+    /// The head that every gateway has had time to see, and when the ledger had published it.
+    pub head: watch::Receiver<(Head, Instant)>,
 }
 
 pub struct Worker {
@@ -140,11 +122,11 @@ impl Handle {
 }
 
 /// Follows the ledger as a wallet would, which learns of a head from a gateway and so never first.
-pub fn follow_heads(mut window: watch::Receiver<Arc<Window>>) -> watch::Receiver<Head> {
-    let (publish, head) = watch::channel(*window.borrow().newest());
+pub fn follow_heads(mut window: watch::Receiver<Arc<Window>>) -> watch::Receiver<(Head, Instant)> {
+    let (publish, head) = watch::channel((*window.borrow().newest(), Instant::now()));
     tokio::spawn(async move {
         while window.changed().await.is_ok() {
-            let newest = *window.borrow_and_update().newest();
+            let newest = (*window.borrow_and_update().newest(), Instant::now());
             tokio::time::sleep(HEAD_AGE - AHEAD).await;
             publish.send_replace(newest);
         }
@@ -156,18 +138,15 @@ impl Worker {
     async fn run(self: Rc<Self>, plan: Plan) -> Result<Tally> {
         let (calls, workload) = (TaskTracker::new(), &self.shared.workload);
         self.plan.set(Some(plan));
-        let mut due = plan.warm_up;
-        loop {
-            let into = due.saturating_duration_since(plan.start);
-            let rate = plan.rate * workload.load_at(into, plan.length);
-            let gap: f64 = Exp1.sample(&mut rand::rng());
-            due += Duration::from_secs_f64(gap / rate);
+        let ahead = arrivals::ahead(workload);
+        for due in plan.arrivals(workload) {
             // An overrun of the schedule already voids the run, so there is no use in finishing it.
-            if due >= plan.start + plan.length || due.elapsed() > Duration::from_secs(2) {
+            if due.elapsed() > Duration::from_secs(2) {
+                self.tally.borrow_mut().skipped += 1;
                 break;
             }
-            if due > Instant::now() + AHEAD {
-                tokio::time::sleep_until((due - AHEAD).into()).await;
+            if due > Instant::now() + ahead {
+                tokio::time::sleep_until((due - ahead).into()).await;
             } else {
                 tokio::task::consume_budget().await;
             }
@@ -182,7 +161,6 @@ impl Worker {
                 None => self.tally.borrow_mut().skipped += 1,
             }
         }
-        self.tally.borrow_mut().skipped += u64::from(due < plan.start + plan.length);
         calls.close();
         calls.wait().await;
         self.resolve_doubts().await;
@@ -261,15 +239,18 @@ impl Worker {
     }
 
     /// Sealing is done here, and not on the thread that keeps time.
-    pub fn address(&self, request: Request<Bytes>, gateway: usize, sector: Sector) -> Box<Message> {
-        let Shared { relays, balancer, .. } = &*self.shared;
-        let Some(relays) = relays else { return Message::Direct(gateway, request).into() };
-        let relay = relays.near(&balancer.gateways[gateway].node);
-        Message::Sealed(relays.seal(&request, relay, sector, !balancer.owns(gateway, sector)))
-            .into()
+    pub fn address(&self, request: Request<Bytes>, aim: Aim, sector: Sector) -> Box<Message> {
+        let Shared { relays, balancer, workload, .. } = &*self.shared;
+        let Some(relays) = relays else { return Message::Direct(aim.gateway, request).into() };
+        let gateway = &balancer.gateways[aim.gateway].node;
+        let relay = relays.near(gateway);
+        // The relay picks the gateway, so a skew has to name one of that gateway's sectors.
+        let skewed = workload.gateway_skew.and_then(|_| relays.all[relay].sector_for(gateway));
+        let is_detour = aim.is_repeat && skewed.is_none();
+        Message::Sealed(relays.seal(&request, relay, skewed.unwrap_or(sector), is_detour)).into()
     }
 
-    pub fn head(&self) -> Head {
+    pub fn head(&self) -> (Head, Instant) {
         *self.shared.head.borrow()
     }
 

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::files;
-use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
 
-use super::shape::CallShape;
+use super::shape::{CallShape, Span};
 
 const MAIN_JOB: &str = include_str!("../../workloads/kept.toml");
 /// With these two, no sum or product of settings overflows.
@@ -39,8 +40,13 @@ pub struct Workload {
     pub warm_up: Duration,
     /// Whether a call that loses its connection asks for its ticket at once, and not after the run.
     pub ask_after_loss: bool,
+    /// Whether a call is sent again to a gateway that lacks its root, for the 3 s of promise 3.
+    pub wait_for_roots: bool,
     pub phases: Vec<Phase>,
     pub bursts: Option<Bursts>,
+    pub swings: Option<Swings>,
+    pub groups: Option<Groups>,
+    pub retries: Option<Retries>,
     pub shares: Shares,
     pub calls: Vec<CallShape>,
 }
@@ -60,7 +66,11 @@ impl Default for Workload {
             warm_up: Duration::from_secs(1),
             ask_after_loss: false,
             phases: vec![Phase { duration: Duration::from_secs(10), load: 1.0 }],
+            wait_for_roots: false,
             bursts: None,
+            swings: None,
+            groups: None,
+            retries: None,
             shares: Shares::default(),
             calls: Vec::new(),
         }
@@ -96,6 +106,43 @@ pub struct Bursts {
     pub length: Duration,
     /// Multiplies the rate of the phase.
     pub load: f64,
+}
+
+/// The rate jumps to a new level at random, and keeps its mean.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Swings {
+    #[serde(with = "humantime_serde")]
+    every: Duration,
+    /// The highest level over the lowest.
+    ratio: f64,
+}
+
+impl Swings {
+    /// It depends on the time alone, so that all threads and machines swing together.
+    fn load_at(&self, time: f64) -> f64 {
+        let number = time.div_euclid(self.every.as_secs_f64()) as i64;
+        let level: f64 = Xoshiro256PlusPlus::seed_from_u64(number as u64).random();
+        self.ratio.powf(level) * self.ratio.ln() / (self.ratio - 1.0)
+    }
+}
+
+/// Calls that come at the same instant, as an agent's parallel ones do. The rate counts each.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Groups {
+    /// Of arrivals.
+    share: f64,
+    size: Span,
+}
+
+/// A call that is lost, or refused for the moment, is sent again after pauses that double.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retries {
+    pub times: u8,
+    #[serde(with = "humantime_serde")]
+    pub first_pause: Duration,
 }
 
 /// The share of arrivals with each [`Conduct`] other than the ordinary one.
@@ -150,7 +197,7 @@ impl Workload {
 
     pub fn parse(text: &str) -> Result<Self> {
         let workload: Self = toml::from_str(text)?;
-        let Self { calls, phases, bursts, shares, .. } = &workload;
+        let Self { calls, phases, bursts, swings, groups, shares, .. } = &workload;
         let numbers = phases.iter().map(|phase| phase.load).chain(calls.iter().map(|it| it.weight));
         let skews = [workload.wallet_skew, workload.gateway_skew.unwrap_or(0.0)];
         let mut numbers = numbers.chain(skews);
@@ -169,6 +216,10 @@ impl Workload {
             phases.iter().map(|phase| phase.load).chain(bursts.iter().map(|it| it.load));
         ensure!(loads.all(is_positive), "each `load` is above 0");
         ensure!(bursts.iter().all(|it| it.length < it.every), "a burst is shorter than `every`");
+        ensure!(bursts.iter().all(|it| it.every <= LONGEST), "a time is at most 30 days");
+        let can_swing = |it: &Swings| !it.every.is_zero() && it.ratio > 1.0 && it.ratio <= LARGEST;
+        ensure!(swings.iter().all(can_swing), "swings need an `every`, and a `ratio` above 1");
+        ensure!(groups.iter().all(|it| (0.0..=1.0).contains(&it.share)), "a share is from 0 to 1");
         let shares = shares.all().map(|(_, share)| share);
         let are_shares =
             shares.iter().all(|share| *share >= 0.0) && shares.iter().sum::<f64>() <= 1.0;
@@ -185,18 +236,26 @@ impl Workload {
         self.calls.iter().map(CallShape::longest).max().unwrap_or_default()
     }
 
-    /// The load at `time` into a run whose phases are stretched to last `length` in all.
-    pub fn load_at(&self, time: Duration, length: Duration) -> f64 {
-        let mut into = self.duration().as_secs_f64() * time.div_duration_f64(length);
+    /// The load `time` seconds into a run whose phases are stretched to last `length` in all. The
+    /// warm-up is before 0, and has the first phase's load, with its bursts and swings.
+    pub fn load_at(&self, time: f64, length: Duration) -> f64 {
+        let mut into = self.duration().div_duration_f64(length) * time;
         let phase = self.phases.iter().find(|phase| {
             into -= phase.duration.as_secs_f64();
             into < 0.0
         });
         let is_on = |bursts: &&Bursts| {
-            time.as_nanos() % bursts.every.as_nanos() >= (bursts.every - bursts.length).as_nanos()
+            time.rem_euclid(bursts.every.as_secs_f64())
+                >= (bursts.every - bursts.length).as_secs_f64()
         };
         let burst = self.bursts.iter().find(is_on).map_or(1.0, |bursts| bursts.load);
-        phase.or(self.phases.last()).map_or(1.0, |phase| phase.load) * burst
+        let swing = self.swings.as_ref().map_or(1.0, |swings| swings.load_at(time));
+        phase.or(self.phases.last()).map_or(1.0, |phase| phase.load) * burst * swing
+    }
+
+    /// How many calls the next arrival brings.
+    pub fn draw_group(&self) -> u32 {
+        self.groups.iter().find(|it| rand::random_bool(it.share)).map_or(1, |it| it.size.draw())
     }
 
     pub fn draw_call(&self) -> &CallShape {
@@ -222,7 +281,7 @@ mod tests {
     fn phases_stretch_and_bursts_multiply() {
         let workload = Workload::parse(include_str!("../../workloads/chat.toml")).unwrap();
         let load =
-            |millis| workload.load_at(Duration::from_millis(millis), Duration::from_secs(40));
+            |millis: u32| workload.load_at(f64::from(millis) / 1000.0, Duration::from_secs(40));
         assert_eq!(
             [load(0), load(4900), load(9000), load(11_000), load(14_800)],
             [0.5, 0.75, 0.5, 1.0, 1.5]
@@ -244,12 +303,16 @@ mod tests {
     fn a_changed_workload_is_refused_or_can_be_drawn_from() {
         let mut random = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(1);
         for _ in 0..2000 {
-            let mut text = include_str!("../../workloads/chat.toml").to_owned();
+            let texts = [
+                include_str!("../../workloads/chat.toml"),
+                include_str!("../../workloads/rough.toml"),
+            ];
+            let mut text = texts[random.random_range(0..2)].to_owned();
             let at = random.random_range(0..text.len());
             let words = ["", "0", "-", "inf", "1e308", "500000000000y"];
             text.replace_range(at..=at, words[random.random_range(0..words.len())]);
             if let Ok(workload) = Workload::parse(&text) {
-                assert!(workload.load_at(Duration::ZERO, workload.duration()).is_finite());
+                assert!(workload.load_at(0.0, workload.duration()).is_finite());
                 assert!(workload.draw_call().longest() < Duration::MAX);
             }
         }

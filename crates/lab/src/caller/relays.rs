@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use http::Request;
-use quietmeter_deploy::{Node, NodeRole, Topology};
+use quietmeter_deploy::{Bundle, Cluster, Node, NodeRole};
+use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{SEALED_PATH, SEALING_KEYS_PATH};
-use quietmeter_protocol::{Deployment, Sector};
 use quietmeter_seal::{ReplyReader, SealingKey};
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
@@ -27,6 +27,18 @@ pub struct Relay {
     pub node: Node,
     pub route: Route,
     health: Health,
+    /// The URLs among which it shares the sectors.
+    gateways: Vec<String>,
+}
+
+impl Relay {
+    /// Any sector that it sends to this gateway.
+    pub fn sector_for(&self, gateway: &Node) -> Option<Sector> {
+        let url = gateway.url();
+        let leads_there =
+            |sector: &Sector| self.gateways[sector.run_among(self.gateways.len())] == url;
+        Sector::all().filter(leads_there).choose(&mut rand::rng())
+    }
 }
 
 /// A request as a relay gets it.
@@ -42,9 +54,17 @@ pub struct Sealed {
 }
 
 impl Relays {
-    pub async fn start(topology: &Topology, deployment: &Deployment) -> Result<Self> {
+    pub async fn start(cluster: &Cluster) -> Result<Self> {
+        let Cluster { topology, deployment, .. } = cluster;
         let relay = |node: &Node| -> Result<_> {
-            Ok(Relay { route: Route::to(node)?, health: Health::watch(node), node: node.clone() })
+            let upstream = Bundle::open(&cluster.bundle_path(&node.name))?.settings.upstream;
+            let gateways = upstream.context("a relay's bundle names its gateways")?.gateways;
+            Ok(Relay {
+                gateways,
+                route: Route::to(node)?,
+                health: Health::watch(node),
+                node: node.clone(),
+            })
         };
         let all: Vec<_> = topology.with_role(NodeRole::Relay).map(relay).collect::<Result<_>>()?;
         ensure!(!all.is_empty(), "sealed calls need a node with role `relay` in the topology");

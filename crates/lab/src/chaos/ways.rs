@@ -41,12 +41,12 @@ pub struct Ways {
 impl Ways {
     /// For callers that are a round trip of `distance` away.
     pub async fn open(cluster: &Cluster, distance: Duration) -> Result<Self> {
-        let Cluster { topology, deployment, .. } = cluster;
+        let topology = &cluster.topology;
         let gateways: Vec<_> = topology.with_role(NodeRole::Gateway).cloned().collect();
         let shared: Vec<_> = topology.with_role(NodeRole::Relay).map(|_| <_>::default()).collect();
         let relays = match shared.is_empty() {
             true => None,
-            false => Some(Relays::start(topology, deployment).await?),
+            false => Some(Relays::start(cluster).await?),
         };
         let routes = gateways.iter().map(|node| Ok(Route::to(node)?.at(distance)));
         let (routes, idle) =

@@ -1,0 +1,85 @@
+//! What one reply says about a spend.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use quietmeter_protocol::RefundTicket;
+use quietmeter_protocol::api::{Code, ErrorBody};
+
+use super::client::{Answered, Failure};
+use crate::caller::Reply;
+
+pub enum Outcome {
+    /// A success, or a failure of the backend.
+    Served(Answered),
+    Spent(RefundTicket),
+    /// With the time of its first byte.
+    Refused(Code, Instant),
+    /// An error outside the seal, with its cause and time. The spend may have been accepted.
+    Outer(String, Instant),
+    /// No reply, so the spend may or may not have been accepted.
+    Lost,
+    NoSocket,
+}
+
+impl Outcome {
+    /// Whether the same request may fare better later.
+    pub fn is_passing(&self) -> bool {
+        match self {
+            Self::Served(_) | Self::Spent(_) => false,
+            Self::Refused(code, _) => code.retryable(),
+            Self::Outer(..) | Self::Lost | Self::NoSocket => true,
+        }
+    }
+}
+
+pub fn outcome(reply: Result<Answered, Failure>) -> Result<Outcome> {
+    let Answered { reply, connected } = match reply {
+        Ok(answered) => answered,
+        Err(Failure::Lost) => return Ok(Outcome::Lost),
+        Err(Failure::NoSocket) => return Ok(Outcome::NoSocket),
+    };
+    if reply.status.is_success() && !reply.is_outer {
+        return Ok(Outcome::Served(Answered { reply, connected }));
+    }
+    let refusal = serde_json::from_slice::<ErrorBody>(&reply.body);
+    if reply.is_outer {
+        let cause = refusal.map(|it| format!("{:?} ({})", it.error.code, it.error.message));
+        return Ok(Outcome::Outer(cause.unwrap_or(reply.status.to_string()), reply.first_byte));
+    }
+    Ok(match refusal.map(|it| it.error.code) {
+        Ok(Code::AlreadySpent) => Outcome::Spent(ticket_of(&reply)?),
+        // The backend's own error is passed on as it was.
+        Ok(Code::BackendFailed) | Err(_) => Outcome::Served(Answered { reply, connected }),
+        Ok(code) => Outcome::Refused(code, reply.first_byte),
+    })
+}
+
+pub fn ticket_of(reply: &Reply) -> Result<RefundTicket> {
+    Ok(reply.ticket.as_ref().context("a settled spend came with no ticket")?.to_str()?.parse()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use http::StatusCode;
+
+    use super::*;
+
+    #[test]
+    fn what_comes_outside_the_seal_is_a_refusal_with_its_cause_and_no_verdict() {
+        let unspent = r#"{"error":{"code":"not_spent","message":"no","retryable":false}}"#;
+        let cases = [
+            (404, unspent, "NotSpent (no)"),
+            (502, "<html>", "502 Bad Gateway"),
+            (204, "", "204 No Content"),
+        ];
+        for (status, body, wanted) in cases {
+            let mut reply = Reply::begun(StatusCode::from_u16(status).unwrap(), |_| None);
+            reply.push(body.as_bytes());
+            reply.is_outer = true;
+            assert!(
+                matches!(outcome(Ok(Answered { reply, connected: false })), Ok(Outcome::Outer(cause, _)) if cause == wanted)
+            );
+        }
+    }
+}
