@@ -11,6 +11,8 @@ pub const BODY_BYTES: usize = 32 << 20;
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// A larger sealed request is opened off the I/O threads.
 pub const SMALL_SEALED_BYTES: usize = 512 << 10;
+/// The most sealed requests that a thread opens before it turns to its other calls.
+pub const OPENED_TOGETHER: usize = 64;
 /// The most of one reply that waits, sealed, for its relay to take it.
 pub const SEALED_PIECE_BYTES: usize = 64 << 10;
 /// What a relay or a backend is allowed on one HTTP/2 connection.
@@ -89,6 +91,8 @@ pub const THREAD_SHARE: Range<f64> = 0.45..0.6;
 pub const STRAINED_AFTER: Duration = Duration::from_millis(8);
 /// or runs this many calls. A stream cannot change threads, and its cost comes later.
 pub const STRAINING_CALLS: usize = 2048;
+/// So many calls of one connection go to the same other thread, to be opened together there.
+pub const STREAMS_IN_A_ROW: usize = 8;
 /// Reads a second from which an I/O thread counts as busy.
 pub const BUSY_READS: u32 = 4000;
 /// How often a busy I/O thread polls its sockets, if it has run out of work.

@@ -30,7 +30,7 @@ pub use refunds::Refunds;
 use signer::Signer;
 pub use verify::Verifiers;
 
-use crate::front::{Caller, ReplyHead, Request};
+use crate::front::{Caller, Opener, ReplyHead, Request};
 use crate::load::holder::{Holder, Paying};
 use crate::load::pace;
 use crate::refusal::{JSON, Refusal};
@@ -51,19 +51,25 @@ struct Cleared<'a> {
 pub struct Context {
     pub gateway: Arc<Gateway>,
     pub kept: Kept,
+    pub opener: Opener,
     signer: Signer,
 }
 
 impl Context {
     pub fn start(gateway: &Arc<Gateway>, runtime: &Handle) -> Self {
         let signer = Signer::start(gateway.clone(), runtime);
-        Self { gateway: gateway.clone(), kept: Kept::new(&gateway.pools), signer }
+        Self {
+            gateway: gateway.clone(),
+            kept: Kept::new(&gateway.pools),
+            opener: Opener::start(runtime),
+            signer,
+        }
     }
 }
 
 /// Answers one request.
 pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller) {
-    let (Context { gateway, kept, signer }, holder) = (context, &caller.holder().clone());
+    let (Context { gateway, kept, signer, .. }, holder) = (context, &caller.holder().clone());
     // Boxed, so that an open stream does not carry the state of the phases before it.
     let cleared = match Box::pin(clear(context, request, holder, caller)).await {
         Ok(Some(cleared)) => cleared,

@@ -7,6 +7,7 @@ mod http1;
 mod http2;
 mod idle;
 mod listen;
+mod opener;
 mod sealed;
 mod tls;
 mod workers;
@@ -17,6 +18,7 @@ use quietmeter_seal::sealed_limit;
 use tokio::time::Instant;
 
 pub use listen::{Listener, bind, connection_limit};
+pub use opener::Opener;
 pub use tls::PublicTls;
 
 use crate::call::{self, Context};

@@ -9,10 +9,10 @@ use quietmeter_seal::{Error, ReplyWriter, key_id};
 use super::{Caller, Ending, ReplyHead, Request, TOO_LARGE};
 use crate::call::{self, Context};
 use crate::http::{Fault, Header, RequestHead, header, takes_trailers};
+use crate::limits;
 use crate::load::holder::{Holder, Memory};
 use crate::load::pace;
 use crate::refusal::{NO_STORE, Refusal};
-use crate::{Gateway, limits};
 
 /// All that a relay sees of any reply, refusals included. The last two ask it not to buffer.
 const OUTER_HEADERS: [Header; 4] = [
@@ -27,7 +27,7 @@ const OUTER: ReplyHead = ReplyHead { status: 200, headers: &OUTER_HEADERS, ticke
 pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) {
     let (gateway, Request { body, memory, .. }) = (&context.gateway, outer);
     // Boxed, so that an open stream does not carry the state of this phase.
-    let ((inner, writer), memory) = match Box::pin(open(gateway, body, memory)).await {
+    let ((inner, writer), memory) = match Box::pin(open(context, body, memory)).await {
         Ok(opened) => opened,
         Err(refusal) => return refusal.send(gateway, caller).await,
     };
@@ -51,7 +51,7 @@ pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) 
 }
 
 async fn open(
-    gateway: &Gateway,
+    Context { gateway, opener, .. }: &Context,
     sealed: Vec<u8>,
     memory: Memory,
 ) -> Result<((quietmeter_seal::Request, ReplyWriter), Memory), Refusal> {
@@ -64,9 +64,15 @@ async fn open(
         return Err(Refusal::overloaded("time"));
     }
     let key = key_id(&sealed).and_then(|id| gateway.keys.with_id(id).ok_or(Error::Altered));
-    let is_small = sealed.len() <= limits::SMALL_SEALED_BYTES;
-    let open = move || Ok::<_, Error>((key?.open(sealed)?, memory));
-    let opened = if is_small { open() } else { gateway.heavy.run(&holder, open).await };
+    let opened = match key {
+        Ok(key) if sealed.len() <= limits::SMALL_SEALED_BYTES => opener
+            .open(key, sealed)
+            .await
+            .ok_or_else(|| Refusal::overloaded("time"))?
+            .map(|it| (it, memory)),
+        Ok(key) => gateway.heavy.run(&holder, move || Ok((key.open(sealed)?, memory))).await,
+        Err(error) => Err(error),
+    };
     Ok(opened.inspect_err(|_| holder.source().wasted())?)
 }
 

@@ -107,6 +107,17 @@ impl Workers {
         }
     }
 
+    /// Where a connection's call with this number runs. That is the connection's own thread, on which
+    /// this is called, unless another has clearly less to do: a relay has only a few connections.
+    fn for_stream(&self, number: usize) -> &Worker {
+        let here = Handle::current().id();
+        let own = self.all.iter().find(|it| it.runtime.id() == here).expect("an I/O thread");
+        self.notice_strain(own);
+        let other = &self.all[self.spread.thread_of(number / limits::STREAMS_IN_A_ROW)];
+        let [ours, theirs] = [own, other].map(|worker| Arc::strong_count(&worker.calls));
+        if ours > theirs + theirs / 4 + limits::STREAMS_IN_A_ROW { other } else { own }
+    }
+
     /// Called on the thread of `worker`.
     fn notice_strain(&self, worker: &Worker) {
         if pace::time_without_pause() > limits::STRAINED_AFTER
@@ -206,17 +217,17 @@ impl Place {
         let (workers, holder) = (self.workers.clone(), self.holder.clone());
         let (stop, mut buffers) = (workers.draining.clone().cancelled_owned(), holder.memory());
         buffers.set(limits::MULTIPLEXED_BYTES);
+        let mut dealt = self.number * limits::STREAMS_IN_A_ROW;
         let accept = move |fields, stream| {
             let (_counted, Some(holder)) = (&buffers, holder.stream()) else { return };
-            let here = Handle::current().id();
-            let worker =
-                workers.all.iter().find(|it| it.runtime.id() == here).expect("an I/O thread");
-            workers.notice_strain(worker);
+            dealt += 1;
+            let worker = workers.for_stream(dealt);
             let (context, running) = (worker.context.clone(), worker.calls.clone());
-            workers.tasks.spawn(holder.clone().unless_evicted(async move {
+            let call = holder.clone().unless_evicted(async move {
                 let _running = running;
                 http2::serve(&context, holder, fields, stream).await
-            }));
+            });
+            workers.tasks.spawn_on(call, &worker.runtime);
         };
         let (socket, unread) = wire.into_parts();
         let life = quietmeter_mux::serve(
