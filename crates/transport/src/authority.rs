@@ -1,6 +1,6 @@
 //! A deployment's own certificate authority.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -26,7 +26,8 @@ pub struct Issued {
 impl Authority {
     pub fn generate() -> Result<Self, CertificateError> {
         let key = new_key()?;
-        let mut params = params("Quietmeter authority", Vec::new(), AUTHORITY_LIFETIME)?;
+        let mut params =
+            params("Quietmeter authority", Vec::new(), SystemTime::now(), AUTHORITY_LIFETIME)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let certificate_pem = params.self_signed(&key)?.pem();
@@ -66,9 +67,30 @@ impl Authority {
         role: Role,
         lifetime: Duration,
     ) -> Result<Issued, CertificateError> {
+        self.issue_at(name, role, SystemTime::now(), lifetime)
+    }
+
+    /// As [`Self::issue`], but dated past a revocation `through` that time, even in the same second.
+    pub fn issue_after(
+        &self,
+        name: &str,
+        role: Role,
+        through: u64,
+    ) -> Result<Issued, CertificateError> {
+        let time = SystemTime::now().max(UNIX_EPOCH + Duration::from_secs(through + 1));
+        self.issue_at(name, role, time, CERTIFICATE_LIFETIME)
+    }
+
+    fn issue_at(
+        &self,
+        name: &str,
+        role: Role,
+        time: SystemTime,
+        lifetime: Duration,
+    ) -> Result<Issued, CertificateError> {
         let dns_name = Identity { name: name.to_owned(), role }.dns_name()?;
         let key = new_key()?;
-        let mut params = params(name, vec![dns_name], lifetime.min(AUTHORITY_LIFETIME))?;
+        let mut params = params(name, vec![dns_name], time, lifetime.min(AUTHORITY_LIFETIME))?;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.use_authority_key_identifier_extension = true;
         params.extended_key_usages =
@@ -92,12 +114,12 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
 fn params(
     subject: &str,
     dns_names: Vec<String>,
+    now: SystemTime,
     lifetime: Duration,
 ) -> Result<CertificateParams, rcgen::Error> {
     let mut params = CertificateParams::new(dns_names)?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, subject);
-    let now = SystemTime::now();
     params.not_before = (now - CLOCK_SLACK).into();
     params.not_after = (now + lifetime).into();
     Ok(params)

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::RwLock;
 use rustls::client::Resumption;
@@ -10,22 +10,30 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::{CertificateError, Identity};
+use crate::{Certificate, CertificateError, Identity, Revocation, Revoked};
+
+/// Offered in TLS by builds that pass revocations on. Those of 0.2.0 neither offer nor choose it.
+pub(crate) const WITH_REVOCATIONS: &[u8] = b"quietmeter/2";
 
 /// Clones share one certificate, so [`Credentials::renew`] reaches every part of a process.
 #[derive(Clone)]
 pub struct Credentials {
     identity: Identity,
     tls: Arc<RwLock<Tls>>,
+    revoked: Arc<Revoked>,
 }
 
 struct Tls {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
-    expires: SystemTime,
+    verifier: Arc<dyn ClientCertVerifier>,
+    key: CertifiedKey,
+    certificate: Certificate,
 }
 
 impl Credentials {
@@ -35,8 +43,10 @@ impl Credentials {
         certificate_pem: &str,
         key_pem: &str,
     ) -> Result<Self, CertificateError> {
-        let (identity, tls) = load(authority_pem, certificate_pem, key_pem)?;
-        Ok(Self { identity, tls: Arc::new(RwLock::new(tls)) })
+        let tls = load(authority_pem, certificate_pem, key_pem)?;
+        let (identity, revoked) =
+            (tls.certificate.identity.clone(), Revoked::new(tls.verifier.clone()));
+        Ok(Self { identity, tls: Arc::new(RwLock::new(tls)), revoked })
     }
 
     /// New connections use the new certificate, and open ones go on. On error nothing changes.
@@ -46,10 +56,12 @@ impl Credentials {
         certificate_pem: &str,
         key_pem: &str,
     ) -> Result<(), CertificateError> {
-        let (new, tls) = load(authority_pem, certificate_pem, key_pem)?;
+        let tls = load(authority_pem, certificate_pem, key_pem)?;
+        let new = tls.certificate.identity.clone();
         if new != self.identity {
             return Err(CertificateError::OtherIdentity { old: self.identity.clone(), new });
         }
+        self.revoked.trust(tls.verifier.clone());
         *self.tls.write() = tls;
         Ok(())
     }
@@ -59,7 +71,24 @@ impl Credentials {
     }
 
     pub fn expires(&self) -> SystemTime {
-        self.tls.read().expires
+        UNIX_EPOCH + Duration::from_secs(self.certificate().expires)
+    }
+
+    /// What the certificate in use states.
+    pub fn certificate(&self) -> Certificate {
+        self.tls.read().certificate.clone()
+    }
+
+    /// The certificates that this process refuses.
+    pub fn revoked(&self) -> &Arc<Revoked> {
+        &self.revoked
+    }
+
+    /// Refuses the certificates issued for `name` up to `through`, here and wherever a link leads.
+    /// Only the operator's credentials can.
+    pub fn revoke(&self, name: &str, through: u64) -> Result<(), CertificateError> {
+        let revocation = Revocation::sign(name, through, &self.tls.read().key)?;
+        self.revoked.adopt(vec![revocation])
     }
 
     pub fn client(&self) -> Arc<ClientConfig> {
@@ -101,16 +130,13 @@ fn load(
     authority_pem: &str,
     certificate_pem: &str,
     key_pem: &str,
-) -> Result<(Identity, Tls), CertificateError> {
+) -> Result<Tls, CertificateError> {
     let roots = roots(authority_pem)?;
     let certificate = CertificateDer::from_pem_slice(without_bom(certificate_pem).as_bytes())
         .map_err(unusable("certificate"))?;
     let key = PrivateKeyDer::from_pem_slice(without_bom(key_pem).as_bytes())
         .map_err(unusable("private key"))?;
-    let identity = Identity::stated_in(&certificate).ok_or(CertificateError::NoIdentity)?;
-    let (_, parsed) = x509_parser::parse_x509_certificate(&certificate)
-        .map_err(|_| CertificateError::NoIdentity)?;
-    let expires = parsed.validity().not_after.to_datetime().into();
+    let stated = Certificate::read(&certificate).ok_or(CertificateError::NoIdentity)?;
 
     let provider = Arc::new(aws_lc_rs::default_provider());
     let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
@@ -129,12 +155,19 @@ fn load(
             rustls::Error::InconsistentKeys(_) => CertificateError::WrongKey,
             other => other.into(),
         })?;
+    let signing = CertifiedKey::from_der(vec![certificate.clone()], key.clone_key(), &provider)?;
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])?
-        .with_client_cert_verifier(verifier)
+        .with_client_cert_verifier(verifier.clone())
         .with_single_cert(vec![certificate], key)?;
     // A resumed session would skip the check that a certificate is still valid.
     client.resumption = Resumption::disabled();
     server.send_tls13_tickets = 0;
-    Ok((identity, Tls { client: Arc::new(client), server: Arc::new(server), expires }))
+    Ok(Tls {
+        client: client.into(),
+        server: server.into(),
+        verifier,
+        key: signing,
+        certificate: stated,
+    })
 }

@@ -19,6 +19,12 @@ pub enum CertificateError {
     Untrusted(rustls::Error),
     #[error("the new certificate is for {new}, but this node is {old}")]
     OtherIdentity { old: Identity, new: Identity },
+    #[error("the revocation was not signed by this deployment's operator with a valid certificate")]
+    Revocation,
+    #[error(
+        "the certificate of {0} has been revoked: run `quietmeter provision`, and copy the new one"
+    )]
+    Revoked(Identity),
     #[error("TLS cannot use the certificate: {0}")]
     Tls(#[from] rustls::Error),
     #[error("cannot make the certificate: {0}")]
@@ -33,6 +39,8 @@ pub enum Error {
     Connect { node: String, cause: String },
     #[error("{0}")]
     Io(#[from] io::Error),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
     #[error("the peer does not speak the {0} protocol: check its address")]
     OtherProtocol(&'static str),
     #[error(

@@ -4,12 +4,28 @@ use bytes::{Buf, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Error;
+use crate::limits::REVOKED_BYTES;
+use crate::{Error, Revocation};
 
 const HEADER: usize = 4;
 
 /// A header alone, with a length that no limit allows.
 pub const HEARTBEAT: [u8; HEADER] = [0xff; HEADER];
+
+/// Likewise. The frame after it is the link's own, and holds revocations.
+const REVOCATIONS: [u8; HEADER] = [0xfe, 0xff, 0xff, 0xff];
+
+/// What a link carries besides heartbeats.
+pub enum Frame<T> {
+    Message(T),
+    Revocations(Vec<Revocation>),
+}
+
+/// Appends revocations, for a peer that is known to read them.
+pub fn encode_revocations(list: &[Revocation], out: &mut Vec<u8>) {
+    out.extend_from_slice(&REVOCATIONS);
+    encode(&list, REVOKED_BYTES, out).expect("a list is kept within its limit");
+}
 
 /// Appends one frame. On error `out` is as it was.
 pub fn encode<T: Serialize>(message: &T, limit: usize, out: &mut Vec<u8>) -> Result<(), Error> {
@@ -32,11 +48,26 @@ pub fn encode<T: Serialize>(message: &T, limit: usize, out: &mut Vec<u8>) -> Res
 
 /// Takes one message off `input`, if a whole one is there. A frame over the limit is refused from
 /// its header, before any of its body is buffered.
-pub fn decode<T: DeserializeOwned>(input: &mut BytesMut, limit: usize) -> Result<Option<T>, Error> {
+pub fn decode<T: DeserializeOwned>(
+    input: &mut BytesMut,
+    limit: usize,
+) -> Result<Option<Frame<T>>, Error> {
     while input.starts_with(&HEARTBEAT) {
         input.advance(HEADER);
     }
-    let Some((header, rest)) = input.split_first_chunk() else { return Ok(None) };
+    Ok(match input.starts_with(&REVOCATIONS) {
+        true => take(input, HEADER, REVOKED_BYTES)?.map(Frame::Revocations),
+        false => take(input, 0, limit)?.map(Frame::Message),
+    })
+}
+
+/// Takes the frame that begins at `start`, with what is before it.
+fn take<T: DeserializeOwned>(
+    input: &mut BytesMut,
+    start: usize,
+    limit: usize,
+) -> Result<Option<T>, Error> {
+    let Some((header, rest)) = input[start..].split_first_chunk() else { return Ok(None) };
     let bytes = u32::from_le_bytes(*header) as usize;
     if bytes > limit {
         return Err(Error::TooLarge { bytes, limit });
@@ -46,7 +77,7 @@ pub fn decode<T: DeserializeOwned>(input: &mut BytesMut, limit: usize) -> Result
     if !unread.is_empty() {
         return Err(postcard::Error::DeserializeBadEncoding.into());
     }
-    input.advance(HEADER + bytes);
+    input.advance(start + HEADER + bytes);
     Ok(Some(message))
 }
 
@@ -58,31 +89,33 @@ mod tests {
     use super::*;
 
     proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+            #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
-        #[test]
-        fn messages_survive_any_split(messages: Vec<(Vec<u8>, bool)>, chunk in 1..64usize) {
-            let mut wire = Vec::new();
-            for message in &messages {
-                encode(message, 1024, &mut wire).unwrap();
-                wire.extend(message.1.then_some(HEARTBEAT).into_iter().flatten());
-            }
-            let mut input = BytesMut::new();
-            let mut decoded: Vec<(Vec<u8>, bool)> = Vec::new();
-            for piece in wire.chunks(chunk) {
-                input.extend_from_slice(piece);
-                decoded.extend(std::iter::from_fn(|| decode(&mut input, 1024).unwrap()));
-            }
-            prop_assert_eq!(decoded, messages);
-            prop_assert!(input.is_empty());
-        }
-
-        #[test]
-        fn junk_never_makes_a_reader_wait_past_the_limit(length in 0..64u32, junk: Vec<u8>) {
-            let mut input = BytesMut::from_iter(length.to_le_bytes().iter().chain(&junk));
-            if let Ok(None) = decode::<Vec<String>>(&mut input, 32) {
-                prop_assert!(input.len() < HEADER + 32);
-            }
-        }
+            #[test]
+            fn messages_survive_any_split(messages: Vec<(Vec<u8>, bool)>, chunk in 1..64usize) {
+                let mut wire = Vec::new();
+                for message in &messages {
+                    encode(message, 1024, &mut wire).unwrap();
+                    wire.extend(message.1.then_some(HEARTBEAT).into_iter().flatten());
+                }
+                let mut input = BytesMut::new();
+                let mut decoded: Vec<(Vec<u8>, bool)> = Vec::new();
+                for piece in wire.chunks(chunk) {
+                    input.extend_from_slice(piece);
+                    while let Some(Frame::Message(message)) = decode(&mut input, 1024).unwrap() {
+    decoded.push(message);
     }
+                }
+                prop_assert_eq!(decoded, messages);
+                prop_assert!(input.is_empty());
+            }
+
+            #[test]
+            fn junk_never_makes_a_reader_wait_past_the_limit(length in 0..64u32, junk: Vec<u8>) {
+                let mut input = BytesMut::from_iter(length.to_le_bytes().iter().chain(&junk));
+                if let Ok(None) = decode::<Vec<String>>(&mut input, 32) {
+                    prop_assert!(input.len() < HEADER + 32);
+                }
+            }
+        }
 }

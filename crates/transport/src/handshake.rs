@@ -1,6 +1,7 @@
-//! From a TCP connection to a [`Link`]: TLS, then a check of protocol and version.
+//! From a TCP connection to a [`Link`]: TLS, a check of protocol and version, and a swap of revocations.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::ServerName;
@@ -9,9 +10,13 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::limits::{DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
+use crate::credentials::WITH_REVOCATIONS;
+use crate::limits::{DIAL_TIMEOUT, HANDSHAKE_TIMEOUT, REVOKED_BYTES, SAVE_WAIT};
 use crate::link::Stream;
-use crate::{Credentials, Error, Identity, Link, Role};
+use crate::{
+    Certificate, CertificateError, Credentials, Enforcement, Error, Identity, Link, Revocation,
+    Revoked, Role, frame,
+};
 
 /// What is spoken on a port. Both ends use the same constant.
 #[derive(Clone, Copy, Debug)]
@@ -62,8 +67,9 @@ async fn dial(
         .await
         .map_err(|_| Error::Timeout)??;
     prefer_latency(&socket)?;
-    let secured = TlsConnector::from(credentials.client()).connect(name, socket);
-    greet(secured, protocol).await
+    let mut tls = Arc::unwrap_or_clone(credentials.client());
+    tls.alpn_protocols = vec![WITH_REVOCATIONS.into()];
+    greet(credentials, TlsConnector::from(Arc::new(tls)).connect(name, socket), protocol).await
 }
 
 pub(crate) async fn accept(
@@ -72,7 +78,9 @@ pub(crate) async fn accept(
     protocol: Protocol,
 ) -> Result<Link, Error> {
     prefer_latency(&socket)?;
-    greet(TlsAcceptor::from(credentials.server()).accept(socket), protocol).await
+    let mut tls = Arc::unwrap_or_clone(credentials.server());
+    tls.alpn_protocols = vec![WITH_REVOCATIONS.into()];
+    greet(&credentials, TlsAcceptor::from(Arc::new(tls)).accept(socket), protocol).await
 }
 
 fn prefer_latency(socket: &TcpStream) -> io::Result<()> {
@@ -84,29 +92,85 @@ fn prefer_latency(socket: &TcpStream) -> io::Result<()> {
 }
 
 async fn greet(
+    credentials: &Credentials,
     secured: impl Future<Output = io::Result<impl Into<Stream>>>,
     protocol: Protocol,
 ) -> Result<Link, Error> {
+    let revoked = credentials.revoked();
     let greeting = async {
         let mut stream: Stream = secured.await?.into();
-        let peer = (stream.get_ref().1.peer_certificates())
-            .and_then(|chain| Identity::stated_in(chain.first()?))
-            .ok_or_else(|| io::Error::other(crate::CertificateError::NoIdentity))?;
+        let session = stream.get_ref().1;
+        let peer = session.peer_certificates().and_then(|chain| Certificate::read(chain.first()?));
+        let peer = peer.ok_or(CertificateError::NoIdentity)?;
+        let swaps = session.alpn_protocol() == Some(WITH_REVOCATIONS);
+        let has_dialled = matches!(stream, Stream::Client(_));
+
+        // The dialler's list leaves with its hello, and the answer says that it has been adopted.
+        let (mut told, mut enforcement) = (0, Enforcement::None);
+        say_hello(&mut stream, protocol).await?;
+        if swaps && has_dialled {
+            told = send_list(&mut stream, revoked, false).await?;
+        }
         let version = agree_on_version(&mut stream, protocol).await?;
-        Ok(Link::start(stream, peer, version, protocol))
+        if swaps {
+            enforcement = receive_list(&mut stream, revoked).await?;
+        }
+        if swaps && !has_dialled {
+            let is_saved = peer.identity.role == Role::Operator && save(revoked).await;
+            told = send_list(&mut stream, revoked, is_saved).await?;
+        }
+        for certificate in [&peer, &credentials.certificate()] {
+            if revoked.refuses(certificate) {
+                return Err(CertificateError::Revoked(certificate.identity.clone()).into());
+            }
+        }
+        let identity = peer.identity.clone();
+        let link = Link::start(stream, identity, version, protocol, revoked.clone(), enforcement);
+        revoked.enrol(peer, link.handle(), told);
+        Ok(link)
     };
     timeout(HANDSHAKE_TIMEOUT, greeting).await.map_err(|_| Error::Timeout)?
 }
 
+/// Sends one frame, and returns the edition of the list in it.
+async fn send_list(stream: &mut Stream, revoked: &Revoked, is_saved: bool) -> Result<u64, Error> {
+    let ((list, edition), mut bytes) = (revoked.snapshot(), Vec::new());
+    frame::encode(&(list, is_saved), REVOKED_BYTES, &mut bytes)?;
+    stream.write_all(&bytes).await?;
+    stream.flush().await?;
+    Ok(edition)
+}
+
+async fn receive_list(stream: &mut Stream, revoked: &Arc<Revoked>) -> Result<Enforcement, Error> {
+    let bytes = stream.read_u32_le().await? as usize;
+    if bytes > REVOKED_BYTES {
+        return Err(Error::TooLarge { bytes, limit: REVOKED_BYTES });
+    }
+    let mut body = Vec::new();
+    stream.take(bytes as u64).read_to_end(&mut body).await?;
+    let (list, is_saved): (Vec<Revocation>, bool) = postcard::from_bytes(&body)?;
+    revoked.adopt(list)?;
+    Ok(if is_saved { Enforcement::OnDisk } else { Enforcement::InMemory })
+}
+
+async fn save(revoked: &Arc<Revoked>) -> bool {
+    let revoked = revoked.clone();
+    let saving = tokio::task::spawn_blocking(move || revoked.save());
+    matches!(timeout(SAVE_WAIT, saving).await, Ok(Ok(Ok(true))))
+}
+
 /// Each end sends its oldest and newest version, then the protocol's name behind a length byte.
 /// This layout can never change, or two releases could not even tell that they differ.
-async fn agree_on_version(stream: &mut Stream, protocol: Protocol) -> Result<u16, Error> {
+async fn say_hello(stream: &mut Stream, protocol: Protocol) -> io::Result<()> {
     let Protocol { name, version, oldest_version, .. } = protocol;
     let length = u8::try_from(name.len()).expect("a protocol's name is short");
     let hello = [&oldest_version.to_le_bytes()[..], &version.to_le_bytes(), &[length]].concat();
     stream.write_all(&[&hello, name.as_bytes()].concat()).await?;
-    stream.flush().await?;
+    stream.flush().await
+}
 
+async fn agree_on_version(stream: &mut Stream, protocol: Protocol) -> Result<u16, Error> {
+    let Protocol { name, version, oldest_version, .. } = protocol;
     let theirs = stream.read_u16_le().await?..=stream.read_u16_le().await?;
     let mut their_name = vec![0; stream.read_u8().await?.into()];
     stream.read_exact(&mut their_name).await?;

@@ -3,10 +3,13 @@
 use std::fmt;
 
 use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use x509_parser::extensions::GeneralName;
 
 use crate::CertificateError;
+use crate::credentials::without_bom;
+use crate::limits::CLOCK_SLACK;
 
 const DOMAIN: &str = "quietmeter.internal";
 
@@ -60,16 +63,44 @@ impl Identity {
         }
         Ok(format!("{name}.{role}.{DOMAIN}"))
     }
+}
 
-    /// Reads the identity without checking who signed it.
-    pub fn stated_in(certificate: &CertificateDer) -> Option<Self> {
+/// What a certificate states. Times are seconds since 1970.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Certificate {
+    pub identity: Identity,
+    /// By the clock of the machine that made it.
+    pub issued: u64,
+    pub expires: u64,
+}
+
+impl Certificate {
+    /// Reads it without checking who signed it.
+    pub fn read(certificate: &CertificateDer) -> Option<Self> {
         let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
         let names = &parsed.subject_alternative_name().ok()??.value.general_names;
         let [GeneralName::DNSName(dns_name)] = names.as_slice() else { return None };
         let (name, role) = dns_name.strip_suffix(DOMAIN)?.strip_suffix('.')?.split_once('.')?;
         let role = Role::ALL.into_iter().find(|known| known.as_str() == role)?;
-        Some(Self { name: name.to_owned(), role })
+        let validity = parsed.validity();
+        Some(Self {
+            identity: Identity { name: name.to_owned(), role },
+            issued: u64::try_from(validity.not_before.timestamp()).ok()? + CLOCK_SLACK.as_secs(),
+            expires: validity.not_after.timestamp().try_into().ok()?,
+        })
     }
+
+    /// Likewise, for the first certificate in PEM text.
+    pub fn read_pem(pem: &str) -> Option<Self> {
+        Self::read(&CertificateDer::from_pem_slice(without_bom(pem).as_bytes()).ok()?)
+    }
+}
+
+/// When the first certificate in PEM text expires, whoever issued it, in seconds since 1970.
+pub fn expiry_of(pem: &str) -> Option<u64> {
+    let certificate = CertificateDer::from_pem_slice(without_bom(pem).as_bytes()).ok()?;
+    let (_, parsed) = x509_parser::parse_x509_certificate(&certificate).ok()?;
+    parsed.validity().not_after.timestamp().try_into().ok()
 }
 
 impl fmt::Display for Identity {

@@ -3,6 +3,7 @@
 //! An [`Authority`] issues each node a certificate that states its name and [`Role`]. With those
 //! [`Credentials`], [`connect`] and [`serve`] yield a [`Link`]: a pipelined stream of messages in
 //! each direction. [`Client`] and [`answer_calls`] put requests and responses on top of a link.
+//! Links also carry each [`Revocation`] to every process, which ends those that it refuses.
 
 mod authority;
 mod backoff;
@@ -16,6 +17,8 @@ mod limits;
 mod link;
 mod listen;
 mod pace;
+mod revocation;
+mod revoked;
 
 pub use authority::{Authority, Issued};
 pub use backoff::Backoff;
@@ -23,7 +26,9 @@ pub use call::{Client, answer_calls};
 pub use credentials::Credentials;
 pub use error::{CertificateError, Error};
 pub use handshake::{Endpoint, Protocol, connect};
-pub use identity::{Identity, Role};
-pub use link::{Link, Receiver, Sender};
+pub use identity::{Certificate, Identity, Role, expiry_of};
+pub use link::{Enforcement, Link, Receiver, Sender};
 pub use listen::serve;
 pub use pace::{Load, Rest};
+pub use revocation::Revocation;
+pub use revoked::Revoked;

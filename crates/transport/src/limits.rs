@@ -6,7 +6,8 @@ const DAY: Duration = Duration::from_secs(86_400);
 
 pub const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(20 * 365);
 pub const CERTIFICATE_LIFETIME: Duration = DAY.saturating_mul(2 * 365);
-/// Certificates are dated this far back, so that a slow clock accepts a new one.
+/// Certificates are dated this far back, so that a slow clock accepts a new one. A revocation works out
+/// the time of issue from it, so it can never change.
 pub const CLOCK_SLACK: Duration = DAY;
 
 /// Name resolution and TCP's handshake. Short, so that a healed network is noticed soon.
@@ -16,6 +17,13 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Connections that have not yet shown a certificate. The oldest gives way to a new one.
 pub const HANDSHAKES: usize = 1024;
 pub const LINKS: usize = 16_384;
+
+/// Names that can be revoked, and the bytes that a list of them can take on a link.
+pub const REVOKED_NAMES: usize = 4096;
+pub const REVOKED_BYTES: usize = REVOKED_NAMES << 10;
+/// How long the operator's handshake waits for the list to reach the disk.
+pub const SAVE_WAIT: Duration = Duration::from_secs(2);
+pub const SAVE_RETRY: Duration = Duration::from_secs(10);
 
 /// A peer is dead after this many heartbeat intervals of silence.
 pub const SILENT_HEARTBEATS: u32 = 4;

@@ -9,7 +9,8 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::task::{Poll, Waker};
 
 use bytes::BytesMut;
@@ -23,8 +24,9 @@ use tokio::task::JoinHandle;
 use tokio_rustls::TlsStream;
 use tokio_util::sync::CancellationToken;
 
+use crate::frame::Frame;
 use crate::limits::{BUFFER_BYTES, SILENT_HEARTBEATS};
-use crate::{Error, Identity, Protocol, frame};
+use crate::{Error, Identity, Protocol, Revocation, Revoked, frame};
 
 pub(crate) type Stream = TlsStream<TcpStream>;
 
@@ -33,19 +35,71 @@ pub struct Link {
     pub peer: Identity,
     /// The highest version of the protocol that both ends speak.
     pub version: u16,
+    /// What the peer has done with the revocations that this end knew when the link began.
+    pub enforcement: Enforcement,
     pub sender: Sender,
     pub receiver: Receiver,
 }
 
+/// How far a peer has taken in a list of revocations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Enforcement {
+    /// It runs release 0.2.0 or earlier, and refuses nothing.
+    None,
+    InMemory,
+    /// Only the operator is told this, by a node that it has dialled.
+    OnDisk,
+}
+
 impl Link {
-    pub(crate) fn start(stream: Stream, peer: Identity, version: u16, protocol: Protocol) -> Self {
+    pub(crate) fn start(
+        stream: Stream,
+        peer: Identity,
+        version: u16,
+        protocol: Protocol,
+        revoked: Arc<Revoked>,
+        enforcement: Enforcement,
+    ) -> Self {
         let (read, write) = tokio::io::split(stream);
-        let (state, drained, closed) = Default::default();
-        let shared = Arc::new(Shared { state, protocol, drained, closed });
+        let (state, drained, closed, is_refused) = Default::default();
+        let shared = Arc::new(Shared { state, protocol, drained, closed, is_refused });
         let writing = tokio::spawn(shared.clone().write(write));
         tokio::spawn(shared.clone().watch(writing));
-        let receiver = Receiver { stream: read, input: BytesMut::new(), shared: shared.clone() };
-        Self { peer, version, sender: Sender(shared), receiver }
+        let receiver =
+            Receiver { stream: read, input: BytesMut::new(), shared: shared.clone(), revoked };
+        Self { peer, version, enforcement, sender: Sender(shared), receiver }
+    }
+
+    pub(crate) fn handle(&self) -> Handle {
+        let reads_revocations = self.enforcement > Enforcement::None;
+        Handle { shared: Arc::downgrade(&self.sender.0), reads_revocations }
+    }
+}
+
+/// How a list of revocations reaches a link, without keeping it alive.
+pub(crate) struct Handle {
+    shared: Weak<Shared>,
+    reads_revocations: bool,
+}
+
+impl Handle {
+    pub fn is_alive(&self) -> bool {
+        self.shared.strong_count() > 0
+    }
+
+    /// Sends `news` however full the queue is. To a peer that `is_refused`, it is the last word.
+    pub fn tell(&self, news: &[Revocation], is_refused: bool) {
+        let Some(shared) = self.shared.upgrade() else { return };
+        shared.is_refused.fetch_or(is_refused, Ordering::Relaxed);
+        let mut state = shared.state.lock();
+        if self.reads_revocations && !state.closed {
+            frame::encode_revocations(news, &mut state.queue);
+            state.flush();
+        }
+        drop(state);
+        if is_refused {
+            shared.close();
+        }
     }
 }
 
@@ -54,6 +108,8 @@ struct Shared {
     protocol: Protocol,
     drained: Notify,
     closed: CancellationToken,
+    /// A link that is merely closed goes on yielding whatever has arrived.
+    is_refused: AtomicBool,
 }
 
 #[derive(Default)]
@@ -198,6 +254,7 @@ pub struct Receiver {
     stream: ReadHalf<Stream>,
     input: BytesMut,
     shared: Arc<Shared>,
+    revoked: Arc<Revoked>,
 }
 
 impl Receiver {
@@ -209,11 +266,14 @@ impl Receiver {
 
     async fn read_message<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
         loop {
-            let limit = self.shared.protocol.max_message;
-            if let Some(message) = frame::decode(&mut self.input, limit)? {
-                return Ok(message);
+            if self.shared.is_refused.load(Ordering::Relaxed) {
+                return Err(Error::Closed);
             }
-            self.fill().await?;
+            match frame::decode(&mut self.input, self.shared.protocol.max_message)? {
+                Some(Frame::Message(message)) => return Ok(message),
+                Some(Frame::Revocations(news)) => self.revoked.adopt(news)?,
+                None => self.fill().await?,
+            }
         }
     }
 

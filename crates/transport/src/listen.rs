@@ -45,7 +45,7 @@ pub async fn serve<F>(
             Some(greeted) = handshakes.join_next() => match greeted {
                 Ok(Ok(link)) if links.len() < LINKS => drop(links.spawn(handle(link))),
                 Ok(Ok(_)) => tracing::warn!(limit = LINKS, "refused a node: too many connections"),
-                Ok(Err(error @ Error::Version { .. })) => tracing::warn!(%error, "refused a node"),
+                Ok(Err(error @ (Error::Version { .. } | Error::Certificate(_)))) => tracing::warn!(%error, "refused a node"),
                 Ok(Err(error)) => tracing::debug!(%error, "a handshake failed"),
                 Err(_) => {}
             },
