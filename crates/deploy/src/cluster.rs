@@ -1,5 +1,7 @@
 //! The operator's directory: the topology, the keys, and the bundles made from them.
 
+pub(crate) mod issued;
+
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
@@ -9,6 +11,7 @@ use quietmeter_protocol::Deployment;
 use quietmeter_shardmap::ShardMap;
 use quietmeter_transport::{Credentials, Role};
 
+use self::issued::Issued;
 use crate::custody::{self, Estate, FOUNDED, OWNER, Survey};
 use crate::keys::{self, AUTHORITY, DEPLOYMENT, SECRETS};
 use crate::record::{self, Founding, Owner};
@@ -66,6 +69,7 @@ impl Cluster {
         let mut estate = survey.judge()?;
         check_unchanged(directory, &topology, &mut estate)?;
         let mut unwritten = survey.fill(&estate)?;
+        let issued = Issued::default().with_those_in(directory)?;
 
         for role in [Role::Operator, Role::Billing] {
             let files = CredentialFiles::at(&directory.join(role.as_str()));
@@ -75,6 +79,8 @@ impl Cluster {
         for node in &topology.nodes {
             Bundle::write(&survey, &estate, &relays, &nodes.join(&*node.name), &topology, node)?;
         }
+        let unrecorded = issued.with_those_in(directory)?.write(directory, &estate.revoked)?;
+        unwritten = unwritten.or(unrecorded);
         Bundle::remove_retired(&nodes, &topology)?;
         let mut cluster = Self::open(directory)?;
         routing::write(&cluster.routing_path(""), &topology)?;

@@ -1,9 +1,9 @@
-//! The two files with which a node, an operator or a billing system proves who it is.
+//! The files with which a node, an operator or a billing system proves who it is.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use quietmeter_transport::{Credentials, Role};
+use quietmeter_transport::{Certificate, Credentials, Revocation, Revoked, Role};
 use zeroize::Zeroizing;
 
 use crate::custody::Estate;
@@ -14,28 +14,48 @@ pub struct CredentialFiles {
     authority: PathBuf,
     /// Certificate and key in one file, so that a renewal replaces both at once.
     identity: PathBuf,
+    /// There is none until something is revoked.
+    revoked: PathBuf,
 }
 
 impl CredentialFiles {
-    pub(crate) const NAMES: [&str; 2] = [AUTHORITY, "identity.pem"];
+    pub(crate) const NAMES: [&str; 3] = [AUTHORITY, "identity.pem", Revoked::FILE];
 
     pub(crate) fn at(directory: &Path) -> Self {
-        let [authority, identity] = Self::NAMES.map(|name| directory.join(name));
-        Self { authority, identity }
+        let [authority, identity, revoked] = Self::NAMES.map(|name| directory.join(name));
+        Self { authority, identity, revoked }
     }
 
     pub(crate) fn issue(&self, estate: &Estate, name: &str, role: Role) -> Result<()> {
-        let issued = estate.authority.issue(name, role)?;
+        let revocation = estate.revoked.iter().find(|it| it.name == name);
+        let issued = estate.authority.issue_after(name, role, revocation.map_or(0, |it| it.through))?;
+        // A gateway keeps no list, and could otherwise start by dialling a revoked ledger node.
+        self.list(&estate.revoked)?;
         files::write(&self.authority, estate.authority.certificate_pem())?;
         files::write(&self.identity, Zeroizing::new(issued.certificate_pem + &issued.key_pem))
     }
 
-    pub fn paths(&self) -> [&Path; 2] {
-        [&self.authority, &self.identity]
+    pub(crate) fn list(&self, revoked: &[Revocation]) -> Result<()> {
+        match revoked {
+            [] => Ok(()),
+            _ => files::write(&self.revoked, Revocation::to_text(revoked)),
+        }
+    }
+
+    /// What the certificate says, unchecked, if there is one.
+    pub fn stated(&self) -> Option<Certificate> {
+        Certificate::read_pem(&Zeroizing::new(files::read_text(&self.identity).ok()?))
+    }
+
+    pub fn paths(&self) -> [&Path; 3] {
+        [&self.authority, &self.identity, &self.revoked]
     }
 
     pub fn load(&self) -> Result<Credentials> {
-        self.parse(|authority, identity| Ok(Credentials::from_pem(authority, identity, identity)?))
+        let credentials =
+            self.parse(|authority, identity| Ok(Credentials::from_pem(authority, identity, identity)?))?;
+        self.read_revoked(&credentials)?;
+        Ok(credentials)
     }
 
     /// Loads them, and checks that they are not those of a neighbour in the same deployment.
@@ -48,7 +68,13 @@ impl CredentialFiles {
 
     /// Moves running `credentials` to what the files hold now.
     pub fn renew(&self, credentials: &Credentials) -> Result<()> {
-        self.parse(|authority, identity| Ok(credentials.renew(authority, identity, identity)?))
+        self.parse(|authority, identity| Ok(credentials.renew(authority, identity, identity)?))?;
+        self.read_revoked(credentials)
+    }
+
+    fn read_revoked(&self, credentials: &Credentials) -> Result<()> {
+        let read = credentials.revoked().read(&self.revoked).map(drop);
+        read.with_context(|| format!("cannot read {}", self.revoked.display()))
     }
 
     fn parse<T>(&self, parse: impl FnOnce(&str, &str) -> Result<T>) -> Result<T> {

@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
 use quietmeter_protocol::{Deployment, HeadKey, api};
-use quietmeter_transport::{Authority, Role};
+use quietmeter_transport::{Authority, Revocation, Role};
 use zeroize::Zeroizing;
 
-use crate::cluster::NODES;
+use crate::cluster::{NODES, issued};
 use crate::files;
 use crate::keys::{self, AUTHORITY, AUTHORITY_KEY, DEPLOYMENT, PROVING_KEY, SECRETS, Secret};
 use crate::record::{self, Founding, Owner};
@@ -121,6 +121,7 @@ pub(crate) struct Estate {
     pub authority: Authority,
     pub head_key: HeadKey,
     pub founding: Option<Founding>,
+    pub revoked: Vec<Revocation>,
 }
 
 impl Survey {
@@ -208,7 +209,8 @@ impl Survey {
         let founding = marks.max_by_key(|mark| mark.replicas);
         let seed = self.all(Kind::Secret(Secret::Head)).find_map(|it| keys::parse_seed(it.text()));
         let (authority, seed) = authority.zip(seed).expect("neither is lost");
-        Ok(Estate { authority, head_key: HeadKey::from_seed(&seed), deployment, founding })
+        let revoked = issued::revocations(&self.directory, &authority)?;
+        Ok(Estate { authority, head_key: HeadKey::from_seed(&seed), deployment, founding, revoked })
     }
 
     /// Gives each kind's homes a copy. `estate` is what [`Self::judge`] returned.

@@ -12,7 +12,7 @@ use quietmeter_ledger_client::limits::{BATCH, PATIENCE};
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal};
 use quietmeter_protocol::{DepositCode, Money};
-use quietmeter_transport::{Identity, Role};
+use quietmeter_transport::{Certificate, CertificateError, Role};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -98,17 +98,36 @@ async fn connection(socket: TcpStream, node: &Node, requests: &Semaphore) -> Opt
     socket.set_nodelay(true).ok()?;
     let acceptor = tokio_rustls::TlsAcceptor::from(node.config.credentials.server());
     let stream = timeout(BILLING_READ, acceptor.accept(socket)).await.ok()?.ok()?;
-    let role = Identity::stated_in(stream.get_ref().1.peer_certificates()?.first()?)?.role;
+    let caller = &Certificate::read(stream.get_ref().1.peer_certificates()?.first()?)?;
     let service = hyper::service::service_fn(|request| async move {
-        Ok::<_, Infallible>(respond(route(node, role, requests, request).await))
+        Ok::<_, Infallible>(respond(route(node, caller, requests, request).await))
     });
-    hyper::server::conn::http1::Builder::new()
+    let revoked = node.config.credentials.revoked();
+    let is_welcome = !revoked.refuses(caller);
+    if is_welcome && caller.identity.role == Role::Billing {
+        metrics::gauge!("quietmeter_ledger_billing_certificate_expiry_timestamp_seconds")
+            .set(caller.expires as f64);
+    }
+    let serving = hyper::server::conn::http1::Builder::new()
+        .keep_alive(is_welcome)
         .timer(TokioTimer::new())
         .header_read_timeout(BILLING_READ)
         .max_buf_size(BILLING_HEADER_BYTES)
-        .serve_connection(TokioIo::new(stream), service)
-        .await
-        .ok()
+        .serve_connection(TokioIo::new(stream), service);
+    // A caller that was revoked before is told so. One that is revoked now is cut off mid-request.
+    tokio::select! {
+        biased;
+        () = revoked.until_refused(caller), if is_welcome => None,
+        served = serving => served.ok(),
+    }
+}
+
+fn check_not_revoked(node: &Node, caller: &Certificate) -> Result<(), Rejection> {
+    if node.config.credentials.revoked().refuses(caller) {
+        let cause = CertificateError::Revoked(caller.identity.clone());
+        return Err(Rejection(StatusCode::FORBIDDEN, "revoked", cause.to_string()));
+    }
+    Ok(())
 }
 
 fn respond(outcome: Result<String, Rejection>) -> http::Response<Full<Bytes>> {
@@ -129,10 +148,12 @@ fn respond(outcome: Result<String, Rejection>) -> http::Response<Full<Bytes>> {
 
 async fn route(
     node: &Node,
-    role: Role,
+    caller: &Certificate,
     requests: &Semaphore,
     request: http::Request<Incoming>,
 ) -> Result<String, Rejection> {
+    check_not_revoked(node, caller)?;
+    let role = caller.identity.role;
     if !matches!(role, Role::Billing | Role::Operator) {
         let cause = format!("a {role} certificate gives no right to ask that");
         return Err(Rejection(StatusCode::FORBIDDEN, "forbidden", cause));
@@ -141,7 +162,12 @@ async fn route(
     let _place = requests.try_acquire().map_err(busy)?;
     let (head, body) = request.into_parts();
     match (head.method, head.uri.path()) {
-        (Method::POST, "/v1/deposits") => deposit(node, read(body).await?).await,
+        (Method::POST, "/v1/deposits") => {
+            let deposits = read(body).await?;
+            serve::learn_revocations(node).await?;
+            check_not_revoked(node, caller)?;
+            deposit(node, deposits).await
+        }
         (Method::POST, "/v1/codes/check") => Ok(check(node, read(body).await?).await?.to_string()),
         _ => {
             let cause = "the routes are POST /v1/deposits and POST /v1/codes/check";

@@ -102,6 +102,7 @@ async fn work(
     if stored.is_some_and(|stored| stored.state.deployment != node.config.deployment.id()) {
         bail!("{} holds another deployment's ledger", node.config.data_dir.display());
     }
+    node.config.credentials.revoked().keep_in(&node.config.data_dir);
     if let Some(listener) = billing {
         tokio::spawn(billing::serve(listener, node.clone()));
     }

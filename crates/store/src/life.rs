@@ -32,6 +32,7 @@ pub async fn live_until_shutdown(
     loop {
         owner::take_or_confirm(data_dir, &config.credentials.identity().name, config.deployment)
             .with_context(|| format!("cannot use {}", data_dir.display()))?;
+        config.credentials.revoked().keep_in(data_dir);
         let disk_news = Arc::new(Notify::new());
         let (news, resting) = (disk_news.clone(), rest.clone());
         let wake = Arc::new(move || {

@@ -88,7 +88,9 @@ impl Credentials {
     /// Only the operator's credentials can.
     pub fn revoke(&self, name: &str, through: u64) -> Result<(), CertificateError> {
         let revocation = Revocation::sign(name, through, &self.tls.read().key)?;
-        self.revoked.adopt(vec![revocation])
+        self.revoked.adopt(vec![revocation])?;
+        let is_listed = self.revoked.list().iter().any(|it| it.name == name);
+        is_listed.then_some(()).ok_or(CertificateError::TooManyRevoked)
     }
 
     pub fn client(&self) -> Arc<ClientConfig> {

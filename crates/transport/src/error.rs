@@ -25,6 +25,8 @@ pub enum CertificateError {
         "the certificate of {0} has been revoked: run `quietmeter provision`, and copy the new one"
     )]
     Revoked(Identity),
+    #[error("at most {} names can be revoked", crate::limits::REVOKED_NAMES)]
+    TooManyRevoked,
     #[error("TLS cannot use the certificate: {0}")]
     Tls(#[from] rustls::Error),
     #[error("cannot make the certificate: {0}")]

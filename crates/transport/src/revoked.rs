@@ -150,9 +150,17 @@ impl Revoked {
             .count())
     }
 
-    /// From now on, writes the list to `path` whenever it grows.
-    pub fn keep_in(&self, path: PathBuf) {
+    /// Adopts the list in `directory`, and from now on writes it there whenever it grows.
+    pub fn keep_in(self: &Arc<Self>, directory: &Path) {
+        let path = directory.join(Self::FILE);
+        let damaged = self.read(&path);
+        if !matches!(damaged, Ok(0)) {
+            tracing::warn!(?path, ?damaged, "cannot read the whole file: peers will tell the rest");
+        }
         *self.file.lock() = Some(File { path, edition: 0 });
+        if self.state.lock().edition > 0 {
+            self.save_soon();
+        }
     }
 
     /// Returns once the list is on disk, or false if this process keeps none. It blocks.

@@ -125,7 +125,7 @@ async fn the_list_is_on_disk_when_the_operator_is_told_so_and_outlasts_a_damaged
     let (authority, operator, gateway) = deployment();
     let (mut store, directory) = (Store::start(&authority, "store-0").await, tempfile::tempdir());
     let path = directory.as_ref().unwrap().path().join("revoked");
-    store.credentials.revoked().keep_in(path.clone());
+    store.credentials.revoked().keep_in(path.parent().unwrap());
     operator.revoke("billing", gateway.certificate().issued).unwrap();
     revoke(&operator, &gateway);
     assert_eq!(store.link(&operator).await.1.enforcement, Enforcement::OnDisk);

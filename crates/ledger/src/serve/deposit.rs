@@ -36,6 +36,17 @@ pub async fn deposit(
     refusals.into_iter().map(outcome).collect::<Option<_>>().ok_or_else(mismatch)
 }
 
+/// Returns once this node knows every revocation that `quietmeter revoke` has confirmed, so that a node
+/// which was frozen or cut off takes no deposit on an old list (K2).
+pub async fn learn_revocations(node: &Node) -> Result<(), Failure> {
+    // Links carry revocations ahead of the answers that make up this majority.
+    let current = node.replica()?.current().await?;
+    match current.state.map.is_restoring() && node.heard.list().is_empty() {
+        true => Err(unavailable("the restored ledger waits for a store node to tell what is revoked")),
+        false => Ok(()),
+    }
+}
+
 /// In a backup's epoch, good codes would be refused for good and wallets would be turned away.
 pub fn knows_epoch(state: &State) -> Result<(), Failure> {
     match state.map.awaits_epoch() {

@@ -11,7 +11,7 @@ use quietmeter_ledger_client::Phase;
 use quietmeter_ledger_client::message::{Answer, Request};
 use quietmeter_transport::{Link, Role, answer_calls};
 
-pub use self::deposit::{check_code, deposit};
+pub use self::deposit::{check_code, deposit, learn_revocations};
 use crate::node::Node;
 use crate::peers::{PeerCall, PeerResponse, unavailable};
 
@@ -20,8 +20,20 @@ pub async fn link(node: Arc<Node>, link: Link) {
     let ended = if caller.role == Role::Ledger {
         answer_calls(link, |request| peer::answer(node.clone(), request)).await
     } else {
-        answer_calls(link, |request| client::answer(node.clone(), caller.clone(), format, request))
-            .await
+        let sender = link.sender.clone();
+        let answer = |request| {
+            let (node, caller, sender) = (node.clone(), caller.clone(), sender.clone());
+            async move {
+                if caller.role == Role::Billing && matches!(request, Request::Deposit(_)) {
+                    learn_revocations(&node).await?;
+                }
+                match sender.is_closed() {
+                    true => Err(unavailable("the link has ended")),
+                    false => client::answer(node, caller, format, request).await,
+                }
+            }
+        };
+        answer_calls(link, answer).await
     };
     tracing::debug!(%ended, "a link ended");
 }

@@ -8,10 +8,11 @@ use clap::{Args, Subcommand};
 use quietmeter_deploy::{Cluster, NodeRole};
 use quietmeter_ledger_client::CodeState;
 use quietmeter_protocol::{DepositCode, Money};
-use quietmeter_shardmap::{Command as Change, Member};
+use quietmeter_shardmap::{Command as Change, Concern, Member};
+use quietmeter_transport::Role;
 use serde::Serialize;
 
-use super::Operator;
+use super::{Operator, certificates};
 use crate::output::{note, print};
 
 #[derive(Args)]
@@ -70,6 +71,16 @@ pub enum Command {
         at: At,
         file: PathBuf,
     },
+    /// Refuse every certificate issued so far for a node, or for billing
+    Revoke {
+        #[command(flatten)]
+        at: At,
+        /// A node's name, or `billing`
+        name: String,
+        /// Go ahead although this directory has no record of the name
+        #[arg(long)]
+        unlisted: bool,
+    },
     /// Change which store and ledger nodes serve
     #[command(subcommand)]
     Node(NodeCommand),
@@ -121,6 +132,10 @@ impl Command {
                     cluster.routing_path("").display()
                 ));
                 cluster.warning.iter().for_each(note);
+                let strays = cluster.strays(cluster.credentials(Role::Operator)?.revoked())?;
+                for Concern { problem, advice, .. } in strays.iter().map(certificates::stray) {
+                    note(format_args!("{problem}. {advice}"));
+                }
                 print(format!("deployment {}", cluster.deployment.id()))
             }
             Self::Found(at) => print(match at.operator()?.found().await? {
@@ -130,6 +145,17 @@ impl Command {
             Self::Backup { at, file } => {
                 let deposits = quietmeter_ledger::backup(&at.operator()?.ledger, &file).await?;
                 print(format!("{} holds {deposits} deposits", file.display()))
+            }
+            Self::Revoke { at, name, unlisted } => {
+                let operator = at.operator()?;
+                let handover = operator.revoke(&name, unlisted).await?;
+                print(&handover)?;
+                if name == Role::Billing.as_str() || operator.cluster.topology.node(&name).is_ok() {
+                    note(format_args!(
+                        "{name} can do nothing until you run `quietmeter provision` and copy its new files"
+                    ));
+                }
+                handover.check()
             }
             Self::Node(command) => command.run().await,
         }
