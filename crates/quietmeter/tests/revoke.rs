@@ -58,7 +58,7 @@ async fn is_refused(testbed: &Testbed, credentials: Credentials, name: &str) -> 
 
 fn deposit(testbed: &Testbed) -> Result<Deposit> {
     let commitment = Commitment(Element::truncating(rand::random()));
-    let code = DepositCode::new(&testbed.operator.cluster.deployment.id(), 1, commitment);
+    let code = DepositCode::new(&testbed.operator.cluster.deployment.id(), commitment, 1);
     Ok(Deposit { code, amount: "1000".parse()? })
 }
 
