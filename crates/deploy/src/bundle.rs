@@ -232,6 +232,10 @@ impl Bundle {
         Ok(Self { directory: directory.to_owned(), settings, label })
     }
 
+    pub fn settings_path(&self) -> PathBuf {
+        self.directory.join(SETTINGS)
+    }
+
     pub fn credential_files(&self) -> CredentialFiles {
         CredentialFiles::at(&self.directory)
     }

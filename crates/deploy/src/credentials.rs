@@ -28,7 +28,8 @@ impl CredentialFiles {
 
     pub(crate) fn issue(&self, estate: &Estate, name: &str, role: Role) -> Result<()> {
         let revocation = estate.revoked.iter().find(|it| it.name == name);
-        let issued = estate.authority.issue_after(name, role, revocation.map_or(0, |it| it.through))?;
+        let issued =
+            estate.authority.issue_after(name, role, revocation.map_or(0, |it| it.through))?;
         // A gateway keeps no list, and could otherwise start by dialling a revoked ledger node.
         self.list(&estate.revoked)?;
         files::write(&self.authority, estate.authority.certificate_pem())?;
@@ -52,8 +53,9 @@ impl CredentialFiles {
     }
 
     pub fn load(&self) -> Result<Credentials> {
-        let credentials =
-            self.parse(|authority, identity| Ok(Credentials::from_pem(authority, identity, identity)?))?;
+        let credentials = self.parse(|authority, identity| {
+            Ok(Credentials::from_pem(authority, identity, identity)?)
+        })?;
         self.read_revoked(&credentials)?;
         Ok(credentials)
     }

@@ -9,13 +9,14 @@ use futures_util::future::{join_all, select_ok};
 use quietmeter_protocol::{DepositCode, Head};
 use quietmeter_seal::KeyRing;
 use quietmeter_shardmap::{Command, Topology, Version};
-use quietmeter_transport::{Backoff, Client, Credentials, Endpoint, Role};
+use quietmeter_transport::{Backoff, Credentials, Endpoint, Role};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::limits::{ATTEMPT, BATCH, FIRST_RETRY, LAST_RETRY, MEMBERSHIP_ATTEMPT, PATIENCE};
-use crate::message::{Answer, Failure, PROTOCOL, Request, Response};
-use crate::{CodeState, Deposit, DepositRefusal, Phase, Receipt, Status, Totals};
+use crate::members::{Connection, Members};
+use crate::message::{Answer, Failure, Request};
+use crate::{Chore, CodeState, Deposit, DepositRefusal, Phase, Receipt, Status, Totals};
 
 /// How long one node has to give a tile before the next is asked too.
 const HEAD_START: Duration = Duration::from_millis(300);
@@ -61,7 +62,7 @@ macro_rules! expect {
 /// Clones share their connections, which are made when first needed.
 #[derive(Clone)]
 pub struct LedgerClient {
-    nodes: Arc<[Client<Request, Response>]>,
+    pub(crate) members: Arc<Members>,
     /// Counts failures, from a random start that spreads clients over the nodes.
     turn: Arc<AtomicUsize>,
     patience: Duration,
@@ -72,8 +73,7 @@ impl LedgerClient {
     /// If there are no peers.
     pub fn new(credentials: Credentials, peers: Vec<Peer>) -> Self {
         let turn = Arc::new(rand::random_range(0..peers.len()).into());
-        let connect = |peer: Peer| Client::new(credentials.clone(), peer.into(), PROTOCOL);
-        Self { nodes: peers.into_iter().map(connect).collect(), turn, patience: PATIENCE }
+        Self { members: Members::new(credentials, peers).into(), turn, patience: PATIENCE }
     }
 
     /// Sets how long each call keeps trying before it returns [`Error::Unavailable`].
@@ -88,11 +88,12 @@ impl LedgerClient {
     /// it would begin a second history.
     pub async fn found(&self, topology: Topology) -> Result<(), Error> {
         // One fixed node takes the request, so that two callers cannot found two ledgers.
-        let first = self.nodes.iter().map(|node| &node.endpoint().name).min();
-        let founder = self.only(first.expect("there is a peer"))?;
+        let nodes = self.members.connections();
+        let first = nodes.iter().min_by_key(|node| &node.endpoint().name);
+        let founder = self.only(first.expect("there is a peer"));
         founder.call(&Request::Found(topology)).await?;
-        for node in self.nodes.iter() {
-            self.only(&node.endpoint().name)?.totals().await?;
+        for node in nodes.iter() {
+            self.only(node).totals().await?;
         }
         Ok(())
     }
@@ -147,12 +148,12 @@ impl LedgerClient {
 
     /// Asks each node, once, what it is doing. This works without a majority.
     pub async fn phases(&self) -> Vec<(String, Result<Phase, Error>)> {
-        let ask = async |node: &Client<Request, Response>| {
+        let ask = async |node: &Connection| {
             let answer = attempt(node, &Request::Phase, ATTEMPT.min(self.patience)).await;
             let phase = answer.and_then(|answer| expect!(answer, Answer::Phase(phase) => phase));
             (node.endpoint().name.clone(), phase)
         };
-        join_all(self.nodes.iter().map(ask)).await
+        join_all(self.members.connections().iter().map(ask)).await
     }
 
     /// Applies a command, and returns a version of the map that shows it. A store node may send
@@ -190,7 +191,15 @@ impl LedgerClient {
     /// Tells a rejoining ledger node that its disk holds all it ever acknowledged, so that it stops
     /// waiting for a peer that is down. If that is untrue, deposits can be lost. Operator only.
     pub async fn vouch_for_member(&self, name: &str) -> Result<(), Error> {
-        self.only(name)?.call(&Request::Vouch).await.map(drop)
+        let nodes = self.members.connections();
+        let node = nodes.iter().find(|node| node.endpoint().name == name);
+        let node = node.ok_or_else(|| Error::Refused(format!("no ledger node is named {name}")))?;
+        self.only(node).call(&Request::Vouch).await.map(drop)
+    }
+
+    /// Tells the ledger what a backup or an audit came to. Operator only.
+    pub async fn record(&self, chore: Chore) -> Result<(), Error> {
+        self.call(&Request::Record(chore)).await.map(drop)
     }
 
     /// Sends any request, for which there may be no method above.
@@ -205,12 +214,13 @@ impl LedgerClient {
     ) -> Result<Answer, Error> {
         let started = Instant::now();
         let mut backoff = Backoff::new(FIRST_RETRY, LAST_RETRY);
-        let mut causes = vec![None; self.nodes.len()];
         loop {
-            for _ in 0..self.nodes.len() {
+            let nodes = self.members.connections();
+            let mut causes = vec![None; nodes.len()];
+            for _ in 0..nodes.len() {
                 let turn = self.turn.load(Ordering::Relaxed);
-                let at = turn % self.nodes.len();
-                match attempt(&self.nodes[at], request, limit.min(self.patience)).await {
+                let at = turn % nodes.len();
+                match attempt(&nodes[at], request, limit.min(self.patience)).await {
                     Err(Error::Unavailable(cause)) => causes[at] = Some(cause),
                     final_answer => return final_answer,
                 }
@@ -233,29 +243,27 @@ impl LedgerClient {
         limit: Duration,
         stagger: Duration,
     ) -> Result<Answer, Error> {
-        let turn = self.turn.load(Ordering::Relaxed);
+        let (turn, nodes) = (self.turn.load(Ordering::Relaxed), &self.members.connections());
         let ask = |place: usize| async move {
-            let node = &self.nodes[(turn + place) % self.nodes.len()];
+            let node = &nodes[(turn + place) % nodes.len()];
             if place > 0 {
                 tokio::time::sleep(stagger * place as u32).await;
             }
-            self.only(&node.endpoint().name)?.call_within(request, limit).await
+            self.only(node).call_within(request, limit).await
         };
-        Ok(select_ok((0..self.nodes.len()).map(|place| Box::pin(ask(place)))).await?.0)
+        Ok(select_ok((0..nodes.len()).map(|place| Box::pin(ask(place)))).await?.0)
     }
 
-    fn only(&self, name: &str) -> Result<Self, Error> {
-        let node = self.nodes.iter().find(|node| node.endpoint().name == name);
-        let node = node.ok_or_else(|| Error::Refused(format!("no ledger node is named {name}")))?;
-        Ok(Self { nodes: [node.clone()].into(), turn: Arc::default(), patience: self.patience })
+    fn only(&self, node: &Connection) -> Self {
+        Self {
+            members: self.members.only(node).into(),
+            turn: Arc::default(),
+            patience: self.patience,
+        }
     }
 }
 
-async fn attempt(
-    node: &Client<Request, Response>,
-    request: &Request,
-    limit: Duration,
-) -> Result<Answer, Error> {
+async fn attempt(node: &Connection, request: &Request, limit: Duration) -> Result<Answer, Error> {
     let name = &node.endpoint().name;
     match node.call_since(request.format(), request, limit).await {
         Ok(Some(Ok(answer))) => Ok(answer),

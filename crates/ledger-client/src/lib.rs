@@ -6,11 +6,12 @@
 mod client;
 mod deposit;
 pub mod limits;
+mod members;
 pub mod message;
 mod status;
 mod watch;
 
 pub use client::{Error, LedgerClient, Peer};
 pub use deposit::{CodeState, Deposit, DepositRefusal, Receipt};
-pub use status::{Phase, Status, Totals};
+pub use status::{Chore, Phase, Status, Totals};
 pub use watch::Window;

@@ -19,5 +19,8 @@ pub const WATCH_HOLD: Duration = Duration::from_millis(750);
 /// Short enough that a frozen ledger node does not hide a new root for 3 s.
 pub const WATCH_ATTEMPT: Duration = Duration::from_millis(1500);
 
+/// How often a gateway or a store node asks who the ledger's members are.
+pub const MEMBERS_POLL: Duration = Duration::from_millis(500);
+
 pub const FIRST_RETRY: Duration = Duration::from_millis(20);
 pub const LAST_RETRY: Duration = Duration::from_millis(400);

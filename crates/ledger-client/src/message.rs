@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::deposit::as_text;
 use crate::limits::MESSAGE_BYTES;
-use crate::{CodeState, Deposit, DepositRefusal, Peer, Phase, Receipt, Status, Totals};
+use crate::{Chore, CodeState, Deposit, DepositRefusal, Peer, Phase, Receipt, Status, Totals};
 
 /// One number for all that a build of the ledger can read: messages, log entries, state and files.
 /// A link agrees on the lower of its two ends' formats, and nothing newer is sent on it.
@@ -57,6 +57,9 @@ pub enum Request {
     BackupPayments(Range<u64>),
     /// With the fingerprint of those that the gateway has.
     SealingKeys(Option<[u8; 32]>),
+    /// The ledger's voting nodes, as a node that is in touch with them knows them.
+    Members,
+    Record(Chore),
 }
 
 impl Request {
@@ -79,7 +82,7 @@ impl Request {
             | Self::Vouch
             | Self::BackupState
             | Self::BackupLeaves(_) => FIRST_FORMAT,
-            Self::BackupPayments(_) | Self::SealingKeys(_) => 2,
+            Self::BackupPayments(_) | Self::SealingKeys(_) | Self::Members | Self::Record(_) => 2,
         }
     }
 }
@@ -104,6 +107,7 @@ pub enum Answer {
     Tile(Option<Bytes>),
     Backup(Bytes),
     SealingKeys(Option<Box<KeyRing>>),
+    Members(Vec<Peer>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

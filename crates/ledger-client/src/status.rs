@@ -17,6 +17,16 @@ pub struct Totals {
     pub deposited: u128,
 }
 
+/// Something that the operator should do regularly, and has just done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Chore {
+    Backup,
+    /// It has passed if no more was charged than deposited.
+    Audit {
+        passed: bool,
+    },
+}
+
 /// As of a moment during the call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {

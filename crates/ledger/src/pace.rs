@@ -124,6 +124,10 @@ fn report(node: &Node, replica: &Replica, ready: &watch::Sender<bool>) {
     gauge!("quietmeter_ledger_format").set(state.format);
     gauge!("quietmeter_ledger_epoch").set(state.head().epoch);
     gauge!("quietmeter_ledger_root_height").set(state.head().height as f64);
+    let age = |then| Duration::from_millis(state.time.saturating_sub(then));
+    gauge!("quietmeter_ledger_backup_age_seconds").set(age(state.added.backed_up));
+    gauge!("quietmeter_ledger_audit_age_seconds").set(age(state.added.audited));
+    gauge!("quietmeter_ledger_audit_failed").set(u8::from(state.added.audit_failed));
     gauge!("quietmeter_ledger_deposits").set(state.frontier.size() as f64);
     gauge!("quietmeter_ledger_deposits_waiting")
         .set((state.frontier.size() - state.head().size) as f64);

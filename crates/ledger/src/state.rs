@@ -6,7 +6,7 @@ use std::{fmt, io};
 
 use quietmeter_credit::tree::{CAPACITY, Frontier, Leaf};
 use quietmeter_ledger_client::message::{FIRST_FORMAT, Format};
-use quietmeter_ledger_client::{CodeState, DepositRefusal, Receipt, Totals};
+use quietmeter_ledger_client::{Chore, CodeState, DepositRefusal, Receipt, Totals};
 use quietmeter_protocol::{
     CHECKPOINT_ROOTS, Commitment, Deployment, DeploymentId, Epoch, Head, Height, Money,
     ROOT_WINDOW, Root,
@@ -64,6 +64,8 @@ pub enum Change {
     Upgrade(Format),
     /// As `Deposit`, where some name their payment.
     PaidDeposit(Vec<(Offer, Option<Payment>)>),
+    /// Kept so that alerts can tell when one is overdue, whichever nodes have restarted.
+    Record(Chore),
 }
 
 impl Change {
@@ -85,7 +87,7 @@ impl Change {
             | Self::Tick(_)
             | Self::Map(_) => FIRST_FORMAT,
             Self::Upgrade(format) => *format,
-            Self::PaidDeposit(_) => 2,
+            Self::PaidDeposit(_) | Self::Record(_) => 2,
         }
     }
 }
@@ -100,6 +102,7 @@ impl fmt::Display for Change {
             Self::Tick(_) => "tick",
             Self::Map(_) => "map",
             Self::Upgrade(_) => "upgrade",
+            Self::Record(_) => "record",
         })
     }
 }
@@ -123,6 +126,10 @@ pub enum Outcome {
 #[serde(default)]
 pub struct Added {
     pub payments: PaymentsHash,
+    /// The ledger's [`State::time`] at the last backup and the last audit.
+    pub backed_up: u64,
+    pub audited: u64,
+    pub audit_failed: bool,
 }
 
 /// Its own encoding is that of the first format, and is frozen. Store and send it only inside an
@@ -269,6 +276,10 @@ impl State {
             Change::Publish { after, size, root } => self.publish(*after, *size, *root, leaves)?,
             Change::Checkpoint => {
                 self.admit(Head { checkpoint: self.head().height, ..self.head() })
+            }
+            Change::Record(Chore::Backup) => self.added.backed_up = self.time,
+            Change::Record(Chore::Audit { passed }) => {
+                (self.added.audited, self.added.audit_failed) = (self.time, !passed);
             }
             Change::Tick(time) if *time == self.next_tick() => self.tick(*time),
             Change::Tick(_) | Change::Upgrade(_) => {}

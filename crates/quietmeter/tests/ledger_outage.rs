@@ -30,7 +30,8 @@ async fn fund(testbed: &Testbed, wallet: &Wallet) -> Result<()> {
 
 /// One that calls through the relay, and one that calls the gateways itself.
 async fn pair(testbed: &Testbed, name: &str) -> Result<[Wallet; 2]> {
-    let [relayed, direct] = ["relayed", "direct"].map(|way| testbed.scratch(&format!("{name}-{way}")));
+    let [relayed, direct] =
+        ["relayed", "direct"].map(|way| testbed.scratch(&format!("{name}-{way}")));
     let relayed = Wallet::init(&relayed, Setup::new(testbed.gateways())).await?;
     Ok([relayed, Wallet::init(&direct, Setup::direct(testbed.gateways())).await?])
 }
@@ -58,14 +59,18 @@ async fn wallets_pay_through_an_outage_of(length: Duration) -> Result<()> {
     // A relay that starts now has only the gateways to go by.
     testbed.process("relay-0").kill();
     testbed.process("relay-0").start()?;
-    let is_ready = async || Ok(testbed.metric("relay-0", "quietmeter_ready").await.ok().filter(|it| *it == 1.0));
+    let is_ready = async || {
+        Ok(testbed.metric("relay-0", "quietmeter_ready").await.ok().filter(|it| *it == 1.0))
+    };
     eventually("the relay is ready", is_ready).await?;
 
     let (began, before, mut calls) = (Instant::now(), testbed.all_runs().await?, 0);
     let mut pace = tokio::time::interval(length.div_f64(200.0).max(Duration::from_millis(1)));
     while calls < 12 || began.elapsed() < length {
         for (place, wallet) in old.iter().chain(&new).enumerate() {
-            pay(wallet).await.with_context(|| format!("wallet {place}, {:?} in", began.elapsed()))?;
+            pay(wallet)
+                .await
+                .with_context(|| format!("wallet {place}, {:?} in", began.elapsed()))?;
             calls += 1;
         }
         pace.tick().await;

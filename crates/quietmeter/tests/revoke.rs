@@ -81,7 +81,9 @@ async fn a_revoked_gateway_is_cut_off_everywhere_and_returns_with_a_new_bundle()
     let said = quietmeter(&testbed, &["revoke", "gateway-0"])?;
     assert!(said.contains("6 of 6"), "{said}");
     for link in &mut links {
-        assert!(tokio::time::timeout(PROMISED, link.receiver.receive::<Frame<()>>()).await?.is_err());
+        assert!(
+            tokio::time::timeout(PROMISED, link.receiver.receive::<Frame<()>>()).await?.is_err()
+        );
     }
     for name in LEDGER.iter().chain(&STORES) {
         is_refused(&testbed, leaked(), name).await?;
@@ -127,7 +129,11 @@ async fn nodes_that_were_away_refuse_before_they_serve() -> Result<()> {
     assert_eq!(testbed.operator.ledger.totals().await?.deposits, 0);
 
     // Alone, a ledger node has only its disk to go by.
-    LEDGER.iter().chain(&STORES).chain(&["gateway-0", "gateway-1"]).for_each(|it| testbed.process(it).kill());
+    LEDGER
+        .iter()
+        .chain(&STORES)
+        .chain(&["gateway-0", "gateway-1"])
+        .for_each(|it| testbed.process(it).kill());
     testbed.process("ledger-0").start()?;
     let admin = format!("http://{}/healthz", testbed.process("ledger-0").node.admin);
     eventually("it runs", async || Ok(fetch::get(&admin).await.ok())).await?;
@@ -169,7 +175,13 @@ async fn a_restored_ledger_learns_from_the_store_what_was_revoked_after_its_back
     let mut restore = Command::new(env!("CARGO_BIN_EXE_quietmeter"));
     restore.args(["restore", "--bundle"]).arg(cluster.bundle_path("ledger-0"));
     restore.arg("--data").arg(&testbed.process("ledger-0").data_dir).arg(&backup);
-    ensure!(restore.arg("--topology").arg(Cluster::topology_path(&cluster.directory)).status()?.success());
+    ensure!(
+        restore
+            .arg("--topology")
+            .arg(Cluster::topology_path(&cluster.directory))
+            .status()?
+            .success()
+    );
     // Nothing that runs knows of the revocation now.
     STORES.iter().chain(&["gateway-0", "gateway-1"]).for_each(|name| testbed.process(name).kill());
     LEDGER.iter().try_for_each(|name| testbed.process(name).start())?;
@@ -205,7 +217,9 @@ async fn a_revoked_store_or_ledger_node_costs_no_call_and_a_gateway_learns_it_at
     is_refused(&testbed, leaked(), "store-1").await?;
     testbed.process("gateway-1").start()?;
     for name in ["gateway-0", "gateway-1"] {
-        let knows = async || Ok(testbed.metric(name, "quietmeter_revoked_names").await.ok().filter(|it| *it == 2.0));
+        let knows = async || {
+            Ok(testbed.metric(name, "quietmeter_revoked_names").await.ok().filter(|it| *it == 2.0))
+        };
         eventually("the gateway knows both", knows).await?;
     }
     testbed.operator = Operator::open(testbed.directory())?;
@@ -249,7 +263,8 @@ async fn a_certificate_that_outlasts_its_holder_is_named_until_it_is_revoked() -
     assert!(!named("status")? && !named("provision")?);
 
     ["ledger-0", "ledger-1"].iter().for_each(|name| testbed.process(name).kill());
-    let said = quietmeter(&testbed, &["revoke", "elsewhere", "--unlisted"]).unwrap_err().to_string();
+    let said =
+        quietmeter(&testbed, &["revoke", "elsewhere", "--unlisted"]).unwrap_err().to_string();
     assert!(said.contains("4 of 6") && said.contains("no majority"), "{said}");
     Ok(())
 }

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use quietmeter_register::{Caller, PeerMessage, Reply, Request};
+use quietmeter_protocol::Epoch;
+use quietmeter_register::{Answer, Caller, PeerMessage, Question, Reply, Request, Terms};
 use quietmeter_shardmap::{NodeId, ShardMap};
 use quietmeter_store_client::wire::{Frame, PROTOCOL};
 use quietmeter_store_client::{Inbox, Post};
@@ -43,13 +44,14 @@ impl Callers {
         listener: TcpListener,
         credentials: Credentials,
         maps: watch::Receiver<Arc<ShardMap>>,
+        epochs: watch::Receiver<Epoch>,
     ) -> Self {
         let (news, inbox) = Inbox::open();
         let mut last_caller = 0;
         let accepting = tokio::spawn(serve(listener, credentials, PROTOCOL, move |link| {
             last_caller += 1;
             let node = maps.borrow().node_named(&link.peer.name);
-            attend(link, last_caller, node, news.clone())
+            attend(link, last_caller, node, news.clone(), epochs.clone())
         }));
         Self {
             inbox,
@@ -107,20 +109,42 @@ impl Callers {
 }
 
 /// `node` is the store node that has the caller's name, if there is one.
-async fn attend(mut link: Link, caller: Caller, node: Option<NodeId>, inbox: Post<News>) {
+async fn attend(
+    mut link: Link,
+    caller: Caller,
+    node: Option<NodeId>,
+    inbox: Post<News>,
+    epochs: watch::Receiver<Epoch>,
+) {
     let role = link.peer.role;
     let node = node.filter(|_| role == Role::Store);
     inbox.send(News::Opened(caller, node, link.sender.clone(), link.version)).await;
     match (role, node) {
         (Role::Gateway | Role::Operator, _) => {
+            let (sender, mut told) = (link.sender.clone(), 0);
             let permit = |request: Request| {
-                let allowed = request.is_audit() == (role == Role::Operator);
-                allowed.then_some(Heard::Request(caller, request))
+                if request.is_audit() != (role == Role::Operator) {
+                    return Err(Forbidden);
+                }
+                // K2. A record of a far epoch would never expire, whatever was done about its writer.
+                let is_ahead = |told: Epoch| latest_epoch(&request) > told.saturating_add(1);
+                if is_ahead(told) {
+                    told = *epochs.borrow();
+                }
+                if !is_ahead(told) {
+                    return Ok(Some(Heard::Request(caller, request)));
+                }
+                if let Request::Ask { tag, .. } = request {
+                    // It may be this node that is behind, and others can then make the majority.
+                    let reply = Reply { tag, view: 0, answer: Answer::NotVoting };
+                    let _ = sender.send(&Frame::Message(reply));
+                }
+                Ok(None)
             };
             relay(&mut link, &inbox, permit).await;
         }
         (Role::Store, Some(node)) => {
-            relay(&mut link, &inbox, |message| Some(Heard::Peer(node, message))).await;
+            relay(&mut link, &inbox, |message| Ok(Some(Heard::Peer(node, message)))).await;
         }
         // It may be newer than this node's map, and will dial again.
         (Role::Store, None) => {}
@@ -131,17 +155,35 @@ async fn attend(mut link: Link, caller: Caller, node: Option<NodeId>, inbox: Pos
     inbox.send(News::Closed(caller, node)).await;
 }
 
-/// Passes messages on until the link ends, or `permit` refuses one.
+/// The latest epoch that a request would have a replica write down.
+fn latest_epoch(request: &Request) -> Epoch {
+    let of = |terms: &Terms| terms.epoch.max(terms.floor);
+    match request {
+        Request::Ask { question, .. } => match question {
+            Question::Claim(terms) | Question::Prepare { terms, .. } => of(terms),
+            Question::Accept { terms, accepted } => of(terms).max(accepted.settlement.epoch),
+            Question::LookUp(_) => 0,
+        },
+        Request::Decided { settlement, .. } => settlement.epoch,
+        Request::Release { .. } | Request::Running(_) | Request::Audit { .. } => 0,
+    }
+}
+
+/// A message that the caller's role may not send.
+struct Forbidden;
+
+/// Passes on what `permit` makes of each message, until the link ends or one is forbidden.
 async fn relay<M: DeserializeOwned>(
     link: &mut Link,
     inbox: &Post<News>,
-    permit: impl Fn(M) -> Option<Heard>,
+    mut permit: impl FnMut(M) -> Result<Option<Heard>, Forbidden>,
 ) {
     while let Ok(frame) = link.receiver.receive().await {
         match frame {
             Frame::Message(message) => match permit(message) {
-                Some(heard) => inbox.send(News::Heard(heard)).await,
-                None => {
+                Ok(Some(heard)) => inbox.send(News::Heard(heard)).await,
+                Ok(None) => {}
+                Err(Forbidden) => {
                     return tracing::warn!(role = %link.peer.role, "a request is not this role's");
                 }
             },

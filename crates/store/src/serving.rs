@@ -73,7 +73,12 @@ impl Serving {
             id,
             node: Node::new(0, id, rand::random(), map.clone(), disk),
             clock: Clock::start(),
-            callers: Callers::accept(listener, credentials.clone(), ledger.maps.clone()),
+            callers: Callers::accept(
+                listener,
+                credentials.clone(),
+                ledger.maps.clone(),
+                ledger.epochs.clone(),
+            ),
             peers: Mesh::new(credentials).pinging_every(PEER_PING),
             ledger,
             searches: Searches::new(),

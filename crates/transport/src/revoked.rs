@@ -68,6 +68,11 @@ impl Revoked {
         self.snapshot().0
     }
 
+    /// How many names are on the list.
+    pub fn names(&self) -> usize {
+        self.state.lock().list.len()
+    }
+
     pub(crate) fn snapshot(&self) -> (Vec<Revocation>, u64) {
         let state = self.state.lock();
         (state.list.values().cloned().collect(), state.edition)

@@ -34,10 +34,12 @@ impl Issued {
     /// Adds what either copy of the record says, and the certificates that are in `directory` now.
     /// A directory of 0.2.0 has only those.
     pub fn with_those_in(mut self, directory: &Path) -> Result<Self> {
-        let read = |home| record::parse::<Self>(&files::read(&directory.join(home).join(ISSUED)).ok()?);
+        let read =
+            |home| record::parse::<Self>(&files::read(&directory.join(home).join(ISSUED)).ok()?);
         let recorded = ["", SECRETS].into_iter().filter_map(read).flat_map(|it| it.certificates);
         let present = holders(directory)?.into_iter().filter_map(|holder| {
-            let Certificate { identity, issued, expires } = CredentialFiles::at(&holder).stated()?;
+            let Certificate { identity, issued, expires } =
+                CredentialFiles::at(&holder).stated()?;
             Some(Entry { name: identity.name, role: identity.role, issued, expires })
         });
         let all = &mut self.certificates;

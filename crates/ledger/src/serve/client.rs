@@ -27,7 +27,7 @@ use crate::{rejoin, sealing};
 
 fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
-        Request::Phase | Request::WatchHeads(_) | Request::Tile(_) => true,
+        Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
         Request::SealingKeys(_) => role == Role::Gateway,
         Request::WatchMap(_) => role != Role::Billing,
         Request::Deposit(_) | Request::CheckCode(_) | Request::Totals => {
@@ -50,6 +50,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         | Request::AddMember(_)
         | Request::RemoveMember(_)
         | Request::Vouch
+        | Request::Record(_)
         | Request::BackupState
         | Request::BackupLeaves(_)
         | Request::BackupPayments(_) => role == Role::Operator,
@@ -82,6 +83,15 @@ pub async fn answer(
         Request::WatchMap(known) => watch_map(&node, known).await,
         Request::SealingKeys(known) => sealing::for_gateway(&node, known).map(Answer::SealingKeys),
         Request::Tile(name) => tile(&node, &name).await.map(Answer::Tile),
+        Request::Members => match node.replica()? {
+            replica if replica.was_current_within(TOUCH_LASTS) => {
+                Ok(Answer::Members(replica.members()))
+            }
+            _ => Err(unavailable(Phase::CutOff)),
+        },
+        Request::Record(chore) => {
+            node.replica()?.propose(Change::Record(chore)).await.map(|_| Answer::Done)
+        }
         Request::AddMember(peer) => node.replica()?.add_member(peer).await.map(done),
         Request::RemoveMember(name) => node.replica()?.remove_member(&name).await.map(done),
         Request::Vouch => vouch(&node).await.map(done),

@@ -42,7 +42,9 @@ pub async fn learn_revocations(node: &Node) -> Result<(), Failure> {
     // Links carry revocations ahead of the answers that make up this majority.
     let current = node.replica()?.current().await?;
     match current.state.map.is_restoring() && node.heard.list().is_empty() {
-        true => Err(unavailable("the restored ledger waits for a store node to tell what is revoked")),
+        true => {
+            Err(unavailable("the restored ledger waits for a store node to tell what is revoked"))
+        }
         false => Ok(()),
     }
 }

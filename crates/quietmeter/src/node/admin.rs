@@ -24,6 +24,9 @@ const UPKEEP: Duration = Duration::from_secs(5);
 /// The bounds of every histogram, in seconds.
 const BUCKETS: [f64; 12] = [0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0];
 
+/// A line for each metric: its name, and what it means.
+const HELP: &str = include_str!("help.txt");
+
 struct Admin {
     metrics: PrometheusHandle,
     readiness: watch::Receiver<bool>,
@@ -40,6 +43,10 @@ pub async fn start(
     let listener =
         TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
     let metrics = PrometheusBuilder::new().set_buckets(&BUCKETS)?.install_recorder()?;
+    for (name, help) in HELP.lines().filter_map(|line| line.split_once(' ')) {
+        // The exporter keeps help by name alone, whatever the kind of metric.
+        metrics::describe_gauge!(name, help);
+    }
     let (role, region) = (role.to_string(), region.to_owned());
     let version = env!("CARGO_PKG_VERSION");
     metrics::gauge!("quietmeter_info", "role" => role, "region" => region, "version" => version)
@@ -95,7 +102,8 @@ impl Admin {
                 let cpu = process::cpu_time().as_secs_f64();
                 let name = "process_cpu_seconds_total";
                 let others = self.metrics.render();
-                (StatusCode::OK, format!("# TYPE {name} counter\n{name} {cpu}\n\n{others}"))
+                let help = format!("# HELP {name} Processor time that this node has used.");
+                (StatusCode::OK, format!("{help}\n# TYPE {name} counter\n{name} {cpu}\n\n{others}"))
             }
             _ => (StatusCode::NOT_FOUND, "try /healthz, /readyz or /metrics\n".into()),
         };

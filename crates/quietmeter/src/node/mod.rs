@@ -5,6 +5,7 @@ pub mod relay;
 mod reload;
 pub mod restore;
 mod roles;
+mod standing;
 
 use std::fs::File;
 use std::io::{Read, Seek, Write};

@@ -1,18 +1,17 @@
 //! Turning a bundle into the settings of its role.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow};
 use quietmeter_backend::Behaviour;
 use quietmeter_deploy::{Bundle, Memory, NodeRole, Pool, Tls, files};
 use quietmeter_gateway::{Backend, BackendPool, PublicTls};
-use quietmeter_ledger_client::LedgerClient;
-use quietmeter_transport::Credentials;
+use quietmeter_transport::expiry_of;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use super::standing::{self, credentials};
 use super::{relay, reload};
 use crate::process;
 
@@ -58,7 +57,7 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         relays,
         backends: bundle.pools()?.into_iter().map(|it| pool(&bundle, it)).collect::<Result<_>>()?,
         memory: node.memory.map_or(quietmeter_gateway::DEFAULT_MEMORY, Memory::bytes),
-        ledger: LedgerClient::new(credentials.clone(), bundle.settings.ledger.clone()),
+        ledger: standing::ledger(&bundle, &credentials),
         credentials,
         store_key: *bundle.store_key()?,
     };
@@ -99,7 +98,13 @@ pub(super) fn follow_tls(chain: PathBuf, key: PathBuf) -> Result<PublicTls> {
         .with_context(|| format!("cannot serve TLS with {}", chain.display()))?;
     let followed = public.clone();
     reload::follow("tls", vec![chain.clone(), key.clone()], move || {
-        followed.renew(&files::read_filled(&chain)?, &files::read_filled(&key)?)
+        let chain = files::read_filled(&chain)?;
+        followed.renew(&chain, &files::read_filled(&key)?)?;
+        if let Some(expiry) = expiry_of(&chain) {
+            metrics::gauge!("quietmeter_public_certificate_expiry_timestamp_seconds")
+                .set(expiry as f64);
+        }
+        Ok(())
     });
     Ok(public)
 }
@@ -107,7 +112,7 @@ pub(super) fn follow_tls(chain: PathBuf, key: PathBuf) -> Result<PublicTls> {
 fn store(bundle: &Bundle, data_dir: PathBuf) -> Result<quietmeter_store::Config> {
     process::use_small_pages();
     let credentials = credentials(bundle)?;
-    let ledger = LedgerClient::new(credentials.clone(), bundle.settings.ledger.clone());
+    let ledger = standing::ledger(bundle, &credentials);
     let (listen, scrub_interval) = (listen(bundle), bundle.settings.scrub_interval);
     let deployment = bundle.deployment()?.id();
     Ok(quietmeter_store::Config {
@@ -154,18 +159,4 @@ pub(super) fn listen(bundle: &Bundle) -> String {
 
 fn threads(bundle: &Bundle, default: usize) -> usize {
     bundle.settings.node.threads.map_or(default, usize::from)
-}
-
-/// Credentials that follow their files, so a certificate is renewed without a restart.
-fn credentials(bundle: &Bundle) -> Result<Credentials> {
-    let files = bundle.credential_files();
-    let credentials = bundle.credentials()?;
-    let followed = credentials.clone();
-    reload::follow("certificate", files.paths().map(Path::to_owned).into(), move || {
-        let renewed = files.renew(&followed);
-        let expiry = followed.expires().duration_since(UNIX_EPOCH)?;
-        metrics::gauge!("quietmeter_certificate_expiry_timestamp_seconds").set(expiry);
-        renewed
-    });
-    Ok(credentials)
 }

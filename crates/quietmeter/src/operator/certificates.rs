@@ -46,8 +46,11 @@ impl Operator {
                 *page.node.name == holder.name
                     && page.figure("quietmeter_certificate_revoked") == Some(1.0)
             };
-            if self.cluster.employs(holder) && (revoked.refuses(&certificate) || pages.iter().any(says_so)) {
-                concerns.push(degraded(format!("the certificate of {holder} is revoked"), PROVISION));
+            if self.cluster.employs(holder)
+                && (revoked.refuses(&certificate) || pages.iter().any(says_so))
+            {
+                concerns
+                    .push(degraded(format!("the certificate of {holder} is revoked"), PROVISION));
             }
         }
         let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
@@ -68,7 +71,8 @@ fn expiring(pages: &[Page], operators: f64, now: f64) -> Vec<Concern> {
             days => note(format!("{what} of {names} expires within {days} days"), advice),
         }));
     };
-    let shown = |gauge| pages.iter().filter_map(move |page| Some((&*page.node.name, page.figure(gauge)?)));
+    let shown =
+        |gauge| pages.iter().filter_map(move |page| Some((&*page.node.name, page.figure(gauge)?)));
     for (gauge, what, days, advice) in EXPIRIES {
         check(what, days, advice, shown(gauge).collect());
     }

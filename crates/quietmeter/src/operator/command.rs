@@ -6,12 +6,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use quietmeter_deploy::{Cluster, NodeRole};
-use quietmeter_ledger_client::CodeState;
+use quietmeter_ledger_client::{Chore, CodeState};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_shardmap::{Command as Change, Concern, Member};
 use quietmeter_transport::Role;
 use serde::Serialize;
 
+use super::status::PATIENCE;
 use super::{Operator, certificates};
 use crate::output::{note, print};
 
@@ -119,8 +120,10 @@ impl Command {
             },
             Self::Status(report) => report.print(&report.at.operator()?.status().await),
             Self::Audit(report) => {
-                let audit = report.at.operator()?.audit().await?;
+                let operator = report.at.operator()?;
+                let audit = operator.audit().await?;
                 report.print(&audit)?;
+                record(operator, Chore::Audit { passed: audit.check().is_ok() }).await;
                 audit.check()
             }
             Self::Provision(at) => {
@@ -143,7 +146,9 @@ impl Command {
                 false => "this cluster was founded before; nothing changed",
             }),
             Self::Backup { at, file } => {
-                let deposits = quietmeter_ledger::backup(&at.operator()?.ledger, &file).await?;
+                let operator = at.operator()?;
+                let deposits = quietmeter_ledger::backup(&operator.ledger, &file).await?;
+                record(operator, Chore::Backup).await;
                 print(format!("{} holds {deposits} deposits", file.display()))
             }
             Self::Revoke { at, name, unlisted } => {
@@ -159,6 +164,13 @@ impl Command {
             }
             Self::Node(command) => command.run().await,
         }
+    }
+}
+
+/// The chore is done even if the ledger cannot be told, as while it is being upgraded.
+async fn record(operator: Operator, chore: Chore) {
+    if let Err(error) = operator.ledger.with_patience(PATIENCE).record(chore).await {
+        note(format_args!("`status` and the alerts will not know of this run: {error}"));
     }
 }
 

@@ -2,12 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures_util::future::join_all;
-use quietmeter_deploy::{Node, NodeRole, Topology};
 use quietmeter_shardmap::Concern;
 
-use super::status::{PATIENCE, degraded, some_of};
-use crate::fetch;
+use super::page::Page;
+use super::status::{degraded, some_of};
 
 /// A gauge about one backend, the value at which it is a concern, what that means, and what to do.
 const BACKEND_GAUGES: [(&str, &str, &str, &str); 2] = [
@@ -25,13 +23,11 @@ const BACKEND_GAUGES: [(&str, &str, &str, &str); 2] = [
     ),
 ];
 
-pub async fn concerns(topology: &Topology) -> Vec<Concern> {
-    let gateways: Vec<_> = topology.with_role(NodeRole::Gateway).collect();
-    let pages = join_all(gateways.iter().map(|gateway| metrics(gateway))).await;
+pub fn concerns(pages: &[Page]) -> Vec<Concern> {
     let (mut backends, mut prices) =
         (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-    for (gateway, page) in gateways.iter().zip(&pages) {
-        for line in page.iter().flat_map(|page| page.lines()) {
+    for Page { node: gateway, text } in pages {
+        for line in text.lines() {
             if let Some(table) = line.strip_prefix("quietmeter_gateway_prices_id ") {
                 prices.entry(table).or_default().push(&*gateway.name);
             }
@@ -60,12 +56,6 @@ pub async fn concerns(topology: &Topology) -> Vec<Concern> {
         ));
     }
     concerns
-}
-
-async fn metrics(gateway: &Node) -> Option<String> {
-    let url = format!("http://{}/metrics", gateway.admin);
-    let reply = tokio::time::timeout(PATIENCE, fetch::get(&url)).await.ok()?.ok()?;
-    String::from_utf8(reply.into_body().into()).ok()
 }
 
 fn label<'a>(labels: &'a str, name: &str) -> Option<&'a str> {

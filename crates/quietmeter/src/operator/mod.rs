@@ -1,9 +1,13 @@
 //! What an operator does to a running cluster.
 
 mod audit;
+mod certificates;
 mod command;
 mod gateways;
+mod page;
+mod revoke;
 mod status;
+mod upkeep;
 
 use std::path::Path;
 
@@ -16,6 +20,7 @@ use quietmeter_transport::{Credentials, Role};
 
 pub use audit::Audit;
 pub(crate) use command::Command;
+pub use revoke::Handover;
 pub use status::{NodeState, Status};
 
 /// A cluster's directory, with the operator's credentials loaded.

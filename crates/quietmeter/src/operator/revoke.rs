@@ -36,12 +36,16 @@ impl Operator {
             || reported.as_ref().is_some_and(|it| it.map.node_named(name).is_some());
         match topology.node(name).map(|node| node.role) {
             _ if is_known || name == Role::Billing.as_str() => {}
-            Ok(role @ (NodeRole::Relay | NodeRole::Backend)) => bail!("a {role} has no certificate"),
+            Ok(role @ (NodeRole::Relay | NodeRole::Backend)) => {
+                bail!("a {role} has no certificate")
+            }
             Ok(_) => {}
             Err(_) if name == Role::Operator.as_str() => {
                 bail!("the operator's certificates cannot be revoked, since they sign revocations")
             }
-            Err(_) if is_unlisted => drop(Name::try_from(name.to_owned()).map_err(anyhow::Error::msg)?),
+            Err(_) if is_unlisted => {
+                drop(Name::try_from(name.to_owned()).map_err(anyhow::Error::msg)?)
+            }
             Err(_) => bail!(
                 "this directory has no record of a certificate for {name:?}: check the spelling, or \
                  add --unlisted if another copy of the directory issued it"
@@ -50,7 +54,8 @@ impl Operator {
 
         // The machine that provisioned may have a clock that is ahead of this one's.
         let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
-        let theirs = issued.iter().filter(|it| it.identity.name == name || !is_own(it.identity.role));
+        let theirs =
+            issued.iter().filter(|it| it.identity.name == name || !is_own(it.identity.role));
         self.credentials.revoked().keep_in(&self.cluster.directory.join(Role::Operator.as_str()));
         self.credentials.revoke(name, theirs.map(|it| it.issued).fold(now, u64::max))?;
         self.credentials.revoked().save().context("cannot write the revocation into operator/")?;
@@ -61,9 +66,9 @@ impl Operator {
         let unlisted = ledger_members.iter().filter(|it| topology.node(&it.name).is_err());
         ledger.extend(unlisted.cloned());
         let ledger = ledger.into_iter().map(|peer| (Endpoint::from(peer), message::PROTOCOL));
-        let stores = topology.with_role(NodeRole::Store).map(|node| {
-            (Endpoint { role: Role::Store, ..node.peer().into() }, wire::PROTOCOL)
-        });
+        let stores = topology
+            .with_role(NodeRole::Store)
+            .map(|node| (Endpoint { role: Role::Store, ..node.peer().into() }, wire::PROTOCOL));
         let hand_over = async |(node, protocol): (Endpoint, _)| {
             let link = connect(&self.credentials, &node, protocol).await;
             (node, link.ok().map(|link| link.enforcement))

@@ -10,7 +10,8 @@ use quietmeter_protocol::{DeploymentId, Epoch, Height, Root};
 use quietmeter_shardmap::{Concern, Duty, Severity, ShardMap};
 use serde::Serialize;
 
-use super::{Operator, gateways};
+use super::page::Page;
+use super::{Operator, gateways, upkeep};
 use crate::fetch;
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
@@ -80,8 +81,12 @@ impl Operator {
         let (topology, ledger) =
             (&self.cluster.topology, self.ledger.clone().with_patience(PATIENCE));
         let states = join_all(topology.nodes.iter().map(NodeState::probe));
-        let (states, phases, reported, mut attention) =
-            tokio::join!(states, ledger.phases(), ledger.status(), gateways::concerns(topology));
+        let (states, phases, reported, pages) =
+            tokio::join!(states, ledger.phases(), ledger.status(), Page::of_all(topology));
+        let mut attention = [gateways::concerns(&pages), upkeep::concerns(&pages)].concat();
+        attention.extend(self.certificate_concerns(&pages).unwrap_or_else(|error| {
+            vec![note(format!("{error:#}"), "Until that is mended, certificates go unchecked.")]
+        }));
         let reported = reported.map_err(|error| attention.push(self.ledger_down(&error))).ok();
         for (name, phase) in phases {
             if let Some(phase) = phase.ok().filter(|phase| !phase.is_serving()) {
@@ -175,6 +180,11 @@ pub(super) fn some_of(names: &[&str]) -> String {
 
 pub(super) fn degraded(problem: String, advice: &str) -> Concern {
     Concern { severity: Severity::Degraded, problem, advice: advice.into() }
+}
+
+/// It leaves the cluster healthy, so it holds up no rolling restart.
+pub(super) fn note(problem: String, advice: &str) -> Concern {
+    Concern { severity: Severity::Note, ..degraded(problem, advice) }
 }
 
 /// A row for each region, so that hundreds of nodes fit on a screen.

@@ -18,7 +18,8 @@ const DAMAGE: [&str; 3] = [
 
 pub fn concerns(pages: &[Page]) -> Vec<Concern> {
     let mut concerns = Vec::new();
-    if let Some(leader) = pages.iter().find(|it| it.figure("quietmeter_ledger_leader") == Some(1.0)) {
+    if let Some(leader) = pages.iter().find(|it| it.figure("quietmeter_ledger_leader") == Some(1.0))
+    {
         if leader.figure("quietmeter_ledger_audit_failed") == Some(1.0) {
             let problem = "the last audit found more charged than deposited".into();
             concerns.push(degraded(problem, "Follow AuditFailed in docs/runbook.md."));
@@ -51,7 +52,8 @@ mod tests {
 
     #[test]
     fn each_trouble_is_named_from_its_threshold_on() {
-        let (name, address) = (Name::try_from("ledger-0".to_owned()).unwrap(), Address::loopback(1));
+        let (name, address) =
+            (Name::try_from("ledger-0".to_owned()).unwrap(), Address::loopback(1));
         let node = Node::new(name.clone(), NodeRole::Ledger, name, address.clone(), address);
         let problems = |figures: &str| {
             let text = format!("quietmeter_ledger_leader 1\nquietmeter_ledger_{figures}\n");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quietmeter_protocol::{Money, Refund};
-use quietmeter_register::{Locator, Question, Reply, Request};
+use quietmeter_register::{Accepted, Answer, Ballot, Locator, Question, Reply, Request, Terms};
 use quietmeter_shardmap::{Layout, ShardId};
 use quietmeter_store_client::wire::{Frame, PROTOCOL};
 use quietmeter_store_client::{ClaimOutcome, LookUp, Unavailable};
@@ -156,5 +156,37 @@ async fn a_certificate_gives_only_its_roles_rights() {
         link.sender.send(&Frame::Message(request)).unwrap();
         let answer = link.receiver.receive::<Frame<Reply>>().await;
         assert_eq!(answer.is_ok(), allowed, "{role} sent {request:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_replica_takes_nothing_from_more_than_one_epoch_past_the_ledger_s() {
+    let cluster = Cluster::start(Plan::default()).await;
+    let (gateway, epoch) = (cluster.gateway().await, cluster.ledger.head().await.unwrap().epoch);
+    win(&gateway, fresh_claim(epoch + 1)).await;
+    let address = cluster.stores[0].spec.address.clone();
+    let endpoint = Endpoint { name: "store-0".into(), role: Role::Store, address };
+    let thief = cluster.credentials("thief", Role::Gateway);
+    let mut link = connect(&thief, &endpoint, PROTOCOL).await.unwrap();
+
+    let claim = fresh_claim(epoch);
+    let slot = Locator::new(&[0; 32]).slot(&claim.nullifier, Layout::of(1));
+    let (terms, ballot) = (Terms::from(&claim), Ballot { round: 1, draw: 1 });
+    let ahead = Terms { epoch: epoch + 2, ..terms };
+    let settlement = ahead.charged(money(1));
+    link.sender.send(&Frame::Message(Request::Decided { slot, settlement })).unwrap();
+    for (question, expected) in [
+        (Question::Claim(ahead), Answer::NotVoting),
+        (Question::Claim(Terms { floor: epoch + 2, ..terms }), Answer::NotVoting),
+        (Question::Prepare { ballot, terms: ahead, finishing: true }, Answer::NotVoting),
+        (Question::Accept { terms, accepted: Accepted { ballot, settlement } }, Answer::NotVoting),
+        (Question::LookUp(epoch..=epoch + 2), Answer::Nothing),
+        (Question::Claim(terms), Answer::Yes),
+    ] {
+        link.sender.send(&Frame::Message(Request::Ask { tag: 1, slot, question })).unwrap();
+        let Ok(Frame::Message(Reply { answer, .. })) = link.receiver.receive().await else {
+            panic!("the link has ended");
+        };
+        assert_eq!(answer, expected);
     }
 }
