@@ -18,6 +18,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs but has not caught up"
           runbook: docs/runbook.md#nodenotready
+      - alert: NoGatewayServes
+        expr: >-
+          absent(quietmeter_ready == 1 and on (instance) quietmeter_info{role="gateway"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway is ready, so no call is served"
+          runbook: docs/runbook.md#nogatewayserves
       - alert: ShardsRefusing
         expr: >-
           max(quietmeter_ledger_store_refusing * quietmeter_ledger_leader) > 0
@@ -76,6 +84,14 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} lost data or failed a write"
           runbook: docs/runbook.md#diskdamaged
+      - alert: DiskKeepsFailing
+        expr: >-
+          increase(quietmeter_store_damage_total[7d]) + increase(quietmeter_store_disk_failures_total[7d]) > 2.5
+          or increase(quietmeter_ledger_damage_total[7d]) > 2.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage three times or more in a week"
+          runbook: docs/runbook.md#diskkeepsfailing
       - alert: DiskFilling
         expr: >-
           quietmeter_store_disk_free_bytes < 0.15 * quietmeter_store_disk_size_bytes
@@ -166,3 +182,46 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} has under 30 days left"
           runbook: docs/runbook.md#certificateexpiring
+      - alert: PublicCertificateExpiring
+        expr: >-
+          quietmeter_public_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The public certificate of {{ $labels.instance }} has under 14 days left"
+          runbook: docs/runbook.md#publiccertificateexpiring
+      - alert: BillingCertificateExpiring
+        expr: >-
+          max(quietmeter_ledger_billing_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "Billing's certificate has under 30 days left"
+          runbook: docs/runbook.md#billingcertificateexpiring
+      - alert: CertificateRevoked
+        expr: >-
+          quietmeter_certificate_revoked == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs with a revoked certificate"
+          runbook: docs/runbook.md#certificaterevoked
+      - alert: AuditFailed
+        expr: >-
+          max(quietmeter_ledger_audit_failed * quietmeter_ledger_leader) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "More was charged than deposited"
+          runbook: docs/runbook.md#auditfailed
+      - alert: AuditOverdue
+        expr: >-
+          max(quietmeter_ledger_audit_age_seconds * quietmeter_ledger_leader) > 2 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "No audit has finished for two days"
+          runbook: docs/runbook.md#auditoverdue
+      - alert: BackupOld
+        expr: >-
+          max(quietmeter_ledger_backup_age_seconds * quietmeter_ledger_leader) > 2 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The ledger has not been backed up for two days"
+          runbook: docs/runbook.md#backupold

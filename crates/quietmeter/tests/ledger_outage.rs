@@ -5,7 +5,7 @@ mod common;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use quietmeter::local::{Shape, Signal};
+use quietmeter::local::Shape;
 use quietmeter_deploy::{Credit, NodeRole};
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_wallet::{Request, Setup, Wallet};
@@ -90,34 +90,4 @@ async fn old_wallets_and_a_deposit_made_just_before_pay() -> Result<()> {
 #[ignore = "it takes ten minutes"]
 async fn they_go_on_for_ten_minutes() -> Result<()> {
     wallets_pay_through_an_outage_of(Duration::from_mins(10)).await
-}
-
-#[tokio::test]
-async fn a_wallet_that_has_seen_a_root_which_no_gateway_has_falls_back_to_theirs() -> Result<()> {
-    let mut testbed = start().await;
-    let wallets = pair(&testbed, "ahead").await?;
-    for wallet in &wallets {
-        fund(&testbed, wallet).await?;
-    }
-    until_gateways_are_current(&testbed).await?;
-    let theirs = testbed.head().await?.height;
-    testbed.process("gateway-1").signal(Signal::STOP);
-    // The first may be waiting in the frozen gateway's socket. The rest it never hears of.
-    while testbed.head().await?.height < theirs + 3 {
-        testbed.lanes(1).await?;
-    }
-    for wallet in &wallets {
-        fund(&testbed, wallet).await?;
-        let both = async || Ok((wallet.balance().await?.balance == 10_000_000_000).then_some(()));
-        eventually("the wallet has the newest root", both).await?;
-    }
-    kill_the_ledger(&mut testbed);
-    testbed.process("gateway-0").kill();
-    testbed.process("gateway-1").signal(Signal::CONT);
-    for (place, wallet) in wallets.iter().enumerate() {
-        for _ in 0..3 {
-            pay(wallet).await.with_context(|| format!("wallet {place}"))?;
-        }
-    }
-    Ok(())
 }

@@ -45,7 +45,8 @@ pub struct NodeProcess {
 }
 
 impl NodeProcess {
-    pub(super) fn new(cluster: &Cluster, node: &Node, program: &Program) -> Result<Self> {
+    /// For a node of a provisioned cluster. It is not started.
+    pub fn new(cluster: &Cluster, node: &Node, program: &Program) -> Result<Self> {
         let data_dir = cluster.directory.join("data").join(&*node.name);
         let logs = cluster.directory.join("logs");
         quietmeter_files::make_private_dir(&data_dir)?;

@@ -1,0 +1,54 @@
+# Each case lists every alert that fires, so a rule that fires wrongly fails too.
+rule_files: [../../../ops/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy cluster is quiet, until its last gateway stops being ready or vanishes
+    interval: 1m
+    input_series:
+      - {series: 'quietmeter_ledger_leader{instance="l"}', values: 1x40}
+      - {series: 'quietmeter_ready{instance="l"}', values: 1x40}
+      - {series: 'quietmeter_info{instance="l",role="ledger"}', values: 1x40}
+      - {series: 'quietmeter_ready{instance="g"}', values: 1x10 0x5 1x5 stale}
+      - {series: 'quietmeter_info{instance="g",role="gateway"}', values: 1x22 stale}
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: []}
+      - {expr: *firing, eval_time: 13m, exp_samples: [{labels: '{alertname="NoGatewayServes"}', value: 1}]}
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+      - {expr: *firing, eval_time: 30m, exp_samples: [{labels: '{alertname="NoGatewayServes"}', value: 1}]}
+
+  - name: slow troubles
+    interval: 1m
+    input_series:
+      - {series: 'quietmeter_ready{instance="g"}', values: 1x120}
+      - {series: 'quietmeter_info{instance="g",role="gateway"}', values: 1x120}
+      - {series: 'quietmeter_gateway_prices_id{instance="g"}', values: 7x120}
+      - {series: 'quietmeter_gateway_prices_id{instance="h"}', values: 7x20 8x100}
+      - {series: 'quietmeter_ledger_leader{instance="l"}', values: 1x120}
+      - {series: 'quietmeter_ledger_audit_failed{instance="l"}', values: 0x20 1x100}
+      - {series: 'quietmeter_ledger_audit_age_seconds{instance="l"}', values: 171000+60x120}
+      - {series: 'quietmeter_ledger_backup_age_seconds{instance="l"}', values: 171000+60x120}
+      # A node that has been drained, and still shows what it last knew.
+      - {series: 'quietmeter_ledger_leader{instance="old"}', values: 0x120}
+      - {series: 'quietmeter_ledger_audit_failed{instance="old"}', values: 1x120}
+      - {series: 'quietmeter_store_damage_total{instance="s"}', values: 0x20 1x5 2x5 3x90}
+      - {series: 'quietmeter_store_disk_failures_total{instance="s"}', values: 0x120}
+      - {series: 'quietmeter_certificate_revoked{instance="g"}', values: 0x20 1x100}
+      # Time begins at 0, so these come within their days of warning after half an hour.
+      - {series: 'quietmeter_certificate_expiry_timestamp_seconds{instance="g"}', values: 2593800x120}
+      - {series: 'quietmeter_public_certificate_expiry_timestamp_seconds{instance="g"}', values: 1211400x120}
+      - {series: 'quietmeter_ledger_billing_certificate_expiry_timestamp_seconds{instance="l"}', values: 2593800x120}
+      - {series: 'quietmeter_ledger_billing_certificate_expiry_timestamp_seconds{instance="old"}', values: 5x120}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+      - expr: *firing
+        eval_time: 110m
+        exp_samples:
+          - {labels: '{alertname="AuditFailed"}', value: 1}
+          - {labels: '{alertname="AuditOverdue"}', value: 1}
+          - {labels: '{alertname="BackupOld"}', value: 1}
+          - {labels: '{alertname="BillingCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="CertificateExpiring"}', value: 1}
+          - {labels: '{alertname="CertificateRevoked"}', value: 1}
+          - {labels: '{alertname="DiskKeepsFailing"}', value: 1}
+          - {labels: '{alertname="PricesDiffer"}', value: 1}
+          - {labels: '{alertname="PublicCertificateExpiring"}', value: 1}
