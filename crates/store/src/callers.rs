@@ -29,6 +29,13 @@ enum News {
     Closed(Caller, Option<NodeId>),
 }
 
+/// The latest epoch in which a gateway may write: so far `ahead` of what the ledger has `told`.
+#[derive(Clone)]
+pub struct Latest {
+    pub told: watch::Receiver<Epoch>,
+    pub ahead: Epoch,
+}
+
 /// Dropping it ends every link.
 pub struct Callers {
     inbox: Inbox<News>,
@@ -44,14 +51,14 @@ impl Callers {
         listener: TcpListener,
         credentials: Credentials,
         maps: watch::Receiver<Arc<ShardMap>>,
-        epochs: watch::Receiver<Epoch>,
+        latest: Latest,
     ) -> Self {
         let (news, inbox) = Inbox::open();
         let mut last_caller = 0;
         let accepting = tokio::spawn(serve(listener, credentials, PROTOCOL, move |link| {
             last_caller += 1;
             let node = maps.borrow().node_named(&link.peer.name);
-            attend(link, last_caller, node, news.clone(), epochs.clone())
+            attend(link, last_caller, node, news.clone(), latest.clone())
         }));
         Self {
             inbox,
@@ -114,24 +121,24 @@ async fn attend(
     caller: Caller,
     node: Option<NodeId>,
     inbox: Post<News>,
-    epochs: watch::Receiver<Epoch>,
+    latest: Latest,
 ) {
     let role = link.peer.role;
     let node = node.filter(|_| role == Role::Store);
     inbox.send(News::Opened(caller, node, link.sender.clone(), link.version)).await;
     match (role, node) {
         (Role::Gateway | Role::Operator, _) => {
-            let (sender, mut told) = (link.sender.clone(), 0);
+            let (sender, mut allowed) = (link.sender.clone(), 0);
             let permit = |request: Request| {
                 if request.is_audit() != (role == Role::Operator) {
                     return Err(Forbidden);
                 }
                 // K2. A record of a far epoch would never expire, whatever was done about its writer.
-                let is_ahead = |told: Epoch| latest_epoch(&request) > told.saturating_add(1);
-                if is_ahead(told) {
-                    told = *epochs.borrow();
+                let epoch = latest_epoch(&request);
+                if epoch > allowed {
+                    allowed = latest.told.borrow().saturating_add(latest.ahead);
                 }
-                if !is_ahead(told) {
+                if epoch <= allowed {
                     return Ok(Some(Heard::Request(caller, request)));
                 }
                 if let Request::Ask { tag, .. } = request {

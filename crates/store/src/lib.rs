@@ -24,7 +24,7 @@ use std::time::Duration;
 use anyhow::Context;
 use quietmeter_disk::{Directory, LockedDirectory};
 use quietmeter_ledger_client::LedgerClient;
-use quietmeter_protocol::DeploymentId;
+use quietmeter_protocol::{DeploymentId, Epoch};
 use quietmeter_transport::{Credentials, Rest, Role};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -52,15 +52,21 @@ pub async fn run(
     ready: watch::Sender<bool>,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
-    run_on(Arc::new(|directory| Arc::new(directory)), config, ready, shutdown).await
+    let mount: Mount = Arc::new(|directory| Arc::new(directory));
+    run_on(mount, EPOCHS_AHEAD, config, ready, shutdown).await
 }
+
+/// How far past the ledger's epoch a gateway may write (K2). One may hear of a turn first.
+pub const EPOCHS_AHEAD: Epoch = 1;
 
 /// Stands between a node and its data directory, so that tests can watch and stall the device.
 pub type Mount = Arc<dyn Fn(LockedDirectory) -> Arc<dyn Directory> + Send + Sync>;
 
-/// As [`run`], with the log, tables and sealed files reached through `mount`.
+/// As [`run`], with the log, tables and sealed files reached through `mount`, and gateways allowed
+/// `epochs_ahead` of the ledger.
 pub async fn run_on(
     mount: Mount,
+    epochs_ahead: Epoch,
     config: Config,
     ready: watch::Sender<bool>,
     shutdown: CancellationToken,
@@ -75,7 +81,14 @@ pub async fn run_on(
     let serve = move || {
         let rest = Rest::default();
         let runtime = rest.runtime().context("cannot start the store's runtime")?;
-        let lives = runtime.spawn(life::live_until_shutdown(config, mount, rest, ready, shutdown));
+        let lives = runtime.spawn(life::live_until_shutdown(
+            config,
+            mount,
+            epochs_ahead,
+            rest,
+            ready,
+            shutdown,
+        ));
         runtime.block_on(lives).context("the store node stopped on a bug")?
     };
     std::thread::Builder::new().name("store".into()).spawn(move || finished.send(serve()))?;

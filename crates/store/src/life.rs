@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use quietmeter_disk::{Disk, LockedDirectory, OpenError, Wake};
+use quietmeter_protocol::Epoch;
 use quietmeter_transport::Rest;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
@@ -18,6 +19,7 @@ use crate::{Config, Mount, owner};
 pub async fn live_until_shutdown(
     config: Config,
     mount: Mount,
+    epochs_ahead: Epoch,
     rest: Rest,
     ready: watch::Sender<bool>,
     shutdown: CancellationToken,
@@ -41,7 +43,7 @@ pub async fn live_until_shutdown(
         });
         let starting = async {
             let disk = open(&config, &mount, wake, has_served.then_some(&mut restarts)).await?;
-            start(&config, &listener, disk, &mut restarts).await
+            start(&config, epochs_ahead, &listener, disk, &mut restarts).await
         };
         let Some(serving) = shutdown.run_until_cancelled(starting).await else { return Ok(()) };
         let end = serving?.run(&disk_news, &rest, &mut restarts, &ready, &shutdown).await;
@@ -98,6 +100,7 @@ async fn open(
 
 async fn start(
     config: &Config,
+    epochs_ahead: Epoch,
     listener: &TcpListener,
     disk: Disk,
     restarts: &mut Restarts,
@@ -113,5 +116,5 @@ async fn start(
     }
     let (ledger, id) = Ledger::join(&config.ledger, &config.credentials.identity().name).await;
     let listener = listener.try_clone()?.try_into()?;
-    Ok(Serving::new(id, disk, ledger, listener, config.credentials.clone()))
+    Ok(Serving::new(id, disk, ledger, listener, config.credentials.clone(), epochs_ahead))
 }

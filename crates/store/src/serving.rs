@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_disk::{Disk, Fatal, Room};
+use quietmeter_protocol::Epoch;
 use quietmeter_register::{
     BATCHES_SINCE, Fetched, Node, Output, PROTOCOL_VERSION, PeerMessage, Tick,
 };
@@ -16,7 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::callers::{Callers, Heard};
+use crate::callers::{Callers, Heard, Latest};
 use crate::commits::Commits;
 use crate::ledger::Ledger;
 use crate::limits::{
@@ -67,6 +68,7 @@ impl Serving {
         mut ledger: Ledger,
         listener: TcpListener,
         credentials: Credentials,
+        epochs_ahead: Epoch,
     ) -> Self {
         let map = ledger.maps.borrow_and_update().clone();
         let mut serving = Self {
@@ -77,7 +79,7 @@ impl Serving {
                 listener,
                 credentials.clone(),
                 ledger.maps.clone(),
-                ledger.epochs.clone(),
+                Latest { told: ledger.epochs.clone(), ahead: epochs_ahead },
             ),
             peers: Mesh::new(credentials).pinging_every(PEER_PING),
             ledger,

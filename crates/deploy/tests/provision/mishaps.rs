@@ -61,7 +61,9 @@ fn as_released(files: &Files) -> Files {
     for name in later {
         files.remove(&Path::new("secrets").join(name));
     }
-    files.retain(|path, _| !path.ends_with("owner.toml") && !path.ends_with("founded"));
+    files.retain(|path, _| {
+        !["owner.toml", "founded", "issued.toml"].iter().any(|it| path.ends_with(it))
+    });
     files.insert("founded".into(), format!("{id}\n").into());
     files
 }
@@ -69,8 +71,9 @@ fn as_released(files: &Files) -> Files {
 /// The directory is whole, and each file that does not change with every run is as it was.
 fn assert_same_deployment(directory: &Path, case: &str) {
     let now = read(directory);
-    let is_renewed =
-        |path: &Path| path.ends_with("identity.pem") || path.ends_with("relays.signed");
+    let is_renewed = |path: &Path| {
+        ["identity.pem", "relays.signed", "issued.toml"].iter().any(|it| path.ends_with(it))
+    };
     for (path, bytes) in OURS.iter().filter(|(path, _)| !is_renewed(path)) {
         let text =
             |bytes: &[u8]| String::from_utf8_lossy(bytes).replace('\r', "").trim().to_owned();

@@ -14,15 +14,17 @@ const EPOCHS: Epoch = 40;
 const HONEST: u32 = 20;
 /// Their searches would be more than twice what the renewals' queue holds.
 const REPLAYS: usize = 2000;
+/// An epoch that no test lasts long enough to seal.
+const UNSEALED: Epoch = 9000;
 
-/// In an epoch that no test lasts long enough to seal.
 fn renewal(of: Claim) -> Claim {
-    Claim { salt: rand::random(), epoch: 9000, floor: 0, ..of }
+    Claim { salt: rand::random(), epoch: UNSEALED, floor: 0, ..of }
 }
 
 /// Sealed files are about as slow as cold ones.
 async fn start(epochs: Epoch) -> (Cluster, StoreClient, History) {
-    let aged = aged_on(Plan { devices: true, ..Plan::default() }, epochs).await;
+    let aged =
+        aged_on(Plan { devices: true, epochs_ahead: UNSEALED, ..Plan::default() }, epochs).await;
     for device in &aged.0.devices {
         device.state().sealed_read_takes = Duration::from_micros(100);
     }
@@ -96,7 +98,7 @@ async fn copies_of_a_renewal_that_has_yet_to_settle_keep_no_other_out() {
 #[tokio::test]
 async fn a_replica_that_missed_a_renewals_claim_searches_for_its_accept_on_another_thread() {
     let round_trips = [0, 0, 60].map(Duration::from_millis).into();
-    let plan = Plan { round_trips, devices: true, ..Plan::default() };
+    let plan = Plan { round_trips, devices: true, epochs_ahead: UNSEALED, ..Plan::default() };
     let (mut cluster, gateway, _) = aged_on(plan, EPOCHS).await;
     let mut running = Vec::new();
     for _ in 0..HONEST {

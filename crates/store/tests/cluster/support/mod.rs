@@ -36,6 +36,8 @@ pub struct Plan {
     pub round_trips: Vec<Duration>,
     /// Puts each of the first stores on a [`Device`].
     pub devices: bool,
+    /// With devices only: how far past the ledger's epoch a claim may be.
+    pub epochs_ahead: u32,
 }
 
 impl Default for Plan {
@@ -51,6 +53,7 @@ impl Default for Plan {
             scrub_interval: Duration::from_secs(1),
             round_trips: Vec::new(),
             devices: false,
+            epochs_ahead: quietmeter_store::EPOCHS_AHEAD,
         }
     }
 }
@@ -104,6 +107,7 @@ pub struct Cluster {
     ledger_nodes: Vec<Running>,
     ledger_peers: Vec<Peer>,
     scrub_interval: Duration,
+    epochs_ahead: u32,
     dir: TempDir,
 }
 
@@ -154,6 +158,7 @@ impl Cluster {
             ledger_nodes,
             ledger_peers,
             scrub_interval,
+            epochs_ahead: plan.epochs_ahead,
             dir,
         };
         (0..plan.stores).for_each(|index| cluster.start_store(index));
@@ -190,7 +195,7 @@ impl Cluster {
         let config = self.config(index);
         self.stores[index].running = Some(match self.devices.get(index) {
             Some(device) => Running::spawn(|ready, shutdown| {
-                quietmeter_store::run_on(device.mount(), config, ready, shutdown)
+                quietmeter_store::run_on(device.mount(), self.epochs_ahead, config, ready, shutdown)
             }),
             None => Self::run(config),
         });
