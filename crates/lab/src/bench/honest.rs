@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use quietmeter::operator::Operator;
 use quietmeter_backend::Behaviour;
 use quietmeter_deploy::Node;
@@ -15,6 +15,7 @@ use super::tally::Tally;
 use crate::{CHAT, chat};
 
 pub const PAID: &str = "paid with a real proof";
+/// Its cause follows.
 pub const FAILED: &str = "real wallet's call failed";
 const PAUSE: Duration = Duration::from_secs(1);
 const DEPOSIT: &str = "1000";
@@ -59,16 +60,20 @@ impl HonestWallet {
                     Ok(()) => tally.note(PAID),
                     Err(cause) => tally.note_wrong(&cause),
                 },
-                Err(_) => tally.note(FAILED),
+                Err(cause) => tally.note(&format!("{FAILED}: {cause}")),
             }
             tokio::time::sleep_until(end.min(Instant::now() + PAUSE)).await;
         }
+        let mut last = String::new();
         let balance = crate::eventually("a wallet has its refunds", async || {
             self.wallet.cancel().await.ok();
-            let now = self.wallet.balance().await.ok();
-            Ok(now.filter(|now| now.pending == 0).map(|now| now.balance))
+            let now = self.wallet.balance().await;
+            last = now
+                .as_ref()
+                .map_or_else(|cause| cause.to_string(), |it| format!("{} pending", it.pending));
+            Ok(now.ok().filter(|now| now.pending == 0).map(|now| now.balance))
         });
-        let balance = balance.await?;
+        let balance = balance.await.with_context(|| format!("the real wallet says: {last}"))?;
         tally.charged = (std::mem::replace(&mut self.balance, balance) - balance).into();
         Ok(tally)
     }

@@ -256,7 +256,7 @@ async fn pay_honestly(wallet: &mut HonestWallet, end: Instant, history: &Recorde
     let running = tokio::time::timeout_at(end + 2 * HEALS_WITHIN, wallet.run(end, end));
     let tally = running.await.context("a call of the real wallet never ended")??;
     let paid = tally.events.get(honest::PAID).copied().unwrap_or(0);
-    let failed = tally.events.get(honest::FAILED).copied().unwrap_or(0);
+    let failed = tally.warm_up.real_failed;
     history.record(Event::Wallet { paid, failed, charged: tally.charged });
     tally.wrong.into_keys().for_each(|wrong| history.record(Event::Trouble(wrong)));
     Ok(paid)

@@ -15,7 +15,7 @@ use quietmeter::process;
 use quietmeter_deploy::Credit;
 use quietmeter_protocol::Epoch;
 
-use crate::bench::{Load, Report, Workload};
+use crate::bench::{Load, Report, Workload, honest};
 use crate::{Testbed, eventually};
 use faults::Faults;
 use footprint::Watched;
@@ -103,7 +103,7 @@ impl Args {
 
 fn check_calls(report: &Report) -> Result<()> {
     ensure!(report.wrong == 0, "wrong answers: {:?}", report.wrong_causes);
-    let real_failed = report.events.keys().any(|event| event.ends_with("failed"));
+    let real_failed = report.events.keys().any(|event| event.starts_with(honest::FAILED));
     ensure!(report.failed == 0 && !real_failed, "calls failed: {:?}", report.events);
     ensure!(report.paid > 0 && report.real_proofs > 0, "no calls were paid");
     Ok(())
