@@ -8,7 +8,7 @@ use quietmeter_protocol::RelayList;
 use quietmeter_protocol::api::{
     HEADS_PATH, RELAYS_PATH, SEALED_PATH, SEALING_KEYS_PATH, SIGNED_PRICES_PATH, TILES_PATH,
 };
-use quietmeter_seal::{KeySecret, OpeningKey};
+use quietmeter_seal::{KeySecret, OpeningKey, SealingKey};
 use quietmeter_wallet::{Error, Options};
 
 use super::stand_in::{Act, StandIn};
@@ -137,7 +137,10 @@ async fn keys_and_prices_that_the_provider_made_for_one_wallet_are_noticed() -> 
     pay(&wallet, "first").await?;
 
     // A table under a key of another period is also what a relay would replay.
-    let old = OpeningKey::new(&KeySecret::generate(7, &signer, &id), &id, &signer.public())?;
+    let current = format!("{}{SEALING_KEYS_PATH}", testbed.gateways()[0]);
+    let current = SealingKey::verify(fetch::get(&current).await?.body(), &id, &signer.public())?;
+    let two_periods_ago = KeySecret::generate(current.number() - 2, &signer, &id);
+    let old = OpeningKey::new(&two_periods_ago, &id, &signer.public())?;
     let table = quietmeter_meter::PriceTable::from_toml(quietmeter_meter::SAMPLE_PRICES)?;
     relay.replace(SIGNED_PRICES_PATH, old.sign_prices(&table.to_json_v2()));
     assert_fails_with(wallet.price_list(false).await, "signed in another period");

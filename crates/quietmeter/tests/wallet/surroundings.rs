@@ -168,7 +168,11 @@ async fn a_proxy_that_is_told_to_stop_first_delivers_what_is_paid_for() -> Resul
     };
     for (mark, delay, is_delivered) in [("short", "2s", true), ("endless", "9m", false)] {
         let (mut proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
-        let body = chat(&format!("[sim mark={mark} delay={delay}]"));
+        // At a fixed price, so that hanging up ends the call.
+        let call = http::Request::post(format!("{url}/echo"));
+        let call = call.body(format!("[sim mark={mark} delay={delay}]").into())?;
+        // A connection that never asks for anything must not keep it waiting.
+        let _idle = TcpStream::connect(&url["http://".len()..]).await?;
         let stop = async {
             until_runs(&testbed, mark, 1).await?;
             terminate(&proxy);
@@ -179,10 +183,11 @@ async fn a_proxy_that_is_told_to_stop_first_delivers_what_is_paid_for() -> Resul
             }
             anyhow::Ok(())
         };
-        let (reply, stopped) = tokio::join!(post(&url, &body, &[]), stop);
+        let (reply, stopped) = tokio::join!(fetch::send(call), stop);
         stopped?;
         assert_eq!(reply.is_ok_and(|reply| reply.status() == 200), is_delivered);
-        assert!(proxy.wait().await?.success());
+        let well_before_the_limit = quietmeter_wallet::limits::DRAIN_TIME / 2;
+        assert!(tokio::time::timeout(well_before_the_limit, proxy.wait()).await??.success());
     }
     assert_books_balance(&testbed, &wallet).await
 }
