@@ -13,7 +13,7 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use crate::frame::{self, Code};
 use crate::limits::{LINGER, READ_BYTES};
-use crate::state::{Connection, Phase};
+use crate::state::{COUNTED, Connection, Phase};
 use crate::{Error, Fields, Settings, Stream, hpack};
 
 /// Time is counted in so many ticks for each [`Settings::silence`]. A process that was frozen then
@@ -91,6 +91,16 @@ impl Client {
     /// False once it will never take another request.
     pub fn is_open(&self) -> bool {
         self.0.lock().phase == Phase::Open
+    }
+
+    /// Asks for a sign of life now, without waiting for the connection to fall silent.
+    pub fn ping(&self) {
+        self.0.lock().put(frame::PING, 0, 0, &COUNTED);
+    }
+
+    /// How many of those pings the server has answered. It had then read all that was sent before.
+    pub fn pongs(&self) -> u64 {
+        self.0.lock().pongs
     }
 
     /// Whether the server has been heard from, and has not been silent since its last ping was due.

@@ -6,7 +6,7 @@ use crate::frame::{self, Code, Frame, LAST_ID};
 use crate::limits::{
     FIELDS_BYTES, HEAD_ROOM_BYTES, OVERFLOW_BYTES, SERVER_OVERFLOW_BYTES, WIDEST_WINDOW,
 };
-use crate::state::{AFTER_WARNING, Connection, Open, Phase};
+use crate::state::{AFTER_WARNING, COUNTED, Connection, Open, Phase};
 use crate::{Error, Fields};
 
 /// Requests that have begun, by the ids of their streams.
@@ -199,6 +199,8 @@ impl Connection {
         }
         if !frame.has(frame::ACK) {
             self.put(frame::PING, frame::ACK, 0, frame.payload);
+        } else if frame.payload == COUNTED {
+            self.pongs += 1;
         } else if frame.payload == AFTER_WARNING && self.phase == Phase::Warned {
             self.drain();
         }

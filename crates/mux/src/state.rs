@@ -14,6 +14,8 @@ use crate::{Error, Fields, Settings};
 
 /// The payload of the ping that follows a warning. Its answer shows that the peer has read both.
 pub const AFTER_WARNING: [u8; 8] = *b"draining";
+/// The payload of the pings whose answers are counted.
+pub const COUNTED: [u8; 8] = *b"counting";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
@@ -60,6 +62,7 @@ pub struct Connection {
     pub window_changes_left: u32,
     /// Since bytes last came.
     pub silent_ticks: u32,
+    pub pongs: u64,
 }
 
 /// One stream.
@@ -133,6 +136,7 @@ impl Connection {
             received: 0,
             window_changes_left: WINDOW_CHANGES,
             silent_ticks: 0,
+            pongs: 0,
         };
         let own: &[_] = match is_client {
             true => &[(frame::ENABLE_PUSH, 0)],

@@ -8,8 +8,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use http::Response;
-use http_body_util::Full;
 use parking_lot::{Mutex, RwLock};
 use quietmeter_credit::tree::TileId;
 use quietmeter_mirror::{Following, Source};
@@ -22,7 +20,7 @@ use tokio::sync::watch;
 use crate::gateways::{Gateways, Wish};
 use crate::limits;
 use crate::link::Link;
-use crate::refusal::{JSON, NO_STORE, Refusal, whole};
+use crate::refusal::{JSON, NO_STORE, Page, Refusal};
 use crate::view::{Heads, View};
 
 const BYTES: &str = "application/octet-stream";
@@ -97,12 +95,12 @@ impl Cache {
         self.view.lock().is_confirmed(Instant::now())
     }
 
-    pub fn answer(&self, path: &str) -> Result<Response<Full<Bytes>>, Refusal> {
+    pub fn answer(&self, path: &str) -> Result<Page, Refusal> {
         if let Some(name) = path.strip_prefix(api::TILES_PATH) {
             let id =
                 name.parse().map_err(|_| Refusal(Code::UnknownRoute, "that is no tile's name"))?;
             let tile = self.tree.get().and_then(|tree| tree.tiles.tile(id));
-            return Ok(whole(tile.ok_or(LACKING)?, BYTES, LASTING));
+            return Ok(Page::new(tile.ok_or(LACKING)?, BYTES, LASTING));
         }
         let served = self.served.read();
         let heads = || Some(self.tree.get()?.covered.borrow().as_ref()?.bytes.clone());
@@ -118,7 +116,7 @@ impl Cache {
             }
             _ => return Err(Refusal::UNKNOWN),
         };
-        Ok(whole(body.ok_or(LACKING)?, kind, NO_STORE))
+        Ok(Page::new(body.ok_or(LACKING)?, kind, NO_STORE))
     }
 
     /// Each round goes to a gateway drawn anew and waits for no other, so a frozen one delays nothing.

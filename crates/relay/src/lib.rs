@@ -6,7 +6,6 @@
 
 mod cache;
 mod call;
-mod cork;
 mod front;
 mod gateways;
 mod limits;

@@ -2,26 +2,32 @@
 
 use std::time::Duration;
 
+use quietmeter_mux::Settings;
+
 /// A sealed request whose head and body are the largest that a gateway takes.
 pub const REQUEST_BYTES: usize = quietmeter_seal::sealed_limit((32 << 20) + (16 << 10));
 /// A request up to this size is read whole before a gateway hears of it. Its pace and its pieces,
 /// which would tell callers apart, then end here.
 pub const GATHERED_BYTES: usize = 256 << 10;
-/// The request line and headers of a request.
-pub const HEAD_BYTES: usize = 16 << 10;
-/// What a caller may send on one stream before the relay has passed any of it on.
-pub const UPLOAD_WINDOW: u32 = 256 << 10;
-/// What a gateway may send on one stream before the caller has taken any of it.
-pub const REPLY_WINDOW: u32 = 128 << 10;
-/// What waits to be written, for one stream and for one socket.
-pub const WRITE_BYTES: usize = 64 << 10;
-/// Requests at once on one caller's connection.
-pub const STREAMS: u32 = 256;
-/// Calls at once on one connection to a gateway. Their windows add up to less than the connection's,
-/// so callers that have stopped reading cannot use it up.
-pub const LINK_STREAMS: usize = 16_000;
-pub const LINK_WINDOW: u32 = i32::MAX as u32;
-const _: () = assert!(LINK_STREAMS * REPLY_WINDOW as usize <= LINK_WINDOW as usize);
+/// What is read at once from a caller that speaks HTTP/1.1, and so its longest head.
+pub const READ_BYTES: usize = 64 << 10;
+
+/// A caller's connection.
+pub const CALLERS: Settings = Settings {
+    streams: 256,
+    window: 256 << 10,
+    idle: Duration::from_secs(600),
+    silence: WRITE_TIME,
+    gather: Duration::ZERO,
+};
+/// A connection to a gateway.
+pub const GATEWAYS: Settings = Settings {
+    streams: 16_000,
+    window: 128 << 10,
+    idle: Duration::MAX,
+    silence: Duration::from_secs(20),
+    gather: Duration::ZERO,
+};
 
 /// Callers' connections, if the limit on open files allows it.
 pub const CONNECTIONS: usize = 500_000;
@@ -41,14 +47,11 @@ pub const REQUESTS_PER_NEW_CALL: usize = 64;
 pub const NEW_TIME: Duration = Duration::from_millis(100);
 /// How long a call waits for its address to have fewer new ones.
 pub const TURN_TIME: Duration = Duration::from_secs(2);
+/// For TLS, and for the first bytes after it.
 pub const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 pub const UPLOAD_TIME: Duration = Duration::from_secs(120);
 /// A peer that takes no bytes, or answers no ping, for this long is gone.
 pub const WRITE_TIME: Duration = Duration::from_secs(60);
-/// A caller's connection is closed after one to two of these without a request.
-pub const IDLE_TIME: Duration = Duration::from_secs(600);
-/// For a caller to see that its connection is closing.
-pub const LINGER_TIME: Duration = Duration::from_secs(2);
 /// After a shutdown begins, for running calls.
 pub const DRAIN_TIME: Duration = Duration::from_secs(600);
 
@@ -57,11 +60,12 @@ pub const DRAIN_TIME: Duration = Duration::from_secs(600);
 pub const LINKS: usize = 4;
 pub const MANY_GATEWAYS: usize = 16;
 pub const CONNECT_TIME: Duration = Duration::from_secs(5);
-pub const PING_GAP: Duration = Duration::from_millis(500);
-/// A connection whose ping is this late gets no new calls,
-pub const SILENT_AFTER: Duration = Duration::from_secs(1);
-/// and after this it is closed.
-pub const DEAD_AFTER: Duration = Duration::from_secs(20);
+/// A gateway that turns a call away unseen does so within this, so the call is kept no longer.
+pub const CROSSING_TIME: Duration = Duration::from_secs(1);
+/// Ticks between pings.
+pub const PING_TICKS: u32 = 2;
+/// A connection whose ping is so many ticks late gets no new calls.
+pub const SILENT_TICKS: u32 = 4;
 /// A call is given up if its gateway has shown no sign of life in so many ticks since it was sent.
 /// They are counted, so that a pause of the relay itself is not held against the gateway.
 pub const LOST_TICKS: u32 = 8;

@@ -1,10 +1,9 @@
 //! The relay's own answers. None of its refusals says anything about a spend (R7).
 
 use bytes::Bytes;
-use http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER};
-use http::{HeaderValue, Response, StatusCode};
-use http_body_util::Full;
 use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail};
+
+use crate::front::Exchange;
 
 pub const JSON: &str = "application/json";
 pub const NO_STORE: &str = "no-store";
@@ -25,27 +24,44 @@ impl Refusal {
     );
     pub const TOO_LARGE: Self = Self(Code::TooLarge, "the request is larger than gateways take");
     pub const CUT_SHORT: Self = Self(Code::InvalidRequest, "the request did not arrive whole");
+}
 
-    pub fn into_reply(self) -> Response<Full<Bytes>> {
-        let Self(code, message) = self;
+/// A whole reply of the relay's own.
+pub struct Page {
+    refused: Option<Code>,
+    body: Bytes,
+    kind: &'static str,
+    caching: &'static str,
+}
+
+impl From<Refusal> for Page {
+    fn from(Refusal(code, message): Refusal) -> Self {
         let label = serde_json::to_value(code).expect("a code is a word");
         let label = label.as_str().unwrap_or_default().to_owned();
         metrics::counter!("quietmeter_relay_refusals_total", "code" => label).increment(1);
         let retryable = code.retryable();
         let error = ErrorDetail { code, message: message.into(), retryable, price: None };
         let body = serde_json::to_vec(&ErrorBody { error }).expect("an error is plain data");
-        let mut reply = whole(body.into(), JSON, NO_STORE);
-        *reply.status_mut() = StatusCode::from_u16(code.status()).expect("a code has a status");
-        if retryable {
-            reply.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
-        }
-        reply
+        Self { refused: Some(code), ..Self::new(body.into(), JSON, NO_STORE) }
     }
 }
 
-pub fn whole(body: Bytes, kind: &'static str, caching: &'static str) -> Response<Full<Bytes>> {
-    let mut reply = Response::new(Full::new(body));
-    reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(kind));
-    reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static(caching));
-    reply
+impl Page {
+    pub fn new(body: Bytes, kind: &'static str, caching: &'static str) -> Self {
+        Self { refused: None, body, kind, caching }
+    }
+
+    pub async fn send(self, exchange: &mut impl Exchange) {
+        let length = self.body.len().to_string();
+        let mut headers = vec![
+            ("content-type", self.kind.as_bytes()),
+            ("content-length", length.as_bytes()),
+            ("cache-control", self.caching.as_bytes()),
+        ];
+        if self.refused.is_some_and(Code::retryable) {
+            headers.push(("retry-after", b"1"));
+        }
+        exchange.begin(self.refused.map_or(200, Code::status), &headers);
+        exchange.send(self.body, true).await;
+    }
 }

@@ -108,7 +108,7 @@ async fn a_caller_that_hangs_up_stops_the_gateway_and_a_cut_reply_does_not_look_
             assert_eq!(soon(poll_fn(|cx| stream.poll_reset(cx))).await.unwrap(), Reason::CANCEL);
         } else {
             stream.send_reset(Reason::REFUSED_STREAM);
-            assert_eq!(read(&mut body).await.unwrap_err().reason(), Some(Reason::INTERNAL_ERROR));
+            assert_eq!(read(&mut body).await.unwrap_err().reason(), Some(Reason::CANCEL));
         }
     }
 }
@@ -237,4 +237,26 @@ async fn it_serves_tls_with_the_certificate_of_the_moment() {
         rig.way(&wallet, "", false).await;
         until("it is ready", async || wallet.get("/readyz").await.is_ok()).await;
     }
+}
+
+#[tokio::test]
+async fn over_http_1_too_hanging_up_crosses_and_a_cut_reply_does_not_look_whole() {
+    let mut rig = Rig::start(1).await;
+    let typed = "POST /quietmeter/v1/sealed HTTP/1.1\r\nHost: a\r\nContent-Length: 4\r\n\
+                 Content-Type: message/ohttp-chunked-req\r\n\r\ncall";
+    let mut outsider = rig.socket(1).await;
+    outsider.write_all(typed.as_bytes()).await.unwrap();
+    let mut arrival = rig.arrival().await;
+    drop(outsider);
+    assert_eq!(soon(poll_fn(|cx| arrival.respond.poll_reset(cx))).await.unwrap(), Reason::CANCEL);
+
+    let (mut outsider, mut text) = (rig.socket(1).await, Vec::new());
+    outsider.write_all(typed.as_bytes()).await.unwrap();
+    let mut stream = rig.arrival().await.begin_reply();
+    stream.send_data("first".into(), false).unwrap();
+    while !text.ends_with(b"first\r\n") {
+        assert!(soon(outsider.read_buf(&mut text)).await.unwrap() > 0);
+    }
+    stream.send_reset(Reason::INTERNAL_ERROR);
+    assert_eq!(soon(outsider.read_to_end(&mut text)).await.unwrap(), 0);
 }

@@ -1,0 +1,64 @@
+//! Callers that speak HTTP/2, as wallets do.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use quietmeter_mux::{Fields, Stream};
+use quietmeter_protocol::api::DETOUR_HEADER;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::{Exchange, Header, Session};
+use crate::limits;
+use crate::link::Socket;
+
+pub async fn serve(
+    session: Arc<Session>,
+    socket: Box<dyn Socket>,
+    unread: Vec<u8>,
+    stop: &CancellationToken,
+) {
+    let accept = |fields: Fields, stream| {
+        let text = |name| fields.text(name).unwrap_or_default();
+        let path = text(":path").split('?').next().unwrap_or_default();
+        let (kind, length) = (text("content-type"), text("content-length"));
+        let errand = session.route(text(":method"), path, kind, length, text(DETOUR_HEADER));
+        let exchange = Multiplexed { stream, takes_body: text(":method") != "HEAD" };
+        tokio::spawn(session.clone().answer(errand, exchange));
+    };
+    quietmeter_mux::serve(socket, unread, limits::CALLERS, stop.cancelled(), accept).await
+}
+
+struct Multiplexed {
+    stream: Stream,
+    takes_body: bool,
+}
+
+impl Exchange for Multiplexed {
+    async fn read(&mut self, body: &mut Vec<u8>) -> Option<bool> {
+        poll_fn(|cx| self.stream.poll_read(cx, body)).await.ok()
+    }
+
+    async fn hung_up(&mut self) {
+        self.stream.closed().await;
+    }
+
+    fn begin(&mut self, status: u16, headers: &[Header]) {
+        let status = status.to_string();
+        let fields = [(":status", status.as_bytes())].into_iter().chain(headers.iter().copied());
+        // An error shows again at the next send.
+        let _ = self.stream.send_fields(fields, false);
+    }
+
+    async fn send(
+        &mut self,
+        piece: impl AsRef<[u8]> + Send + 'static,
+        is_last: bool,
+    ) -> Option<()> {
+        let mut rest = if self.takes_body { piece.as_ref() } else { &[] };
+        while !self.stream.try_send(&mut rest, is_last, false).ok()? {
+            timeout(limits::WRITE_TIME, self.stream.room(rest.len())).await.ok()?;
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,176 @@
+//! Callers' connections, and which answer each request gets.
+//!
+//! Nothing here is logged, not even a failed handshake: its time alone would say who was here (R2).
+
+mod http1;
+mod http2;
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quietmeter_protocol::Sector;
+use quietmeter_protocol::api::{self, Code};
+use quietmeter_transport::Backoff;
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::gateways::Wish;
+use crate::link::Socket;
+use crate::refusal::{NO_STORE, Page, Refusal};
+use crate::shares::{Caller, Resource};
+use crate::{Certificate, Relay, call, limits};
+
+/// No method of HTTP/1.1 is called so.
+const HTTP2_START: &[u8] = b"PRI ";
+
+pub type Header<'a> = (&'a str, &'a [u8]);
+
+/// One request and its reply, in either version of HTTP. Dropping it before the reply has ended shows
+/// the caller that the reply was cut. `None` means that the caller is gone.
+pub trait Exchange: Send {
+    /// Appends what has arrived of the body. True if that was the last of it.
+    fn read(&mut self, body: &mut Vec<u8>) -> impl Future<Output = Option<bool>> + Send;
+
+    fn hung_up(&mut self) -> impl Future<Output = ()> + Send;
+
+    fn begin(&mut self, status: u16, headers: &[Header]);
+
+    /// Waits while the caller is behind.
+    fn send(
+        &mut self,
+        piece: impl AsRef<[u8]> + Send + 'static,
+        is_last: bool,
+    ) -> impl Future<Output = Option<()>> + Send;
+}
+
+/// Accepts until `shutdown`, and then waits for running calls.
+pub async fn serve(
+    listener: TcpListener,
+    tls: Option<Certificate>,
+    relay: &Arc<Relay>,
+    shutdown: &CancellationToken,
+) {
+    let (tasks, mut backoff) = (TaskTracker::new(), Backoff::default());
+    let dropped = metrics::counter!("quietmeter_relay_dropped_connections_total");
+    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
+        let (socket, from) = match accepted {
+            Ok(accepted) => accepted,
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept connections");
+                backoff.wait().await;
+                continue;
+            }
+        };
+        backoff.reset();
+        let Ok(caller) = relay.shares.admit(from.ip()) else {
+            dropped.increment(1);
+            continue;
+        };
+        let session = Arc::new(Session { relay: relay.clone(), caller });
+        let (greeting, stop) = (Box::pin(greet(socket, tls.clone())), shutdown.child_token());
+        tasks.spawn(async move {
+            let greeted = stop.run_until_cancelled(timeout(limits::HANDSHAKE_TIME, greeting)).await;
+            let Some(Ok(Ok((socket, unread)))) = greeted else { return };
+            match unread.starts_with(HTTP2_START) {
+                true => http2::serve(session, socket, unread, &stop).await,
+                false => Box::pin(http1::serve(session, socket, unread, &stop)).await,
+            }
+        });
+    }
+    drop(listener);
+    tasks.close();
+    if timeout(limits::DRAIN_TIME, tasks.wait()).await.is_err() {
+        tracing::warn!("stopping with calls still running");
+    }
+}
+
+/// The socket, and enough of its first bytes to tell which version of HTTP it speaks.
+async fn greet(
+    socket: TcpStream,
+    tls: Option<Certificate>,
+) -> io::Result<(Box<dyn Socket>, Vec<u8>)> {
+    socket.set_nodelay(true)?;
+    let mut socket: Box<dyn Socket> = match tls {
+        Some(certificate) => Box::new(TlsAcceptor::from(certificate()).accept(socket).await?),
+        None => Box::new(socket),
+    };
+    let mut unread = vec![0; HTTP2_START.len()];
+    socket.read_exact(&mut unread).await?;
+    Ok((socket, unread))
+}
+
+/// One caller's connection. Its task holds the `Arc` once, and so does each open request.
+struct Session {
+    relay: Arc<Relay>,
+    caller: Caller,
+}
+
+/// All that is kept of a request's head.
+enum Errand {
+    Show(Page),
+    Carry(Wish),
+}
+
+impl Session {
+    /// A header that is absent is given as empty.
+    fn route(
+        &self,
+        method: &str,
+        path: &str,
+        content_type: &str,
+        content_length: &str,
+        detour: &str,
+    ) -> Result<Errand, Refusal> {
+        let text = |text| Page::new(Bytes::from_static(text), "text/plain", NO_STORE);
+        match (method, path) {
+            ("GET" | "HEAD", "/healthz") => Ok(Errand::Show(text(b"running\n"))),
+            ("GET" | "HEAD", "/readyz") if *self.relay.ready.borrow() => {
+                Ok(Errand::Show(text(b"ready\n")))
+            }
+            ("GET" | "HEAD", "/readyz") => Err(Refusal(Code::Overloaded, "the relay is not ready")),
+            ("GET" | "HEAD", _) => self.relay.cache.answer(path).map(Errand::Show),
+            ("POST", _) if let Some(sector) = sector_in(path) => {
+                if !content_type.eq_ignore_ascii_case(api::SEALED_REQUEST_TYPE) {
+                    let form = "a sealed call has the content type message/ohttp-chunked-req";
+                    return Err(Refusal(Code::InvalidRequest, form));
+                }
+                if content_length.parse().is_ok_and(|length: usize| length > limits::REQUEST_BYTES)
+                {
+                    return Err(Refusal::TOO_LARGE);
+                }
+                Ok(Errand::Carry(Wish { sector, is_detour: detour == "1" }))
+            }
+            _ => Err(Refusal::UNKNOWN),
+        }
+    }
+
+    async fn answer(self: Arc<Self>, errand: Result<Errand, Refusal>, mut exchange: impl Exchange) {
+        let place = self.caller.take(Resource::Requests, 1);
+        let page = match place.as_ref().map_err(|refusal| *refusal).and(errand) {
+            Ok(Errand::Show(page)) => page,
+            Ok(Errand::Carry(wish)) => {
+                self.relay.calls.increment(1);
+                match call::carry(&self.relay.gateways, &self.caller, wish, &mut exchange).await {
+                    Ok(()) => return,
+                    Err(refusal) => refusal.into(),
+                }
+            }
+            Err(refusal) => refusal.into(),
+        };
+        page.send(&mut exchange).await;
+    }
+}
+
+/// `None` if `path` is not that of sealed calls.
+fn sector_in(path: &str) -> Option<Option<Sector>> {
+    match path.strip_prefix(api::SEALED_PATH)? {
+        "" | "/" => Some(None),
+        rest => Sector::all().nth(rest.strip_prefix('/')?.parse().ok()?).map(Some),
+    }
+}
