@@ -35,6 +35,35 @@ last row's waits are mostly the callers' own queue.
   At 2,000 a second the sealed call costs 0.6 of the tunnel at the gateway and 0.45 at the relay.
 - Only the sealed design lets the relay serve one view to all. In a tunnel, the provider answers each wallet by itself.
 
+## What a real wallet waits
+
+The target was a first byte within 15 ms of a plain kept connection, at the median, 70 ms away. A running `wallet serve` paid through a relay, with TLS on both hops and the store
+on the gateway's machine, and took turns with a connection straight to the model.
+
+| Machine | Calls | Plain, ms | Wallet, ms | More |
+|---|---|---|---|---|
+| Idle, 32 cores of AMD EPYC | Three runs of 15 | 70.9, 70.9, 71.0 | 82.2, 82.0, 82.8 | 11 to 12 |
+| Shared, with a load of 45 | 60 | 70.9 | 89.9 | 19 |
+
+So it holds on an idle machine, by 3 ms, and not on a busy one. The slowest call of each idle run took about 300 ms. We take that to be the first, which has no proof ready, but did not check.
+
+## HTTP/2 from a library, or our own
+
+The relay began on `h2` and `hyper` ([experiments/relay-on-h2](../experiments/relay-on-h2)). Its profile was flat, and half of it was outside the kernel. It was then moved to `mux`, which the gateway
+already used. Three runs of each, in turn, on the idle machine, in µs of the relay's CPU for a call, as median (range):
+
+| Load | `h2` and `hyper` | `mux` |
+|---|---|---|
+| 6,000 short calls a second, 4 threads | 211 (210 to 218) | 162 (155 to 163) |
+| The same, 1 thread | 141 (140 to 167) | 119 (107 to 130) |
+| 600 chats a second of 110 events, 1 thread | 1,664 (1,649 to 1,697) | 1,660 (1,622 to 1,673) |
+
+`mux` stays. It also ends a reply that is never read, which hyper gave no way to do.
+
+- **The last row was badly chosen.** One thread was full in both, so it shows only that a core passes about 67,000 events a second either way. We had expected `mux` to gain most there. Each wallet has its own
+  connection, so each event is a write of its own, whatever frames it. When full, neither refuses new calls, and `mux` waited longer in two runs of three: p99 of 132, 1,892 and 934 ms against 199, 283 and 281.
+- **Four threads cost over a third more than one,** the price of sharing connections among them. But with one, 6,000 calls a second is already too near its limit: p99 was over 200 ms in five runs of six, against 23 ms with four.
+
 ## Which connection a call takes
 
 The cheap layout is one thread for each core, each with its own connections to the gateways. But a wallet's kept connection stays on one thread, so the set of connections
@@ -55,7 +84,7 @@ The relay cannot tell a false proof from a paid one, since even refusals are sea
 | The gateway tells the relay which calls were false | The relay would learn who fails to pay, and a provider could use it to throttle one wallet as a mark |
 | A limit on calls that are unanswered and under 100 ms old | Chosen. A flood then has at most 64 calls in a gateway's queue, and the rest wait where others can pass them |
 
-Hanging up had to be taken out of the caller's hands for those 100 ms. Otherwise it frees the turn at once, and a shower of resets makes a gateway close a connection that strangers share.
+Hanging up had to be taken out of the caller's hands for those 100 ms. Otherwise it frees the turn at once, and a shower of resets makes a server built on `h2` close a connection that strangers share.
 
 ## A frozen gateway
 
