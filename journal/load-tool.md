@@ -72,3 +72,42 @@ So a run saves its real lanes. The file is deleted when it is read, so that a ru
 
 Each machine divided the whole cluster's CPU time by its own calls. Withholding the figure from any run with `--start-at` would not catch a
 merge that lacks a machine. So the bench reads the gateways' count of calls, and gives no cost for a call unless its own count matches.
+
+## Chat at a real pace
+
+`chat.toml` has a token every 10 ms for at most 3 s, and cost 930 calls a core-second. Chat as models really pace it gave 400, since a gateway that
+gathers events for 50 ms finds one or two and not five. So `paced.toml` draws a pace of 15 to 100 ms and a length of 2 to 30 s. This section and the
+next were checked only on a machine with several times more runnable threads than cores, so they give counts and no timings.
+
+| Question | Chosen | Turned down |
+|---|---|---|
+| How to give a stream's length | As a time, from which the tokens follow | A range of tokens beside a range of paces. Its corners last from 0.3 s to over 3 minutes |
+| How 0.2.0 gets the same work | Its lab knows one pace for each kind, so the twin has eight kinds. A test holds their means within 2% | Eight kinds for both, which would tie every later workload to the old format |
+| When to begin measuring | After the longest call | After the shorter of that and the run, as before. A trial of 2 s then began with a third of its streams open, and set their CPU time against all its calls |
+| An event's delay | The backend writes the time into `created`, and the caller stamps each piece | The time past the event's schedule, which counts a late backend. A comment line or a new field, which changes what the gateway parses |
+| Clocks of two machines | The time beyond the stream's quickest event | Trusting the clocks. The cost is that a delay which every event of a stream shares is not seen, so on one machine the whole delay is counted |
+| Which second an event counts in | The one in which it came | That of its call. The last calls' events come while the load runs out, and would flatter the tail |
+| Pulses | Calls are made ready further ahead, by the pulse's length times its excess | More threads, which take cores from the servers between pulses too |
+
+Gaps used to be drawn from the rate at the last arrival. A thread with few calls a second then slept through the start of a pulse. The rate is now added up in steps of 2 ms.
+That pulses keep their schedule near the peak is not shown. With one load thread at 900 a second, a run was void both before and after.
+
+Three things went wrong once calls were sealed. A relay gives one address an eighth of its connections, so about 2,000 streams filled it, and the bench
+called that "connection lost". A skew over gateways could not make one hot, because the relay picks the gateway: a skewed call now names one of that gateway's
+sectors, and the report reads the share from the gateways (81%, where 80% was asked for). And an error outside the seal was read like one inside, so
+a relay's `not_spent` would have ended a look-up.
+
+The soak counted a call as failed if a gateway lacked a root that was 400 ms old, where promise 3 gives it 3 s. Using only roots 3 s old would make spends stale
+in epochs of 2 s. So such a call is sent again until its root is 3 s old, and fails after that.
+
+## Relays in chaos
+
+The checker could have taken every error outside the seal as a loss and stopped there. But then a relay that refused everything would pass, with direct calls
+doing the work. So `relay_serves` forbids such errors once the relay and the provider have been well for 3 s. Among all the faults that leaves few calls to judge
+(290 of 32,882 in one run), so `--faults relays` strikes nothing else. There it judged 3,590 of 5,450, under eight keys in turn, and none failed.
+
+A caller cannot know which gateway a sealed call reached. So only direct calls can show that an isolated gateway accepted a spend, and a third stay direct.
+Relay faults have their own random numbers, so that a seed gives the other nodes the faults that it gave before.
+
+The first long run stopped with a real wallet that never collected its refunds. The whole ledger had restarted four times, and the wallet took four
+sealing keys out of turn for an attack. [That count](wallet-relays.md) now covers one period.
