@@ -101,6 +101,8 @@ impl Faults {
 
         let mut restore = self.quietmeter("restore");
         restore.arg("--bundle").arg(bundle).arg("--data").arg(&self.cluster.process(node).data_dir);
+        let certificate = cluster.topology.nodes.iter().find_map(|node| node.tls.as_ref());
+        restore.envs(certificate.map(|tls| ("SSL_CERT_FILE", &tls.chain)));
         restore.arg(file).arg("--deposits").arg(records).arg("--heads").arg(heads);
         if self.random.random() {
             restore.arg("--topology").arg(Cluster::topology_path(&cluster.directory));
