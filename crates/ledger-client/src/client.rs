@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join_all, select_ok};
 use quietmeter_protocol::{DepositCode, Head};
-use quietmeter_seal::KeyRing;
+use quietmeter_seal::{KeyRing, RingRequest};
 use quietmeter_shardmap::{Command, Topology, Version};
 use quietmeter_transport::{Backoff, Credentials, Endpoint, Role};
 use serde::{Deserialize, Serialize};
@@ -174,7 +174,11 @@ impl LedgerClient {
         &self,
         known: Option<[u8; 32]>,
     ) -> Result<Option<Box<KeyRing>>, Error> {
-        expect!(self.call(&Request::SealingKeys(known)).await?, Answer::SealingKeys(keys) => keys)
+        let (request, receiver) = RingRequest::new(known);
+        let answer = self.call(&Request::SealingKeys(request)).await?;
+        let unreadable = || Error::Refused("the ledger's sealing keys do not open".into());
+        let ring = expect!(answer, Answer::SealingKeys(ring) => ring)?;
+        ring.map(|ring| receiver.open(ring).map(Box::new).ok_or_else(unreadable)).transpose()
     }
 
     /// Makes a running, caught-up node a voting member of the ledger. Operator only.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quietmeter_protocol::{DepositCode, Head};
-use quietmeter_seal::KeyRing;
+use quietmeter_seal::{RingRequest, WrappedRing};
 use quietmeter_shardmap::{Command, Delta, ShardMap, Topology, Version};
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
@@ -55,8 +55,7 @@ pub enum Request {
     BackupLeaves(Range<u64>),
     /// The payments that those deposits named.
     BackupPayments(Range<u64>),
-    /// With the fingerprint of those that the gateway has.
-    SealingKeys(Option<[u8; 32]>),
+    SealingKeys(RingRequest),
     /// The ledger's voting nodes, as a node that is in touch with them knows them.
     Members,
     Record(Chore),
@@ -106,7 +105,7 @@ pub enum Answer {
     MapDelta(Delta),
     Tile(Option<Bytes>),
     Backup(Bytes),
-    SealingKeys(Option<Box<KeyRing>>),
+    SealingKeys(Option<WrappedRing>),
     Members(Vec<Peer>),
 }
 

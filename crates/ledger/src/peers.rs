@@ -15,7 +15,7 @@ use openraft::raft::{
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Peer;
 use quietmeter_ledger_client::message::{FIRST_FORMAT, Failure, Format, PROTOCOL};
-use quietmeter_seal::KeyRing;
+use quietmeter_seal::{RingRequest, WrappedRing};
 use quietmeter_transport::{Client, Credentials};
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +54,7 @@ pub enum PeerRequest {
     Heard,
     /// As `Leaves`, for the payments that those deposits named. It is answered with `Leaves` too.
     Payments(Range<u64>),
-    /// With the fingerprint of the asker's own.
-    SealingKeys(Option<[u8; 32]>),
+    SealingKeys(RingRequest),
     /// The hash of a node's state after this entry.
     Mark(u64),
 }
@@ -103,7 +102,7 @@ pub enum PeerAnswer {
     /// Store nodes by name, and how long ago each last called.
     Heard(Vec<(String, Duration)>),
     /// Other keys than the asker's, and how long ago they turned.
-    SealingKeys(Option<(Box<KeyRing>, Duration)>),
+    SealingKeys(Option<(WrappedRing, Duration)>),
     Mark(Option<Mark>),
 }
 

@@ -11,7 +11,7 @@ use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Phase;
 use quietmeter_ledger_client::message::Failure;
-use quietmeter_seal::{KeyRing, key_period};
+use quietmeter_seal::{KeyRing, RingRequest, WrappedRing, key_period};
 use tokio::time::sleep;
 
 use crate::limits::{PEER_POLL, RETRY, TOUCH_LASTS};
@@ -28,10 +28,10 @@ pub struct Keys(Mutex<Option<(KeyRing, Instant)>>);
 
 impl Keys {
     /// The keys and their age, unless the asker has them.
-    pub fn unless(&self, known: Option<[u8; 32]>) -> Option<(Box<KeyRing>, Duration)> {
+    pub fn answer(&self, request: &RingRequest) -> Option<(WrappedRing, Duration)> {
         let held = self.0.lock();
-        let (ring, since) = held.as_ref().filter(|(ring, _)| Some(ring.fingerprint()) != known)?;
-        Some((ring.clone().into(), since.elapsed()))
+        let (ring, since) = held.as_ref()?;
+        Some((request.answer(ring)?, since.elapsed()))
     }
 
     fn fingerprint(&self) -> Option<[u8; 32]> {
@@ -50,27 +50,34 @@ impl Keys {
 }
 
 /// Answers a gateway. A node that is cut off would hand out keys that the others have left behind.
-pub fn for_gateway(node: &Node, known: Option<[u8; 32]>) -> Result<Option<Box<KeyRing>>, Failure> {
+pub fn for_gateway(node: &Node, request: RingRequest) -> Result<Option<WrappedRing>, Failure> {
     if !node.replica()?.was_current_within(TOUCH_LASTS) {
         return Err(unavailable(Phase::CutOff));
     }
     node.keys.fingerprint().ok_or_else(|| unavailable("it has no sealing keys yet"))?;
-    Ok(node.keys.unless(known).map(|(ring, _)| ring))
+    Ok(node.keys.answer(&request).map(|(ring, _)| ring))
+}
+
+async fn copy_keys(node: &Node, replica: &Replica) {
+    let (request, receiver) = RingRequest::new(node.keys.fingerprint());
+    let request = PeerRequest::SealingKeys(request);
+    let mut answers = node.peers.poll(replica.members(), &request, PEER_POLL);
+    while let Some((_, answer)) = answers.next().await {
+        if let PeerAnswer::SealingKeys(Some((ring, age))) = answer
+            && let Some(ring) = receiver.open(ring)
+        {
+            node.keys.offer(ring, age);
+        }
+    }
 }
 
 /// Copies newer keys from the other nodes, and on the leader turns them once a period.
 pub async fn keep_keys(node: &Node, replica: &Replica) {
     let (head_key, period) = (&node.config.head_key, key_period(&node.config.deployment));
     loop {
-        let request = PeerRequest::SealingKeys(node.keys.fingerprint());
-        let mut answers = node.peers.poll(replica.members(), &request, PEER_POLL);
-        while let Some((_, answer)) = answers.next().await {
-            if let PeerAnswer::SealingKeys(Some((ring, age))) = answer {
-                node.keys.offer(*ring, age);
-            }
-        }
-        let held = node.keys.unless(None);
-        if held.as_ref().is_none_or(|(_, age)| *age >= period)
+        copy_keys(node, replica).await;
+        let held = node.keys.0.lock().clone();
+        if held.as_ref().is_none_or(|(_, since)| since.elapsed() >= period)
             && replica.raft.is_leader()
             && let Ok(applied) = replica.current().await
         {

@@ -23,7 +23,7 @@ pub struct Cipher {
 }
 
 impl Cipher {
-    fn new(key: [u8; 16], nonce: [u8; 12]) -> Self {
+    pub fn new(key: [u8; 16], nonce: [u8; 12]) -> Self {
         let key = UnboundKey::new(&AES_128_GCM, &*Zeroizing::new(key)).expect("it has 16 bytes");
         Self { key: LessSafeKey::new(key), nonce, count: 0 }
     }

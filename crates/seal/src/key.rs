@@ -104,7 +104,7 @@ pub fn verify_prices<'a>(
     Ok((key, prices))
 }
 
-/// A key as it passes from the ledger to gateways. It is never written to a disk.
+/// A key as the ledger holds it. It is never written to a disk, and travels only in a [`crate::WrappedRing`].
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 pub struct KeySecret {
     number: u64,

@@ -11,6 +11,7 @@
 
 mod binary;
 mod chunks;
+mod handover;
 mod hpke;
 mod key;
 mod padding;
@@ -20,6 +21,7 @@ mod ring;
 mod xwing;
 
 pub use binary::Field;
+pub use handover::{RingReceiver, RingRequest, WrappedRing};
 pub use key::{KeySecret, OpeningKey, SealingKey, key_period, verify_prices};
 pub use reply::{Part, ReplyReader, ReplyWriter};
 pub use request::{Opened, Request, key_id, sealed_limit};

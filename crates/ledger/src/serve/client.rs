@@ -81,7 +81,7 @@ pub async fn answer(
         Request::Change(command) => change_map(&node, &caller, command).await.map(Answer::Changed),
         Request::WatchHeads(known) => watch_heads(&node, known).await,
         Request::WatchMap(known) => watch_map(&node, known).await,
-        Request::SealingKeys(known) => sealing::for_gateway(&node, known).map(Answer::SealingKeys),
+        Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Answer::SealingKeys),
         Request::Tile(name) => tile(&node, &name).await.map(Answer::Tile),
         Request::Members => match node.replica()? {
             replica if replica.was_current_within(TOUCH_LASTS) => {

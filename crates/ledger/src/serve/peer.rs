@@ -57,8 +57,8 @@ pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerRespon
         PeerRequest::Propose(change) => PeerAnswer::Outcome(replica()?.commit(change).await?),
         PeerRequest::ReadIndex => PeerAnswer::ReadIndex(replica()?.read_index().await?),
         PeerRequest::Clock => PeerAnswer::Clock(replica()?.clock.lock().read(Instant::now())),
-        PeerRequest::SealingKeys(known) => {
-            PeerAnswer::SealingKeys(replica().map(|_| node.keys.unless(known))?)
+        PeerRequest::SealingKeys(request) => {
+            PeerAnswer::SealingKeys(replica().map(|_| node.keys.answer(&request))?)
         }
         PeerRequest::Mark(index) => PeerAnswer::Mark(replica()?.mark(index).await),
         PeerRequest::Heard => PeerAnswer::Heard(node.heard.list()),

@@ -5,6 +5,7 @@
 mod choice;
 #[path = "../common/mod.rs"]
 mod common;
+mod erasure;
 mod fields;
 mod guessers;
 mod likeness;
