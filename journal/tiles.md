@@ -38,7 +38,8 @@ could not get the tiles to prove under it. A relay cannot fetch on demand at all
 
 The edge tiles are checked together against the signed root, and each full tile against its entry in the tile above. So the newest come first,
 and the oldest can be left out. Only the widest copy of a tile is held, since every narrower name is a prefix of it. Two million
-deposits take 80 MB. Hashing tiles in lanes was added for this, and speeds up a wallet's scan too.
+deposits take 80 MB, and 17 s of one core to check. A new root then takes 4 ms (the `mirror_speed` example, in a development build on an
+overloaded Zen 5). Hashing tiles in lanes was added for this, and speeds up a wallet's scan too.
 
 A head is shown to wallets only once its tiles are held. Otherwise a ledger that died between the two would strand every wallet.
 
