@@ -1,14 +1,14 @@
 # An independent check of sealed calls
 
 A model that wrote none of it read the seal, the HTTP/2 crate, the relay, the gateway's sealed front, the ledger's keys and the wallet's way
-through relays, against R1 to R7 and the five promises. It is not an outside audit. It found eight faults, and fixed them itself, so nobody else has checked
+through relays, against R1 to R7 and the five promises. It is not an outside audit. It found nine faults, and fixed them itself, so nobody else has checked
 those fixes. None touched money. The arithmetic of X25519 on IFMA was not read: it rests on its tests against aws-lc.
 
 ## What was wrong
 
 | Rule | Fault, and how it was confirmed | Fix | Test |
 |---|---|---|---|
-| R4 | **Keys were not erased.** Every type that held one wiped itself, but the ring crossed links as a plain message. After six turns, the memory of one gateway of two and of all three ledger nodes held whole keys that had left the ring five periods before, up to six copies of one | The ring travels wrapped to a one-time key of the asker's | `privacy erasure` |
+| R4 | **Keys were not erased.** Every type that held one wiped itself, but the ring crossed links as a plain message. After six turns, one gateway of two and all three ledger nodes still had the very first key whole in their memory, up to six copies of it | The ring travels wrapped to a one-time key of the asker's | `privacy erasure` |
 | R5 | **A provider could still give one wallet its own root.** A refusal as stale or underpaid made a running wallet fetch heads at once, while all others waited for the schedule, and a relay passes a new root on within 100 ms. Eight refusals brought eight fetches in two periods | No refusal fetches heads. A stale call waits for the schedule | `no_refusal_brings_on_a_fetch_of_heads` |
 | R5 | The next key by number was accepted however soon it came, so behind a relay with no cache each fetch could get its own key unnoticed. By reading | The key before the last must lead to the new one too | `keys_that_turn_too_fast_are_noticed…` |
 | R3 | `init` shows the provider an address, and takes a list of relays from it. One with a higher number than everyone's was kept for good, in silence | A relay that shows an older list is reported | `a_list_of_relays_that_the_provider_made…` |
@@ -16,6 +16,7 @@ those fixes. None touched money. The arithmetic of X25519 on IFMA was not read: 
 | P2 | The age of heads was on a clock that stops while a laptop sleeps, so its first spend named a root from before. By reading | The clock that counts sleep | None: a test cannot put the machine to sleep |
 | R7 | One byte of HPACK can name 4 KiB. A head was bounded and their sum was not: 228 kB took 400 MB and 0.6 s of one thread | Servers ask for no table, and allow 512 KiB from it for requests that left earlier | `a_peer_cannot_make_a_server_hold_much_for_little` |
 | R7 | A peer that sent pings and read nothing held 8 MB a connection, where a gateway counts 768 KiB | It is cut off at 384 KiB, and 1 KiB for each open stream | The same |
+| R7 | Unread replies held 500 KiB on a relay's connection, and one address could have 62,500 of those: 30 GB. Measured on 100 | An address has at most 4,096 connections | `connections_and_open_requests_are_few…` |
 
 ### Erasing
 
@@ -68,6 +69,7 @@ The [threat model](../docs/threat-model.md) has each of these. They follow from 
 | A node that is cut off keeps its keys | It cannot know that the others have moved on, and calls must outlast the ledger |
 | A relay can deliver a refused spend later, so that a call runs twice on two tickets | It costs what a cut reply and the app's retry do. A spend names no time that could bound it |
 | A relay's old heads date a deposit code back by up to 30 epochs | Epochs have no dates to check them against |
+| One address can still make a relay hold about 3 GB for a minute, and many addresses more | Its limits count connections and requests, and it has no budget of bytes for replies as a gateway does |
 | Requests and answers stay in freed memory until it is used again | Wiping would cost every call |
 
 ## P2, reworded

@@ -39,9 +39,9 @@ pub const REQUESTS: usize = 100_000;
 pub const UPLOAD_BYTES: usize = 1 << 30;
 /// Of each of these three, an address may hold one part in so many of what is still free.
 pub const SHARE: usize = 8;
-/// It may also have only so many open requests for each new call that it is allowed. A reply that
-/// is never read holds its window, and a large one can be had without paying.
-pub const REQUESTS_PER_NEW_CALL: usize = 64;
+/// It may also have only so many connections, and open requests, for each new call that it is allowed.
+/// Replies that are never read fill the buffers of each, and can be had without paying.
+pub const OPEN_PER_NEW_CALL: usize = 64;
 
 /// A call is new until its gateway answers, or for this long.
 pub const NEW_TIME: Duration = Duration::from_millis(100);

@@ -129,8 +129,10 @@ impl Held {
         let (Address { shares, held, .. }, at) = (&*self.address, self.resource as usize);
         let free = shares.capacity[at].saturating_sub(shares.used[at].load(Relaxed));
         let most = match self.resource {
-            Resource::Requests => shares.new_calls * limits::REQUESTS_PER_NEW_CALL,
-            Resource::Connections | Resource::UploadBytes => usize::MAX,
+            Resource::Connections | Resource::Requests => {
+                shares.new_calls * limits::OPEN_PER_NEW_CALL
+            }
+            Resource::UploadBytes => usize::MAX,
         };
         // An operator who lets one address have every new call takes it for a crowd.
         let is_crowd = shares.new_calls == limits::REQUESTS;
@@ -179,10 +181,12 @@ mod tests {
     }
 
     #[test]
-    fn open_requests_are_few_even_on_an_empty_relay() {
-        let caller = Shares::with([100_000; 3], 2).admit([192, 0, 2, 1].into()).unwrap();
-        let open = std::iter::from_fn(|| caller.take(Resource::Requests, 1).ok());
-        assert_eq!(open.collect::<Vec<_>>().len(), 128);
+    fn connections_and_open_requests_are_few_even_on_an_empty_relay() {
+        let shares = Shares::with([100_000; 3], 2);
+        let callers =
+            Vec::from_iter(std::iter::from_fn(|| shares.admit([192, 0, 2, 1].into()).ok()));
+        let open = std::iter::from_fn(|| callers[0].take(Resource::Requests, 1).ok());
+        assert_eq!((callers.len(), open.collect::<Vec<_>>().len()), (128, 128));
     }
 
     #[test]
