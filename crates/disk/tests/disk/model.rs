@@ -179,9 +179,15 @@ impl Model {
                 assert_eq!(read_all(disk, shard, epoch, from..to, 1 + records.len() / 3)?, wanted);
             }
             assert_eq!(closed, totals(&records[..closed.count as usize]));
-            for from in [ordered_from, ordered_from.midpoint(count), count - 1] {
-                let read = read_all(disk, shard, epoch, from..u64::MAX, 1 + records.len() / 3)?;
-                assert!(from < ordered_from || read.len() as u64 == count - from);
+            // Wherever the numbered arrivals are cut in two, each is in exactly one part.
+            let mut numbered = records[ordered_from as usize..].to_vec();
+            numbered.sort_by_key(|record| record.0);
+            for cut in [ordered_from, ordered_from.midpoint(count), ordered_from.max(count - 1)] {
+                let mut read = read_all(disk, shard, epoch, cut..u64::MAX, 1 + records.len() / 3)?;
+                assert_eq!(read.len() as u64, count - cut);
+                read.extend(read_all(disk, shard, epoch, ordered_from..cut, records.len())?);
+                read.sort_by_key(|record| record.0);
+                assert_eq!(read, numbered);
             }
         }
         Ok(())

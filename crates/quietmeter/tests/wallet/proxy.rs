@@ -27,7 +27,8 @@ fn error_of(reply: &Response<Bytes>) -> (u16, String, &str) {
 #[tokio::test]
 async fn sixty_three_calls_pass_one_that_is_stuck() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
-    let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    // Enough for 100 of these calls, so that lanes must be split with little to spare.
+    let (wallet, cli) = (testbed.wallet("w", "0.3").await?, Cli(testbed.scratch("w")));
     let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
     let mut calls = JoinSet::new();
     let mut start = || {
@@ -49,12 +50,12 @@ async fn sixty_three_calls_pass_one_that_is_stuck() -> Result<()> {
     assert!(fees <= 80, "{fees} fees");
 
     let (balance, pending) = cli.balance().await?;
-    assert_eq!((balance + pending + fees as u64 * FEE, pending), (DOLLAR, 192_000_000));
+    assert_eq!((balance + pending + fees as u64 * FEE, pending), (300_000_000, 192_000_000));
     let ended = async || {
         let history = wallet.history().await?;
         anyhow::Ok(history.iter().filter(|entry| matches!(entry.event, Event::Call { .. })).count())
     };
-    // A call holds its whole lane, so the 64 may hold nearly all of the dollar.
+    // A call holds its whole lane, so the 64 may hold nearly all of the money.
     fund(&testbed, &wallet, "0.1").await?;
     until_gateways_are_current(&testbed).await?;
     cli.call("from another process").await?;
