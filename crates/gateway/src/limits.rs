@@ -157,7 +157,7 @@ pub const STREAM_BYTES: usize = CONNECTION_BYTES;
 /// begins no more while memory is short.
 pub const UNPAID_STREAMS: usize = 64;
 /// What unpacking a reply adds.
-pub const GZIP_BYTES: usize = 128 << 10;
+pub const DECODER_BYTES: usize = 128 << 10;
 /// The most that one read of a body adds to it.
 pub const READ_BYTES: usize = 64 << 10;
 /// Whoever holds more leaves the last eighth of the memory to the others.

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use flate2::Compression;
-use flate2::write::GzEncoder;
+use flate2::write::{GzEncoder, ZlibEncoder};
 use quietmeter_protocol::api;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
@@ -91,6 +91,19 @@ async fn a_gzip_reply_is_unpacked_metered_and_searched_for_the_key() {
             ("502 backend_failed".into(), BASE_FEE)
         );
     }
+}
+
+#[tokio::test]
+async fn so_is_a_deflate_reply() {
+    let stage = Stage::start("").await;
+    let usage = json!({"prompt_tokens": 100, "completion_tokens": 200});
+    let body = json!({"choices": ["x".repeat(3 << 20)], "usage": usage}).to_string();
+    let head = "HTTP/1.1 200 OK\r\ncontent-encoding: deflate\r\n\r\n";
+    let mut packer = ZlibEncoder::new(Vec::from(head), Compression::fast());
+    packer.write_all(body.as_bytes()).unwrap();
+    let (reply, _) = stage.exchange(Call::chat(""), packer.finish().unwrap()).await;
+    assert!(reply.body == body);
+    assert_eq!((stage.rig.charge(&reply), reply.headers.get("content-encoding")), (901_000, None));
 }
 
 #[tokio::test]
