@@ -221,7 +221,7 @@ impl Tariff {
     fn for_reply(&self, terms: &Terms, json: &[u8]) -> Charge {
         let reply = Carrier::read(json, terms.dialect().usage);
         let output = || guess::reply_tokens(json);
-        if reply.has_error && (!reply.has_answer || output() == 0) {
+        if (reply.has_error || reply.has_failed_choice) && (!reply.has_answer || output() == 0) {
             return self.failed();
         }
         // Every answer with text in it has tokens, so a count of zero is no count.

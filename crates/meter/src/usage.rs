@@ -62,6 +62,8 @@ pub(crate) struct Carrier {
     /// It has a member in which some API puts its answer.
     pub has_answer: bool,
     pub has_error: bool,
+    /// Its first choice ended in an error, which is where OpenRouter reports its providers'.
+    pub has_failed_choice: bool,
 }
 
 impl Carrier {
@@ -81,6 +83,7 @@ impl Carrier {
                     for (key, value) in members(first) {
                         match key {
                             b"index" => carrier.choice = Some(count(value).unwrap_or(0) as usize),
+                            b"finish_reason" => carrier.has_failed_choice = value == b"\"error\"",
                             // Moonshot's place.
                             b"usage" => elsewhere = elsewhere.then(reader(value)),
                             _ => {}

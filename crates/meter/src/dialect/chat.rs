@@ -78,14 +78,23 @@ pub(super) fn usage(json: &[u8]) -> Report {
     for (key, value) in members(json) {
         let number = || count(value);
         match key {
-            b"prompt_tokens" | b"input_tokens" | b"promptTokenCount" | b"prompt_token_count" => {
+            b"prompt_tokens"
+            | b"promptTokens"
+            | b"input_tokens"
+            | b"inputTokens"
+            | b"promptTokenCount"
+            | b"prompt_token_count" => {
                 report.input = report.input.max(number());
             }
             b"completion_tokens"
+            | b"completionTokens"
             | b"output_tokens"
+            | b"outputTokens"
             | b"candidatesTokenCount"
             | b"candidates_token_count" => report.output = report.output.max(number()),
-            b"total_tokens" | b"totalTokenCount" | b"total_token_count" => total = number(),
+            b"total_tokens" | b"totalTokens" | b"totalTokenCount" | b"total_token_count" => {
+                total = number()
+            }
             b"reasoning_tokens" => reasoning = number().unwrap_or(0),
             b"prompt_tokens_details" | b"prompt_token_details" | b"input_tokens_details" => {
                 members(value).for_each(|(key, value)| detail(&mut report, key, value));

@@ -31,6 +31,7 @@ fn an_answer_that_is_only_an_error_costs_the_base_fee() {
             r#"{"error":"overloaded","usage":{"prompt_tokens":9,"completion_tokens":0}}"#,
             r#"{"object":"error","message":"overloaded"}"#,
             r#"{"status":"failed","error":{"code":"server_error"},"output":[]}"#,
+            r#"{"choices":[{"message":{"content":""},"finish_reason":"error"}]}"#,
             r#"{"detail":"overloaded"}"#,
             "<html>Sign in to this network</html>",
             "",

@@ -109,6 +109,8 @@ fn usage_is_found_wherever_servers_put_it() {
         format!(r#"{{"choices":[{{"index":"0","usage":{usage}}}]}}"#),
         format!(r#"{{"message":"ok","response":7,"choices":{{}},"usage":{usage}}}"#),
         format!(r#"{{"choices":[{{"logprobs":[-Infinity],"x":"\ud800"}}],"usage":{usage}}}"#),
+        r#"{"usage":{"promptTokens":10,"completionTokens":20}}"#.into(),
+        r#"{"usage":{"inputTokens":10,"outputTokens":20,"totalTokens":30}}"#.into(),
         r#"{"usageMetadata":{"promptTokenCount":10,"totalTokenCount":30}}"#.into(),
         r#"{"choices":[{}],"timings":{"cache_n":0,"prompt_n":10,"predicted_n":20}}"#.into(),
     ] {
