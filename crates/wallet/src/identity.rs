@@ -88,7 +88,11 @@ impl Identity {
             (Owner::of(&secret) == owner).then_some(secret)
         };
         let wrong = |digits: &[u8]| digits.iter().filter(|it| !it.is_ascii_hexdigit()).count();
-        let mut places = remains.windows(64).filter(|digits| wrong(digits) <= 1);
+        // Mail breaks long lines, and UTF-16 puts a zero beside each digit.
+        let mut joined = Zeroizing::new(remains.to_vec());
+        joined.retain(u8::is_ascii_graphic);
+        let places = remains.windows(64).chain(joined.windows(64));
+        let mut places = places.filter(|digits| wrong(digits) <= 1);
         let secret = places.find_map(|digits| {
             (0..64).find_map(|at| {
                 let mut guess = Zeroizing::new(digits.to_vec());

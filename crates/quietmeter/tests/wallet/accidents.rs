@@ -32,6 +32,23 @@ async fn a_saved_wallet_file_copied_over_a_new_one_finds_its_money() -> Result<(
 }
 
 #[tokio::test]
+async fn a_wallet_file_that_was_wrapped_or_saved_as_utf_16_is_rebuilt() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let text = fs::read(cli.0.join("wallet"))?;
+    let wrapped = text.chunks(60).collect::<Vec<_>>().join(&b"\r\n"[..]);
+    let wide = [0xff, 0xfe].into_iter().chain(text.iter().flat_map(|byte| [*byte, 0])).collect();
+    for mangled in [wrapped, wide] {
+        fs::write(cli.0.join("wallet"), mangled)?;
+        assert_fails_with(cli.balance().await, "wallet repair");
+        cli.run(&["repair"]).await?;
+        assert_eq!(cli.balance().await?, (DOLLAR, 0));
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_old_wallet_file_does_not_take_the_proxy_away() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     testbed.wallet("w", "1").await?;
