@@ -9,6 +9,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The shape of the circuit](circuit.md)
 - [Keeping Groth16, and keeping the statement](proof-system.md)
 - [An independent check of the circuit and the wallet](review-circuit-and-wallet.md)
+- [An independent check of sealed calls](review-sealed-calls.md)
 - [Verifying proofs](verifier.md)
 - [The verifier at the sizes that gateways use](verifier-small-batches.md)
 - [Finding false proofs in a batch](floods.md)
