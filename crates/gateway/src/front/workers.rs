@@ -182,9 +182,11 @@ impl Place {
         memory.set(limits::HANDSHAKE_BYTES);
         // Running calls go first.
         let turn = async {
-            let turn = turns::for_handshake(self.holder.source());
-            let turn = timeout(limits::HANDSHAKE_QUEUE_TIME, turn).await;
-            Ok(turn.inspect_err(|_| self.workers.gateway.stats.dropped_connections.increment(1))?)
+            if turns::for_handshake(self.holder.source()).await {
+                return Ok(());
+            }
+            self.workers.gateway.stats.dropped_connections.increment(1);
+            Err(io::ErrorKind::TimedOut.into())
         };
         let socket = TcpStream::from_std(socket).ok()?;
         // The poll in between finds this caller's first bytes, which would otherwise wait out the

@@ -20,6 +20,7 @@ use crate::limits;
 pub struct Source {
     /// Its places in the threads' queues for [turns](super::turns).
     pub(super) turns: Semaphore,
+    pub(super) places: usize,
     /// Its places in the queue for [heavy](super::heavy) work.
     pub(super) heavy: Semaphore,
     /// Its proofs in the verifiers' first queue.
@@ -73,6 +74,7 @@ impl Sources {
         };
         let new = || Source {
             turns: Semaphore::new(self.threads * limits::TURNS),
+            places: self.threads * limits::TURNS,
             heavy: Semaphore::new(self.threads.div_ceil(2)),
             proofs: 0.into(),
             look_ups: 0.into(),

@@ -7,13 +7,19 @@
 use std::sync::Arc;
 
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
 use super::pace;
 use super::source::Source;
 use crate::limits;
 
+/// A queue of handshakes is a crowd once it is longer than so many sources can make it.
+const CROWDING_SOURCES: usize = 4;
+
 thread_local! {
     static WORK: Arc<Semaphore> = Semaphore::new(limits::TURNS).into();
+    /// Each handshake that waits for its turn on this thread holds a reference, which counts them.
+    static QUEUED: Arc<()> = Arc::new(());
     static HANDSHAKES: Arc<Semaphore> = Semaphore::new(limits::HANDSHAKES_IN_A_ROW).into();
 }
 
@@ -27,9 +33,21 @@ pub async fn for_work(source: &Source) {
     }
 }
 
-/// Returns when a TLS handshake may begin.
-pub async fn for_handshake(source: &Source) {
-    take(source, HANDSHAKES.with(Arc::clone)).await;
+/// Returns when a TLS handshake may begin. False if it is better off at another gateway: it has waited
+/// long behind its own source, or behind more than a few sources can queue. Neither one flood nor a
+/// stall of the machine therefore costs anybody else a connection.
+pub async fn for_handshake(source: &Source) -> bool {
+    let (deadline, turns) =
+        (Instant::now() + limits::HANDSHAKE_QUEUE_TIME, HANDSHAKES.with(Arc::clone));
+    let Ok(_place) = timeout_at(deadline, source.turns.acquire()).await else { return false };
+    let queued = QUEUED.with(Arc::clone);
+    let is_crowded = Arc::strong_count(&queued) > CROWDING_SOURCES * source.places;
+    let turn = match is_crowded {
+        true => timeout_at(deadline, turns.acquire()).await.ok(),
+        false => Some(turns.acquire().await),
+    };
+    tokio::task::yield_now().await;
+    turn.is_some()
 }
 
 async fn take(source: &Source, turns: Arc<Semaphore>) {
