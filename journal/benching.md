@@ -29,3 +29,16 @@ lost disk at that moment keeps its shard shut.
 The simulator was clean at its first run, so the planted bugs had to show that it could fail. With only natural benchings it made 0.4 covers a seed. A fault that
 benches a living node raised that to 1.3. It catches 14 of the 19 bugs within 20,000 seeds, the slowest at seed 10,204. The other five need one exact order, and are
 scripted: a benched seat in an audit's majority, a report from an earlier view, a copy from a rejoiner, a cover that pins every claim, and a benched witness.
+
+## Reopening (S16)
+
+After two disks of a shard were lost, with 12 of 72 shards closed, each of three wallets lost the use of its whole balance within seven calls, for good. Refusing for ever
+keeps the promises and costs most wallets everything, so the operator may choose the other loss.
+
+- **It needs no new kind of rejoin.** One lost seat is called covered, and S13 does the rest. Covering both lost seats would let them rebuild each other from nothing, and is a planted bug.
+- **Gateways void the lost nodes' old votes, in place of revoking their certificates.** The first plan was to revoke, since a gateway took a majority of any view, and two processes that were only
+  cut off could go on accepting spends. But revoking also shuts out the empty nodes that have just started under those names, until every one has a new bundle. A seat's `seated` number is already
+  in the map, and one comparison does the same. Gateways of 0.2.0 lack it, so the runbook says when to revoke as well.
+- **A node that does not answer stops the command.** It may hold the shard, and then nothing need be lost.
+- **The window is stated by when calls ended.** Going back by the longest call has no meaning, since a stream has no longest length.
+- **The time of the last copy is only in memory.** Store nodes consult no calendar, and a stored time would help to date records.

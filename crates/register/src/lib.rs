@@ -12,6 +12,7 @@ mod message;
 mod node;
 mod poll;
 mod record;
+pub mod reopening;
 pub mod rules;
 mod storage;
 mod totals;

@@ -35,6 +35,8 @@ pub const MAX_RUNNING_PER_MESSAGE: usize = 8_192;
 pub const SWEEP_INTERVAL: Tick = 250;
 /// Each seat sweeps this much later than the one before, so that they seldom compete.
 pub const SWEEP_STAGGER: Tick = 600;
+/// By then a sweep has filed a settlement whose decided mark was lost.
+pub const SWEPT_WITHIN: Tick = 15_000;
 pub const MAX_SWEEPS: usize = 4_096;
 /// A node that was not ticked for this long was paused, and may have heartbeats yet to read.
 pub const PAUSE: Tick = 2_000;

@@ -7,6 +7,7 @@ use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, Shard, ShardId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
+use crate::reopening::Inspection;
 use crate::{
     Accepted, Attempt, Ballot, Batches, Filed, Key, Page, Pruned, Record, Settlement, Slot, Terms,
     Totals,
@@ -46,12 +47,17 @@ pub enum Request {
         tag: Tag,
         shard: ShardId,
     },
+    /// S16. Any replica with a seat answers at once.
+    Inspect {
+        tag: Tag,
+        shard: ShardId,
+    },
 }
 
 impl Request {
     /// Operators may send only these, and nobody else needs to.
     pub fn is_audit(&self) -> bool {
-        matches!(self, Self::Audit { .. })
+        matches!(self, Self::Audit { .. } | Self::Inspect { .. })
     }
 }
 
@@ -100,6 +106,7 @@ pub enum Answer {
     /// The replica has no vote in this shard just now.
     NotVoting,
     Audited(Box<ShardAudit>),
+    Inspected(Box<Inspection>),
 }
 
 /// Counts each spend of one shard once. It includes every spend that was settled before the audit

@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, NodeId, Shard, ShardId, ShardMap, Standing, Version, ViewNumber};
+use crate::{
+    Member, NodeId, Refusal, Seat, Shard, ShardId, ShardMap, Standing, Version, ViewNumber,
+};
 
 /// Whether a seat counts. It is part of the view, and outlasts starts and moves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -102,6 +104,42 @@ impl ShardMap {
         self.node(node).is_some_and(|node| node.heeds_benching)
             || self.is_restoring()
             || self.shards_of(node).any(|(_, shard)| shard.has_benched())
+    }
+
+    /// S16: the lost nodes take their seats anew, so that no disk or vote of theirs from before counts.
+    /// Just enough of them are called covered for a rejoin to need the survivors, and no more.
+    pub(crate) fn reopen(
+        &mut self,
+        id: ShardId,
+        view: ViewNumber,
+        lost: &[NodeId],
+        next: Version,
+    ) -> Result<bool, Refusal> {
+        let shard = self.shard(id).ok_or(Refusal::UnknownShard(id))?;
+        let survivors = shard.nodes().filter(|node| !lost.contains(node)).count();
+        let refuse = |cause: &str| Err(Refusal::Invalid(format!("shard {id} {cause}")));
+        if shard.view_number != view || !shard.has_view() {
+            return refuse("has changed since it was inspected");
+        } else if !(1..shard.majority()).contains(&survivors) {
+            return refuse("can be reopened only from a minority of its disks");
+        } else if !self.may_bench(shard) {
+            return refuse("has a node of version 0.2.0: upgrade it");
+        }
+        let mut covers = shard.majority() - survivors;
+        let shard = &mut self.shards[id.0 as usize];
+        // A seat that is covered already may be dead, and must stay so.
+        let mut seats: Vec<&mut Seat> = shard.seats.iter_mut().collect();
+        seats.sort_by_key(|seat| seat.bench != Bench::Covered);
+        for seat in seats {
+            seat.bench = Bench::Active;
+            if lost.contains(&seat.member.node) {
+                let bench = if covers > 0 { Bench::Covered } else { Bench::Active };
+                covers = covers.saturating_sub(1);
+                *seat = Seat::new(seat.member, next, Standing::Copying, bench);
+            }
+        }
+        shard.change_view(next);
+        Ok(true)
     }
 
     /// `member` is its node's current process.

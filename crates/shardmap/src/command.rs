@@ -63,12 +63,22 @@ pub enum Command {
         member: Member,
         shards: Vec<(ShardId, ViewNumber, Outlook)>,
     },
+    /// From the operator, who has found these nodes' disks lost in this view, and gives up whatever
+    /// only they held (S16).
+    Reopen {
+        shard: ShardId,
+        view: ViewNumber,
+        lost: Vec<NodeId>,
+    },
 }
 
 impl Command {
     /// Whether version 0.2.0 has this command.
     pub fn is_original(&self) -> bool {
-        !matches!(self, Self::Show { .. } | Self::WriteOff(_) | Self::Observe { .. })
+        !matches!(
+            self,
+            Self::Show { .. } | Self::WriteOff(_) | Self::Observe { .. } | Self::Reopen { .. }
+        )
     }
 }
 
@@ -135,6 +145,7 @@ impl ShardMap {
                 self.check_current(*member)?;
                 self.observe(*member, shards, next)
             }
+            Command::Reopen { shard, view, lost } => self.reopen(*shard, *view, lost, next)?,
             Command::WriteOff(node) => {
                 self.known(*node)?;
                 self.write_off(*node)?

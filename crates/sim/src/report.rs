@@ -26,6 +26,7 @@ pub struct Counts {
     /// Benchings that became covers, and runs in which all living nodes then restarted at once.
     pub covers: u64,
     pub restarts_beside_the_dead: u64,
+    pub reopened: u64,
     pub faults: BTreeMap<Fault, u64>,
 }
 
@@ -57,6 +58,7 @@ impl Report {
         sum.horizons += more.horizons;
         sum.copied += more.copied;
         sum.files += more.files;
+        sum.reopened += more.reopened;
         sum.covers += more.covers;
         sum.restarts_beside_the_dead += more.restarts_beside_the_dead;
         for (fault, count) in more.faults {
@@ -80,8 +82,11 @@ impl fmt::Display for Report {
             f,
             "{audits} audits, {horizons} horizons, {copied} settlements and {files} sealed files copied"
         )?;
-        let Counts { covers, restarts_beside_the_dead: restarts, .. } = self.counts;
-        writeln!(f, "{covers} covers, {restarts} power cuts beside a dead node")?;
+        let Counts { covers, restarts_beside_the_dead: restarts, reopened, .. } = self.counts;
+        writeln!(
+            f,
+            "{covers} covers, {restarts} power cuts beside a dead node, {reopened} shards reopened"
+        )?;
         let faults: Vec<_> =
             self.counts.faults.iter().map(|(fault, n)| format!("{fault:?} {n}")).collect();
         writeln!(f, "faults: {}", faults.join(", "))?;

@@ -46,6 +46,9 @@ struct Arguments {
 struct Options {
     #[arg(long, default_value_t = 3)]
     stores: usize,
+    /// Of each shard: 3 or 5.
+    #[arg(long, default_value_t = 3)]
+    replicas: u8,
     #[arg(long, default_value_t = 2)]
     gateways: usize,
     /// Calls a second, over all gateways.
@@ -161,6 +164,7 @@ async fn main() {
     let scrub_interval = quietmeter_store::Config::SCRUB_INTERVAL;
     let plan = Plan {
         stores: options.stores,
+        replicas: options.replicas,
         shards: None,
         scrub_interval,
         round_trips,

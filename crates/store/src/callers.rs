@@ -172,7 +172,10 @@ fn latest_epoch(request: &Request) -> Epoch {
             Question::LookUp(_) => 0,
         },
         Request::Decided { settlement, .. } => settlement.epoch,
-        Request::Release { .. } | Request::Running(_) | Request::Audit { .. } => 0,
+        Request::Release { .. }
+        | Request::Running(_)
+        | Request::Audit { .. }
+        | Request::Inspect { .. } => 0,
     }
 }
 

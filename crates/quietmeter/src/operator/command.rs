@@ -62,6 +62,14 @@ pub enum Command {
     Status(Report),
     /// Add up deposits and charges, and fail if more was charged than deposited
     Audit(Report),
+    /// Reopen shards that have lost too many disks. Without the flag, only say what that risks
+    Reopen {
+        #[command(flatten)]
+        at: At,
+        /// Accept that recent spends may be forgotten, and can then run again
+        #[arg(long)]
+        accept_loss: bool,
+    },
     /// Make keys, certificates and a bundle for each node in DIR/topology.toml
     Provision(At),
     /// Start a new cluster's history, once its ledger nodes run
@@ -119,6 +127,7 @@ impl Command {
                 CodeState::Unusable(refusal) => bail!(refusal),
             },
             Self::Status(report) => report.print(&report.at.operator()?.status().await),
+            Self::Reopen { at, accept_loss } => at.operator()?.reopen(accept_loss).await,
             Self::Audit(report) => {
                 let operator = report.at.operator()?;
                 let audit = operator.audit().await?;

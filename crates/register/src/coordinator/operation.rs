@@ -142,8 +142,12 @@ impl Operation {
     ) -> Next {
         self.evidence.note(from, &answer);
         let sweeps = self.purpose == Purpose::Sweep;
+        let seat = wire.map.shard(self.slot.shard).and_then(|shard| shard.seat_of(from));
+        let is_void = seat.is_some_and(|seat| view < seat.seated);
         let vote = match (&self.question, answer) {
             (_, Answer::Decided(settlement)) => return self.decided(wire, settlement, Some(from)),
+            // Processes that a reopening has given up may still make a majority of an old view (S16).
+            (_, Answer::Yes | Answer::Promised(_) | Answer::Nothing) if is_void => Vote::Absent,
             // A loser's stray claim has a lease too. It must not hold up a sweep that a majority allows.
             (Question::LookUp(_), Answer::Open { running: true, .. }) if sweeps => Vote::No,
             (Question::Claim(_) | Question::Accept { .. }, Answer::Yes)

@@ -23,6 +23,7 @@ use self::io::{Asker, Io};
 use self::membership::{Identity, Stop};
 use self::replica::{Replica, Role};
 use crate::limits::{LEASE, PAUSE, PULL_BUSY, PULL_IDLE, REASK, SWEEP_INTERVAL};
+use crate::reopening::Inspection;
 use crate::{
     Answer, Coordinator, Damaged, Effect, Fetch, Fetched, PeerMessage, Question, Reply, Request,
     Slot, Storage, Tag, Tick,
@@ -174,6 +175,15 @@ impl<S: Storage> Node<S> {
         self.replicas.values().map(|replica| replica.open.len()).sum()
     }
 
+    /// S16: what this process holds of a shard, if it has a seat there.
+    pub fn inspect(&self, now: Tick, shard: ShardId) -> Option<Inspection> {
+        let replica = self.replicas.get(&shard).filter(|replica| replica.seat.is_some())?;
+        let copies =
+            replica.pulls.iter().filter_map(|(id, pull)| Some((*id, now - pull.copied_at?)));
+        let (view, trust) = (replica.view.view_number, replica.trust());
+        Some(Inspection { view, trust, copied_ago: copies.collect() })
+    }
+
     pub fn storage(&mut self) -> &mut S {
         &mut self.io.storage
     }
@@ -206,6 +216,11 @@ impl<S: Storage> Node<S> {
                         open.lease = now + LEASE;
                     }
                 }
+            }
+            Request::Inspect { tag, shard } => {
+                let said = self.inspect(now, shard).map(Box::new);
+                let answer = said.map_or(Answer::NotVoting, Answer::Inspected);
+                self.io.send(asker.reply(Reply { tag, view: 0, answer }));
             }
             Request::Audit { tag, shard } => {
                 let replica = self.replicas.get_mut(&shard);

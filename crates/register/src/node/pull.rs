@@ -38,6 +38,8 @@ pub(super) struct Reading {
 pub(super) struct Pull {
     round: Option<Round>,
     reading: Option<Reading>,
+    /// When the last round began that left this replica with all of a voter's settlements.
+    pub copied_at: Option<Tick>,
     /// When the next round begins, or the one under way repeats its fetch.
     due: Tick,
     pause: Tick,
@@ -176,6 +178,7 @@ impl Replica {
             Step::Failed => pull.pause = longer(PULL_BUSY),
             Step::Finished => {
                 let (news, closing) = (round.news, round.closing);
+                pull.copied_at = round.copy_of_voter().or(pull.copied_at);
                 let pause = if news { PULL_BUSY } else { longer(PULL_IDLE).max(PULL_BUSY) };
                 let retry = longer(PULL_BUSY);
                 if let Some(reading) = round.into_reading() {

@@ -55,6 +55,7 @@ pub(super) struct Round {
     inheritance: [Vec<(NodeId, Epoch, Totals)>; 2],
     /// An import that fails is not tried again in this round. The settlements are read instead.
     imported: Option<Epoch>,
+    begun: Tick,
     heard: Tick,
 }
 
@@ -81,6 +82,7 @@ impl Round {
             epochs: Vec::new(),
             inheritance: Default::default(),
             imported: None,
+            begun: io.now,
             heard: io.now,
         }
     }
@@ -99,6 +101,11 @@ impl Round {
             _ => false,
         };
         long && now < self.heard + MAX_FETCH_RESEND
+    }
+
+    /// When it began, if the source was caught up throughout.
+    pub fn copy_of_voter(&self) -> Option<Tick> {
+        (self.reading.trust == Trust::Voting).then_some(self.begun)
     }
 
     pub fn into_reading(self) -> Option<Reading> {

@@ -1,6 +1,10 @@
 //! The end of a run: the faults stop, and everything must finish without help.
 
-use quietmeter_register::{Node, Tick};
+use std::collections::BTreeMap;
+
+use quietmeter_protocol::Epoch;
+use quietmeter_register::reopening::{Prospect, prospect};
+use quietmeter_register::{Node, Storage, Tick, Trust};
 use quietmeter_shardmap::{Bench, Command, NodeId, ShardId};
 
 use super::World;
@@ -32,7 +36,8 @@ impl World {
         let may_stay_shut = self.profile.weather == Weather::Ruin
             || (self.restores.met_benching && self.map.is_restoring());
         if may_stay_shut && !self.is_healthy() {
-            return self.try_everything_again();
+            self.try_everything_again()?;
+            return self.reopen();
         }
         self.wait_for("every node to catch up", Self::is_healthy)?;
         self.wait_for("every claim to be decided, though nobody asks", Self::is_at_rest)?;
@@ -76,6 +81,60 @@ impl World {
             self.start_store(node)?;
         }
         self.pass(QUIET)
+    }
+
+    /// S16: a shard with any whole disk left serves again, and still has all that that disk had filed.
+    fn reopen(&mut self) -> Verdict {
+        self.wait_for("every call to end", |world| {
+            world.calls.is_empty() && world.errands.is_empty()
+        })?;
+        self.pass(QUIET)?;
+        let (map, mut commands, mut kept) = (self.map.clone(), Vec::new(), Vec::new());
+        for (id, shard) in map.shards() {
+            let mut said = BTreeMap::new();
+            for node in shard.nodes() {
+                let Ok(pid) = self.machine(node).running else { continue };
+                let now = self.now;
+                let now = self.process(pid).clock(now);
+                let store = self.store(node).expect("it runs");
+                said.extend(store.inspect(now, id).map(|inspection| (node, inspection)));
+            }
+            match prospect(id, shard, |node| said.get(&node)) {
+                Prospect::Recovers => {}
+                Prospect::Reopens { command, .. } => commands.push(command),
+                Prospect::Unknown(_) | Prospect::Gone => return Ok(()),
+            }
+            let whole = said.iter().filter(|(_, inspection)| inspection.trust > Trust::Blank);
+            kept.extend(whole.map(|(node, _)| (id, *node)));
+        }
+        // Rot that has yet to be found would take a survivor too.
+        let rots = self.nodes().any(|node| self.disk(node).has_rot());
+        if commands.is_empty() || rots || !self.profile.benching {
+            return Ok(());
+        }
+        let mut filed = Vec::new();
+        for slot in self.checker.tickets.iter().map(|ticket| ticket.slot).collect::<Vec<_>>() {
+            for &(_, node) in kept.iter().filter(|(shard, _)| *shard == slot.shard) {
+                let found = self.disk(node).find(slot, 0..=Epoch::MAX).expect("nothing has rot");
+                filed.extend(found.map(|settlement| (slot, settlement)));
+            }
+        }
+        self.lapsed = self.checker.tickets.len();
+        commands.iter().for_each(|command| self.apply(command));
+        self.counts.reopened += commands.len() as u64;
+        self.wait_for("the reopened shards to catch up", Self::is_healthy)?;
+        self.pass(QUIET)?;
+        for (slot, settlement) in filed {
+            let shard = self.map.shard(slot.shard).expect("it exists").clone();
+            let holds =
+                |node: &NodeId| self.disk(*node).find(slot, 0..=Epoch::MAX) == Ok(Some(settlement));
+            let is_kept = shard.nodes().filter(holds).count() >= shard.majority();
+            ensure(is_kept || settlement.epoch < self.map.announced_horizon(), || {
+                "a reopened shard forgot what a survivor had filed".into()
+            })?;
+        }
+        self.pids().into_iter().for_each(|pid| self.report_links(pid));
+        self.check_service()
     }
 
     fn pass(&mut self, time: Tick) -> Verdict {

@@ -77,6 +77,8 @@ pub struct World {
     errands: BTreeMap<Job, (Pid, Errand)>,
     calls: BTreeMap<usize, Pid>,
     checker: Checker,
+    /// Tickets below this number are from before a reopening, which promises nothing of them.
+    lapsed: usize,
     healing: bool,
     trace: bool,
     history: FxHasher,
@@ -120,6 +122,7 @@ impl World {
             errands: BTreeMap::new(),
             calls: BTreeMap::new(),
             checker: Checker::default(),
+            lapsed: 0,
             healing: false,
             trace,
             history: FxHasher::default(),

@@ -1,9 +1,10 @@
-//! S12 to S14: schedules that a simulator seldom reaches, each up to the step that would be fatal.
+//! S12 to S14, and S16: schedules that a simulator seldom reaches, each up to the step that would be fatal.
 
-use quietmeter_register::Request;
+use quietmeter_register::reopening::{Prospect, prospect};
+use quietmeter_register::{Outcome, Request};
 use quietmeter_shardmap::{Bench, Command, Member, NodeId, Outlook, Refusal, Seat};
 
-use crate::stage::{A, B, Pid, SHARD, Stage};
+use crate::stage::{A, B, Pid, SHARD, Stage, charged, proof, slot};
 
 const X: usize = 0;
 const Y: usize = 1;
@@ -134,6 +135,37 @@ fn a_release_that_would_vote_on_the_bench_cannot_start() {
     let Member { node, incarnation: after } = stage.seat(Z).1.member;
     let refusal = stage.map.apply(&Command::Start { node, nonce: 1, after });
     assert!(matches!(refusal, Err(Refusal::Invalid(cause)) if cause.contains("upgrade the node")));
+}
+
+#[test]
+fn a_reopening_keeps_what_the_survivor_copied_and_voids_the_lost_nodes_votes() {
+    let mut stage = Stage::new(3, 0);
+    let settlement = charged(proof(A));
+    stage.tell(X, Request::Decided { slot: slot(1), settlement });
+    let decided = stage.now;
+    stage.talk(&[X, Y, Z], 40_000);
+    let [x, y] = [X, Y].map(|pid| stage.wipe(pid));
+    stage.talk(&[x, y, Z], 10_000);
+
+    let now = stage.now;
+    let said = [x, y, Z].map(|pid| stage.node(pid).inspect(now, SHARD).unwrap());
+    let shard = stage.map.shard(SHARD).unwrap();
+    let Prospect::Reopens { command, window: Some(window) } =
+        prospect(SHARD, shard, |node| said.get(node.0 as usize))
+    else {
+        panic!("{said:?}");
+    };
+    assert!((10_000..now - decided).contains(&window), "{window}");
+    stage.map.apply(&command).unwrap();
+    stage.talk(&[x, y], A_WHILE);
+    assert!(!stage.votes(x) && !stage.votes(y));
+    stage.talk(&[x, y, Z], A_WHILE);
+    assert!(stage.votes(x) && stage.votes(y) && stage.holds(y, slot(1)) == Some(settlement));
+
+    // The old processes were only cut off, and still agree on their view.
+    let mut gateway = stage.coordinator();
+    gateway.claim(stage.now, 0, slot(0), proof(B));
+    assert!(matches!(stage.serve(&mut gateway, &[X, Y]), Outcome::Unavailable(_)));
 }
 
 #[test]

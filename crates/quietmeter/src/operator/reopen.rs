@@ -1,0 +1,76 @@
+//! `quietmeter reopen`: shards that have lost too many disks go on from what is left (S16).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use quietmeter_register::reopening::{Prospect, prospect};
+use quietmeter_shardmap::{Command, NodeId, ShardId};
+
+use super::Operator;
+use crate::output::print;
+
+impl Operator {
+    /// Prints what reopening gives up, and does it only if the operator `accepts_loss`.
+    pub async fn reopen(&self, accepts_loss: bool) -> Result<()> {
+        let map = self.ledger.status().await?.map;
+        ensure!(!map.is_restoring(), "finish the ledger's restore first: see `quietmeter status`");
+        let asked = SystemTime::now();
+        let inspect = async |(id, node): (NodeId, &quietmeter_shardmap::Node)| {
+            let shards: Vec<ShardId> = map.shards_of(id).map(|(shard, _)| shard).collect();
+            (id, quietmeter_store_client::inspect(&self.credentials, &node.spec, &shards).await)
+        };
+        let said: BTreeMap<_, _> = join_all(map.nodes().map(inspect)).await.into_iter().collect();
+
+        let (mut commands, mut window): (Vec<Command>, _) = (Vec::new(), Some(0));
+        let (mut silent, mut gone) = (BTreeSet::new(), 0);
+        for (id, shard) in map.shards() {
+            match prospect(id, shard, |node| said.get(&node)?.get(&id)) {
+                Prospect::Recovers => {}
+                Prospect::Gone => gone += 1,
+                Prospect::Unknown(nodes) => {
+                    silent.extend(nodes.iter().filter_map(|id| Some(&*map.node(*id)?.spec.name)));
+                }
+                Prospect::Reopens { command, window: own } => {
+                    commands.push(command);
+                    window = window.zip(own).map(|(widest, own)| own.max(widest));
+                }
+            }
+        }
+        ensure!(
+            silent.is_empty(),
+            "nothing changed: some shards may still be held by {}, which did not answer. Start each \
+             on its own disk, or on an empty one if that is lost, and run this again",
+            Vec::from_iter(silent).join(", ")
+        );
+
+        let (count, all) = (commands.len(), map.shard_count());
+        if count > 0 {
+            let forgotten = match window.map(|ago| asked - Duration::from_millis(ago)) {
+                Some(since) => format!(
+                    "They remember every call that ended before {}. Any later or unfinished one may \
+                     be forgotten",
+                    humantime::format_rfc3339_seconds(since)
+                ),
+                None => "There is no bound on which calls they have forgotten".into(),
+            };
+            print(format!(
+                "{count} of {all} shards have lost too many disks. {forgotten}.\n\
+                 Once they reopen, a forgotten spend can run again and get a second refund ticket, \
+                 which can double its lane's balance. The audit will count too little. You bear that loss."
+            ))?;
+            ensure!(accepts_loss, "nothing changed: run this with --accept-loss to reopen them");
+            for command in commands {
+                let reopened = self.ledger.change_map(command).await;
+                reopened.context("some shards are still shut: run this again")?;
+            }
+            print(format!("reopened {count} shards; `quietmeter status` follows their copying"))?;
+        }
+        match (gone, count) {
+            (0, 0) => print("no shard has lost too many disks; nothing changed"),
+            (0, _) => Ok(()),
+            _ => bail!("{gone} of {all} shards have no disk left, and stay shut until one returns"),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! S16: which shards have lost too many disks to come back, and what reopening one gives up.
+
+use quietmeter_shardmap::{Bench, Command, NodeId, Shard, ShardId, ViewNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::SWEPT_WITHIN;
+use crate::{Tick, Trust};
+
+/// What a replica says of itself, for an operator.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Inspection {
+    /// The view in which it has a seat.
+    pub view: ViewNumber,
+    pub trust: Trust,
+    /// For each peer, how long ago this process began its last complete copy of it as a voter.
+    pub copied_ago: Vec<(NodeId, Tick)>,
+}
+
+/// What can be done for a shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Prospect {
+    /// Enough disks are whole, so nothing need be given up.
+    Recovers,
+    /// These nodes may still hold it, and have not said so in the current view.
+    Unknown(Vec<NodeId>),
+    /// No disk is whole.
+    Gone,
+    Reopens {
+        command: Command,
+        /// Every call that ended longer ago than this is remembered. `None` if there is no bound.
+        window: Option<Tick>,
+    },
+}
+
+/// `inspect` gives a node's answer, if it gave one.
+pub fn prospect<'a>(
+    id: ShardId,
+    shard: &Shard,
+    inspect: impl Fn(NodeId) -> Option<&'a Inspection>,
+) -> Prospect {
+    let (mut whole, mut lost, mut unknown, mut sources) = (Vec::new(), Vec::new(), Vec::new(), 0);
+    for seat in &shard.seats {
+        let (node, is_covered) = (seat.member.node, seat.bench == Bench::Covered);
+        let said = inspect(node).filter(|said| said.view == shard.view_number);
+        let is_whole = said.is_some_and(|said| said.trust > Trust::Blank);
+        sources += usize::from(is_whole || is_covered);
+        match said {
+            Some(said) if is_whole => whole.push(said),
+            None if !is_covered => unknown.push(node),
+            _ => lost.push(node),
+        }
+    }
+    if !shard.open || sources >= shard.majority() {
+        return Prospect::Recovers;
+    } else if !unknown.is_empty() {
+        return Prospect::Unknown(unknown);
+    } else if whole.is_empty() {
+        return Prospect::Gone;
+    }
+    // A seat that was covered has nothing that the others lacked, and its cover may be long ago.
+    let voted = |node: &&NodeId| shard.seat_of(**node).is_some_and(|it| it.bench != Bench::Covered);
+    let window = |said: &Inspection| {
+        let ago = |node: &NodeId| said.copied_ago.iter().find(|(peer, _)| peer == node);
+        lost.iter().filter(voted).try_fold(0, |oldest: Tick, node| Some(oldest.max(ago(node)?.1)))
+    };
+    // The survivors do not copy each other first, so the one that is furthest behind counts.
+    let window = whole.into_iter().try_fold(0, |worst: Tick, said| Some(worst.max(window(said)?)));
+    let command = Command::Reopen { shard: id, view: shard.view_number, lost };
+    Prospect::Reopens { command, window: window.map(|ago| ago + SWEPT_WITHIN) }
+}
