@@ -169,7 +169,10 @@ impl Spy {
         let mut back = answer.send_response(Response::from_parts(head, ()), false)?;
         while let Some(piece) = pieces.data().await.transpose()? {
             seen.lock().unwrap().reply.extend(&piece);
-            back.send_data(piece, false)?;
+            // Only a last frame may be empty, or `h2` soon closes the connection.
+            if !piece.is_empty() {
+                back.send_data(piece, false)?;
+            }
         }
         Ok(back.send_data(Bytes::new(), true)?)
     }
