@@ -158,6 +158,7 @@ pub struct Claimed {
     /// Taken when the call is settled or dropped.
     permit: Option<Permit>,
     commands: mpsc::UnboundedSender<Vec<Command>>,
+    rest: Rest,
 }
 
 impl Claimed {
@@ -165,8 +166,9 @@ impl Claimed {
         claim: Claim,
         permit: Permit,
         commands: mpsc::UnboundedSender<Vec<Command>>,
+        rest: Rest,
     ) -> Self {
-        Self { claim, permit: Some(permit), commands }
+        Self { claim, permit: Some(permit), commands, rest }
     }
 
     pub fn claim(&self) -> &Claim {
@@ -190,6 +192,9 @@ impl Claimed {
         let (responder, result) = oneshot::channel();
         let command = Command::Settle(self.claim.nullifier, permit, charge, haste, responder);
         let _ = self.commands.send(vec![command]);
+        if haste == Haste::Now {
+            self.rest.interrupt();
+        }
         Pending(result)
     }
 }
@@ -199,5 +204,52 @@ impl Drop for Claimed {
         if let Some(permit) = self.permit.take() {
             let _ = self.commands.send(vec![Command::Abandon(permit)]);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use quietmeter_protocol::Element;
+    use quietmeter_register::{Answer, Coordinator, Effect, Locator, Outcome, Reply, Request};
+    use quietmeter_shardmap::{NodeSpec, Topology};
+
+    use super::*;
+
+    /// From three replicas that say yes.
+    fn win(claim: &Claim) -> Permit {
+        let spec =
+            |n| NodeSpec { name: format!("s{n}"), region: format!("r{n}"), address: "-".into() };
+        let nodes = (0..3).map(spec).collect();
+        let topology = Topology { nodes, replicas: 3, shards: Some(1), round_trips: Vec::new() };
+        let map = Arc::new(ShardMap::found(&topology).unwrap());
+        let slot = Locator::new(&[0; 32]).slot(&claim.nullifier, map.layout());
+        let view = map.shard(slot.shard).unwrap().view_number;
+        let mut coordinator = Coordinator::new([0; 32], map);
+        coordinator.claim(0, 0, slot, claim.into());
+        for effect in coordinator.effects().collect::<Vec<_>>() {
+            if let Effect::Send { to, request: Request::Ask { tag, .. }, .. } = effect {
+                coordinator.on_reply(0, to, Reply { tag, view, answer: Answer::Yes });
+            }
+        }
+        match coordinator.effects().next() {
+            Some(Effect::Done { outcome: Outcome::Won(permit), .. }) => permit,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn a_hasty_settlement_ends_the_clients_rest() {
+        let (nullifier, state) = (Nullifier(Element::from(1u64)), Element::from(2u64));
+        let claim = Claim { nullifier, salt: 3, state, reserve: Money::MAX, epoch: 1, floor: 1 };
+        let (rest, (commands, _inbox)) = (Rest::default(), mpsc::unbounded_channel());
+        let until = Instant::now() + Duration::from_secs(60);
+        rest.until(until);
+        let claimed = Claimed::new(claim, win(&claim), commands, rest.clone());
+        drop(claimed.settle_with(Money::MAX, Haste::Now));
+        let nap = async { tokio::time::sleep(Duration::from_millis(20)).await };
+        rest.runtime().unwrap().block_on(nap);
+        assert!(Instant::now() < until);
     }
 }

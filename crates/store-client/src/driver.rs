@@ -52,6 +52,7 @@ pub struct Driver {
     effects: Vec<Effect>,
     draining: Vec<oneshot::Sender<()>>,
     commands: mpsc::WeakUnboundedSender<Vec<Command>>,
+    rest: Rest,
     load: Load,
     requests_sent: Counter,
     links_down: Gauge,
@@ -78,6 +79,7 @@ impl Driver {
             effects: Vec::new(),
             draining: Vec::new(),
             commands,
+            rest,
             load: Load::new(FULL_RATE),
             requests_sent: counter!("quietmeter_gateway_store_requests_total"),
             links_down: gauge!("quietmeter_gateway_store_links_down"),
@@ -105,7 +107,7 @@ impl Driver {
             if ready_by.take_if(|by| now >= *by || driver.mesh.has_tried_all()).is_some() {
                 ready.send_replace(true);
             }
-            rest.until((now + driver.poll_gap()).into_std());
+            driver.rest.until((now + driver.poll_gap()).into_std());
             alarm.as_mut().reset(ready_by.map_or(next, |by| next.min(by)));
         }
         driver.say_last_words().await;
@@ -208,7 +210,8 @@ impl Driver {
             Waiter::Claim { claim, responder, .. } => {
                 let result = match (outcome, self.commands.upgrade()) {
                     (Outcome::Won(permit), Some(commands)) => {
-                        Ok(ClaimOutcome::Won(Claimed::new(claim, permit, commands)))
+                        let rest = self.rest.clone();
+                        Ok(ClaimOutcome::Won(Claimed::new(claim, permit, commands, rest)))
                     }
                     (Outcome::Won(permit), None) => return self.coordinator.abandon(permit),
                     (Outcome::InProgress, _) => Ok(ClaimOutcome::InProgress),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::limits::{FIRST_PING_GAP, PINGS_KEPT, PONG_TIMEOUT, SILENCE};
+use crate::limits::{FIRST_PING_GAP, LATE_PING_GAP, LATE_PONG, PINGS_KEPT, PONG_TIMEOUT, SILENCE};
 
 pub struct Health {
     round_trips: VecDeque<Duration>,
@@ -38,6 +38,10 @@ impl Health {
     pub fn on_pong(&mut self, now: Instant) {
         self.heard = now;
         if let Some(pinged) = self.pinged.take() {
+            if now - pinged > self.round_trip() + LATE_PONG {
+                self.ping_gap = self.ping_gap.min(LATE_PING_GAP);
+                self.next_ping = self.next_ping.min(pinged + LATE_PING_GAP);
+            }
             self.round_trips.truncate(PINGS_KEPT - 1);
             self.round_trips.push_front(now - pinged);
         }
@@ -90,6 +94,31 @@ mod tests {
         assert!(health.start_ping(start + LAST_PING_GAP, false));
         health.on_pong(start + LAST_PING_GAP + 10 * TRIP);
         assert_eq!(health.round_trip(), TRIP);
+    }
+
+    #[test]
+    fn a_longer_path_shows_within_three_seconds_of_the_first_ping_to_take_it() {
+        let mut now = Instant::now();
+        let mut health = measured(now);
+        // Lets `time` pass, and counts the pings.
+        let mut run = |health: &mut Health, trip: Duration, time: Duration| {
+            let (end, mut pings) = (now + time, 0);
+            while now < end {
+                if health.start_ping(now, false) {
+                    health.on_pong(now + trip);
+                    pings += 1;
+                }
+                now += FIRST_PING_GAP;
+            }
+            pings
+        };
+        run(&mut health, TRIP, 10 * LAST_PING_GAP);
+        while run(&mut health, 5 * TRIP, FIRST_PING_GAP) == 0 {}
+        run(&mut health, 5 * TRIP, Duration::from_secs(3));
+        assert_eq!(health.round_trip(), 5 * TRIP);
+
+        run(&mut health, 5 * TRIP, 2 * LAST_PING_GAP);
+        assert_eq!(run(&mut health, 5 * TRIP, 10 * LAST_PING_GAP), 10);
     }
 
     #[test]

@@ -35,6 +35,10 @@ pub const SILENCE: Duration = Duration::from_millis(500);
 pub const PONG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The round trip is the least of this many pings, since load only ever adds to it.
 pub const PINGS_KEPT: usize = 6;
+/// A ping that takes this much longer than the round trip is repeated after this gap, in case the
+/// path has changed.
+pub const LATE_PONG: Duration = Duration::from_millis(20);
+pub const LATE_PING_GAP: Duration = Duration::from_millis(400);
 
 /// How often links are checked while a ping is out, and otherwise.
 pub const BUSY_CHECK: Duration = Duration::from_millis(100);

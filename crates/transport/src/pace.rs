@@ -45,16 +45,16 @@ impl Load {
 }
 
 /// Tells a runtime to ignore its sockets and timers for a while, once it has run out of work.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Rest(Arc<Shared>);
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Shared {
     state: Mutex<State>,
     interrupted: Condvar,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct State {
     until: Option<Instant>,
     interrupted: bool,
