@@ -14,6 +14,8 @@ pub const SETTLE_DEADLINE: Tick = 60_000;
 /// Bounds on the wait, beyond the round trip, before more than the nearest majority is asked.
 pub const MIN_HEDGE: Tick = 20;
 pub const MAX_HEDGE: Tick = 500;
+/// A replica that stumbles twice within this time is not relied on until it has gone as long without.
+pub const DOUBT: Tick = 8_000;
 /// A question to a nearer replica may wait this long for company, while its answer would still come
 /// back this much sooner than the farther one's.
 pub const MAX_HEAD_START: Tick = 40;

@@ -2,7 +2,7 @@
 
 use quietmeter_shardmap::{Bench, NodeId, Seat, ShardId};
 
-use crate::limits::{HEAD_START_MARGIN, MAX_HEAD_START, MAX_HEDGE, MAX_REPLICAS, MIN_HEDGE};
+use crate::limits::{DOUBT, HEAD_START_MARGIN, MAX_HEAD_START, MAX_HEDGE, MAX_REPLICAS, MIN_HEDGE};
 use crate::{Poll, Tick};
 
 /// The average is kept in this many parts of a tick, and a new sample weighs one such part.
@@ -12,15 +12,50 @@ const SMOOTHING: Tick = 16;
 struct Link {
     down: bool,
     round_trip: Tick,
-    /// It failed to help last time. It is still asked, but not relied on.
+    /// How long it takes beyond the round trip, on average.
+    service: Tick,
+    /// By when the questions that wait for company leave.
+    leaves: Tick,
+    /// It has been late or absent, and not on time since. It is still asked, but not relied on.
     suspect: bool,
+    /// It has not been on time since its last stumble, so further lateness is the same stumble.
+    stumbling: bool,
+    /// When that ended. Older questions belong to it too.
+    recovered: Tick,
+    /// Before this, another stumble is a repeat.
+    watched_until: Tick,
+    /// Before this it is not relied on, however well it does.
+    doubted_until: Tick,
+}
+
+impl Link {
+    fn is_reliable(&self, now: Tick) -> bool {
+        !self.suspect && now >= self.doubted_until
+    }
+}
+
+/// Whom a question goes to first, and what is expected of them.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Plan {
+    pub chosen: [bool; MAX_REPLICAS],
+    /// The round trip to the majority that is relied on.
+    pub distance: Tick,
+    /// The round trip to the first seat beyond the nearest majority.
+    pub spare: Tick,
+    /// How long a replica may take beyond its round trip.
+    allowance: Tick,
+}
+
+impl Plan {
+    /// How long an answer from this far away may take before it is late.
+    pub fn patience(&self, round_trip: Tick) -> Tick {
+        round_trip + round_trip / 4 + self.allowance
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Links {
     links: Vec<Link>,
-    /// How long replicas take beyond the round trip, on average.
-    service: Tick,
 }
 
 impl Links {
@@ -48,27 +83,50 @@ impl Links {
         self.get_mut(node).suspect = true;
     }
 
-    /// `node` voted while its vote still mattered, `took` after the question was first sent, if
-    /// that moment is known.
-    pub fn helped(&mut self, node: NodeId, took: Option<Tick>) {
+    /// By when a question that may wait `within` leaves. It goes with any that is due sooner.
+    pub fn departure(&mut self, node: NodeId, now: Tick, within: Tick) -> Tick {
         let link = self.get_mut(node);
-        link.suspect = false;
-        let Some(took) = took else { return };
-        let service = took.saturating_sub(link.round_trip).min(MAX_HEDGE);
-        self.service = self.service - self.service / SMOOTHING + service;
+        link.leaves = if link.leaves > now { link.leaves.min(now + within) } else { now + within };
+        link.leaves
     }
 
-    /// The nearest seats, up to a majority that can be relied on, and the round trip to it.
+    pub fn is_late(&self, node: NodeId, waited: Tick, plan: &Plan) -> bool {
+        waited >= plan.patience(self.get(node).round_trip)
+    }
+
+    /// `node` was so late with a question that left at `sent` that another replica would have done
+    /// better. One stumble may be chance, and costs no traffic once it is over.
+    pub fn stumbled(&mut self, node: NodeId, sent: Tick, now: Tick) {
+        let link = self.get_mut(node);
+        if sent < link.recovered {
+            return;
+        }
+        let repeats = !link.stumbling && now < link.watched_until;
+        if repeats || now < link.doubted_until {
+            link.doubted_until = now + DOUBT;
+        }
+        (link.suspect, link.stumbling, link.watched_until) = (true, true, now + DOUBT);
+    }
+
+    /// `node` voted on a question that had left by `sent`.
+    pub fn answered(&mut self, node: NodeId, sent: Tick, now: Tick, plan: &Plan) {
+        let took = now.saturating_sub(sent);
+        let on_time = !self.is_late(node, took, plan);
+        let link = self.get_mut(node);
+        let service = took.saturating_sub(link.round_trip).min(MAX_HEDGE);
+        link.service = link.service - link.service / SMOOTHING + service;
+        link.suspect &= !on_time;
+        if on_time && link.stumbling {
+            (link.stumbling, link.recovered) = (false, now);
+        }
+    }
+
+    /// The nearest seats, up to a majority that can be relied on.
     ///
     /// A third replica's answer would arrive too late to matter, and costs a third of the store's
     /// work. It learns the settlement from its peers, in batches. Seats that `listed` shows as benched
     /// have no vote (S12).
-    pub fn nearest(
-        &self,
-        shard: ShardId,
-        listed: &[Seat],
-        poll: &Poll,
-    ) -> ([bool; MAX_REPLICAS], Tick) {
+    pub fn plan(&self, now: Tick, shard: ShardId, listed: &[Seat], poll: &Poll) -> Plan {
         let seats = poll.seats();
         let mut order: [usize; MAX_REPLICAS] = std::array::from_fn(|seat| seat);
         let order = &mut order[..seats.len()];
@@ -76,30 +134,40 @@ impl Links {
         order.sort_unstable_by_key(|&seat| {
             (self.get(seats[seat].0).round_trip / 4, (seat + shard.0 as usize) % seats.len())
         });
-        let (mut chosen, mut reliable, mut farthest) = ([false; MAX_REPLICAS], 0, 0);
+        let (mut plan, mut up, mut reliable, mut quickest) = (Plan::default(), 0, 0, Tick::MAX);
         for &seat in order.iter() {
-            let is_benched = listed.get(seat).is_some_and(|seat| seat.bench != Bench::Active);
-            if reliable < poll.majority() && !is_benched {
-                let link = self.get(seats[seat].0);
-                chosen[seat] = true;
-                if !link.down && !link.suspect {
-                    reliable += 1;
-                    farthest = link.round_trip;
-                }
+            if listed.get(seat).is_some_and(|seat| seat.bench != Bench::Active) {
+                continue;
             }
+            let link = self.get(seats[seat].0);
+            plan.chosen[seat] = reliable < poll.majority();
+            if link.down {
+                continue;
+            }
+            if plan.chosen[seat] && link.is_reliable(now) {
+                reliable += 1;
+                plan.distance = link.round_trip;
+            }
+            // Farther seats are seldom heard, so their averages may be stale.
+            if up < poll.majority() {
+                quickest = quickest.min(link.service);
+            } else if up == poll.majority() {
+                plan.spare = link.round_trip;
+            }
+            up += 1;
         }
-        (chosen, farthest)
-    }
-
-    /// How long a majority at this `round_trip` may take before the others are asked.
-    pub fn patience(&self, round_trip: Tick) -> Tick {
-        // The wait grows with the load, or a busy store would be sent half as much again.
-        let slack = (3 * self.service / SMOOTHING).clamp(MIN_HEDGE, MAX_HEDGE);
-        round_trip + round_trip / 4 + slack
+        // The wait grows with the load, or a busy store would be sent half as much again. It follows
+        // the quickest, so that one slow replica does not earn itself more time.
+        plan.allowance = (quickest.saturating_mul(3) / SMOOTHING).clamp(MIN_HEDGE, MAX_HEDGE);
+        plan
     }
 
     /// How long a question to `node` can wait, and not delay a majority at this `round_trip`.
-    pub fn head_start(&self, node: NodeId, round_trip: Tick) -> Tick {
-        round_trip.saturating_sub(self.get(node).round_trip + HEAD_START_MARGIN).min(MAX_HEAD_START)
+    ///
+    /// One that is not relied on gets no wait, which would hide its lateness.
+    pub fn head_start(&self, node: NodeId, now: Tick, round_trip: Tick) -> Tick {
+        let link = self.get(node);
+        let longest = if link.is_reliable(now) { MAX_HEAD_START } else { 0 };
+        round_trip.saturating_sub(link.round_trip + HEAD_START_MARGIN).min(longest)
     }
 }

@@ -6,6 +6,7 @@ use quietmeter_protocol::{Epoch, Money};
 use quietmeter_shardmap::{NodeId, ViewNumber};
 
 use super::evidence::Evidence;
+use super::links::Plan;
 use super::wire::Wire;
 use crate::limits::{
     DEADLINE, MARK_SLACK, MAX_REPLICAS, MAX_TIES, REASK, RESEND, SETTLE_DEADLINE, SETTLE_PATIENCE,
@@ -49,8 +50,9 @@ pub(super) struct Operation {
     asked_at: Tick,
     /// How long the first asking of this question may be held back.
     slack: Tick,
-    /// The round trip to the majority that was asked first. Its nearer members are held back longer.
-    distance: Tick,
+    plan: Plan,
+    /// By when the question had left for each seat. Nearer ones are held back longer.
+    sent: [Tick; MAX_REPLICAS],
     reach: Reach,
     poll: Poll,
     involved: [bool; MAX_REPLICAS],
@@ -70,7 +72,8 @@ impl Operation {
             question,
             asked_at: wire.now,
             slack: 0,
-            distance: 0,
+            plan: Plan::default(),
+            sent: [0; _],
             reach: Reach::Nobody,
             poll: Poll::new(wire.members(slot.shard)),
             involved: [false; _],
@@ -120,14 +123,16 @@ impl Operation {
 
     pub fn launch(&mut self, wire: &mut Wire) -> Next {
         self.asked_at = wire.now;
+        let listed = wire.map.shard(self.slot.shard).map_or(&[][..], |shard| &shard.seats);
+        let plan = wire.links.plan(wire.now, self.slot.shard, listed, &self.poll);
+        self.plan = plan;
         if self.purpose == Purpose::Sweep || self.setbacks > 0 {
+            // Nothing is held back.
+            self.plan.distance = 0;
             self.widen(wire);
         } else {
-            let listed = wire.map.shard(self.slot.shard).map_or(&[][..], |shard| &shard.seats);
-            let (nearest, distance) = wire.links.nearest(self.slot.shard, listed, &self.poll);
-            self.distance = distance;
-            self.ask(wire, |seat, _| nearest[seat]);
-            let wait = wire.links.patience(distance);
+            self.ask(wire, |seat, _| plan.chosen[seat]);
+            let wait = plan.patience(plan.distance);
             (self.reach, self.due) = (Reach::Nearest, wire.now + self.slack + wait);
         }
         self.review(wire)
@@ -158,13 +163,32 @@ impl Operation {
         };
         match vote {
             Vote::Absent => wire.links.suspect(from),
-            _ => {
-                let left_at_once = self.slack_for(wire, from) == 0;
-                wire.links.helped(from, left_at_once.then(|| wire.now - self.asked_at));
-            }
+            _ => self.time_answer(wire, from),
         }
         self.poll.set(from, vote);
         self.review(wire)
+    }
+
+    /// Each seat that has yet to answer, and by when its question had left.
+    fn awaited(&self) -> impl Iterator<Item = (NodeId, Tick)> {
+        let seats = self.poll.seats().iter().zip(self.sent);
+        seats.filter(|((_, vote), _)| *vote == Vote::Awaited).map(|(seat, sent)| (seat.0, sent))
+    }
+
+    /// Tells the links how quick `from` was, and who holds the question up.
+    fn time_answer(&self, wire: &mut Wire, from: NodeId) {
+        let (now, links) = (wire.now, &mut wire.links);
+        // Lateness is a replica's own only if another has answered.
+        let is_held_up = now >= self.asked_at + self.plan.spare
+            && self.poll.count(|vote| vote.view().is_some()) > 0;
+        for (node, sent) in self.awaited() {
+            if is_held_up && links.is_late(node, now.saturating_sub(sent), &self.plan) {
+                links.stumbled(node, sent, now);
+            }
+            if node == from {
+                links.answered(node, sent, now, &self.plan);
+            }
+        }
     }
 
     pub fn on_link_down(&mut self, wire: &mut Wire, node: NodeId) -> Next {
@@ -181,8 +205,10 @@ impl Operation {
             wire.done(job, Outcome::Unavailable(Unavailable::NoMajority));
         }
         self.poll.reseat(wire.members(self.slot.shard));
-        for (node, _) in self.poll.seats().iter().filter(|(_, vote)| *vote == Vote::Awaited) {
-            wire.links.suspect(*node);
+        for (node, sent) in self.awaited() {
+            if wire.links.is_late(node, wire.now.saturating_sub(sent), &self.plan) {
+                wire.links.suspect(node);
+            }
         }
         match self.reach {
             Reach::Nobody => return self.launch(wire),
@@ -215,13 +241,17 @@ impl Operation {
             let (tag, slot, question) = (self.tag, self.slot, self.question.clone());
             let within = if self.reach == Reach::Nobody { self.slack_for(wire, node) } else { 0 };
             wire.send(node, Request::Ask { tag, slot, question }, within);
+            let leaves = wire.links.departure(node, wire.now, within);
+            if vote != Vote::Awaited {
+                self.sent[seat] = leaves;
+            }
             self.involved[seat] = true;
             self.poll.set(node, Vote::Awaited);
         }
     }
 
     fn slack_for(&self, wire: &Wire, node: NodeId) -> Tick {
-        self.slack + wire.links.head_start(node, self.distance)
+        self.slack + wire.links.head_start(node, wire.now, self.plan.distance)
     }
 
     fn widen(&mut self, wire: &mut Wire) {
@@ -335,7 +365,7 @@ impl Operation {
     fn pose(&mut self, wire: &mut Wire, question: Question) {
         self.tag = wire.draw();
         self.question = question;
-        (self.slack, self.distance) = (0, 0);
+        self.slack = 0;
         self.poll = Poll::new(wire.members(self.slot.shard));
         self.reach = Reach::Nobody;
     }

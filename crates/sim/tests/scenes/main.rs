@@ -3,4 +3,5 @@
 mod benching;
 mod costs;
 mod pitfalls;
+mod slowness;
 mod stage;
