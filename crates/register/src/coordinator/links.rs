@@ -105,7 +105,9 @@ impl Links {
         if repeats || now < link.doubted_until {
             link.doubted_until = now + DOUBT;
         }
-        (link.suspect, link.stumbling, link.watched_until) = (true, true, now + DOUBT);
+        // Among near replicas a doubted one's stalls go unseen, so the watch outlasts the doubt.
+        link.watched_until = now.max(link.doubted_until) + DOUBT;
+        (link.suspect, link.stumbling) = (true, true);
     }
 
     /// `node` voted on a question that had left by `sent`.

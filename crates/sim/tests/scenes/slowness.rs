@@ -24,6 +24,7 @@ const SETTLE_SLACK: Tick = 25;
 /// Round trips, nearest first.
 const LAYOUTS: [[Tick; 3]; 3] = [[1, 12, 24], [10, 40, 100], [1, 70, 150]];
 const CALLS_A_SECOND: [u64; 2] = [50, 500];
+const SEEDS: [u64; 2] = [7, 1];
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -47,6 +48,7 @@ struct Scene {
     round_trips: [Tick; 3],
     rate: u64,
     victim: usize,
+    seed: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -68,9 +70,10 @@ struct Link {
 
 impl Scene {
     fn all() -> impl Iterator<Item = Self> {
-        LAYOUTS.into_iter().flat_map(|round_trips| {
-            let scenes = move |rate| [0, 1].map(|victim| Self { round_trips, rate, victim });
-            CALLS_A_SECOND.into_iter().flat_map(scenes)
+        let loads = |round_trips| CALLS_A_SECOND.map(|rate| (round_trips, rate));
+        LAYOUTS.into_iter().flat_map(loads).flat_map(|(round_trips, rate)| {
+            let scenes = move |seed| [0, 1].map(|victim| Self { round_trips, rate, victim, seed });
+            SEEDS.into_iter().flat_map(scenes)
         })
     }
 
@@ -92,7 +95,7 @@ impl Scene {
     }
 
     fn run(self, fault: Fault) -> Cost {
-        let (mut stage, mut dice) = (Stage::new(3, 0), Dice::new(7));
+        let (mut stage, mut dice) = (Stage::new(3, 0), Dice::new(self.seed));
         let view = stage.ask(0, 0, Question::LookUp(0..=0)).view;
         let mut gateway = stage.coordinator();
         let mut links: [Link; 3] = Default::default();
