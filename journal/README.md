@@ -60,6 +60,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The shard map](shard-map.md)
 - [A rejoin that costs what was missed](catching-up.md)
 - [Restarting beside a dead node](benching.md)
+- [A replica that is slow, not dead](slow-replicas.md)
 - [Wide searches](wide-searches.md)
 - [Sectors: a cost that does not grow with the cluster](sectors.md)
 - [Links between nodes](store-links.md)
