@@ -329,3 +329,93 @@ seven would have failed, though the old code was not run beside it.
 No test aims at a held mark that is news, and no metric shows whether chaos met one, so that case rests on the reading. A mark still costs
 its read on the serving thread if no claim is searching for the key, as after a look-up. The simulator does not run the changed code, so it and
 `planted` were not repeated. Nor were seeds 8, 9 and 13, the heavy one with two threads, or the upgrade.
+
+## After 0.2.0: relays, restores and benching
+
+Someone who wrote none of the changes read the manual again, listed what it now promises, and read the checker against that list.
+
+| New promise | Source | Checked by |
+|---|---|---|
+| The five promises hold for sealed calls, and an error outside the seal says nothing about the spend | R1, R7 | Chaos seals two requests in three, and counts an outer error as a lost reply |
+| A relay that is well fails no call, also while keys turn and other relays die | docs/relay.md, R4 | `relay_serves`. It judges only calm stretches, which hold 7% of a full run's sealed requests, so `--faults relays` is run too |
+| A running ledger node with a flipped bit funds nothing twice and mends itself, and no intact node gives way | docs/ledger.md | `deposits_kept`, `heads_never_fork`, `no_trouble`. Chaos does not check that a flip was found. The run by hand does |
+| A full disk loses nothing, and its node returns unaided | docs/faults.md | Chaos, by a limit on file size, which is another error than a full disk gives. The run by hand fills real file systems |
+| A restore from a backup of any age keeps deposits, heads, the epoch and moved seats | S15 | Chaos. It hands `restore` the newest head that it has seen and billing's records. The run by hand gives it neither |
+| Beside a covered seat, a lost disk needs no operator | S12, S13 | The run by hand, `store_faults.rs` and the simulator. Chaos keeps to the older, smaller budget |
+| After a clean stop a majority starts alone | S14 | The run by hand, `returns.rs` and the simulator |
+| What 0.2.0 wrote opens whole, and a cluster upgrades node by node | CHANGELOG.md | `tests/upgrade` |
+
+No history shows these, so they rest on their own tests: payment ids, revocation, reopening a shard (S16), the order of arrival on a disk (O1 to O4),
+what a relay or gateway can learn (R2, R5, R6), and the erasing of sealing keys.
+
+**The run by hand** is `chaos --cluster` on three gateways, store nodes and ledger nodes, with each data directory on a tmpfs of 400 MB. In turn:
+
+1. A file fills one store node's disk, then all three, then all of the ledger's, for 10 to 12 s each.
+2. Forty bits flip in the file of each running ledger node.
+3. One store node is killed and covered, and each of the others then loses its disk. The first returns on its old disk.
+4. All store nodes stop cleanly, and two start.
+5. Beside a covered node every ledger disk is lost. It is restored from a backup with no deposit in it, with `--topology` alone.
+
+Each flipped node set its file aside within 6 s, and no other did. No node exited. Store nodes took 21 and 24 s to be healthy after room was made,
+because they back off between starts.
+
+### What failed
+
+**A wallet took restarts of the ledger for an attack.** All three first runs ended with the real wallet halted. Sealing keys live in the ledger's memory, so
+each loss of all ledger nodes makes a key out of turn, and the fourth in an hour stopped the wallet, refunds and renewals included. In seeds 1 and 7 its last write
+follows the fourth such fault. Its authors had fixed that before the runs ended (9e7d1ed, 6d37dca). The other violations of those runs were calls that the abort cut off.
+
+**`tests/upgrade` could not start its load,** because the lab's wallet wanted a relay and a cluster of 0.2.0 has none. f04e02f mended the lab.
+
+**By hand, as a user,** some 85 requests and replies and 50 accidents with files and commands were tried, beside those that have tests. None lost or doubled a deposit.
+
+| Input | Got | Now |
+|---|---|---|
+| A reply packed with `deflate` | The whole answer for the base fee | Unpacked and metered. `br` and `zstd` were not tried, and by the code are still served so. The gateway asks for no encoding |
+| Counts in camel case | An estimate | Read |
+| A whole reply whose one choice is an error | An estimate of the prompt | The base fee |
+| A `wallet` file with wrapped lines, or in UTF-16 | `repair` could not make out the secret | It rebuilds the file |
+| A stream of JSON lines, or counts after `[DONE]` | An estimate | Left |
+| `wallet` and `state` trade names | `repair` asks for a backup, and changes nothing | Left |
+| `restore` into a store node's directory, or `dev` in a wallet's | Files are added, and none replaced | Left |
+| A running ledger node's file is deleted | `status` was still healthy some seconds later. A restart mended it | Left |
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `Model::check_records` | **Weaker:** it counted the newest arrivals and no longer compared them. Now each cut of them must give exactly the model's records |
+| `sixty_three_calls_pass_one_that_is_stuck` | **Weaker:** at a fixed price the stuck calls held 19% of the wallet, and had held 64%. They do again |
+| The copying model allows three rounds for two | Needed. I tried two wherever both cursors are equal, and the model refuted it: a failed read cannot tell a restart from a rollback. What may be missed is unchanged |
+| `a_rejoin_copies_what_was_missed…` closes the batches first | It still fails on a whole copy. The promise itself is smaller now, since a restart reads the open batch again (O4). The scenes' batches of 25 follow from the same |
+| `a_failed_write_or_sync_is_fatal…` | Stricter: two errors for one, and a failed sync drops its writes. Only a merge or seal that lacks room may go on |
+| `growth.rs`, and two tests in `sealing.rs` | Sound. They set up the same state under the new engine, and no bound changed |
+| `a_flipped_bit_is_harmless_or_empties_the_node` | The same flips and seed. Emptying moved to the caller, where the cluster's `damage.rs` tests it |
+| Deposits of at least 1,000 nano-dollars | Sound. The sums are still exact |
+| A restore without later heads is checked by its totals alone | Sound. It serves no head yet, and an overwrite would change the totals |
+| Two tests of `returns.rs` crash a node that they used to stop | Sound, since a clean stop is now believed. That case has tests of its own |
+| Chaos leaves a flipped ledger node running | Stricter. Later faults may still kill it, and flips before a start have the unit test |
+| The heavy `pairing` test waits for flushes | Sound, and it gained an upper bound. No test now holds a batch to its size during one very slow flush |
+| `money_that_may_be_out_of_reach…` funds its wallet last | Sound. No assertion changed |
+| `a_gateway_out_of_connections…` fills the gateway with paid calls | Sound, since idle connections now give way. `floods.rs` has those |
+| `tests/upgrade` tries an old gateway among cells only from 0.1 | Sound. 0.2.0 knows cells |
+| The simulator | Every seed takes a new course. One new allowance: a restore that has met a benching may stay shut, and is then checked for safety alone |
+
+### Runs
+
+Development builds, which are optimized and keep their assertions, on 32 cores under a load of 100 to 180. Each was made once, for seven minutes unless it says otherwise.
+*Five* is `--seed 3 --replicas 5`, and *wide* is `--seed 7 --stores 8 --distance 25ms`. The last three counts are of the faults that were dealt.
+
+| Commit | Run | Spends | Faults | Ledger flips | Full disks | Restores | Violations |
+|---|---|---|---|---|---|---|---|
+| 2bacba8 | Seed 1 | 45,689 | 80 | 2 | 9 | 2 | 29: the halted wallet |
+| | Wide | 43,842 | 73 | 2 | 8 | 2 | 38: the same |
+| | Five | 50,283 | 67 | 2 | 8 | 0 | 27: the same |
+| | `sim --seeds 0..20000` | 645,311 | | | 61,386 | 8,769 | 0 |
+| 9b33f4f | Seed 1 | 35,272 | 116 | 2 | 10 | 2 | 0 |
+| | Wide | 29,649 | 87 | 1 | 7 | 2 | 0 |
+| | Five, with `--tls` | 32,690 | 104 | 2 | 8 | 0 | 0 |
+| | By hand, 330 s | 38,129 | | 3 | 3 | 1 | 0 |
+| | The upgrade from 0.2.0 | 22,631 | | | | | 0 |
+
+`planted` caught all 60 bugs on 2bacba8.
