@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use quietmeter::fetch;
-use quietmeter::local::Shape;
+use quietmeter::local::{Shape, Signal};
 use quietmeter_deploy::{Credit, NodeRole};
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
+use quietmeter_ledger_client::Deposit;
 use quietmeter_protocol::api::TILES_PATH;
 use quietmeter_wallet::{Request, Setup, Wallet};
 
@@ -122,6 +123,58 @@ async fn gateways_hold_every_tile_that_a_sleeping_wallet_needs() -> Result<()> {
         for tile in ["0/0.1", "0/0", "0/2", "0/3.234", "1/0.2", "1/0.3"] {
             assert_eq!(fetch::get(&format!("{gateway}{TILES_PATH}{tile}")).await?.status(), 200);
         }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_wallet_whose_newest_root_no_gateway_has_falls_back_to_theirs() -> Result<()> {
+    let mut testbed = start().await;
+    let wallets = pair(&testbed, "ahead").await?;
+    for wallet in &wallets {
+        fund(&testbed, wallet).await?;
+    }
+    let until_each_has = async |nanos| {
+        for wallet in &wallets {
+            let has = async || Ok((wallet.balance().await?.balance == nanos).then_some(()));
+            eventually("the wallet has the newest root", has).await?;
+        }
+        anyhow::Ok(())
+    };
+    until_gateways_are_current(&testbed).await?;
+    until_each_has(5_000_000_000).await?;
+
+    // With no tiles, a head that waits in the frozen gateway's socket is never shown.
+    testbed.process("gateway-1").signal(Signal::STOP);
+    let mut deposits = Vec::new();
+    for wallet in &wallets {
+        deposits.push(Deposit { code: wallet.deposit_code().await?, amount: "50".parse()? });
+    }
+    testbed.lanes(1).await?;
+    testbed.operator.ledger.deposit_all(&deposits).await?;
+    let newest = testbed.head().await?.height as f64;
+    let relay_shows = async |testbed: &Testbed, wanted: fn(f64, f64) -> bool| {
+        let height = async || testbed.metric("relay-0", "quietmeter_relay_root_height").await;
+        eventually("the relay follows", async || Ok(wanted(height().await?, newest).then_some(())))
+            .await
+    };
+    relay_shows(&testbed, |shown, newest| shown == newest).await?;
+    kill_the_ledger(&mut testbed);
+    until_each_has(55_000_000_000).await?;
+
+    // While one gateway has the root, calls find it, whichever is asked first.
+    testbed.process("gateway-1").signal(Signal::CONT);
+    for wallet in wallets.iter().cycle().take(8) {
+        pay(wallet).await.context("with one gateway behind")?;
+    }
+    testbed.process("gateway-0").kill();
+    let [relayed, direct] = &wallets;
+    for _ in 0..3 {
+        pay(direct).await.context("direct")?;
+    }
+    relay_shows(&testbed, |shown, newest| shown < newest).await?;
+    for _ in 0..3 {
+        pay(relayed).await.context("through the relay")?;
     }
     Ok(())
 }

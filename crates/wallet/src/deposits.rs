@@ -35,6 +35,9 @@ pub(crate) struct Deposits {
     pub paths: Vec<(Commitment, TicketId)>,
     /// The newest head, which `tracker` stands at.
     pub head: Option<Head>,
+    /// The tree that `tracker` stood at before it last grew. The wallet falls back no further.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier: Option<Frontier>,
     /// The tree that proofs made ahead of time use (P2).
     pub checkpoint: Option<(Height, Frontier)>,
     /// Up to here, every leaf has been compared with codes that another copy could have made.
@@ -70,6 +73,7 @@ impl Deposits {
             tracker: Tracker::starting_at(created.frontier.clone()),
             paths: Vec::new(),
             head: None,
+            earlier: None,
             checkpoint: None,
             searched: created.clone(),
             rescan: None,

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::codes::Codes;
 use crate::deposits::{Deposits, Pass, Rescan};
 use crate::error::{Error, Result};
+use crate::fallback::Fallback;
 use crate::heads::{self, Lag, Window, frontier, tiles};
 use crate::history::Event;
 use crate::identity::Mark;
@@ -29,6 +30,8 @@ pub(crate) struct Freshness {
     heads: Mutex<Option<Millis>>,
     /// The gateways are behind the newest head that this wallet holds.
     pub lag: Mutex<Option<Lag>>,
+    /// Only while they are.
+    pub fallback: Mutex<Option<Arc<Fallback>>>,
     pub prices: Prices,
     fetching_heads: tokio::sync::Mutex<()>,
     reading_backlog: tokio::sync::Mutex<()>,
@@ -167,6 +170,9 @@ impl Wallet {
             if (present, known, unread) != (&before.tracker, &before.head, &before.unread) {
                 return Ok(None);
             }
+            if present.frontier().size() < head.size {
+                state.deposits.earlier = Some(present.frontier().clone());
+            }
             state.head = Some(signed);
             state.deposits.head = Some(head);
             state.deposits.tracker = tracker;
@@ -242,7 +248,7 @@ impl Wallet {
         found.len()
     }
 
-    async fn update(
+    pub(crate) async fn update(
         &self,
         tracker: &Tracker,
         head: &Head,

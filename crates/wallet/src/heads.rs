@@ -153,19 +153,23 @@ impl Wallet {
         let (mut lag, held) = (self.freshness.lag.lock(), *window.newest());
         let first = lag.filter(|lag| lag.held == held).map_or(asked, |lag| lag.first);
         *lag = (shown != *held.head()).then_some(Lag { held, shown, first, last: asked });
+        if lag.is_none() {
+            *self.freshness.fallback.lock() = None;
+        }
         Ok(window)
     }
 
     /// Has heads that are under `max_age`, and whose newest was on offer at the latest fetch.
     ///
     /// A head that was shown once and never again may be this wallet's alone, and would mark every
-    /// spend made under it. An honest gateway lags by [`limits::DEPOSIT_DELAY`] at most.
+    /// spend made under it. An honest gateway lags by [`limits::DEPOSIT_DELAY`] at most, and
+    /// after that the wallet falls back to what is on offer, if it can.
     pub(crate) async fn confirmed_head(&self, max_age: Duration) -> Result<()> {
         self.refresh(max_age).await?;
         loop {
             let Some(lag) = *self.freshness.lag.lock() else { return Ok(()) };
             if lag.last - lag.first > limits::DEPOSIT_DELAY {
-                return Err(lag.into());
+                return if self.fall_back_to(lag.shown).await? { Ok(()) } else { Err(lag.into()) };
             }
             sleep(limits::DEPOSIT_MOMENT).await;
             self.refresh(limits::DEPOSIT_MOMENT).await?;
@@ -174,6 +178,7 @@ impl Wallet {
 
     pub(crate) async fn holds_a_head_from_the_future(&self) -> bool {
         matches!(self.confirmed_head(Duration::ZERO).await, Err(Error::HeadAhead { .. }))
+            || self.fallback().is_some()
     }
 }
 

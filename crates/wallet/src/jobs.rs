@@ -31,7 +31,11 @@ pub(crate) enum Next {
 impl Wallet {
     pub(crate) fn scene(&self, state: &State, fee: Money) -> Scene {
         let lifetime = self.identity.deployment.lifetime();
-        Scene { epoch: state.deposits.epoch(), lifetime, fee, now: now(), busy: self.desk.busy() }
+        let mut busy = self.desk.busy();
+        for deposit in self.out_of_reach(state) {
+            busy.entry(deposit.lane()).or_insert(Busy::Elsewhere);
+        }
+        Scene { epoch: state.deposits.epoch(), lifetime, fee, now: now(), busy }
     }
 
     pub(crate) async fn next(

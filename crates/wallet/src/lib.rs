@@ -31,6 +31,7 @@ mod desk;
 mod envelope;
 mod error;
 mod events;
+mod fallback;
 mod files;
 mod follow;
 mod gateways;

@@ -102,14 +102,22 @@ impl Wallet {
     /// is younger than that has only the newest root, and a proof that lasts until there is a newer.
     fn witness(&self, state: &State, draft: &Draft, ahead: bool) -> Result<(Height, Witness)> {
         let deposits = &state.deposits;
-        let checkpoint = deposits.checkpoint.as_ref().filter(|_| ahead);
-        let newest = deposits.head.map(|head| (head.height, deposits.tracker.frontier()));
+        let fallback = self.fallback();
+        let checkpoint = deposits.checkpoint.as_ref().filter(|_| ahead && fallback.is_none());
+        let newest = match &fallback {
+            Some(fallback) => Some((fallback.head.height, &fallback.tree)),
+            None => deposits.head.map(|head| (head.height, deposits.tracker.frontier())),
+        };
         let own = draft.is_deposit.then_some(draft.ticket);
         let (height, (deposit_ticket, path)) = (checkpoint.map(|(height, tree)| (*height, tree)))
             .into_iter()
             .chain(newest)
             .find_map(|(height, tree)| Some((height, deposits.path(own, tree)?)))
-            .ok_or_else(|| self.missing_path())?;
+            .ok_or_else(|| match fallback {
+                // The fallback began after this step was planned, and the next plan will leave it out.
+                Some(_) => Error::NoProgress,
+                None => self.missing_path(),
+            })?;
         let witness = Witness {
             secret: self.identity.secret.clone(),
             ticket: draft.ticket,
@@ -155,7 +163,10 @@ impl Wallet {
         draft: &Draft,
         digest: Element,
     ) -> Result<Spend> {
-        let wanted: Vec<_> = state.deposits.heights().map(|at| Key::new(draft, at)).collect();
+        let wanted: Vec<_> = match self.fallback() {
+            Some(fallback) => vec![Key::new(draft, fallback.head.height)],
+            None => state.deposits.heights().map(|at| Key::new(draft, at)).collect(),
+        };
         let ready = match self.proofs.take(&wanted) {
             Some((key, slot)) => slot.lock().await.take().map(|prepared| (key.height, prepared)),
             None => None,

@@ -1,5 +1,6 @@
 //! A provider that steers a wallet, through what it serves and refuses, into giving itself away.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -113,18 +114,29 @@ async fn a_head_from_the_future_stops_the_spends_that_would_name_it() -> Result<
     pay(&wallet, "first").await?;
     let (cli, public) = (Cli(testbed.scratch("w")), testbed.head().await?);
     let (next, epoch) = (grow(&testbed, 1).await?, public.epoch + 1);
-    // Everyone else is held at `public`, while this wallet is shown something later just once.
-    for future in [Head { epoch, ..public }, next] {
-        stand_in.replace(HEADS_PATH, signed(&testbed, &[future])?);
-        wallet.balance().await?;
+    let after_next = grow(&testbed, 1).await?;
+    // Everyone else is held at `public`, while this wallet is shown later heads just once. It may go
+    // back to the tree that it held before the last, and not to an earlier epoch.
+    for (futures, falls_back) in
+        [(&[Head { epoch, ..public }][..], false), (&[next, after_next], false), (&[next], true)]
+    {
+        for future in futures {
+            stand_in.replace(HEADS_PATH, signed(&testbed, &[*future])?);
+            wallet.balance().await?;
+        }
         stand_in.replace(HEADS_PATH, signed(&testbed, &[public])?);
         stand_in.take();
-        assert_fails_with(cli.call("marked").await, "until the provider catches up");
-        assert!(stand_in.take().iter().all(|seen| spend_in(&seen.request).is_none()));
-        cli.run(&["repair"]).await?;
+        if !falls_back {
+            assert_fails_with(cli.call("marked").await, "until the provider catches up");
+            assert!(stand_in.take().iter().all(|seen| spend_in(&seen.request).is_none()));
+            cli.run(&["repair"]).await?;
+        }
         cli.call("after").await?;
-        let spend = stand_in.take().iter().rev().find_map(|seen| spend_in(&seen.request)).unwrap();
-        assert_eq!((spend.height, spend.claim.epoch), (public.height, public.epoch));
+        let spends =
+            Vec::from_iter(stand_in.take().iter().filter_map(|seen| spend_in(&seen.request)));
+        let named =
+            BTreeSet::from_iter(spends.iter().map(|spend| (spend.height, spend.claim.epoch)));
+        assert_eq!(named, [(public.height, public.epoch)].into());
     }
 
     // A root takes at least one deposit, so this one needs no second fetch to be found out.
