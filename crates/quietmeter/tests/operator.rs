@@ -9,8 +9,8 @@ use anyhow::Result;
 use quietmeter::fetch;
 use quietmeter::local::Shape;
 use quietmeter::operator::NodeState;
-use quietmeter_deploy::{Cluster, files};
-use quietmeter_lab::{chat, eventually};
+use quietmeter_deploy::{Cluster, Tls, files};
+use quietmeter_lab::{Billing, chat, eventually};
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::api::PRICES_PATH;
 
@@ -61,7 +61,16 @@ async fn nodes_export_every_metric_that_the_alerts_and_the_dashboard_read() -> R
     let mut missing: BTreeSet<_> = words.filter(|word| word.starts_with("quietmeter_")).collect();
     assert!(missing.len() > 20);
 
-    let testbed = common::start(Shape::default()).await;
+    // Two certificates show only where there is TLS, and once billing has called.
+    let (scratch, public) =
+        (tempfile::tempdir()?, rcgen::generate_simple_self_signed(["127.0.0.1".into()])?);
+    let tls = Tls { chain: scratch.path().join("chain"), key: scratch.path().join("key") };
+    files::write(&tls.chain, public.cert.pem())?;
+    files::write(&tls.key, public.signing_key.serialize_pem())?;
+    let testbed = common::start(Shape { tls: Some(tls), ..Shape::default() }).await;
+    Billing::at(&testbed.operator.cluster, "ledger-0")?
+        .post("/v1/deposits", Billing::body(&[]))
+        .await?;
     let outcome = eventually("every metric is seen", async || {
         for node in &testbed.operator.cluster.topology.nodes {
             let page = fetch::get(&format!("http://{}/metrics", node.admin)).await?;

@@ -28,7 +28,7 @@ impl Wallet {
 
     /// Returns whether the wallet can pay under `shown`, and if so does from now on.
     pub(crate) async fn fall_back_to(&self, shown: Head) -> Result<bool> {
-        let deposits = self.snapshot().await?.deposits;
+        let deposits = &self.snapshot().await?.deposits;
         let newest = deposits.tracker.frontier();
         let earlier = deposits.earlier.as_ref().unwrap_or(newest);
         if shown.epoch != deposits.epoch()

@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use quietmeter_shardmap::Concern;
-use quietmeter_transport::Certificate;
+use quietmeter_transport::{Certificate, Role};
 
 use super::Operator;
 use super::page::Page;
@@ -49,8 +49,10 @@ impl Operator {
             if self.cluster.employs(holder)
                 && (revoked.refuses(&certificate) || pages.iter().any(says_so))
             {
+                // The nodes are whole without billing, and an upgrade that waits for that must go on.
+                let concern = if holder.role == Role::Billing { note } else { degraded };
                 concerns
-                    .push(degraded(format!("the certificate of {holder} is revoked"), PROVISION));
+                    .push(concern(format!("the certificate of {holder} is revoked"), PROVISION));
             }
         }
         let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
