@@ -7,19 +7,26 @@ use quietmeter_ledger_client::message as ledger;
 use quietmeter_register::{PeerMessage, Reply, Request};
 use quietmeter_shardmap::{Command, NodeSpec, ShardMap, Topology};
 use quietmeter_store_client::wire::Frame;
-use quietmeter_transport::Error;
+use quietmeter_transport::{Error, Revocation};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-// The transport does not export this, so its source is compiled here.
+// The transport does not export these, so their source is compiled here.
+#[allow(dead_code)]
 #[path = "../../crates/transport/src/frame.rs"]
 mod frame;
+#[allow(dead_code)]
+#[path = "../../crates/transport/src/limits.rs"]
+mod limits;
 
 const LIMIT: usize = 1 << 16;
 
 /// Reads `body` as one frame's contents.
 fn decode<T: Serialize + DeserializeOwned>(body: &[u8]) -> Option<T> {
-    let read = |wire: &[u8]| frame::decode::<T>(&mut BytesMut::from(wire), LIMIT).ok().flatten();
+    let read = |wire: &[u8]| match frame::decode::<T>(&mut BytesMut::from(wire), LIMIT) {
+        Ok(Some(frame::Frame::Message(message))) => Some(message),
+        _ => None,
+    };
     let write = |message: &T| {
         let mut wire = Vec::new();
         frame::encode(message, LIMIT, &mut wire).map(|()| wire).unwrap()
@@ -63,7 +70,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 unread.extend_from_slice(piece);
                 loop {
                     match frame::decode(&mut unread, 64) {
-                        Ok(Some(message)) => messages.push(message),
+                        Ok(Some(frame::Frame::Message(message))) => messages.push(message),
+                        Ok(Some(frame::Frame::Revocations(_))) => {}
                         Ok(None) => break,
                         Err(error) => return (messages, Some(error.to_string())),
                     }

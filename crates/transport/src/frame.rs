@@ -89,33 +89,33 @@ mod tests {
     use super::*;
 
     proptest! {
-            #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
-            #[test]
-            fn messages_survive_any_split(messages: Vec<(Vec<u8>, bool)>, chunk in 1..64usize) {
-                let mut wire = Vec::new();
-                for message in &messages {
-                    encode(message, 1024, &mut wire).unwrap();
-                    wire.extend(message.1.then_some(HEARTBEAT).into_iter().flatten());
-                }
-                let mut input = BytesMut::new();
-                let mut decoded: Vec<(Vec<u8>, bool)> = Vec::new();
-                for piece in wire.chunks(chunk) {
-                    input.extend_from_slice(piece);
-                    while let Some(Frame::Message(message)) = decode(&mut input, 1024).unwrap() {
-    decoded.push(message);
-    }
-                }
-                prop_assert_eq!(decoded, messages);
-                prop_assert!(input.is_empty());
+        #[test]
+        fn messages_survive_any_split(messages: Vec<(Vec<u8>, bool)>, chunk in 1..64usize) {
+            let mut wire = Vec::new();
+            for message in &messages {
+                encode(message, 1024, &mut wire).unwrap();
+                wire.extend(message.1.then_some(HEARTBEAT).into_iter().flatten());
             }
-
-            #[test]
-            fn junk_never_makes_a_reader_wait_past_the_limit(length in 0..64u32, junk: Vec<u8>) {
-                let mut input = BytesMut::from_iter(length.to_le_bytes().iter().chain(&junk));
-                if let Ok(None) = decode::<Vec<String>>(&mut input, 32) {
-                    prop_assert!(input.len() < HEADER + 32);
+            let mut input = BytesMut::new();
+            let mut decoded: Vec<(Vec<u8>, bool)> = Vec::new();
+            for piece in wire.chunks(chunk) {
+                input.extend_from_slice(piece);
+                while let Some(Frame::Message(message)) = decode(&mut input, 1024).unwrap() {
+                    decoded.push(message);
                 }
+            }
+            prop_assert_eq!(decoded, messages);
+            prop_assert!(input.is_empty());
+        }
+
+        #[test]
+        fn junk_never_makes_a_reader_wait_past_the_limit(length in 0..64u32, junk: Vec<u8>) {
+            let mut input = BytesMut::from_iter(length.to_le_bytes().iter().chain(&junk));
+            if let Ok(None) = decode::<Vec<String>>(&mut input, 32) {
+                prop_assert!(input.len() < HEADER + 32);
             }
         }
+    }
 }
