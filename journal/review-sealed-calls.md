@@ -77,3 +77,14 @@ The [threat model](../docs/threat-model.md) has each of these. They follow from 
 P2 said that no connection is used twice. A wallet now keeps one to its relay, so the rule speaks of what a gateway receives, and the old wording stays for
 wallets with no relay. Nothing is weakened: the gateway's connections are shared by all and drawn at random. `sealed` and `choice` would catch a mistake,
 and each proves that on planted leaks. P1 now covers relays and sealing keys, and P3 says that no refusal moves the schedule.
+
+## A second reading
+
+The reviewer had written every fix, so another reader checked those, and the X25519 on IFMA, by reading alone. The arithmetic, the wrapped
+handover of keys and the wait after a stale root were sound. Five lesser faults were found and fixed. Only the fourth has a test of its own.
+
+1. The wait for fresh heads could use up a call's time for retries, so that it failed without trying them.
+2. With prices fetched on the minute, every other fetch could skip the list of relays.
+3. The age of prices did not count the machine's sleep.
+4. Keys that turned in quick pairs passed unreported, at four times the pace. The pace is now judged from the start of the run.
+5. A connection with many open streams could still hold 16 MiB of unread answers to pings. Those are now counted by themselves.

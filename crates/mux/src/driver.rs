@@ -273,6 +273,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream)> Driver<S, A> {
         if is_due {
             self.writing = (std::mem::take(&mut connection.out), 0);
             (self.is_flushed, self.is_gathering) = (false, false);
+            connection.unwritten_answers = 0;
             connection.unblock();
         } else {
             connection.driver = Some(cx.waker().clone());

@@ -28,6 +28,8 @@ pub const OVERFLOW_BYTES: usize = 8 << 20;
 /// Anyone can connect to a server, so there it is the queue, and room for a head on each open stream.
 pub const SERVER_OVERFLOW_BYTES: usize = QUEUE_BYTES + 2 * READ_BYTES;
 pub const HEAD_ROOM_BYTES: usize = 1 << 10;
+/// Answers to pings and settings that wait to be written, however many streams are open.
+pub const UNWRITTEN_ANSWERS: usize = 8192;
 /// So much is worth a write without waiting for more.
 pub const WORTH_WRITING: usize = 16 << 10;
 /// Read in one go.

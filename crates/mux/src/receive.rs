@@ -4,7 +4,8 @@ use std::task::Waker;
 
 use crate::frame::{self, Code, Frame, LAST_ID};
 use crate::limits::{
-    FIELDS_BYTES, HEAD_ROOM_BYTES, OVERFLOW_BYTES, SERVER_OVERFLOW_BYTES, WIDEST_WINDOW,
+    FIELDS_BYTES, HEAD_ROOM_BYTES, OVERFLOW_BYTES, SERVER_OVERFLOW_BYTES, UNWRITTEN_ANSWERS,
+    WIDEST_WINDOW,
 };
 use crate::state::{AFTER_WARNING, COUNTED, Connection, Open, Phase};
 use crate::{Error, Fields};
@@ -26,7 +27,8 @@ impl Connection {
             true => OVERFLOW_BYTES,
             false => SERVER_OVERFLOW_BYTES + HEAD_ROOM_BYTES * self.streams.len(),
         };
-        if self.out.len() > most { Err(Code::Excess) } else { Ok(()) }
+        let is_excess = self.out.len() > most || self.unwritten_answers > UNWRITTEN_ANSWERS;
+        if is_excess { Err(Code::Excess) } else { Ok(()) }
     }
 
     fn on_frame(&mut self, frame: &Frame, begun: &mut Begun) -> Result<(), Code> {
@@ -69,6 +71,11 @@ impl Connection {
         if let Some(stream) = self.live(id) {
             stream.fail(Error::Reset);
         }
+    }
+
+    fn answer(&mut self, kind: u8, payload: &[u8]) {
+        self.unwritten_answers += 1;
+        self.put(kind, frame::ACK, 0, payload);
     }
 
     fn on_data(&mut self, frame: &Frame) -> Result<(), Code> {
@@ -189,7 +196,7 @@ impl Connection {
                 stream.wake();
             }
         }
-        self.put(frame::SETTINGS, frame::ACK, 0, &[]);
+        self.answer(frame::SETTINGS, &[]);
         Ok(())
     }
 
@@ -198,7 +205,7 @@ impl Connection {
             return Err(Code::FrameSize);
         }
         if !frame.has(frame::ACK) {
-            self.put(frame::PING, frame::ACK, 0, frame.payload);
+            self.answer(frame::PING, frame.payload);
         } else if frame.payload == COUNTED {
             self.pongs += 1;
         } else if frame.payload == AFTER_WARNING && self.phase == Phase::Warned {

@@ -60,6 +60,8 @@ pub struct Connection {
     /// Bytes received since the connection's window was last opened.
     pub received: u32,
     pub window_changes_left: u32,
+    /// The answers to pings and settings that are in `out`.
+    pub unwritten_answers: usize,
     /// Since bytes last came.
     pub silent_ticks: u32,
     pub pongs: u64,
@@ -135,6 +137,7 @@ impl Connection {
             unfinished: None,
             received: 0,
             window_changes_left: WINDOW_CHANGES,
+            unwritten_answers: 0,
             silent_ticks: 0,
             pongs: 0,
         };

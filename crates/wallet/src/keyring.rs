@@ -26,7 +26,7 @@ struct Held {
     confirmed: Option<Millis>,
     /// The number of the key before it.
     earlier: Option<u64>,
-    /// That key and its first sight, unless this one came out of turn.
+    /// The first key of the run that has led to this one in order, and its first sight.
     turned_from: Option<(Arc<SealingKey>, Millis)>,
 }
 
@@ -74,13 +74,13 @@ impl Keyring {
                 held.confirmed = Some(now);
                 return (held.key.clone(), oddity);
             }
-            // One turn may come at any moment, so only two in a row show the pace.
+            // One turn may come at any moment, so only a run of them shows the pace.
             let last = (held.key.clone(), held.first_seen);
             let follows = |(key, seen): &(Arc<_>, _)| {
                 newest.may_follow(key, elapsed(*seen, now), self.period)
             };
             if follows(&last) && held.turned_from.iter().all(follows) {
-                turned_from = Some(last);
+                turned_from = held.turned_from.take().or(Some(last));
             } else {
                 self.breaks.push(now);
                 oddity = Some(
@@ -157,6 +157,14 @@ mod tests {
             let mut keys = holding(&key(0));
             assert_eq!([1, 2, 3, 4].map(|it| offer(&mut keys, &[&key(it)], (it - 1) * gap).1), odd);
         }
+    }
+
+    #[test]
+    fn so_are_keys_that_turn_in_quick_pairs() {
+        let mut keys = holding(&key(0));
+        let at = [10_000, HOUR / 2 + 20_000, HOUR / 2 + 30_000];
+        let odd = [1, 2, 3].map(|it| offer(&mut keys, &[&key(it)], at[it as usize - 1]).1);
+        assert_eq!(odd, [false, false, true]);
     }
 
     #[test]

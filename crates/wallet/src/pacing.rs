@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use quietmeter_protocol::api::Code;
 use tokio::time::sleep;
 
 use crate::desk::Lease;
@@ -15,6 +16,7 @@ use crate::wallet::Wallet;
 pub(crate) struct Patience {
     failing_since: Option<Instant>,
     successes: usize,
+    has_met_stale_root: bool,
 }
 
 impl Patience {
@@ -22,7 +24,10 @@ impl Patience {
     pub async fn endure(&mut self, cause: Error) -> Result<Error> {
         let (first, since) =
             (self.failing_since.is_none(), *self.failing_since.get_or_insert_with(Instant::now));
-        if !cause.is_worth_retrying() || since.elapsed() > limits::RETRY_TIME {
+        // The wait for the next scheduled heads may have taken all the time, and they deserve a try.
+        let has_new_root = cause.code() == Some(Code::StaleRoot)
+            && !std::mem::replace(&mut self.has_met_stale_root, true);
+        if !cause.is_worth_retrying() || (since.elapsed() > limits::RETRY_TIME && !has_new_root) {
             return Err(cause);
         }
         self.successes = 0;

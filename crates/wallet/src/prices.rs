@@ -2,15 +2,17 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::api::{PRICES_PATH, PRICES_V2_PATH, SIGNED_PRICES_PATH};
 use quietmeter_seal::verify_prices;
 
+use crate::clock::now;
 use crate::consent::{Accepted, compared};
 use crate::error::Result;
+use crate::lanes::{Millis, elapsed};
 use crate::limits;
 use crate::round::Miss;
 use crate::wallet::Wallet;
@@ -19,7 +21,7 @@ use crate::way::Hop;
 /// The table that was fetched last.
 #[derive(Default)]
 pub(crate) struct Prices {
-    known: Mutex<Option<(Instant, Arc<PriceTable>)>>,
+    known: Mutex<Option<(Millis, Arc<PriceTable>)>>,
     /// Also holds the table before, to tell what has risen.
     fetching: tokio::sync::Mutex<Option<Arc<PriceTable>>>,
     /// What the file `prices` held when it was last read.
@@ -35,7 +37,7 @@ impl Prices {
 impl Wallet {
     pub(crate) async fn prices(&self, max_age: Duration) -> Result<Arc<PriceTable>> {
         let Prices { known, fetching, accepted } = &self.freshness.prices;
-        let fresh = || known.lock().clone().filter(|(at, _)| at.elapsed() <= max_age);
+        let fresh = || known.lock().clone().filter(|(at, _)| elapsed(*at, now()) <= max_age);
         if let Some((_, prices)) = fresh() {
             return Ok(prices);
         }
@@ -53,7 +55,7 @@ impl Wallet {
             Some(before) => self.report_rises(&prices, std::slice::from_ref(&before)),
             None => self.report_rises(&prices, consent.as_ref().map_or(&[], |it| it.tables())),
         }
-        *known.lock() = Some((Instant::now(), prices.clone()));
+        *known.lock() = Some((now(), prices.clone()));
         Ok(prices)
     }
 

@@ -121,7 +121,8 @@ impl Wallet {
     pub(crate) async fn follow_relay_list(&self) -> Result<()> {
         let mut fetched = self.gateways.list_fetched.lock().await;
         let route = self.gateways.way()?.route.clone();
-        let is_due = fetched.is_none_or(|at| at.elapsed() >= limits::PRICE_AGE);
+        // Prices bring this on, and two fetches of those can be a little under their period apart.
+        let is_due = fetched.is_none_or(|at| at.elapsed() >= limits::PRICE_AGE / 2);
         if !is_due || !route.is_relayed() && !route.awaits_a_relay() {
             return Ok(());
         }
