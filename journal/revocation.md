@@ -52,3 +52,9 @@ carries the list. And a majority of the ledger's disks emptied at once is a rest
 A gateway's certificate could file a record under any epoch, where no horizon would ever prune it. Store nodes now answer "not voting" to more than one
 epoch past the ledger's. The check is at the link, where the role is known, so copies and recoveries between replicas are exempt. A node that
 is merely behind costs one vote.
+
+## Members that change faster than nodes ask
+
+Nodes ask who the ledger's members are twice a second. The test that replaces all three passed on a busy machine, and failed seven times of ten on
+a quiet one: two replacements fitted between two questions, and a store node was left knowing only dead members. The leader now waits two seconds
+before it removes one. Pushing each change to the nodes would have narrowed that race without closing it.

@@ -70,3 +70,8 @@ pub const BILLING_CONNECTIONS: usize = 256;
 pub const BILLING_REQUESTS: usize = 64;
 /// For the handshake, for the headers and for the body, each.
 pub const BILLING_READ: Duration = Duration::from_secs(20);
+
+/// A member is removed only after this long, in which running nodes learn who the others are. Quick
+/// replacements could otherwise remove every member that a node knows, between two of its questions.
+pub const MEMBERS_NOTICE: Duration =
+    quietmeter_ledger_client::limits::MEMBERS_POLL.saturating_mul(4);

@@ -6,7 +6,7 @@ use quietmeter_ledger_client::Peer;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_shardmap::majority;
 
-use crate::limits::{MEMBERS, PEER_CALL};
+use crate::limits::{MEMBERS, MEMBERS_NOTICE, PEER_CALL};
 use crate::peers::{PeerRequest, refused, unavailable};
 use crate::raft::{MemberId, member_id};
 use crate::replica::Replica;
@@ -35,6 +35,7 @@ impl Replica {
         if members.is_empty() {
             return Err(refused(format!("{name} is the ledger's last member")));
         }
+        tokio::time::sleep(MEMBERS_NOTICE).await;
         self.change_members(ChangeMembers::RemoveVoters([member_id(name)].into()), members).await
     }
 
