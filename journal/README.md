@@ -9,7 +9,6 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The shape of the circuit](circuit.md)
 - [Keeping Groth16, and keeping the statement](proof-system.md)
 - [An independent check of the circuit and the wallet](review-circuit-and-wallet.md)
-- [An independent check of sealed calls](review-sealed-calls.md)
 - [Verifying proofs](verifier.md)
 - [The verifier at the sizes that gateways use](verifier-small-batches.md)
 - [Finding false proofs in a batch](floods.md)
@@ -24,6 +23,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The relay](relay.md)
 - [The wallet's way to its relays](wallet-relays.md)
 - [What a sealed call costs a gateway](multiplexing.md)
+- [An independent check of sealed calls](review-sealed-calls.md)
 - [Checking that nothing links calls](privacy-checks.md)
 - [Taking the order of arrival off the disk](arrival-order.md)
 
@@ -38,6 +38,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 ## The wallet
 
 - [Moving money between lanes without losing it](wallet-lanes.md)
+- [Paying under an older root](falling-back.md)
 - [How long a wallet makes a call wait](wallet-speed.md)
 - [A wallet that cannot know that it is old](old-wallets.md)
 - [Repair that destroys nothing](repair.md)
@@ -50,6 +51,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [A busy gateway: handshakes, streams and stalls](busy-gateway.md)
 - [Fewer threads for a light load](io-threads.md)
 - [A lost node, a dead gateway, and too much load](overload.md)
+- [Paying callers first](paying-callers-first.md)
 - [Several backends, and when a request may be sent again](backend-pools.md)
 - [Getting real clients to a sector's gateway](routing-clients.md)
 
