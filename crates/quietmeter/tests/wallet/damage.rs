@@ -1,4 +1,7 @@
 //! Wallets older than the credit lifetime, whose first spends the store has forgotten, lose files.
+//!
+//! An epoch lasts a second here, so a proof that takes two is stale. Beside dozens of other tests that
+//! are proving, every proof can take that long.
 
 use std::fs;
 use std::time::Duration;
@@ -92,6 +95,7 @@ async fn as_advised(cli: &Cli, command: &[&str], backup: Option<&[u8]>) -> Resul
 }
 
 #[tokio::test]
+#[ignore = "tests/run runs it apart from the others"]
 async fn whatever_befalls_one_file_the_advice_leads_back_to_the_right_balance() -> Result<()> {
     use Harm::*;
     let testbed = short_lived_credit().await;
@@ -153,6 +157,7 @@ async fn whatever_befalls_one_file_the_advice_leads_back_to_the_right_balance() 
 }
 
 #[tokio::test]
+#[ignore = "tests/run runs it apart from the others"]
 async fn money_that_may_be_out_of_reach_is_reported_until_it_is_found_or_given_up() -> Result<()> {
     let testbed = short_lived_credit().await;
     let at = |name| testbed.scratch(name);
