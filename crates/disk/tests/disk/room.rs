@@ -71,6 +71,10 @@ fn claims_and_then_copies_stop_while_there_is_still_room_to_restart() {
     while rig.disk.room() < Room::Spent {
         rig.fill(1, records..records + 1000);
         records += 1000;
+        // Batches close at random sizes, so a merge may not come due in time. A seal this large cannot fit.
+        if memory.used() > 14 << 20 {
+            rig.seal_below(2);
+        }
         levels.push(rig.disk.room().max(levels[levels.len() - 1]));
         assert_eq!(rig.disk.is_backlogged(), rig.disk.room() >= Room::Short);
     }
