@@ -74,6 +74,17 @@ fn a_claim_that_a_cover_has_copied_can_still_win() {
     assert!(stage.grants(X, A) && stage.grants(Y, A));
 }
 
+/// If B could still be released, Y would be left with no trace of the spend that ran.
+#[test]
+fn a_cover_pins_a_grant_that_meets_another_claim() {
+    let mut stage = Stage::new(3, 0);
+    assert!(stage.grants(X, A) && stage.grants(Z, A) && stage.grants(Y, B));
+    stage.bench(Z);
+    stage.talk(&[X, Y], A_WHILE);
+    assert_eq!(stage.bench_of(Z), Bench::Covered);
+    assert!(!stage.grants(Y, B));
+}
+
 #[test]
 fn a_cover_waits_for_a_peer_that_is_rejoining() {
     let mut stage = Stage::new(5, 0);
