@@ -399,11 +399,17 @@ follows the fourth such fault. Its authors had fixed that before the runs ended 
 | `money_that_may_be_out_of_reach…` funds its wallet last | Sound. No assertion changed |
 | `a_gateway_out_of_connections…` fills the gateway with paid calls | Sound, since idle connections now give way. `floods.rs` has those |
 | `tests/upgrade` tries an old gateway among cells only from 0.1 | Sound. 0.2.0 knows cells |
+| `hanging_up_stops_the_backend…` sets `on_hang_up = "cancel"` | Sound. The new default has `stopped.rs` |
+| The soak sends again after `root_unknown` | **Looser:** a gateway had 0.4 s to learn a root, and now has the 3 s of promise 3. The old limit forbade what the promise allows |
+| The relay's flood has 250 calls for 500 | Sound. It stays under the new cap on open requests, and a plain queue would still fail it |
+| `a_head_from_the_future…` lets one case [fall back](falling-back.md) | Sound. Two cases must still stop, and now every spend is held to the public head, not just the last |
+| The wallet's two `damage::` tests run apart from the rest | The same assertions, on a quieter machine. Nothing now tests them while proofs are starved, and a plain `cargo test` skips them |
+| `claims_and_then_copies_stop…` asks for a seal | Sound. It had relied on a merge coming due by chance. No assertion changed |
 | The simulator | Every seed takes a new course. One new allowance: a restore that has met a benching may stay shut, and is then checked for safety alone |
 
 ### Runs
 
-Development builds, which are optimized and keep their assertions, on 32 cores under a load of 100 to 180. Each was made once, for seven minutes unless it says otherwise.
+Development builds, which are optimized and keep their assertions, on 32 cores under a load of 20 to 180. Each was made once, for seven minutes unless it says otherwise.
 *Five* is `--seed 3 --replicas 5`, and *wide* is `--seed 7 --stores 8 --distance 25ms`. The last three counts are of the faults that were dealt.
 
 | Commit | Run | Spends | Faults | Ledger flips | Full disks | Restores | Violations |
@@ -417,5 +423,18 @@ Development builds, which are optimized and keep their assertions, on 32 cores u
 | | Five, with `--tls` | 32,690 | 104 | 2 | 8 | 0 | 0 |
 | | By hand, 330 s | 38,129 | | 3 | 3 | 1 | 0 |
 | | The upgrade from 0.2.0 | 22,631 | | | | | 0 |
+| 4f0d12a | Seed 2, 5 min | 29,682 | 79 | 2 | 6 | 2 | 0 |
+| | `--seed 12 --stores 6 --distance 25ms --lanes 1500 --threads 4 --backend-http2 --tls`, 5 min | 243,193 | 67 | 2 | 4 | 1 | 0 |
+| | `--seed 5 --faults relays --tls`, 2 min | 14,571 | 11 | | | | 0 |
+| e4147dc | `sim --seeds 0..20000`, history `4af8a0bcf2b73b3c` | 648,718 | | | 60,762 | 8,658 | 0 |
+| | The upgrade | 23,393 | | | | | 0 |
+| **c9634b5** | Seed 1, 4 min | 22,035 | 75 | 2 | 7 | 2 | 0 |
+| | Wide, 4 min | 19,403 | 53 | 1 | 4 | 1 | 0 |
+| | By hand, 200 s | 21,059 | | 3 | 3 | 1 | 0 |
+| | The upgrade | 23,570 | | | | | 0 |
 
-`planted` caught all 60 bugs on 2bacba8.
+The simulated crates are the same in the last two commits. Five replicas, TLS and the heavy load were not repeated on c9634b5.
+
+`planted` caught all 60 bugs on 2bacba8, and **missed one of 62** on e4147dc: "a cover keeps its own grant". The first seed to catch it had been 10,204, and none
+of the 20,000 does now. A scene was added, which fails with that bug and passes without. `planted` was not run again. Three other bugs are first caught after seed
+6,000, one of them at 16,874, so the next change to the simulator may lose those too.
