@@ -92,4 +92,5 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Getting the load tool out of its own figures](load-tool.md)
 - [The baseline, and how load is measured](baseline.md)
 - [Speed against `baseline`](speed-against-baseline.md)
+- [The figures of 0.2.0](figures-of-0.2.0.md)
 - [Going to full size](full-size.md)

@@ -47,7 +47,8 @@ the requests of one read. So it helps only where a thread gets several calls a m
 
 I first left each connection on one thread for good, then let it follow the number of threads that the load needs. Both were wrong at the top.
 On 32 cores of Zen 3, 15,000 sealed calls a second had a median wait of 63 to 350 ms with most cores idle: the relay's four connections kept four
-threads full. A connection now gives calls to another thread whenever that one runs clearly fewer.
+threads full. A connection now gives calls to another thread whenever that one runs clearly fewer. That is not shown to help: with it, the same rate on Zen 3
+was still an overload, so the four threads were not the whole cause.
 
 ## Waits that were tried
 
