@@ -2,7 +2,7 @@
 
 A transfer is lost if its target ticket is spent without it. Nothing in the circuit or the store prevents that, so
 the wallet must, through kills, late messages and backups restored at any point. The rules are in one pure module
-(`crates/wallet/src/lanes`), and a seeded test runs it against a model store that checks C1 to C5 from its own
+(`crates/wallet/src/core/lanes`), and a seeded test runs it against a model store that checks C1 to C5 from its own
 knowledge. At the end of each run, balance plus expired plus charged must equal the deposits, and nearly all of the
 balance must be spendable in one call.
 

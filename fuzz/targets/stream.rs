@@ -7,7 +7,7 @@ use quietmeter_fuzz::{check_charge, however_split};
 use quietmeter_meter::{Flow, PriceTable, Quote, SAMPLE_PRICES, StreamMeter};
 
 // The wallet does not export this, so its source is compiled here.
-#[path = "../../crates/wallet/src/events.rs"]
+#[path = "../../crates/wallet/src/pay/events.rs"]
 mod events;
 
 static QUOTES: LazyLock<[Quote; 5]> = LazyLock::new(|| {

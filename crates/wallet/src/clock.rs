@@ -9,7 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use crate::lanes::Millis;
+use crate::core::lanes::Millis;
 
 /// The steady clock's reading when the machine starts, which leaves room for all that came before.
 const START: Millis = 1 << 42;

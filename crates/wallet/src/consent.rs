@@ -8,9 +8,9 @@ use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::core::lanes::{Purpose, Step};
+use crate::disk::files::Name;
 use crate::error::{Error, Result};
-use crate::files::Name;
-use crate::lanes::{Purpose, Step};
 use crate::limits;
 use crate::request::Request;
 use crate::wallet::{Wallet, blocking};

@@ -11,10 +11,10 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::wall;
-use crate::envelope::{MAGIC, VERSION};
+use crate::core::lanes::{Millis, Purpose};
+use crate::disk::envelope::{MAGIC, VERSION};
+use crate::disk::files::{Files, Name, failed, open_private};
 use crate::error::Result;
-use crate::files::{Files, Name, failed, open_private};
-use crate::lanes::{Millis, Purpose};
 use crate::limits;
 
 const DAY_MS: u64 = 86_400_000;

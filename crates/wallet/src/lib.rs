@@ -16,62 +16,33 @@
 //! Any future here may be dropped, and the process killed, at any moment without losing money.
 //! `docs/wallet.md` is the manual.
 
-mod answer;
-mod background;
-mod call;
 mod canonical;
 pub mod cli;
 mod clock;
-mod codes;
 mod consent;
-mod cut_off;
-mod deliver;
-mod deposits;
-mod desk;
-mod envelope;
+mod core;
+mod disk;
 mod error;
-mod events;
-mod fallback;
-mod files;
-mod follow;
-mod gateways;
-mod heads;
 mod history;
-mod identity;
-mod introduce;
-mod jobs;
-mod keyring;
-mod lanes;
+mod ledger;
 pub mod limits;
-mod lock;
 mod net;
-#[cfg(test)]
-mod old_formats;
-mod pacing;
+mod pay;
 mod prices;
-mod proofs;
-mod relays;
-mod repair;
 mod request;
-mod round;
-mod route;
 mod rpc;
-mod sealed;
 mod serve;
 mod setup;
-mod state;
-mod state_file;
 mod wallet;
-mod way;
 
-pub use answer::{Answer, Receipt};
+pub use crate::core::lanes::Purpose;
 pub use consent::Price;
 pub use error::{Error, Shortfall};
 pub use history::{Entry, Event};
-pub use lanes::Purpose;
-pub use relays::{RelayInUse, Status};
+pub use net::relays::{RelayInUse, Status};
+pub use net::route::Setup;
+pub use pay::answer::{Answer, Receipt};
 pub use request::Request;
-pub use route::Setup;
 pub use serve::Proxy;
 pub use wallet::{Balance, Options, Wallet};
 

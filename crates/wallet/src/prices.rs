@@ -11,12 +11,12 @@ use quietmeter_seal::verify_prices;
 
 use crate::clock::now;
 use crate::consent::{Accepted, compared};
+use crate::core::lanes::{Millis, elapsed};
 use crate::error::Result;
-use crate::lanes::{Millis, elapsed};
 use crate::limits;
-use crate::round::Miss;
+use crate::net::round::Miss;
+use crate::net::way::Hop;
 use crate::wallet::Wallet;
-use crate::way::Hop;
 
 /// The table that was fetched last.
 #[derive(Default)]

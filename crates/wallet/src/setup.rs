@@ -4,15 +4,15 @@ use std::path::Path;
 
 use quietmeter_credit::{RefundPublicKey, WalletSecret};
 
+use crate::disk::files::{Files, Name};
+use crate::disk::identity::{Identity, Mark};
+use crate::disk::lock::Lock;
+use crate::disk::state::State;
+use crate::disk::state_file::{self, Saved};
 use crate::error::{Error, Result};
-use crate::files::{Files, Name};
-use crate::heads;
-use crate::identity::{Identity, Mark};
-use crate::introduce::Introduction;
-use crate::lock::Lock;
-use crate::route::Setup;
-use crate::state::State;
-use crate::state_file::{self, Saved};
+use crate::ledger::heads;
+use crate::net::introduce::Introduction;
+use crate::net::route::Setup;
 use crate::wallet::{Options, Wallet, blocking};
 
 impl Wallet {

@@ -13,19 +13,19 @@ use serde::Serialize;
 use tokio::time::sleep;
 
 use crate::clock::{now, wall};
-use crate::deposits::Rescan;
-use crate::desk::Desk;
+use crate::core::deposits::Rescan;
+use crate::core::lanes::{Plan, Purpose};
+use crate::disk::desk::Desk;
+use crate::disk::files::{Files, Name};
+use crate::disk::identity::Identity;
+use crate::disk::state::State;
+use crate::disk::state_file::StateFile;
 use crate::error::{Error, Result};
-use crate::files::{Files, Name};
-use crate::follow::Freshness;
-use crate::gateways::Gateways;
 use crate::history::Entry;
-use crate::identity::Identity;
-use crate::lanes::{Plan, Purpose};
+use crate::ledger::Freshness;
 use crate::limits;
-use crate::proofs::Proofs;
-use crate::state::State;
-use crate::state_file::StateFile;
+use crate::net::gateways::Gateways;
+use crate::pay::proofs::Proofs;
 
 type Progress = Arc<dyn Fn(&str) + Send + Sync>;
 

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::{describe, kept};
 use crate::limits;
-use crate::sealed::Opener;
+use crate::net::sealed::Opener;
 
 /// Dropping it tells the other end to stop.
 pub(crate) enum Body {

@@ -17,7 +17,7 @@ use tokio_util::io::InspectReader;
 
 use super::{Address, Connection, Connector, Io, describe};
 use crate::limits;
-use crate::round::Miss;
+use crate::net::round::Miss;
 
 /// The most that HTTP/2 allows. Each stream has its own bound, and a smaller one for them all would
 /// let a few apps that do not read hold up the rest.

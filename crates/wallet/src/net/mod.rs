@@ -3,9 +3,16 @@
 
 mod address;
 mod body;
+pub mod gateways;
+pub mod introduce;
 mod kept;
 mod proxy;
+pub mod relays;
+pub mod round;
+pub mod route;
+pub mod sealed;
 mod tls;
+pub mod way;
 
 use bytes::Bytes;
 use http::header::HOST;
@@ -21,8 +28,8 @@ pub(crate) use self::kept::{Pool, Pulse};
 use self::proxy::Proxies;
 use self::tls::Tls;
 use crate::error::Result;
-use crate::round::Miss;
-use crate::route::Route;
+use crate::net::round::Miss;
+use crate::net::route::Route;
 use crate::wallet::Options;
 
 trait Io: AsyncRead + AsyncWrite + Unpin + Send {}

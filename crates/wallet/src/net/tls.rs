@@ -15,7 +15,7 @@ use tokio_rustls::TlsConnector;
 
 use super::{Address, Io, describe};
 use crate::error::{Error, Result};
-use crate::round::Miss;
+use crate::net::round::Miss;
 
 const HTTP2: &[u8] = b"h2";
 

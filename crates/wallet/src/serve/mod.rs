@@ -25,9 +25,9 @@ use tokio::task::JoinSet;
 
 use self::guard::Guard;
 use self::refusal::Refusal;
-use crate::answer::Answer;
 use crate::error::{Error, Result};
 use crate::limits;
+use crate::pay::answer::Answer;
 use crate::request::Request;
 use crate::wallet::{Wallet, blocking};
 

@@ -8,11 +8,11 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Epoch, Height, Money, Spend};
 use tokio::sync::{OnceCell, Semaphore};
 
+use crate::core::lanes::{Draft, LaneId};
+use crate::disk::files::Name;
+use crate::disk::state::State;
 use crate::error::{Error, Result};
-use crate::files::Name;
-use crate::lanes::{Draft, LaneId};
 use crate::limits;
-use crate::state::State;
 use crate::wallet::{Wallet, blocking};
 
 /// All that a prepared proof has fixed.

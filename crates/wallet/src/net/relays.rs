@@ -8,12 +8,12 @@ use serde::Serialize;
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
+use crate::disk::identity::Identity;
 use crate::error::{Error, Result};
-use crate::gateways::Gateways;
-use crate::identity::Identity;
 use crate::limits;
 use crate::net::Address;
-use crate::route::{Route, Via, usable_urls};
+use crate::net::gateways::Gateways;
+use crate::net::route::{Route, Via, usable_urls};
 use crate::wallet::{Wallet, blocking};
 
 /// The lists that two hops show, oldest first. A deployment from before relays has none.

@@ -9,8 +9,8 @@ use quietmeter_protocol::Element;
 use tokio::time::sleep;
 
 use crate::clock::wall;
+use crate::core::lanes::{Demand, Millis, Plan, Purpose, Step};
 use crate::error::Result;
-use crate::lanes::{Demand, Millis, Plan, Purpose, Step};
 use crate::limits;
 use crate::wallet::Wallet;
 

@@ -1,5 +1,9 @@
 //! Keeping up with the ledger.
 
+pub mod codes;
+pub mod fallback;
+pub mod heads;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,17 +15,18 @@ use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{CHECKPOINT_ROOTS, Commitment, Head, Height};
 use tokio::time::sleep;
 
-use crate::codes::Codes;
-use crate::deposits::{Deposits, Pass, Rescan};
+use crate::clock::now;
+use crate::core::deposits::{Deposits, Pass, Rescan};
+use crate::core::lanes::{Millis, elapsed};
+use crate::disk::identity::Mark;
+use crate::disk::state::State;
 use crate::error::{Error, Result};
-use crate::fallback::Fallback;
-use crate::heads::{self, Lag, Window, frontier, tiles};
 use crate::history::Event;
-use crate::identity::Mark;
-use crate::lanes::{Millis, elapsed};
+use crate::ledger::codes::Codes;
+use crate::ledger::fallback::Fallback;
+use crate::ledger::heads::{Lag, Window, frontier, tiles};
 use crate::limits;
 use crate::prices::Prices;
-use crate::state::{State, now};
 use crate::wallet::{Wallet, blocking};
 
 #[derive(Default)]

@@ -10,13 +10,14 @@ use quietmeter_credit::WalletSecret;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Reading;
-use crate::deposits::Rescan;
-use crate::envelope::Contents;
+use crate::clock::now;
+use crate::core::deposits::Rescan;
+use crate::disk::envelope::Contents;
+use crate::disk::files::{Files, Name, failed};
+use crate::disk::identity::{Identity, Mark};
+use crate::disk::lock::Lock;
+use crate::disk::state::State;
 use crate::error::{Error, Result};
-use crate::files::{Files, Name, failed};
-use crate::identity::{Identity, Mark};
-use crate::lock::Lock;
-use crate::state::{State, now};
 use crate::wallet::Options;
 
 /// Tells a file from a copy of it: its inode, and its time of birth where that is known.

@@ -9,8 +9,8 @@ use rand::seq::SliceRandom;
 
 use crate::error::{Error, Result};
 use crate::limits;
+use crate::net::route::Route;
 use crate::net::{Address, Connector, Pool};
-use crate::route::Route;
 use crate::wallet::Options;
 
 /// What the wallet connects to: a gateway, or a relay that stands for all of them.
@@ -120,7 +120,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::route::Via;
+    use crate::net::route::Via;
 
     fn way(urls: &[&str], via: Via) -> Way {
         let gateways = urls.iter().map(|url| url.to_string()).collect();

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use quietmeter_protocol::{Commitment, Epoch};
 use rayon::prelude::*;
 
-use crate::deposits::{Code, Deposits, Pass};
-use crate::files::Name;
+use crate::core::deposits::{Code, Deposits, Pass};
+use crate::disk::files::Name;
 use crate::limits;
 use crate::wallet::{Wallet, blocking};
 

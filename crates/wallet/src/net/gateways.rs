@@ -17,17 +17,18 @@ use quietmeter_protocol::{Deployment, DeploymentId, Epoch, Nullifier, RefundTick
 use quietmeter_seal::{SealingKey, key_period};
 use tokio::time::{sleep, timeout};
 
+use crate::clock::now;
+use crate::core::keyring::Keyring;
+use crate::disk::files::{Files, Name};
+use crate::disk::identity::Identity;
 use crate::error::Result;
-use crate::files::{Files, Name};
-use crate::identity::Identity;
-use crate::keyring::Keyring;
+use crate::limits;
+use crate::net::round::{Miss, Round};
+use crate::net::route::Route;
+use crate::net::sealed;
+use crate::net::way::{Hop, Way};
 use crate::net::{Body, Connection, Pulse, describe};
-use crate::round::{Miss, Round};
-use crate::route::Route;
-use crate::state::now;
 use crate::wallet::{Options, blocking};
-use crate::way::{Hop, Way};
-use crate::{limits, sealed};
 
 /// Tells one version of the files that hold the route from the next.
 type Stamp = [Option<(u64, i64, i64)>; 2];

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use quietmeter_protocol::{DeploymentId, RelayList};
 use serde::{Deserialize, Serialize};
 
+use crate::disk::files::failed;
 use crate::error::{Error, Result};
-use crate::files::failed;
 use crate::net::Address;
 
 /// How a wallet reaches its deployment. By default that is through the relays which it names.

@@ -3,15 +3,15 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use crate::deposits::Rescan;
-use crate::envelope;
+use crate::core::deposits::Rescan;
+use crate::disk::envelope;
+use crate::disk::files::{Files, Name, failed};
+use crate::disk::identity::Identity;
+use crate::disk::lock::Lock;
+use crate::disk::state::State;
+use crate::disk::state_file::{self, Saved};
 use crate::error::{Error, Result};
-use crate::files::{Files, Name, failed};
-use crate::identity::Identity;
-use crate::introduce::checked_proving_key;
-use crate::lock::Lock;
-use crate::state::State;
-use crate::state_file::{self, Saved};
+use crate::net::introduce::checked_proving_key;
 use crate::wallet::{Options, Wallet, blocking};
 
 impl Wallet {

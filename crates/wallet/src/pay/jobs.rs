@@ -7,17 +7,18 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, Money, RefundTicket, Salt};
 use tokio::time::{sleep, timeout};
 
-use crate::answer::Answer;
-use crate::deliver::Outcome;
-use crate::desk::Lease;
+use crate::clock::now;
+use crate::core::lanes::{Busy, Job, LaneId, Lanes, Plan, Purpose, Scene, Search, Settled, Step};
+use crate::disk::desk::Lease;
+use crate::disk::state::State;
 use crate::error::{Error, Result};
-use crate::gateways::Found;
 use crate::history::Event;
-use crate::lanes::{Busy, Job, LaneId, Lanes, Plan, Purpose, Scene, Search, Settled, Step};
 use crate::limits;
-use crate::pacing::{Patience, Tally};
+use crate::net::gateways::Found;
+use crate::pay::answer::Answer;
+use crate::pay::deliver::Outcome;
+use crate::pay::pacing::{Patience, Tally};
 use crate::request::Request;
-use crate::state::{State, now};
 use crate::wallet::{Wallet, blocking, joined};
 
 /// A [`Plan`] whose lanes have been leased.

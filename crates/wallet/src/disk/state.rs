@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use crate::clock::now;
-use crate::deposits::{Deposits, Rescan};
+use crate::clock::now;
+use crate::core::deposits::{Deposits, Rescan};
+use crate::core::lanes::Lanes;
+use crate::disk::identity::Mark;
 use crate::error::{Error, Result};
 use crate::history::History;
-use crate::identity::Mark;
-use crate::lanes::Lanes;
 
 /// A new field needs `#[serde(default)]`, and a new format version if an older release would do harm
 /// by dropping it.

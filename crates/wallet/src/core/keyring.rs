@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use quietmeter_seal::SealingKey;
 
+use crate::core::lanes::{Millis, elapsed};
 use crate::error::{Error, Result};
-use crate::lanes::{Millis, elapsed};
 use crate::limits;
 
 pub(crate) struct Keyring {

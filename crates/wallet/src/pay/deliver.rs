@@ -10,18 +10,18 @@ use quietmeter_protocol::api::{Code, DETOUR_HEADER, ErrorDetail};
 use quietmeter_protocol::{Claim, Money, RefundTicket, Spend};
 use tokio::time::{sleep, timeout};
 
-use crate::answer::{Reply, is_event_stream};
+use crate::clock::now;
+use crate::core::lanes::{Draft, Purpose, Settled, Step};
 use crate::error::{Error, Result};
-use crate::gateways::{Channel, Found, refusal_in, retry_after, stranger, ticket_in};
-use crate::lanes::{Draft, Purpose, Settled, Step};
 use crate::limits;
+use crate::net::gateways::{Channel, Found, refusal_in, retry_after, stranger, ticket_in};
+use crate::net::round::Miss;
+use crate::net::sealed::Authentic;
+use crate::net::way::Hop;
 use crate::net::{Body, Pulse};
+use crate::pay::answer::{Reply, is_event_stream};
 use crate::request::Request;
-use crate::round::Miss;
-use crate::sealed::Authentic;
-use crate::state::now;
 use crate::wallet::Wallet;
-use crate::way::Hop;
 
 /// A spend that has been saved and has left.
 #[derive(Clone, Copy)]

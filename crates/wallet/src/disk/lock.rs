@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use crate::clock::now;
+use crate::disk::files::{Files, failed, open_private};
 use crate::error::{Error, Result};
-use crate::files::{Files, failed, open_private};
 use crate::limits;
 use crate::wallet::Options;
 

@@ -7,7 +7,7 @@ use quietmeter_credit::tree::TreeError;
 use quietmeter_protocol::api::ErrorDetail;
 
 use crate::error::{Error, Result};
-use crate::way::Hop;
+use crate::net::way::Hop;
 
 /// Why one hop did not serve.
 #[derive(Debug)]

@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use quietmeter_protocol::Money;
 use tokio::sync::watch;
 
+use crate::core::lanes::{Busy, LaneId};
+use crate::disk::files::{Files, failed, open_private};
 use crate::error::{Error, Result};
-use crate::files::{Files, failed, open_private};
-use crate::lanes::{Busy, LaneId};
 use crate::limits;
 
 pub(crate) struct Desk {

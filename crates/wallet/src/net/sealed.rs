@@ -12,10 +12,10 @@ use quietmeter_protocol::api::{
 };
 use quietmeter_seal::{Field, Part, ReplyReader, SealingKey};
 
-use crate::answer::has_media_type;
-use crate::gateways::refusal_in;
 use crate::limits;
 use crate::net::Body;
+use crate::net::gateways::refusal_in;
+use crate::pay::answer::has_media_type;
 
 /// Marks a reply that came out of the seal, and so from a gateway.
 #[derive(Clone, Copy)]

@@ -11,16 +11,17 @@ use quietmeter_protocol::{Deployment, DeploymentId};
 use quietmeter_verifier::VerifyingKey;
 use sha2::{Digest, Sha256};
 
+use crate::disk::files::Files;
+use crate::disk::identity::Identity;
+use crate::disk::lock::Lock;
 use crate::error::{Error, Result};
-use crate::files::Files;
-use crate::gateways::Gateways;
-use crate::identity::Identity;
-use crate::lock::Lock;
-use crate::round::Miss;
-use crate::route::{Route, Setup, Via};
+use crate::limits;
+use crate::net::gateways::Gateways;
+use crate::net::relays;
+use crate::net::round::Miss;
+use crate::net::route::{Route, Setup, Via};
+use crate::net::way::Hop;
 use crate::wallet::{Options, Wallet, blocking};
-use crate::way::Hop;
-use crate::{limits, relays};
 
 /// What a new wallet learns of its deployment, all of it checked.
 pub(crate) struct Introduction {

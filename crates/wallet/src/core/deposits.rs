@@ -8,8 +8,8 @@ use quietmeter_protocol::{Commitment, Deployment, Epoch, Head, Height};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::identity::Mark;
 use crate::error::{Error, Result};
-use crate::identity::Mark;
 use crate::limits;
 
 /// The epoch of a deposit code, and its number within that epoch.

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use quietmeter_protocol::api::Code;
 use tokio::time::sleep;
 
-use crate::desk::Lease;
+use crate::core::lanes::Job;
+use crate::disk::desk::Lease;
 use crate::error::{Error, Result};
-use crate::lanes::Job;
 use crate::limits;
 use crate::wallet::Wallet;
 

@@ -8,7 +8,7 @@ use quietmeter_files::{Draft, make_private_dir, resolve, restrict};
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-use crate::envelope::{self, Contents, Flaw, Owner};
+use crate::disk::envelope::{self, Contents, Flaw, Owner};
 use crate::error::{Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use crate::envelope::{Contents, Owner};
+use crate::disk::envelope::{Contents, Owner};
+use crate::disk::files::{Files, Name};
 use crate::error::{Error, Result};
-use crate::files::{Files, Name};
-use crate::route::Route;
+use crate::net::route::Route;
 use crate::wallet::Options;
 
 /// Where the ledger stood when the wallet was made. None of its deposits can be older.

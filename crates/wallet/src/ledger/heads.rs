@@ -8,13 +8,13 @@ use quietmeter_protocol::api::{HEADS_PATH, TILES_PATH};
 use quietmeter_protocol::{Deployment, Head, Height, ROOT_WINDOW, SignedHead};
 use tokio::time::sleep;
 
+use crate::disk::identity::Identity;
 use crate::error::{Error, Result};
-use crate::gateways::Gateways;
-use crate::identity::Identity;
 use crate::limits;
-use crate::round::Miss;
+use crate::net::gateways::Gateways;
+use crate::net::round::Miss;
+use crate::net::way::Hop;
 use crate::wallet::Wallet;
-use crate::way::Hop;
 
 /// Heads that one honest ledger could have published, oldest first. Never empty.
 #[derive(Debug)]

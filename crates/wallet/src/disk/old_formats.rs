@@ -7,7 +7,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{DepositCode, Money};
 use tempfile::TempDir;
 
-use crate::lanes::{Purpose, Step};
+use crate::core::lanes::{Purpose, Step};
 use crate::{Error, Event, Wallet};
 
 fn fixture(name: &str) -> PathBuf {

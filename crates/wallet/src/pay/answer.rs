@@ -9,15 +9,15 @@ use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED};
 use quietmeter_protocol::{Money, RefundTicket};
 use tokio::time::sleep;
 
-use crate::cut_off::CapWatch;
-use crate::deliver::Sent;
-use crate::desk::Lease;
+use crate::core::lanes::Settled;
+use crate::disk::desk::Lease;
 use crate::error::{Error, Result};
-use crate::events::TicketFilter;
-use crate::gateways::{Found, ticket_in};
-use crate::lanes::Settled;
 use crate::limits;
 use crate::net::Body;
+use crate::net::gateways::{Found, ticket_in};
+use crate::pay::cut_off::CapWatch;
+use crate::pay::deliver::Sent;
+use crate::pay::events::TicketFilter;
 use crate::rpc::{Ids, Restorer};
 use crate::wallet::Wallet;
 

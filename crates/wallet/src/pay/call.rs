@@ -11,20 +11,22 @@ use quietmeter_protocol::{Money, Spend};
 use serde::de::IgnoredAny;
 use tokio::time::{sleep, timeout};
 
-use crate::answer::{Answer, Reply, has_media_type};
-use crate::deliver::Outcome;
-use crate::desk::Lease;
+use crate::clock::now;
+use crate::core::lanes::{Demand, Plan, Purpose, Scene, Step, Totals};
+use crate::disk::desk::Lease;
+use crate::disk::state::State;
 use crate::error::{Error, Result, Shortfall};
-use crate::gateways::{refusal_in, stranger};
-use crate::jobs::Next;
-use crate::lanes::{Demand, Plan, Purpose, Scene, Step, Totals};
-use crate::pacing::{Patience, Tally};
+use crate::ledger::heads;
+use crate::limits;
+use crate::net::gateways::{refusal_in, stranger};
+use crate::net::round::Miss;
+use crate::net::way::Hop;
+use crate::pay::answer::{Answer, Reply, has_media_type};
+use crate::pay::deliver::Outcome;
+use crate::pay::jobs::Next;
+use crate::pay::pacing::{Patience, Tally};
 use crate::request::{JSON, Request};
-use crate::round::Miss;
-use crate::state::{State, now};
 use crate::wallet::Wallet;
-use crate::way::Hop;
-use crate::{heads, limits};
 
 impl Wallet {
     /// Sends `request` and pays for it, if it has a price. Returns when the answer begins.

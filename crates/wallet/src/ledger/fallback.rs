@@ -10,8 +10,8 @@ use quietmeter_credit::TicketId;
 use quietmeter_credit::tree::{Frontier, Tracker};
 use quietmeter_protocol::Head;
 
+use crate::disk::state::State;
 use crate::error::Result;
-use crate::state::State;
 use crate::wallet::Wallet;
 
 /// A head on offer that is older than the wallet's, and its checked tree.

@@ -1,0 +1,12 @@
+//! The wallet's directory: its files, their formats, and the locks that processes share it by.
+
+pub mod desk;
+pub mod envelope;
+pub mod files;
+pub mod identity;
+pub mod lock;
+#[cfg(test)]
+mod old_formats;
+pub mod repair;
+pub mod state;
+pub mod state_file;
