@@ -118,7 +118,12 @@ impl Bundle {
             put(survey.file(key), key)?;
         }
         if let Some(role) = certified(node.role) {
-            CredentialFiles::at(directory).issue(estate, &node.name, role)?;
+            CredentialFiles::at(directory).issue(
+                estate,
+                &node.name,
+                role,
+                node.billing.as_ref(),
+            )?;
         }
         if node.role != NodeRole::Backend {
             put(&serde_json::to_vec_pretty(&estate.deployment)?, DEPLOYMENT)?;

@@ -73,7 +73,7 @@ impl Cluster {
 
         for role in [Role::Operator, Role::Billing] {
             let files = CredentialFiles::at(&directory.join(role.as_str()));
-            files.issue(&estate, role.as_str(), role)?;
+            files.issue(&estate, role.as_str(), role, None)?;
         }
         let relays = relays::sign(directory, &topology, &estate.deployment, &estate.head_key)?;
         for node in &topology.nodes {

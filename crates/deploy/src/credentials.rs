@@ -7,8 +7,8 @@ use quietmeter_transport::{Certificate, Credentials, Revocation, Revoked, Role};
 use zeroize::Zeroizing;
 
 use crate::custody::Estate;
-use crate::files;
 use crate::keys::AUTHORITY;
+use crate::{Address, files};
 
 pub struct CredentialFiles {
     authority: PathBuf,
@@ -26,10 +26,20 @@ impl CredentialFiles {
         Self { authority, identity, revoked }
     }
 
-    pub(crate) fn issue(&self, estate: &Estate, name: &str, role: Role) -> Result<()> {
+    /// `billing` is where the holder serves ordinary HTTPS clients, if it does.
+    pub(crate) fn issue(
+        &self,
+        estate: &Estate,
+        name: &str,
+        role: Role,
+        billing: Option<&Address>,
+    ) -> Result<()> {
         let revocation = estate.revoked.iter().find(|it| it.name == name);
-        let issued =
+        let mut issued =
             estate.authority.issue_after(name, role, revocation.map_or(0, |it| it.through))?;
+        if let Some(address) = billing {
+            estate.authority.add_address(&mut issued, address.host())?;
+        }
         // A gateway keeps no list, and could otherwise start by dialling a revoked ledger node.
         self.list(&estate.revoked)?;
         files::write(&self.authority, estate.authority.certificate_pem())?;

@@ -13,7 +13,6 @@ use tokio::net::TcpStream;
 
 pub struct Billing {
     pub credentials: Credentials,
-    host: String,
     address: String,
 }
 
@@ -21,11 +20,7 @@ impl Billing {
     /// For the ledger node with this name.
     pub fn at(cluster: &Cluster, node: &str) -> Result<Self> {
         let address = cluster.topology.node(node)?.billing.as_ref().context("no billing port")?;
-        Ok(Self {
-            credentials: cluster.credentials(Role::Billing)?,
-            host: format!("{node}.ledger.quietmeter.internal"),
-            address: address.to_string(),
-        })
+        Ok(Self { credentials: cluster.credentials(Role::Billing)?, address: address.to_string() })
     }
 
     /// The body of a request for these deposits.
@@ -38,11 +33,12 @@ impl Billing {
     pub async fn post(&self, path: &str, body: String) -> Result<(StatusCode, Value)> {
         let socket = TcpStream::connect(&self.address).await?;
         let connector = tokio_rustls::TlsConnector::from(self.credentials.client());
-        let stream = connector.connect(self.host.clone().try_into()?, socket).await?;
+        let host = self.address.rsplit_once(':').context("no port")?.0.trim_matches(['[', ']']);
+        let stream = connector.connect(host.to_owned().try_into()?, socket).await?;
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        let request = Request::post(path).header(header::HOST, &self.host);
+        let request = Request::post(path).header(header::HOST, &self.address);
         let reply = sender.send_request(request.body(Full::new(Bytes::from(body)))?).await?;
         Ok((reply.status(), serde_json::from_slice(&reply.collect().await?.to_bytes())?))
     }

@@ -96,7 +96,7 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>) {
 
 async fn connection(socket: TcpStream, node: &Node, requests: &Semaphore) -> Option<()> {
     socket.set_nodelay(true).ok()?;
-    let acceptor = tokio_rustls::TlsAcceptor::from(node.config.credentials.server());
+    let acceptor = tokio_rustls::TlsAcceptor::from(node.config.credentials.server_by_address());
     let stream = timeout(BILLING_READ, acceptor.accept(socket)).await.ok()?.ok()?;
     let caller = &Certificate::read(stream.get_ref().1.peer_certificates()?.first()?)?;
     let service = hyper::service::service_fn(|request| async move {

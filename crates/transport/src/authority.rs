@@ -8,8 +8,9 @@ use rcgen::{
 };
 
 use crate::credentials::without_bom;
+use crate::identity::DOMAIN;
 use crate::limits::{AUTHORITY_LIFETIME, CERTIFICATE_LIFETIME, CLOCK_SLACK};
-use crate::{CertificateError, Credentials, Identity, Role};
+use crate::{Certificate, CertificateError, Credentials, Identity, Role};
 
 /// Whoever holds this can act in any role, so it stays with the operator and off the nodes.
 pub struct Authority {
@@ -97,6 +98,25 @@ impl Authority {
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let certificate_pem = params.signed_by(&key, &self.issuer)?.pem();
         Ok(Issued { certificate_pem, key_pem: key.serialize_pem() })
+    }
+
+    /// Adds a second certificate for the same key, which also names `host`, so that an ordinary HTTPS
+    /// client accepts it. Nodes never see it, and take a certificate with two names for nobody's.
+    pub fn add_address(&self, issued: &mut Issued, host: &str) -> Result<(), CertificateError> {
+        let stated = Certificate::read_pem(&issued.certificate_pem);
+        let identity = stated.ok_or(CertificateError::NoIdentity)?.identity;
+        // Such a name is an identity, and perhaps another node's.
+        if host.trim_end_matches('.').ends_with(DOMAIN) {
+            return Ok(());
+        }
+        let names = vec![identity.dns_name()?, host.trim_matches(['[', ']']).to_owned()];
+        let mut params = params(&identity.name, names, SystemTime::now(), CERTIFICATE_LIFETIME)?;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.use_authority_key_identifier_extension = true;
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        let key = KeyPair::from_pem(&issued.key_pem)?;
+        issued.certificate_pem += &params.signed_by(&key, &self.issuer)?.pem();
+        Ok(())
     }
 
     /// Issues a certificate and loads it, for a node that needs no files.

@@ -31,6 +31,7 @@ pub struct Credentials {
 struct Tls {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+    server_by_address: Arc<ServerConfig>,
     verifier: Arc<dyn ClientCertVerifier>,
     key: CertifiedKey,
     certificate: Certificate,
@@ -100,6 +101,11 @@ impl Credentials {
     pub fn server(&self) -> Arc<ServerConfig> {
         self.tls.read().server.clone()
     }
+
+    /// The same with the certificate of [`crate::Authority::add_address`], if there is one.
+    pub fn server_by_address(&self) -> Arc<ServerConfig> {
+        self.tls.read().server_by_address.clone()
+    }
 }
 
 impl fmt::Debug for Credentials {
@@ -158,16 +164,24 @@ fn load(
             other => other.into(),
         })?;
     let signing = CertifiedKey::from_der(vec![certificate.clone()], key.clone_key(), &provider)?;
-    let mut server = ServerConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&TLS13])?
-        .with_client_cert_verifier(verifier.clone())
-        .with_single_cert(vec![certificate], key)?;
     // A resumed session would skip the check that a certificate is still valid.
     client.resumption = Resumption::disabled();
-    server.send_tls13_tickets = 0;
+    let server = |certificate| {
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier.clone())
+            .with_single_cert(vec![certificate], key.clone_key())?;
+        server.send_tls13_tickets = 0;
+        Ok::<_, rustls::Error>(Arc::new(server))
+    };
+    // Any later certificate that is not for this key, such as the authority's, is passed over.
+    let mut later =
+        CertificateDer::pem_slice_iter(without_bom(certificate_pem).as_bytes()).skip(1).flatten();
+    let (by_address, server) = (later.find_map(|it| server(it).ok()), server(certificate)?);
     Ok(Tls {
         client: client.into(),
-        server: server.into(),
+        server_by_address: by_address.unwrap_or_else(|| server.clone()),
+        server,
         verifier,
         key: signing,
         certificate: stated,

@@ -11,7 +11,7 @@ use crate::CertificateError;
 use crate::credentials::without_bom;
 use crate::limits::CLOCK_SLACK;
 
-const DOMAIN: &str = "quietmeter.internal";
+pub(crate) const DOMAIN: &str = "quietmeter.internal";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
