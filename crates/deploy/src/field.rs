@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::time::Duration;
 
-use quietmeter_protocol::{Epoch, Money, Relay};
+use quietmeter_protocol::{Checkout, Epoch, Money, Relay};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// The name of a node or a region. It goes into certificates and paths, so it is one DNS label.
@@ -191,6 +191,14 @@ pub(crate) fn relay_url<'de, D: Deserializer<'de>>(from: D) -> Result<String, D:
 pub(crate) fn operator<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
     let rule = format!("name who runs it, in one line of up to {} bytes", Relay::TEXT_BYTES);
     require(String::deserialize(from)?, |name| Relay::is_plain(name), &rule)
+}
+
+pub(crate) fn provider<'de, D: Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+    operator(from).map(Some)
+}
+
+pub(crate) fn checkout<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Checkout>, D::Error> {
+    String::deserialize(from)?.trim().parse().map(Some).map_err(de::Error::custom)
 }
 
 /// Reserve tiers, typed in dollars.

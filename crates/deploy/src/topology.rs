@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use quietmeter_ledger_client::Peer;
-use quietmeter_protocol::{Epoch, Money, Relay, RelayList};
+use quietmeter_protocol::{Checkout, Epoch, Money, Relay, RelayList};
 use quietmeter_shardmap::NodeSpec;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,12 @@ pub struct Topology {
     pub version: u8,
     /// The price table's file.
     pub prices: PathBuf,
+    /// The name that wallets show.
+    #[serde(default, deserialize_with = "field::provider")]
+    pub provider: Option<String>,
+    /// Where customers pay.
+    #[serde(default, deserialize_with = "field::checkout")]
+    pub checkout: Option<Checkout>,
     pub backend: Backend,
     /// A call goes to the first that takes it, and otherwise to `backend`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

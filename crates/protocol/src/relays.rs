@@ -2,16 +2,19 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, DeploymentId, Document, HeadKey};
+use crate::{DecodeError, DeploymentId, Document, HeadKey, Provider};
 
 /// Readers skip fields that they do not know, so a later release may add some.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayList {
     /// It rises with every change. Two different lists under one number show that users are being
     /// told apart.
     pub number: u64,
     /// It may be empty.
     pub relays: Vec<Relay>,
+    /// Who sells the calls, and where.
+    #[serde(default, skip_serializing_if = "Provider::is_blank")]
+    pub provider: Provider,
 }
 
 /// One relay, as its users are told of it.
@@ -59,7 +62,8 @@ impl RelayList {
     ) -> Result<Self, DecodeError> {
         let json = Document::Relays.verify(document, deployment, head_key)?;
         let is_sound = |list: &Self| {
-            let mut texts = list.relays.iter().flat_map(|relay| [&relay.url, &relay.operator]);
+            let texts = list.relays.iter().flat_map(|relay| [&relay.url, &relay.operator]);
+            let mut texts = texts.chain(list.provider.texts());
             list.relays.len() <= Self::MOST && texts.all(|text| Relay::is_plain(text))
         };
         serde_json::from_slice(json)
@@ -84,5 +88,6 @@ mod tests {
             {"url":"https://r.example","operator":"Réseau","run_by_provider":false,"new":1}]}"#;
         assert_eq!(read(json).unwrap().relays[0].operator, "Réseau");
         assert!(read(&json.replace("Réseau", r"\u001b[2J")).is_err());
+        assert!(read(r#"{"number":7,"relays":[],"provider":{"checkout":"\u001b[2J"}}"#).is_err());
     }
 }

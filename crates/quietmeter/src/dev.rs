@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::{Cluster, NodeRole, Topology, parse_duration};
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Checkout, Epoch, Provider};
 
 use crate::local::{self, LocalCluster, Program, Shape};
 use crate::output::{note, print};
@@ -52,6 +52,12 @@ pub struct Args {
     /// How the simulated backend behaves, such as 'delay=200ms tokens=100 pace=20ms'
     #[arg(long, value_name = "SETTINGS", conflicts_with = "backend")]
     simulate: Option<String>,
+    /// Where customers pay. {code} stands for a deposit code
+    #[arg(long, value_name = "URL")]
+    checkout: Option<Checkout>,
+    /// The name that wallets show for this provider
+    #[arg(long, value_name = "NAME")]
+    provider: Option<String>,
     /// Threads of each gateway [default: an eighth of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -128,6 +134,7 @@ impl Args {
         shape.more_backend_urls = self.backend.iter().skip(1).cloned().collect();
         shape.backend_key_file = self.key_file()?;
         shape.simulate = self.simulate.clone();
+        shape.provider = Provider { name: self.provider.clone(), checkout: self.checkout.clone() };
         Ok(shape)
     }
 
@@ -158,6 +165,8 @@ impl Args {
         set(&mut after.backend.url.0, Some(self.backend.clone()).filter(|urls| !urls.is_empty()));
         set(&mut after.backend.key_file, self.key_file()?.map(Some));
         set(&mut after.backend.simulate, self.simulate.clone().map(Some));
+        set(&mut after.provider, self.provider.clone().map(Some));
+        set(&mut after.checkout, self.checkout.clone().map(Some));
         for node in after.nodes.iter_mut().filter(|node| node.role == NodeRole::Gateway) {
             set(&mut node.threads, self.threads.map(Some));
         }

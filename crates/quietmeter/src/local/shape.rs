@@ -9,6 +9,7 @@ use quietmeter_deploy::{
     Address, Backend, Cluster, Credit, Memory, Name, Node, NodeRole, Store, Tls, Topology, Urls,
     files,
 };
+use quietmeter_protocol::Provider;
 
 use super::{Server, ports};
 use crate::process;
@@ -26,6 +27,7 @@ pub struct Shape {
     pub calls_per_address: Option<NonZeroUsize>,
     pub regions: usize,
     pub credit: Credit,
+    pub provider: Provider,
     pub store: Store,
     /// An OpenAI-compatible server in place of the simulated one.
     pub backend_url: Option<String>,
@@ -57,6 +59,7 @@ impl Default for Shape {
             calls_per_address: None,
             regions: 3,
             credit: Credit::default(),
+            provider: Provider::default(),
             store: Store::default(),
             backend_url: None,
             more_backend_urls: Vec::new(),
@@ -145,6 +148,8 @@ impl Shape {
         let topology = Topology {
             version: 1,
             prices: PRICES.into(),
+            provider: self.provider.name.clone(),
+            checkout: self.provider.checkout.clone(),
             backend: Backend {
                 url: Urls(url),
                 key_file,

@@ -174,7 +174,7 @@ async fn only_a_pinned_id_lets_a_relay_introduce_the_deployment() -> Result<()> 
     assert_eq!(Wallet::init(&testbed.scratch("w"), setup).await?.deployment_id(), honest.id());
     // Nor can it send the wallet elsewhere with a list of its own.
     let signer = quietmeter_protocol::HeadKey::from_seed(&[7; 32]);
-    let list = quietmeter_protocol::RelayList { number: u64::MAX, relays: Vec::new() };
+    let list = quietmeter_protocol::RelayList { number: u64::MAX, ..Default::default() };
     relay.replace(RELAYS_PATH, list.sign(&signer, &honest.id()));
     let wallet = Wallet::open(&testbed.scratch("w"))?;
     let before = wallet.status()?;

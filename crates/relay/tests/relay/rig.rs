@@ -83,7 +83,7 @@ impl Provider {
             api::SEALING_KEYS_PATH => self.key.public().document().into(),
             api::OHTTP_KEYS_PATH => self.key.public().to_ohttp_keys(),
             api::SIGNED_PRICES_PATH => self.prices.clone(),
-            api::RELAYS_PATH => RelayList { number: 1, relays: Vec::new() }
+            api::RELAYS_PATH => RelayList { number: 1, ..RelayList::default() }
                 .sign(&self.head_key, &self.deployment.id()),
             _ => self.tree.tile(path.strip_prefix(api::TILES_PATH)?.parse().ok()?)?.into(),
         })
