@@ -1,6 +1,6 @@
-//! Prints a fresh verifying key and real spends under it as JSON, for other verifiers to check.
+//! Prints fresh verifying keys and real spends under them as JSON, for other verifiers to check.
 
-use quietmeter_circuit::{Prover, Trapdoor, Witness, setup};
+use quietmeter_circuit::{Prover, Trapdoor, Witness, setup, setup_bridge};
 use quietmeter_credit::tree::{Leaf, MemoryTree};
 use quietmeter_credit::{RefundKey, TicketId, WalletSecret, random_scalar, to_element};
 use quietmeter_protocol::{DeploymentId, Refund, Spend};
@@ -45,12 +45,22 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let next = ticket.next().ok_or("the lane has ended")?;
     for witness in [
         Witness { ticket: next, carried: Some(refund), ..fresh.clone() },
-        Witness { ticket: other_lane, transferred: Some((ticket, refund)), ..fresh },
+        Witness { ticket: other_lane, transferred: Some((ticket, refund)), ..fresh.clone() },
     ] {
         let digest = to_element(random_scalar());
         list(digest, prover.prepare(&witness)?.finish(digest));
     }
-    let verifying_key = hex::encode(verifying_key.to_bytes());
-    println!("{}", json!({ "verifying_key": verifying_key, "spends": spends }));
+
+    let gate = ticket.gate(6).ok_or("the deposit is from after the switch")?;
+    let leaving = Witness { send: Some((gate, "0.99".parse()?)), ..fresh.clone() };
+    let (claim, _) = prover.prove(&leaving, digest)?;
+    let refund = Refund::after(&claim, claim.reserve).ok_or("the charge is above the reserve")?;
+    let transferred = Some((ticket, key.sign(&DeploymentId([0; 32]), &refund)));
+    let crossing = Witness { ticket: gate, transferred, epoch: 6, floor: 6, ..fresh };
+    let (proving_key, bridge_key) = setup_bridge(&Trapdoor::random(), key.public_key());
+    list(digest, Prover::new(proving_key).prove(&crossing, digest)?);
+
+    let [spend, bridge] = [verifying_key, bridge_key].map(|key| hex::encode(key.to_bytes()));
+    println!("{}", json!({ "verifying_key": spend, "bridge_key": bridge, "spends": spends }));
     Ok(())
 }

@@ -7,14 +7,25 @@ use quietmeter_credit::{RefundKey, State, TicketId, WalletSecret};
 use quietmeter_protocol::{Commitment, DeploymentId, Epoch, Money, Refund, RefundTicket};
 use quietmeter_verifier::VerifyingKey;
 
-use crate::{ProvingKey, Trapdoor, Witness, setup};
+use crate::{ProvingKey, Trapdoor, Witness, setup, setup_bridge};
 
 pub static REFUND_KEY: LazyLock<RefundKey> = LazyLock::new(|| RefundKey::from_seed(&[7; 32]));
 pub static KEYS: LazyLock<(ProvingKey, VerifyingKey)> =
     LazyLock::new(|| setup(&trapdoor(), REFUND_KEY.public_key()));
+/// The bridge out of the generation of [`REFUND_KEY`].
+pub static BRIDGE_KEYS: LazyLock<(ProvingKey, VerifyingKey)> =
+    LazyLock::new(|| setup_bridge(&bridge_trapdoor(), REFUND_KEY.public_key()));
 
 pub fn trapdoor() -> Trapdoor {
-    let [tau, alpha, beta, gamma, delta] = [1001, 1002, 1003, 1004, 1005].map(Into::into);
+    trapdoor_from(1001)
+}
+
+pub fn bridge_trapdoor() -> Trapdoor {
+    trapdoor_from(2001)
+}
+
+fn trapdoor_from(first: u64) -> Trapdoor {
+    let [tau, alpha, beta, gamma, delta] = std::array::from_fn(|at| (first + at as u64).into());
     Trapdoor { tau, alpha, beta, gamma, delta }
 }
 
@@ -71,6 +82,27 @@ pub fn later_spend() -> Witness {
         carried: Some(settled(first.ticket, kept, 40, 20)),
         transferred: Some((source, settled(source, sent, 8, 19))),
         send: Some((TicketId::first(21, 78), money(200))),
+        epoch: 21,
+        floor: 20,
+        ..first
+    }
+}
+
+/// Spends, in epoch 21, the gate that the deposit of 1,000 has at a switch in epoch 20. It was sent
+/// 700, reserves 10 and sends 200, which leaves 490.
+pub fn crossing() -> Witness {
+    crossing_with(700)
+}
+
+pub fn crossing_with(sent: u64) -> Witness {
+    let (first, source) = (first_spend(), TicketId::first(19, 77));
+    let gate = first.ticket.gate(20).unwrap();
+    let sent = State { left: money(5), sent: money(sent), to: Some(gate) };
+    Witness {
+        ticket: gate,
+        transferred: Some((source, settled(source, sent, 8, 19))),
+        send: Some((TicketId::first(21, 78), money(200))),
+        reserve: money(10),
         epoch: 21,
         floor: 20,
         ..first

@@ -1,7 +1,9 @@
-//! The statement that every spend proves (C1 to C6), and Groth16 for that one statement.
+//! The statement that every spend proves (C1 to C6), the bridge by which credit enters a new
+//! generation of the refund key (K5 and K6), and Groth16 for those two.
 //!
-//! A provider runs [`setup`] once. A wallet runs [`ProvingKey::check`] once (P3), and then turns each
-//! [`Witness`] into a proof with a [`Prover`]. Proofs are verified by `quietmeter-verifier`.
+//! A provider runs [`setup`] for each generation, and [`setup_bridge`] for each but the first. A wallet
+//! checks each key once (P3), and then turns each [`Witness`] into a proof with that key's [`Prover`].
+//! Proofs are verified by `quietmeter-verifier`.
 
 #[cfg(test)]
 mod fixture;
@@ -13,5 +15,5 @@ mod system;
 mod vectors;
 mod witness;
 
-pub use groth16::{KeyError, Prepared, Prover, ProvingKey, Trapdoor, setup};
+pub use groth16::{KeyError, Prepared, Prover, ProvingKey, Trapdoor, setup, setup_bridge};
 pub use witness::{ProveError, Witness};

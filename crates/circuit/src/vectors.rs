@@ -8,13 +8,13 @@ use quietmeter_credit::{Scalar, State, TicketId, hash, public_inputs, to_element
 use quietmeter_protocol::{
     Commitment, Deployment, DepositCode, Head, HeadKey, Refund, Spend, request_digest,
 };
-use quietmeter_verifier::Verifier;
+use quietmeter_verifier::{Verifier, VerifyingKey};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
-use crate::Prover;
 use crate::fixture::*;
-use crate::statement::Statement;
+use crate::statement::{Kind, Statement};
+use crate::{Prover, ProvingKey, Trapdoor, Witness};
 
 const HEAD_SEED: [u8; 32] = [9; 32];
 
@@ -32,8 +32,8 @@ fn deployment() -> Deployment {
 }
 
 /// With a fixed trapdoor, the proving key's hash in the deployment pins every constraint.
-fn statement() -> Value {
-    let (recorded, trapdoor) = (Statement::new(REFUND_KEY.public_key()).record(), trapdoor());
+fn statement(kind: Kind, trapdoor: Trapdoor) -> Value {
+    let recorded = Statement::new(kind, REFUND_KEY.public_key()).record();
     let secrets = [trapdoor.tau, trapdoor.alpha, trapdoor.beta, trapdoor.gamma, trapdoor.delta];
     json!({
         "constraints": recorded.constraints.len(),
@@ -94,19 +94,36 @@ fn tree(deployment: &Deployment) -> Value {
     })
 }
 
+/// The bridge out of the deployment's generation, and a spend of a gate.
+fn bridge(deployment: &Deployment, frozen: &Value) -> Value {
+    let (witness, request) = (crossing(), ["/quietmeter/v1/bridge", "", ""]);
+    json!({
+        "statement": statement(Kind::Bridge, bridge_trapdoor()),
+        "verifying_key": hex::encode(BRIDGE_KEYS.1.to_bytes()),
+        "proving_key_sha256": hex::encode(Sha256::digest(BRIDGE_KEYS.0.to_bytes())),
+        "leaf_ticket": witness.deposit_ticket,
+        "gate": witness.ticket,
+        "spend": spend(deployment, &BRIDGE_KEYS, &witness, request, &frozen["spend"]),
+    })
+}
+
 /// Proofs are random, so the frozen one is kept for as long as it verifies.
-fn spend(deployment: &Deployment, frozen: &Value) -> Value {
-    let (target, content_type) = ("/v1/chat/completions?x=1", "application/json");
-    let body = r#"{"model":"sim"}"#;
+fn spend(
+    deployment: &Deployment,
+    (key, verifying_key): &(ProvingKey, VerifyingKey),
+    witness: &Witness,
+    [target, content_type, body]: [&str; 3],
+    frozen: &Value,
+) -> Value {
     let headers = [content_type.as_bytes(), b"", b""];
     let digest = request_digest(&deployment.id(), "POST", target, headers, body.as_bytes());
-    let (witness, verifier) = (later_spend(), Verifier::new(&KEYS.1));
+    let verifier = Verifier::new(verifying_key);
     let inputs = |spend: &Spend| public_inputs(&spend.claim, witness.path.root(), digest);
     let spend = (frozen["authorization"].as_str())
         .and_then(|text| Spend::from_authorization(text.as_bytes())?.ok())
         .filter(|spend| verifier.verify(&spend.proof, &inputs(spend)).is_ok())
         .unwrap_or_else(|| {
-            let (claim, proof) = Prover::new(KEYS.0.clone()).prove(&witness, digest).unwrap();
+            let (claim, proof) = Prover::new(key.clone()).prove(witness, digest).unwrap();
             Spend { height: 3, claim, proof }
         });
     json!({
@@ -122,13 +139,15 @@ fn spend(deployment: &Deployment, frozen: &Value) -> Value {
 fn the_frozen_vectors_still_hold() {
     let frozen: Value = serde_json::from_str(include_str!("../tests/vectors.json")).unwrap();
     let deployment = deployment();
+    let request = ["/v1/chat/completions?x=1", "application/json", r#"{"model":"sim"}"#];
     let computed = json!({
-        "statement": statement(),
+        "statement": statement(Kind::Spend, trapdoor()),
         "deployment": deployment,
         "deployment_id": deployment.id(),
         "wallet": wallet(&deployment),
         "tree": tree(&deployment),
-        "spend": spend(&deployment, &frozen["spend"]),
+        "spend": spend(&deployment, &KEYS, &later_spend(), request, &frozen["spend"]),
+        "bridge": bridge(&deployment, &frozen["bridge"]),
     });
     assert!(computed == frozen, "the vectors would now be:\n{computed:#}\n");
 }

@@ -4,10 +4,13 @@ use quietmeter_credit::tree::Path;
 use quietmeter_credit::{RefundPublicKey, State, TicketId, WalletSecret, public_inputs, schnorr};
 use quietmeter_protocol::{Claim, Element, Epoch, Money, Refund, RefundTicket, Salt};
 
-use crate::statement::{DepositValues, RefundValues, Values};
+use crate::statement::{DepositValues, Kind, RefundValues, Values};
 
 /// Everything that a proof depends on except the request. What is neither reserved nor sent stays
 /// in the lane.
+///
+/// For a bridge, `floor` is the switch's epoch, `ticket` is the [gate](TicketId::gate) of
+/// `deposit_ticket`, and `transferred` is signed with the previous generation's key.
 #[derive(Clone)]
 pub struct Witness {
     pub secret: WalletSecret,
@@ -47,6 +50,10 @@ pub enum ProveError {
     TooMuchLeft,
     #[error("the ticket was born in epoch {born}, outside {floor} to {epoch}")]
     NotAlive { born: Epoch, floor: Epoch, epoch: Epoch },
+    #[error("a bridge spends the gate of a deposit from before the switch, with a transfer to it")]
+    NotAGate,
+    #[error("more was sent to the gate than its deposit")]
+    OverTheDeposit,
     #[error("the witness breaks the statement at: {0}")]
     Unsatisfied(String),
 }
@@ -60,6 +67,7 @@ struct OpenedRefund {
 impl Witness {
     pub(crate) fn values(
         &self,
+        kind: Kind,
         key: &RefundPublicKey,
         salt: Salt,
         digest: Element,
@@ -82,6 +90,10 @@ impl Witness {
         if !(floor..=epoch).contains(&born) {
             return Err(ProveError::NotAlive { born, floor, epoch });
         }
+        let numbered = match kind {
+            Kind::Spend => ticket,
+            Kind::Bridge => self.check_gate(transferred.as_ref()).map(|()| self.deposit_ticket)?,
+        };
 
         let state = self.state(carried.as_ref(), transferred.as_ref())?;
         let (nullifier, sealed) = (secret.nullifier(ticket), secret.seal(ticket, salt, &state));
@@ -89,7 +101,7 @@ impl Witness {
         let values = Values {
             public: public_inputs(&claim, path.root(), digest),
             secret: secret.expose_scalar(),
-            ticket: ticket.fields(),
+            ticket: numbered.fields(),
             deposit: DepositValues {
                 ticket: self.deposit_ticket.to_scalar(),
                 amount: path.leaf().amount.nanos().into(),
@@ -102,6 +114,13 @@ impl Witness {
             state: state.fields(),
         };
         Ok((claim, values))
+    }
+
+    /// K5 and K6.
+    fn check_gate(&self, transferred: Option<&OpenedRefund>) -> Result<(), ProveError> {
+        let is_gate = self.deposit_ticket.gate(self.floor) == Some(self.ticket);
+        let sent = transferred.filter(|_| is_gate).ok_or(ProveError::NotAGate)?.state.sent;
+        if sent <= self.path.leaf().amount { Ok(()) } else { Err(ProveError::OverTheDeposit) }
     }
 
     /// The state that balances this spend (C4).

@@ -59,6 +59,12 @@ impl TicketId {
         Some(Self { index: self.index.checked_sub(1)?, ..self })
     }
 
+    /// K5: the gate that the deposit to this ticket has at the switch in epoch `switch`. A deposit
+    /// that was opened in that epoch or later has none.
+    pub fn gate(self, switch: Epoch) -> Option<Self> {
+        (self.opened < switch).then(|| Self::first(switch, self.lane))
+    }
+
     /// The fields in the order of [`Self::WIDTHS`].
     pub fn fields(self) -> [Scalar; 3] {
         [self.index.into(), self.lane, self.opened.into()].map(Scalar::from)

@@ -57,6 +57,8 @@ const cases = [
   ["a prepared spend of a refund", fresh.verifying_key, fresh.spends[1]],
   ["a prepared spend of a transfer", fresh.verifying_key, fresh.spends[2]],
   ["the spend in the test vectors", frozen.deployment.verifying_key, frozen.spend],
+  ["a spend of a gate", fresh.bridge_key, fresh.spends[3]],
+  ["the gate's spend in the test vectors", frozen.bridge.verifying_key, frozen.bridge.spend],
 ];
 
 for (const [name, keyHex, spend] of cases) {
@@ -69,6 +71,16 @@ for (const [name, keyHex, spend] of cases) {
     }
   });
 }
+
+test("a proof of one statement does not pass for the other", async () => {
+  for (const [keyHex, spend] of [
+    [fresh.bridge_key, fresh.spends[0]],
+    [fresh.verifying_key, fresh.spends[3]],
+  ]) {
+    const { proof, inputs } = readSpend(spend);
+    assert.equal(await groth16.verify(readKey(keyHex), inputs, proof), false);
+  }
+});
 
 // The curve's worker threads would keep the process alive.
 after(async () => (await curves.getCurveFromName("bls12381")).terminate());

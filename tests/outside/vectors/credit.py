@@ -30,5 +30,9 @@ def deposit_ticket(secret: int, opened: int, counter: int) -> Ticket:
     return Ticket(opened, poseidon(DEPOSIT_LANE, secret, counter + (opened << 32)) % 2**48, 0)
 
 
+def gate(funded: Ticket, switch: int) -> Ticket:
+    return Ticket(switch, funded.lane, 0)
+
+
 def commitment(secret: int, ticket: Ticket) -> int:
     return poseidon(COMMITMENT, secret, ticket.number())

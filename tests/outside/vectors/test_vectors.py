@@ -136,3 +136,24 @@ class Spend(unittest.TestCase):
             bls.decode(point)
             with self.assertRaises(ValueError):
                 bls.decode(point[:-1] + bytes([point[-1] ^ 1]))
+
+
+class Bridge(unittest.TestCase):
+    vectors = VECTORS["bridge"]
+    call = vectors["spend"]
+    spend = formats.Spend.parse(call["authorization"])
+    inputs = tuple(element(text) for text in call["public_inputs"])
+
+    def test_public_inputs(self):
+        digest = formats.request_digest(DEPLOYMENT_ID, self.call["request"])
+        self.assertEqual(tuple(self.spend.public_inputs(element(self.call["root"]), digest)), self.inputs)
+
+    def test_the_ticket_spent_is_the_gate_of_the_leaf_at_the_floor(self):
+        _root, _epoch, floor, nullifier, *_ = self.inputs
+        gate = credit.gate(Ticket(**self.vectors["leaf_ticket"]), floor)
+        self.assertEqual(gate, Ticket(**self.vectors["gate"]))
+        self.assertEqual(credit.nullifier(Wallet.secret, gate), nullifier)
+
+    def test_the_page_gives_the_size_of_the_statement(self):
+        for count in ("constraints", "variables"):
+            self.assertIn(f"{self.vectors['statement'][count]:,}", PAGE)

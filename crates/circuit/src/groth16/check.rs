@@ -12,20 +12,38 @@ use quietmeter_curve::{Base, Engine, FixedBases};
 use quietmeter_verifier::VerifyingKey;
 use rayon::prelude::*;
 
-use super::{KeyError, ProvingKey, VARIABLES, domain};
-use crate::statement::{DIGEST, PUBLIC_VARIABLES, Statement};
+use super::{KeyError, ProvingKey, domain};
+use crate::statement::{DIGEST, Kind, PUBLIC_VARIABLES, Statement};
 
 impl ProvingKey {
-    /// Pass the two keys of the pinned deployment. Once is enough for the same bytes.
+    /// Pass the two keys of one generation. Once is enough for the same bytes.
     pub fn check(
         &self,
+        verifying_key: &VerifyingKey,
+        refund_key: &RefundPublicKey,
+    ) -> Result<(), KeyError> {
+        self.check_as(Kind::Spend, verifying_key, refund_key)
+    }
+
+    /// The same for a bridge's key. `previous` is the refund key of the generation that it leads from.
+    pub fn check_bridge(
+        &self,
+        verifying_key: &VerifyingKey,
+        previous: &RefundPublicKey,
+    ) -> Result<(), KeyError> {
+        self.check_as(Kind::Bridge, verifying_key, previous)
+    }
+
+    fn check_as(
+        &self,
+        kind: Kind,
         verifying_key: &VerifyingKey,
         refund_key: &RefundPublicKey,
     ) -> Result<(), KeyError> {
         let VerifyingKey { alpha, beta, delta, rows, .. } = verifying_key;
         if (alpha, beta, delta) != (&self.alpha_g1, &self.beta_g2, &self.delta_g2)
             || rows.len() != PUBLIC_VARIABLES
-            || *refund_key != self.refund_key
+            || (kind, *refund_key) != (self.kind, self.refund_key)
         {
             return Err(KeyError::OtherDeployment);
         }
@@ -74,8 +92,8 @@ impl ProvingKey {
     /// Gives every variable a random value, and computes the three sides at `tau` twice: from the
     /// key's points, and from the powers of `tau` and this release's own copy of the statement.
     fn check_variables(&self, verifying_key: &VerifyingKey) -> Result<(), KeyError> {
-        let weights = random_weights(VARIABLES);
-        let constraints = Statement::new(&self.refund_key).record().constraints;
+        let weights = random_weights(self.kind.variables());
+        let constraints = Statement::new(self.kind, &self.refund_key).record().constraints;
         let [u, v, w]: [G1Projective; 3] = std::array::from_fn(|side| {
             let rows = constraints.par_iter().map(|(_, sums)| sums[side].evaluate(&weights));
             sum(&self.powers, &domain::interpolate(&rows.collect::<Vec<_>>()))

@@ -5,16 +5,17 @@ use group::UncompressedEncoding;
 use quietmeter_credit::RefundPublicKey;
 use rayon::prelude::*;
 
-use super::{VARIABLES, domain};
-use crate::statement::PUBLIC_VARIABLES;
+use super::domain;
+use crate::statement::{Kind, PUBLIC_VARIABLES};
 
-const MAGIC: &[u8; 4] = b"QMPK";
 /// Names the statement as well as the layout.
 const VERSION: u8 = 1;
 
 /// Each field is the named value times its group's generator.
 #[derive(Clone, PartialEq, Eq)]
 pub struct ProvingKey {
+    pub(super) kind: Kind,
+    /// The key whose refund tickets the statement reads. For a bridge that is the previous one.
     pub(super) refund_key: RefundPublicKey,
     pub(super) alpha_g1: G1Affine,
     pub(super) beta_g1: G1Affine,
@@ -45,11 +46,11 @@ pub enum KeyError {
     NotAKey,
     #[error("the proving key has format version {0}, which this release does not read")]
     Version(u8),
-    #[error("the proving key has {0} bytes where {expected} are expected", expected = ProvingKey::BYTES)]
+    #[error("the proving key has {0} bytes, which is not the length of its kind")]
     Length(usize),
     #[error("the proving key holds a point that is not in its group")]
     Point,
-    #[error("the proving key was made for another refund key or verifying key")]
+    #[error("the proving key was made for another statement, refund key or verifying key")]
     OtherDeployment,
     #[error(
         "the proving key fails the check of its {0}, so proofs made with it could leak secrets"
@@ -57,11 +58,22 @@ pub enum KeyError {
     Malformed(&'static str),
 }
 
+const fn magic(kind: Kind) -> &'static [u8] {
+    match kind {
+        Kind::Spend => b"QMPK",
+        Kind::Bridge => b"QMBK",
+    }
+}
+
+/// Points are uncompressed: taking square roots would cost more than a proof, at every load.
+const fn length(kind: Kind) -> usize {
+    let in_g1 = 3 + 3 * kind.variables() - PUBLIC_VARIABLES + 2 * domain::SIZE - 1;
+    magic(kind).len() + 1 + 32 + 96 * in_g1 + 192 * (4 + kind.variables())
+}
+
 impl ProvingKey {
-    const G1_POINTS: usize = 3 + 3 * VARIABLES - PUBLIC_VARIABLES + 2 * domain::SIZE - 1;
-    const G2_POINTS: usize = 4 + VARIABLES;
-    /// Points are uncompressed: taking square roots would cost more than a proof, at every load.
-    pub const BYTES: usize = MAGIC.len() + 1 + 32 + 96 * Self::G1_POINTS + 192 * Self::G2_POINTS;
+    /// The length of a spend's key. A bridge's is shorter.
+    pub const BYTES: usize = length(Kind::Spend);
 
     pub(super) fn g1_points(&self) -> impl Iterator<Item = &G1Affine> {
         let lists = [&self.a, &self.c, &self.quotient, &self.digest, &self.powers];
@@ -75,7 +87,7 @@ impl ProvingKey {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = [MAGIC, &[VERSION][..], &self.refund_key.to_bytes()].concat();
+        let mut bytes = [magic(self.kind), &[VERSION][..], &self.refund_key.to_bytes()].concat();
         self.g1_points().for_each(|point| bytes.extend(point.to_uncompressed()));
         self.g2_points().for_each(|point| bytes.extend(point.to_uncompressed()));
         bytes
@@ -83,30 +95,32 @@ impl ProvingKey {
 
     /// Checks only that points are on the curve. Before a key's first use, call [`Self::check`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, KeyError> {
-        let rest = match bytes.strip_prefix(MAGIC) {
-            Some([VERSION, rest @ ..]) if bytes.len() == Self::BYTES => rest,
+        let kind = if bytes.starts_with(magic(Kind::Bridge)) { Kind::Bridge } else { Kind::Spend };
+        let rest = match bytes.strip_prefix(magic(kind)) {
+            Some([VERSION, rest @ ..]) if bytes.len() == length(kind) => rest,
             Some([VERSION, ..]) => return Err(KeyError::Length(bytes.len())),
             Some([version, ..]) => return Err(KeyError::Version(*version)),
             _ => return Err(KeyError::NotAKey),
         };
         let (refund_key, rest) = rest.split_first_chunk().expect("the length is checked");
-        let mut reader = Reader(rest);
+        let (mut reader, variables) = (Reader(rest), kind.variables());
         // The fields are read in the order written here.
         Ok(Self {
+            kind,
             refund_key: RefundPublicKey::from_bytes(refund_key).map_err(|_| KeyError::Point)?,
             alpha_g1: reader.point()?,
             beta_g1: reader.point()?,
             delta_g1: reader.point()?,
-            a: reader.points(VARIABLES)?,
-            c: reader.points(VARIABLES - PUBLIC_VARIABLES)?,
+            a: reader.points(variables)?,
+            c: reader.points(variables - PUBLIC_VARIABLES)?,
             quotient: reader.points(domain::SIZE - 1)?,
-            digest: reader.points(VARIABLES)?,
+            digest: reader.points(variables)?,
             powers: reader.points(domain::SIZE)?,
             beta_g2: reader.point()?,
             delta_g2: reader.point()?,
             tau_g2: reader.point()?,
             vanishing_g2: reader.point()?,
-            b: reader.points(VARIABLES)?,
+            b: reader.points(variables)?,
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Groth16 for the one statement: setup, the proving key and its check, and the prover.
+//! Groth16 for the two statements: setup, the proving key and its check, and the prover.
 //!
 //! `u_j`, `v_j` and `w_j` are the polynomials of variable `j` on the three sides of the constraints,
 //! and `Z` is the polynomial that vanishes on the [`domain`].
@@ -16,7 +16,4 @@ mod tests;
 
 pub use self::key::{KeyError, ProvingKey};
 pub use self::prover::{Prepared, Prover};
-pub use self::setup::{Trapdoor, setup};
-
-/// The statement's variables, the constant 1 included. A test keeps this true.
-pub(crate) const VARIABLES: usize = 10790;
+pub use self::setup::{Trapdoor, setup, setup_bridge};

@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 
 use super::sums::{PathName, RunningSum};
 use super::{ProvingKey, domain};
-use crate::statement::{DIGEST, PUBLIC_VARIABLES, Statement};
+use crate::statement::{DIGEST, Kind, PUBLIC_VARIABLES, Statement};
 use crate::system::Evaluator;
 use crate::{ProveError, Witness};
 
@@ -27,6 +27,7 @@ use crate::{ProveError, Witness};
 /// Its running time depends on secrets, as that of every fast Groth16 prover does.
 pub struct Prover {
     statement: Statement,
+    kind: Kind,
     refund_key: RefundPublicKey,
     alpha: G1Affine,
     beta: G2Affine,
@@ -65,7 +66,8 @@ impl Prover {
     pub fn with_engine(key: ProvingKey, engine: Engine) -> Self {
         let in_g1 = |bases: &[G1Affine]| RunningSum::new(FixedBases::new(engine, bases));
         Self {
-            statement: Statement::new(&key.refund_key),
+            statement: Statement::new(key.kind, &key.refund_key),
+            kind: key.kind,
             refund_key: key.refund_key,
             alpha: key.alpha_g1,
             beta: key.beta_g2,
@@ -103,7 +105,7 @@ impl Prover {
     /// long tasks, and the largest sum would start last.
     fn solve(&self, witness: &Witness, digest: Element) -> Result<(Claim, Solution), ProveError> {
         let salt = getrandom::u64().expect("the operating system has randomness");
-        let (claim, values) = witness.values(&self.refund_key, salt, digest)?;
+        let (claim, values) = witness.values(self.kind, &self.refund_key, salt, digest)?;
         let mut evaluated = Evaluator::default();
         self.statement.run(&mut evaluated, &values);
         if let Some(group) = evaluated.violated.first() {

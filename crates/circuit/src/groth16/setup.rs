@@ -10,9 +10,12 @@ use rayon::prelude::*;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::{ProvingKey, domain};
-use crate::statement::{DIGEST, PUBLIC_VARIABLES, Statement};
+use crate::statement::{DIGEST, Kind, PUBLIC_VARIABLES, Statement};
 
 /// Whoever keeps this can prove anything, and so mint credit. It reveals nothing about any wallet.
+///
+/// Each setup needs one of its own: with the keys of two statements from one trapdoor, anyone could
+/// mix their points into a proof of neither.
 #[derive(Zeroize, ZeroizeOnDrop)]
 pub struct Trapdoor {
     pub tau: Scalar,
@@ -32,12 +35,21 @@ impl Trapdoor {
 
     /// The discrete logarithms of the verifying key's rows.
     pub fn rows(&self, refund_key: &RefundPublicKey) -> Vec<Scalar> {
-        self.combine(&self.polynomials(refund_key), self.gamma)[..PUBLIC_VARIABLES].to_vec()
+        self.rows_of(Kind::Spend, refund_key)
+    }
+
+    /// The same for the key that [`setup_bridge`] makes.
+    pub fn bridge_rows(&self, previous: &RefundPublicKey) -> Vec<Scalar> {
+        self.rows_of(Kind::Bridge, previous)
+    }
+
+    fn rows_of(&self, kind: Kind, refund_key: &RefundPublicKey) -> Vec<Scalar> {
+        self.combine(&self.polynomials(kind, refund_key), self.gamma)[..PUBLIC_VARIABLES].to_vec()
     }
 
     /// `u_j`, `v_j` and `w_j` at `tau`, for every variable.
-    fn polynomials(&self, refund_key: &RefundPublicKey) -> [Secrets; 3] {
-        let recorded = Statement::new(refund_key).record();
+    fn polynomials(&self, kind: Kind, refund_key: &RefundPublicKey) -> [Secrets; 3] {
+        let recorded = Statement::new(kind, refund_key).record();
         let basis = Zeroizing::new(domain::lagrange(self.tau));
         std::array::from_fn(|side| {
             let mut values = Zeroizing::new(vec![Scalar::ZERO; recorded.variables]);
@@ -58,8 +70,21 @@ impl Trapdoor {
 
 /// Makes the keys of the statement in which `refund_key` signs the refund tickets.
 pub fn setup(trapdoor: &Trapdoor, refund_key: &RefundPublicKey) -> (ProvingKey, VerifyingKey) {
+    make_keys(Kind::Spend, trapdoor, refund_key)
+}
+
+/// Makes the keys of the bridge that leads out of the generation whose refund key is `previous`.
+pub fn setup_bridge(trapdoor: &Trapdoor, previous: &RefundPublicKey) -> (ProvingKey, VerifyingKey) {
+    make_keys(Kind::Bridge, trapdoor, previous)
+}
+
+fn make_keys(
+    kind: Kind,
+    trapdoor: &Trapdoor,
+    refund_key: &RefundPublicKey,
+) -> (ProvingKey, VerifyingKey) {
     let Trapdoor { tau, alpha, beta, gamma, delta } = trapdoor;
-    let polynomials = trapdoor.polynomials(refund_key);
+    let polynomials = trapdoor.polynomials(kind, refund_key);
     let [u, v, _] = &polynomials;
     let (vanishing, over_delta) = (domain::vanishing(*tau), invert(*delta));
     let powers = secrets(domain::powers(*tau).take(domain::SIZE));
@@ -69,6 +94,7 @@ pub fn setup(trapdoor: &Trapdoor, refund_key: &RefundPublicKey) -> (ProvingKey, 
     let g2 = |scalar: &Scalar| G2Affine::from(G2Projective::generator() * scalar);
     let (many_g1, many_g2) = rayon::join(|| multiplier(12), || multiplier(10));
     let proving = ProvingKey {
+        kind,
         refund_key: *refund_key,
         alpha_g1: g1(alpha),
         beta_g1: g1(beta),

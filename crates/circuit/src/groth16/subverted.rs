@@ -8,7 +8,7 @@ use quietmeter_verifier::VerifyingKey;
 use super::tests::{digest, verifies};
 use super::*;
 use crate::fixture::*;
-use crate::statement::{PUBLIC_VARIABLES, Statement};
+use crate::statement::{Kind, PUBLIC_VARIABLES, Statement};
 use crate::{Trapdoor, Witness};
 
 fn check(alter: impl FnOnce(&mut ProvingKey, &mut VerifyingKey)) -> Result<(), KeyError> {
@@ -26,7 +26,7 @@ where
 
 /// The flag that says whether a spend receives a transfer.
 fn transfer_flag() -> usize {
-    let constraints = Statement::new(REFUND_KEY.public_key()).record().constraints;
+    let constraints = Statement::new(Kind::Spend, REFUND_KEY.public_key()).record().constraints;
     let on_flag =
         constraints.iter().find(|(group, _)| group.purpose == "counts once or not at all");
     on_flag.unwrap().1[0].0[0].0
@@ -128,4 +128,16 @@ fn a_sound_key_for_another_statement_or_verifier_is_refused() {
     assert_eq!(other.0.check(&other.1, refund_key), Err(KeyError::OtherDeployment));
     let relabelled = ProvingKey { refund_key: *refund_key, ..other.0 };
     assert_eq!(relabelled.check(&other.1, refund_key), Err(KeyError::Malformed("A points")));
+}
+
+#[test]
+fn a_bridges_key_is_checked_like_a_spends_and_never_taken_for_one() {
+    let ((key, verifying), previous) = (&*BRIDGE_KEYS, REFUND_KEY.public_key());
+    assert_eq!(key.check_bridge(verifying, previous), Ok(()));
+    assert_eq!(key.check(verifying, previous), Err(KeyError::OtherDeployment));
+    assert_eq!(KEYS.0.check_bridge(&KEYS.1, previous), Err(KeyError::OtherDeployment));
+    let mut altered = key.clone();
+    nudge(&mut altered.c[100]);
+    let refusal = altered.check_bridge(verifying, previous);
+    assert_eq!(refusal, Err(KeyError::Malformed("C points and input rows")));
 }

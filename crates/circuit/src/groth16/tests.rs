@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use super::*;
 use crate::fixture::*;
-use crate::statement::Statement;
+use crate::statement::{Kind, Statement};
 use crate::{ProveError, Witness};
 
 static VERIFIER: LazyLock<Verifier> = LazyLock::new(|| Verifier::new(&KEYS.1));
@@ -28,9 +28,11 @@ pub fn verifies(witness: &Witness, (claim, proof): (Claim, ProofBytes)) -> bool 
 
 #[test]
 fn the_statement_has_the_size_that_keys_assume() {
-    let recorded = Statement::new(REFUND_KEY.public_key()).record();
-    assert_eq!(recorded.variables, VARIABLES);
-    assert!(recorded.constraints.len() <= domain::SIZE);
+    for kind in [Kind::Spend, Kind::Bridge] {
+        let recorded = Statement::new(kind, REFUND_KEY.public_key()).record();
+        assert_eq!(recorded.variables, kind.variables());
+        assert!(recorded.constraints.len() <= domain::SIZE);
+    }
 }
 
 #[test]
@@ -78,7 +80,7 @@ fn proofs_made_at_once_from_shared_sums_are_valid_and_share_nothing() {
 #[test]
 fn the_state_holds_what_was_not_reserved_or_sent() {
     let witness = later_spend();
-    let (claim, _) = witness.values(REFUND_KEY.public_key(), 4, digest()).unwrap();
+    let (claim, _) = witness.values(Kind::Spend, REFUND_KEY.public_key(), 4, digest()).unwrap();
     let expected = State { left: money(940), sent: money(200), to: Some(TicketId::first(21, 78)) };
     assert_eq!(secret().open(witness.ticket, 4, claim.state), Some(expected));
 }
@@ -109,10 +111,48 @@ fn a_wrong_witness_gets_an_error_that_names_the_cause() {
 }
 
 #[test]
+fn a_bridge_proof_holds_under_its_own_key_and_inputs_alone() {
+    let key = ProvingKey::from_bytes(&BRIDGE_KEYS.0.to_bytes()).unwrap();
+    let (prover, verifier, witness) = (Prover::new(key), Verifier::new(&BRIDGE_KEYS.1), crossing());
+    let direct = prover.prove(&witness, digest()).unwrap();
+    for (claim, proof) in [direct, prover.prepare(&witness).unwrap().finish(digest())] {
+        let state = secret().open(witness.ticket, claim.salt, claim.state).unwrap();
+        assert_eq!((state.left, state.sent), (money(490), money(200)));
+        let inputs = public_inputs(&claim, witness.path.root(), digest());
+        assert!(verifier.verify(&proof, &inputs).is_ok());
+        assert!(!verifies(&witness, (claim, proof)), "it is no spend");
+        for changed in 0..inputs.len() {
+            let mut inputs = inputs;
+            inputs[changed] += Scalar::from(1);
+            assert!(verifier.verify(&proof, &inputs).is_err(), "input {changed}");
+        }
+    }
+}
+
+#[test]
+fn a_wrong_witness_for_a_bridge_gets_an_error_that_names_the_cause() {
+    let (prover, good) = (Prover::new(BRIDGE_KEYS.0.clone()), crossing);
+    let cases = [
+        (first_spend(), ProveError::NotAGate),
+        (Witness { transferred: None, ..good() }, ProveError::NotAGate),
+        (Witness { floor: 19, ..good() }, ProveError::NotAGate),
+        (crossing_with(1001), ProveError::OverTheDeposit),
+        (Witness { reserve: money(501), ..good() }, ProveError::Insolvent),
+    ];
+    for (witness, error) in cases {
+        assert_eq!(prover.prove(&witness, digest()).err(), Some(error));
+    }
+}
+
+#[test]
 fn the_trapdoor_gives_the_logarithms_of_the_input_rows() {
-    let logarithms = trapdoor().rows(REFUND_KEY.public_key());
-    let rows = logarithms.iter().map(|row| G1Affine::from(G1Affine::generator() * row));
-    assert_eq!(rows.collect::<Vec<_>>(), KEYS.1.rows);
+    let key = REFUND_KEY.public_key();
+    let of_bridge = bridge_trapdoor().bridge_rows(key);
+    for (logarithms, (_, verifying)) in [(trapdoor().rows(key), &*KEYS), (of_bridge, &BRIDGE_KEYS)]
+    {
+        let rows = logarithms.iter().map(|row| G1Affine::from(G1Affine::generator() * row));
+        assert_eq!(rows.collect::<Vec<_>>(), verifying.rows);
+    }
 }
 
 #[test]

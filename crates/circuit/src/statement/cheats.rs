@@ -5,29 +5,30 @@ use quietmeter_credit::poseidon::Native;
 use quietmeter_credit::{power_of_two, schnorr, to_element, to_scalar};
 use quietmeter_protocol::{DeploymentId, Nullifier, Refund};
 
-use super::tests::{Lie, honest, last_variable_of, violated};
+use super::tests::{Lie, last_variable_of, violated};
 use super::*;
 use crate::Witness;
 use crate::fixture::*;
 
 // Places in the public inputs, in a state, and in a refund's terms.
-const ROOT: usize = 0;
-const EPOCH: usize = 1;
-const FLOOR: usize = 2;
-const NULLIFIER: usize = 3;
-const PUBLIC_SALT: usize = 4;
-const STATE: usize = 5;
-const RESERVE: usize = 6;
-const LEFT: usize = 0;
-const SENT: usize = 1;
-const TO: usize = 2;
-const SIGNED_SALT: usize = 0;
-const REFUND: usize = 1;
-const SIGNED_EPOCH: usize = 2;
+pub const ROOT: usize = 0;
+pub const EPOCH: usize = 1;
+pub const FLOOR: usize = 2;
+pub const NULLIFIER: usize = 3;
+pub const PUBLIC_SALT: usize = 4;
+pub const STATE: usize = 5;
+pub const RESERVE: usize = 6;
+pub const LEFT: usize = 0;
+pub const SENT: usize = 1;
+pub const TO: usize = 2;
+pub const SIGNED_SALT: usize = 0;
+pub const REFUND: usize = 1;
+pub const SIGNED_EPOCH: usize = 2;
 
-const ONE: Scalar = Scalar::ONE;
+pub const ONE: Scalar = Scalar::ONE;
 
 pub struct Cheat {
+    pub kind: Kind,
     pub aim: &'static str,
     pub group: String,
     pub values: Values,
@@ -37,23 +38,37 @@ pub struct Cheat {
 impl Cheat {
     /// Edits [`later_spend`], and then makes the public nullifier and state fit the edit.
     fn new(group: impl Into<String>, aim: &'static str, edit: impl FnOnce(&mut Values)) -> Self {
-        let mut values = honest(&later_spend());
+        Self::on(Kind::Spend, group, aim, edit)
+    }
+
+    /// The same for either statement. A bridge starts from [`crossing`].
+    pub fn on(
+        kind: Kind,
+        group: impl Into<String>,
+        aim: &'static str,
+        edit: impl FnOnce(&mut Values),
+    ) -> Self {
+        let mut values = example(kind);
         edit(&mut values);
-        let (secret, ticket) = (values.secret, ticket(&values));
+        let ticket = if kind == Kind::Spend { ticket(&values) } else { gate(&values) };
+        let secret = values.secret;
         let pad = hash::pad(&mut Native, secret, ticket, values.public[PUBLIC_SALT]);
         values.public[NULLIFIER] = hash::nullifier(&mut Native, secret, ticket);
         values.public[STATE] = pad + pack(values.state, State::WIDTHS);
-        Self { aim, group: group.into(), values, lie: None }
+        Self { kind, aim, group: group.into(), values, lie: None }
     }
 
     /// Also changes the last variable of the group.
-    fn lying(mut self, change: impl Fn(Scalar) -> Scalar + Send + Sync + 'static) -> Self {
-        self.lie = Some(Lie { variable: last_variable_of(&self.group), change: Box::new(change) });
+    pub fn lying(mut self, change: impl Fn(Scalar) -> Scalar + Send + Sync + 'static) -> Self {
+        self.lie = Some(Lie {
+            variable: last_variable_of(self.kind, &self.group),
+            change: Box::new(change),
+        });
         self
     }
 
     /// Also moves the value of the width-3 hash with which the group ends.
-    fn moving_hash(self, by: Scalar) -> Self {
+    pub fn moving_hash(self, by: Scalar) -> Self {
         let mut cs = Recorder::default();
         let input = cs.variable(ONE);
         let hash = hash::leaf(&mut cs.sbox(), input.clone(), input);
@@ -61,17 +76,29 @@ impl Cheat {
         self.lying(move |value| value + step)
     }
 
-    fn publishing(mut self, input: usize) -> Self {
+    pub fn publishing(mut self, input: usize) -> Self {
         self.values.public[input] += ONE;
         self
     }
 }
 
-fn n(number: u64) -> Scalar {
+fn honest(witness: &Witness) -> Values {
+    super::tests::honest(Kind::Spend, witness)
+}
+
+fn example(kind: Kind) -> Values {
+    super::tests::honest(kind, &if kind == Kind::Spend { later_spend() } else { crossing() })
+}
+
+pub fn gate(values: &Values) -> Scalar {
+    pack([n(0), values.ticket[1], values.public[FLOOR]], TicketId::WIDTHS)
+}
+
+pub fn n(number: u64) -> Scalar {
     number.into()
 }
 
-fn ticket(values: &Values) -> Scalar {
+pub fn ticket(values: &Values) -> Scalar {
     pack(values.ticket, TicketId::WIDTHS)
 }
 
@@ -83,7 +110,7 @@ fn keep_a_fortune(values: &mut Values) {
 
 /// Has the gateway sign the terms that `read` packs to, with `nullifier` and a state that happens to
 /// open as `read` says. A cheat could find such an accident in some 2^31 tries.
-fn sign_lucky(read: &mut RefundValues, opener: Scalar, nullifier: Scalar) {
+pub fn sign_lucky(read: &mut RefundValues, opener: Scalar, nullifier: Scalar) {
     let pad = hash::pad(&mut Native, secret().expose_scalar(), opener, read.terms[SIGNED_SALT]);
     let terms = pack(read.terms, hash::TERMS_WIDTHS).to_bytes_le();
     let field = |at: usize, bytes: usize| {
@@ -101,13 +128,14 @@ fn sign_lucky(read: &mut RefundValues, opener: Scalar, nullifier: Scalar) {
     (read.challenge, read.response) = (signature.challenge, signature.response);
 }
 
-fn nullifier(ticket: Scalar) -> Scalar {
+pub fn nullifier(ticket: Scalar) -> Scalar {
     hash::nullifier(&mut Native, secret().expose_scalar(), ticket)
 }
 
 pub fn cheats() -> Vec<Cheat> {
-    let lists = [funded(), carried(), transferred(), solvent(), alive(), outputs()];
-    lists.into_iter().chain(["C2", "C3"].map(forged)).flatten().collect()
+    let kind = Kind::Spend;
+    let lists = [funded(), carried(), transferred(), solvent(kind), alive(), outputs(kind)];
+    lists.into_iter().chain(["C2", "C3"].map(|rule| forged(kind, rule))).flatten().collect()
 }
 
 fn funded() -> Vec<Cheat> {
@@ -211,7 +239,7 @@ fn transferred() -> Vec<Cheat> {
                     v.state[LEFT] += n(300);
                 })
             })
-            .find(|cheat| violated(&cheat.values, None).len() <= 1)
+            .find(|cheat| violated(Kind::Spend, &cheat.values, None).len() <= 1)
             .unwrap(),
         Cheat::new("C4 balance", "count a transfer said to be absent", |v| v.has_transfer = n(0)),
         Cheat::new("C3 addressed to this ticket", "take another ticket's transfer", readdress),
@@ -243,31 +271,36 @@ fn read_by<'a>(rule: &str, v: &'a mut Values) -> (Scalar, &'a mut RefundValues) 
 }
 
 /// Attacks on the signature of the refund ticket that `rule` reads.
-fn forged(rule: &'static str) -> Vec<Cheat> {
+pub fn forged(kind: Kind, rule: &'static str) -> Vec<Cheat> {
     let group = |purpose: &str| format!("{rule} {purpose}");
     let counted = if rule == "C2" { LEFT } else { SENT };
     let inflate = |v: &mut Values| {
         read_by(rule, v).1.state[counted] += ONE;
         v.state[LEFT] += ONE;
     };
-    let own = read_by(rule, &mut honest(&later_spend())).0;
+    let own = read_by(rule, &mut example(kind)).0;
     let other = nullifier(n(12345));
     vec![
-        Cheat::new(group("signature's challenge"), "change a signed state", inflate),
-        Cheat::new(group("signature's challenge"), "change a signed refund", |v| {
+        Cheat::on(kind, group("signature's challenge"), "change a signed state", inflate),
+        Cheat::on(kind, group("signature's challenge"), "change a signed refund", |v| {
             read_by(rule, v).1.terms[REFUND] += ONE;
             v.state[LEFT] += n((rule == "C2").into());
         }),
-        Cheat::new(group("signature's challenge"), "change a signed epoch", |v| {
+        Cheat::on(kind, group("signature's challenge"), "change a signed epoch", |v| {
             read_by(rule, v).1.terms[SIGNED_EPOCH] += ONE;
         }),
-        Cheat::new(group("ticket's pad"), "open a state with another pad", inflate)
+        Cheat::on(kind, group("ticket's pad"), "open a state with another pad", inflate)
             .moving_hash(-power_of_two(56 * counted)),
-        Cheat::new(group("ticket's nullifier"), "open another spend's ticket as one's own", |v| {
-            sign_lucky(read_by(rule, v).1, own, other);
-        })
+        Cheat::on(
+            kind,
+            group("ticket's nullifier"),
+            "open another spend's ticket as one's own",
+            |v| {
+                sign_lucky(read_by(rule, v).1, own, other);
+            },
+        )
         .moving_hash(other - nullifier(own)),
-        Cheat::new(group("signature's nonce"), "choose the nonce point freely", |v| {
+        Cheat::on(kind, group("signature's nonce"), "choose the nonce point freely", |v| {
             inflate(v);
             let (secret, read) = (v.secret, read_by(rule, v).1);
             let pad = hash::pad(&mut Native, secret, own, read.terms[SIGNED_SALT]);
@@ -282,20 +315,20 @@ fn forged(rule: &'static str) -> Vec<Cheat> {
     ]
 }
 
-fn solvent() -> Vec<Cheat> {
+pub fn solvent(kind: Kind) -> Vec<Cheat> {
     vec![
-        Cheat::new("C4 balance", "keep one unit too many", |v| v.state[LEFT] += ONE),
-        Cheat::new("C4 balance", "send one unit too many", |v| v.state[SENT] += ONE),
-        Cheat::new("C4 balance", "reserve one unit too many", |_| {}).publishing(RESERVE),
-        Cheat::new("C4 state in range", "overdraw into a negative `left`", |v| {
-            v.public[RESERVE] += n(941);
+        Cheat::on(kind, "C4 balance", "keep one unit too many", |v| v.state[LEFT] += ONE),
+        Cheat::on(kind, "C4 balance", "send one unit too many", |v| v.state[SENT] += ONE),
+        Cheat::on(kind, "C4 balance", "reserve one unit too many", |_| {}).publishing(RESERVE),
+        Cheat::on(kind, "C4 state in range", "overdraw into a negative `left`", |v| {
+            v.public[RESERVE] += v.state[LEFT] + ONE;
             v.state[LEFT] = -ONE;
         }),
-        Cheat::new("C4 state in range", "overdraw into a negative `sent`", |v| {
+        Cheat::on(kind, "C4 state in range", "overdraw into a negative `sent`", |v| {
             v.public[RESERVE] += n(201);
             v.state[SENT] = -ONE;
         }),
-        Cheat::new("C4 state in range", "hide more `left` in a fraction of `to`", |v| {
+        Cheat::on(kind, "C4 state in range", "hide more `left` in a fraction of `to`", |v| {
             v.state[TO] += n(5000).shr(112);
         }),
     ]
@@ -333,10 +366,11 @@ fn alive() -> Vec<Cheat> {
     ]
 }
 
-fn outputs() -> Vec<Cheat> {
+pub fn outputs(kind: Kind) -> Vec<Cheat> {
     vec![
-        Cheat::new("C6 nullifier", "spend under a second nullifier", |_| {}).publishing(NULLIFIER),
-        Cheat::new("C6 state", "publish a state with more left", |_| {}).publishing(STATE),
-        Cheat::new("C6 state", "have another salt signed", |_| {}).publishing(PUBLIC_SALT),
+        Cheat::on(kind, "C6 nullifier", "spend under a second nullifier", |_| {})
+            .publishing(NULLIFIER),
+        Cheat::on(kind, "C6 state", "publish a state with more left", |_| {}).publishing(STATE),
+        Cheat::on(kind, "C6 state", "have another salt signed", |_| {}).publishing(PUBLIC_SALT),
     ]
 }

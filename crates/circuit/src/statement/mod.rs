@@ -1,8 +1,11 @@
-//! The rules C1 to C6 as constraints.
+//! The rules C1 to C6 as constraints, and the parts that the [bridge](bridge) shares with them.
 //!
 //! The gateway checks the widths of the public `epoch`, `floor`, `salt` and `reserve` (C7), and the
 //! ledger that of a deposit's amount. Every other number is range-checked here, so no sum wraps.
 
+mod bridge;
+#[cfg(test)]
+mod bridge_cheats;
 #[cfg(test)]
 mod cheats;
 #[cfg(test)]
@@ -26,8 +29,28 @@ pub const PUBLIC_VARIABLES: usize = 1 + PUBLIC_INPUTS;
 /// The request digest's variable. It appears in one constraint, and nothing is computed from it.
 pub const DIGEST: usize = PUBLIC_VARIABLES - 1;
 
-/// The statement for one refund key, which is a constant in it.
+/// What a proof is about. Both kinds have the same public inputs, so one verifier serves both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A ticket pays from credit of its own generation (C1 to C6).
+    Spend,
+    /// A gate pays from credit of the generation before (K6).
+    Bridge,
+}
+
+impl Kind {
+    /// The statement's variables, the constant 1 included. A test keeps this true.
+    pub const fn variables(self) -> usize {
+        match self {
+            Self::Spend => 10790,
+            Self::Bridge => 8278,
+        }
+    }
+}
+
+/// A statement that reads the refund tickets of one key, which is a constant in it.
 pub struct Statement {
+    kind: Kind,
     key_tag: Scalar,
     nonce: NonceGadget,
 }
@@ -42,8 +65,8 @@ struct Opened<W> {
 }
 
 impl Statement {
-    pub fn new(refund_key: &RefundPublicKey) -> Self {
-        Self { key_tag: refund_key.tag(), nonce: NonceGadget::new(refund_key) }
+    pub fn new(kind: Kind, refund_key: &RefundPublicKey) -> Self {
+        Self { kind, key_tag: refund_key.tag(), nonce: NonceGadget::new(refund_key) }
     }
 
     pub fn record(&self) -> Recorder {
@@ -53,6 +76,13 @@ impl Statement {
     }
 
     pub fn run<S: System>(&self, cs: &mut S, values: &Values) {
+        match self.kind {
+            Kind::Spend => self.spend(cs, values),
+            Kind::Bridge => self.bridge(cs, values),
+        }
+    }
+
+    fn spend<S: System>(&self, cs: &mut S, values: &Values) {
         let [root, epoch, floor, nullifier, salt, state, reserve, _digest] =
             public_inputs(cs, values.public);
         let secret = cs.variable(values.secret);
@@ -75,11 +105,7 @@ impl Statement {
 
         let transferred = self.transferred(cs, &secret, &ticket, values);
 
-        cs.begin("C4", "state in range");
-        let written = ranged(cs, values.state, State::WIDTHS);
-        let [left, sent, _to] = written.clone();
-        cs.begin("C4", "balance");
-        cs.equal(&(deposited + carried + transferred), &(reserve + left + sent));
+        let written = solvent(cs, deposited + carried + transferred, reserve, values);
 
         cs.begin("C5", "birth");
         let born = cs.product(&(opened - last.epoch.clone()), &is_first) + last.epoch;
@@ -88,12 +114,7 @@ impl Statement {
         cs.begin("C5", "not born after the epoch");
         cs.bits(&(epoch - born), Epoch::BITS as usize);
 
-        cs.begin("C6", "nullifier");
-        let expected = hash::nullifier(&mut cs.sbox(), secret.clone(), ticket.clone());
-        cs.equal(&expected, &nullifier);
-        cs.begin("C6", "state");
-        let pad = hash::pad(&mut cs.sbox(), secret, ticket, salt);
-        cs.equal(&(pad + pack(written, State::WIDTHS)), &state);
+        bound(cs, secret, ticket, written, [nullifier, salt, state]);
     }
 
     /// C3: what another ticket of this secret sent to `ticket`.
@@ -190,7 +211,25 @@ fn funded<S: System>(
     values: &DepositValues,
 ) -> S::Wire {
     cs.begin("C1", "leaf");
-    let [funds, amount] = [values.ticket, values.amount].map(|value| cs.variable(value));
+    let funds = cs.variable(values.ticket);
+    let amount = leaf_under(cs, root, secret, &funds, values);
+
+    cs.begin("C1", "funds this ticket");
+    let counts = cs.is_zero(&(funds - ticket.clone()));
+    cs.begin("C1", "amount");
+    cs.product(&amount, &counts)
+}
+
+/// Shows that a leaf under `root` funds the ticket `funds` of `secret`, and returns its amount.
+fn leaf_under<S: System>(
+    cs: &mut S,
+    root: &S::Wire,
+    secret: &S::Wire,
+    funds: &S::Wire,
+    values: &DepositValues,
+) -> S::Wire {
+    cs.begin("C1", "leaf");
+    let amount = cs.variable(values.amount);
     let commitment = hash::commitment(&mut cs.sbox(), secret.clone(), funds.clone());
     let mut node = hash::leaf(&mut cs.sbox(), commitment, amount.clone());
 
@@ -202,9 +241,31 @@ fn funded<S: System>(
     }
     cs.begin("C1", "root");
     cs.equal(&node, root);
+    amount
+}
 
-    cs.begin("C1", "funds this ticket");
-    let counts = cs.is_zero(&(funds - ticket.clone()));
-    cs.begin("C1", "amount");
-    cs.product(&amount, &counts)
+/// C4: `credit` is the reserve and what the new state holds. Returns that state, packed.
+fn solvent<S: System>(cs: &mut S, credit: S::Wire, reserve: S::Wire, values: &Values) -> S::Wire {
+    cs.begin("C4", "state in range");
+    let written = ranged(cs, values.state, State::WIDTHS);
+    let [left, sent, _to] = written.clone();
+    cs.begin("C4", "balance");
+    cs.equal(&credit, &(reserve + left + sent));
+    pack(written, State::WIDTHS)
+}
+
+/// C6: the public nullifier is that of `ticket`, and the public state seals `written`.
+fn bound<S: System>(
+    cs: &mut S,
+    secret: S::Wire,
+    ticket: S::Wire,
+    written: S::Wire,
+    [nullifier, salt, state]: [S::Wire; 3],
+) {
+    cs.begin("C6", "nullifier");
+    let expected = hash::nullifier(&mut cs.sbox(), secret.clone(), ticket.clone());
+    cs.equal(&expected, &nullifier);
+    cs.begin("C6", "state");
+    let pad = hash::pad(&mut cs.sbox(), secret, ticket, salt);
+    cs.equal(&(pad + written), &state);
 }

@@ -6,16 +6,29 @@ use std::sync::LazyLock;
 use ff::Field;
 use rayon::prelude::*;
 
-use super::cheats::cheats;
+use super::cheats::Cheat;
 use super::*;
 use crate::Witness;
 use crate::fixture::*;
 use crate::system::{Evaluator, Group};
 
-static STATEMENT: LazyLock<Statement> = LazyLock::new(|| Statement::new(REFUND_KEY.public_key()));
+const KINDS: [Kind; 2] = [Kind::Spend, Kind::Bridge];
 
-pub fn honest(witness: &Witness) -> Values {
-    witness.values(REFUND_KEY.public_key(), SALT, 5.into()).unwrap().1
+fn statement(kind: Kind) -> &'static Statement {
+    static BOTH: LazyLock<[Statement; 2]> =
+        LazyLock::new(|| KINDS.map(|kind| Statement::new(kind, REFUND_KEY.public_key())));
+    &BOTH[kind as usize]
+}
+
+fn cheats(kind: Kind) -> Vec<Cheat> {
+    match kind {
+        Kind::Spend => super::cheats::cheats(),
+        Kind::Bridge => super::bridge_cheats::cheats(),
+    }
+}
+
+pub fn honest(kind: Kind, witness: &Witness) -> Values {
+    witness.values(kind, REFUND_KEY.public_key(), SALT, 5.into()).unwrap().1
 }
 
 /// Changes one variable as it is made. All that follows is computed from the changed value.
@@ -50,28 +63,38 @@ impl System for Liar<'_> {
     }
 }
 
-fn run<'a>(values: &Values, lie: Option<&'a Lie>) -> Liar<'a> {
+fn run<'a>(kind: Kind, values: &Values, lie: Option<&'a Lie>) -> Liar<'a> {
     let mut liar = Liar { lie, ..Liar::default() };
-    STATEMENT.run(&mut liar, values);
+    statement(kind).run(&mut liar, values);
     liar
 }
 
-pub fn violated(values: &Values, lie: Option<&Lie>) -> Vec<String> {
-    run(values, lie).evaluator.violated.iter().map(Group::to_string).collect()
+pub fn violated(kind: Kind, values: &Values, lie: Option<&Lie>) -> Vec<String> {
+    run(kind, values, lie).evaluator.violated.iter().map(Group::to_string).collect()
 }
 
-pub fn last_variable_of(group: &str) -> usize {
-    let groups = run(&Values::default(), None).groups;
+pub fn last_variable_of(kind: Kind, group: &str) -> usize {
+    let groups = run(kind, &Values::default(), None).groups;
     1 + groups.iter().rposition(|other| other.to_string() == group).unwrap()
 }
 
 #[test]
 fn honest_spends_satisfy_the_recorded_constraints() {
-    let recorded = STATEMENT.record();
     let no_transfer = Witness { transferred: None, ..later_spend() };
     let all_reserved = Witness { reserve: money(1000), ..first_spend() };
-    for witness in [first_spend(), later_spend(), no_transfer, all_reserved] {
-        let evaluated = run(&honest(&witness), None).evaluator;
+    satisfy(Kind::Spend, [first_spend(), later_spend(), no_transfer, all_reserved]);
+}
+
+#[test]
+fn honest_crossings_satisfy_the_recorded_constraints() {
+    let (whole_leaf, least) = (crossing_with(1000), Witness { send: None, ..crossing_with(10) });
+    satisfy(Kind::Bridge, [crossing(), whole_leaf, least, Witness { epoch: 20, ..crossing() }]);
+}
+
+fn satisfy(kind: Kind, witnesses: [Witness; 4]) {
+    let recorded = statement(kind).record();
+    for witness in witnesses {
+        let evaluated = run(kind, &honest(kind, &witness), None).evaluator;
         assert_eq!(evaluated.violated, []);
         for (side, values) in evaluated.sides.iter().enumerate() {
             let sums = recorded.constraints.iter().map(|(_, sums)| &sums[side]);
@@ -83,17 +106,21 @@ fn honest_spends_satisfy_the_recorded_constraints() {
 /// Since only one group stands in each cheat's way, taking that group out would let it through.
 #[test]
 fn each_cheat_is_stopped_by_exactly_one_group() {
-    for cheat in cheats() {
-        assert_eq!(violated(&cheat.values, cheat.lie.as_ref()), [cheat.group], "{}", cheat.aim);
+    for Cheat { kind, aim, group, values, lie } in KINDS.into_iter().flat_map(cheats) {
+        assert_eq!(violated(kind, &values, lie.as_ref()), [group], "{kind:?}: {aim}");
     }
 }
 
 #[test]
 fn no_group_can_be_removed() {
-    let constraints = STATEMENT.record().constraints;
+    KINDS.into_iter().for_each(needs_every_group);
+}
+
+fn needs_every_group(kind: Kind) {
+    let constraints = statement(kind).record().constraints;
     let groups: BTreeSet<_> = constraints.iter().map(|(group, _)| *group).collect();
-    let assignments: Vec<_> = (cheats().iter())
-        .map(|cheat| run(&cheat.values, cheat.lie.as_ref()).evaluator.variables.clone())
+    let assignments: Vec<_> = (cheats(kind).iter())
+        .map(|cheat| run(kind, &cheat.values, cheat.lie.as_ref()).evaluator.variables.clone())
         .collect();
     groups.par_iter().for_each(|removed| {
         let rest =
@@ -104,19 +131,24 @@ fn no_group_can_be_removed() {
             })
         });
         let digest_is_free = rest().flatten().all(|sum| sum.0.iter().all(|term| term.0 != DIGEST));
-        assert!(cheat_passes || digest_is_free, "nothing misses {removed}");
+        assert!(cheat_passes || digest_is_free, "{kind:?}: nothing misses {removed}");
     });
 }
 
 /// Finds a variable that is computed but never constrained.
 #[test]
 fn no_single_variable_can_be_changed() {
-    let values = honest(&later_spend());
-    let free: Vec<_> = (1..STATEMENT.record().variables)
+    needs_every_variable(Kind::Spend, &later_spend());
+    needs_every_variable(Kind::Bridge, &crossing());
+}
+
+fn needs_every_variable(kind: Kind, witness: &Witness) {
+    let values = honest(kind, witness);
+    let free: Vec<_> = (1..kind.variables())
         .into_par_iter()
         .filter(|&variable| {
             let change = Box::new(|value| value + Scalar::from(1000));
-            violated(&values, Some(&Lie { variable, change })).is_empty()
+            violated(kind, &values, Some(&Lie { variable, change })).is_empty()
         })
         .collect();
     // A later epoch is as true as this one, and the proof itself is what binds the digest.
@@ -150,7 +182,7 @@ fn a_range_check_constrains_every_bit() {
 
 #[test]
 fn a_nonce_point_at_the_identity_is_refused() {
-    let mut values = honest(&first_spend());
+    let mut values = honest(Kind::Spend, &first_spend());
     values.carried.response = Scalar::ZERO;
-    assert_eq!(violated(&values, None), ["C2 signature's nonce"]);
+    assert_eq!(violated(Kind::Spend, &values, None), ["C2 signature's nonce"]);
 }

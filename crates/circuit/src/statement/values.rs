@@ -8,7 +8,8 @@ use quietmeter_credit::tree::{ARITY, DEPTH};
 pub struct Values {
     pub public: [Scalar; PUBLIC_INPUTS],
     pub secret: Scalar,
-    /// Index, lane and opening epoch.
+    /// Index, lane and opening epoch of the ticket spent. A bridge takes those of the leaf's ticket,
+    /// and works out the gate.
     pub ticket: [Scalar; 3],
     pub deposit: DepositValues,
     pub carried: RefundValues,
