@@ -2,10 +2,10 @@
 //!
 //! A header gives the count, the widths of three fields, the file's number of home pages and the
 //! first key. Then come the records, bit against bit: the key's distance from the first key, the
-//! refund, the charge, the salt and the state.
+//! refund, the charge with a payout's flag above it, the salt and the state.
 
 use quietmeter_protocol::{Element, Epoch, Money};
-use quietmeter_register::{Key, Settlement};
+use quietmeter_register::{Key, Settlement, pack_amount, unpack_amount};
 
 use crate::bits::{BitReader, BitWriter, width};
 use crate::key::{self, KEY_BITS};
@@ -45,7 +45,7 @@ impl PageBuilder {
         [
             key.number() - first.number(),
             settlement.refund.nanos().into(),
-            settlement.charge.nanos().into(),
+            pack_amount(settlement.charge, settlement.is_payout).into(),
         ]
     }
 
@@ -124,12 +124,12 @@ impl<'a> Page<'a> {
     pub fn record(&self, index: usize, epoch: Epoch) -> Option<(Key, Settlement)> {
         let mut bits = self.reader_at(index);
         let [distance, refund, charge] = self.widths.0.map(|width| bits.take(width));
-        let money = |nanos: u128| Money::from_nanos(nanos.try_into().ok()?);
+        let refund = Money::from_nanos(refund.try_into().ok()?)?;
+        let (charge, is_payout) = unpack_amount(charge.try_into().ok()?).ok()?;
         let salt = bits.take(64) as u64;
         let state = STATE_WORD_BITS.map(|width| (bits.take(width) as u64).to_le_bytes());
         let state = Element::from_bytes(*state.as_flattened().first_chunk()?)?;
-        let settlement =
-            Settlement { salt, state, refund: money(refund)?, charge: money(charge)?, epoch };
+        let settlement = Settlement { salt, state, refund, charge, epoch, is_payout };
         Some((key::from_number(self.first + distance)?, settlement))
     }
 }
@@ -150,9 +150,16 @@ mod tests {
             bytes[31] %= 0x74;
             Element::from_bytes(bytes)
         });
-        (any::<u64>(), state, money(), money()).prop_map(|(salt, state, refund, charge)| {
-            Settlement { salt, state, refund, charge, epoch: 7 }
-        })
+        (any::<u64>(), state, money(), money(), any::<bool>()).prop_map(
+            |(salt, state, refund, charge, is_payout)| Settlement {
+                salt,
+                state,
+                refund,
+                charge,
+                epoch: 7,
+                is_payout,
+            },
+        )
     }
 
     proptest! {

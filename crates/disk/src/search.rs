@@ -98,7 +98,14 @@ mod tests {
     fn the_oldest_hit_makes_room() {
         let (shard, file) = (ShardId(0), FileName { number: 1, kind: FileKind::Sealed });
         let (label, money) = (Label { shard, epoch: 1, file }, Money::ZERO);
-        let found = Settlement { salt: 0, state: 0.into(), refund: money, charge: money, epoch: 1 };
+        let found = Settlement {
+            salt: 0,
+            state: 0.into(),
+            refund: money,
+            charge: money,
+            epoch: 1,
+            is_payout: false,
+        };
         let key = |number: usize| Key::from(*(number as u128).to_le_bytes().first_chunk().unwrap());
         let mut hits = Hits::default();
         for number in (0..=MAX_HITS).flat_map(|number| [number; 2]) {

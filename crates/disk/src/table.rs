@@ -22,10 +22,14 @@ use crate::pages::{self, BODY_BYTES, Label, PageWriter, Pages};
 /// Key 14, state 32, salt 8, refund 7, charge 7, arrival 5.
 const ENTRY_BYTES: usize = 73;
 const ENTRIES_PER_PAGE: u64 = (BODY_BYTES / ENTRY_BYTES) as u64;
+/// In the last byte of a state, which is below 2^255.
+const PAYOUT: u8 = 0x80;
 
 fn encode(key: Key, Entry { settlement, arrival }: &Entry, into: &mut Vec<u8>) {
     into.extend(<[u8; Key::BYTES]>::from(key));
-    into.extend(settlement.state.as_bytes());
+    let mut state = *settlement.state.as_bytes();
+    state[31] |= if settlement.is_payout { PAYOUT } else { 0 };
+    into.extend(state);
     into.extend(settlement.salt.to_le_bytes());
     into.extend(&settlement.refund.nanos().to_le_bytes()[..7]);
     into.extend(&settlement.charge.nanos().to_le_bytes()[..7]);
@@ -39,13 +43,16 @@ fn decode(bytes: &[u8; ENTRY_BYTES], epoch: Epoch) -> Option<(Key, Entry)> {
         Some(u64::from_le_bytes(wide))
     }
     let (key, rest) = bytes.split_first_chunk::<{ Key::BYTES }>()?;
-    let (state, mut rest) = rest.split_first_chunk()?;
+    let (&(mut state), mut rest) = rest.split_first_chunk::<32>()?;
+    let is_payout = state[31] & PAYOUT != 0;
+    state[31] &= !PAYOUT;
     let settlement = Settlement {
-        state: Element::from_bytes(*state)?,
+        state: Element::from_bytes(state)?,
         salt: number::<8>(&mut rest)?,
         refund: Money::from_nanos(number::<7>(&mut rest)?)?,
         charge: Money::from_nanos(number::<7>(&mut rest)?)?,
         epoch,
+        is_payout,
     };
     Some((Key::from(*key), Entry { settlement, arrival: number::<5>(&mut rest)? }))
 }

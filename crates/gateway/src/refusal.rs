@@ -129,7 +129,7 @@ impl From<Unfit> for Refusal {
 impl From<Unavailable> for Refusal {
     fn from(unavailable: Unavailable) -> Self {
         let code = match unavailable {
-            Unavailable::NoMajority => Code::ShardUnavailable,
+            Unavailable::NoMajority | Unavailable::Outdated => Code::ShardUnavailable,
             Unavailable::Overloaded => Code::Overloaded,
             Unavailable::Expired => Code::StaleRoot,
         };

@@ -6,6 +6,7 @@
 //! same code.
 
 mod coordinator;
+mod encoding;
 mod key;
 pub mod limits;
 mod message;
@@ -18,14 +19,15 @@ mod storage;
 mod totals;
 
 pub use coordinator::{Coordinator, Effect, Job, Outcome, Permit, Unavailable};
+pub use encoding::{pack_amount, unpack_amount};
 pub use key::{Key, Locator, Slot};
 pub use message::{
-    Answer, BATCHES_SINCE, Fetch, Fetched, OLDEST_PROTOCOL_VERSION, Order, PROTOCOL_VERSION,
-    PeerMessage, Question, Reply, Request, ShardAudit, Summary, Tag, Trust,
+    Answer, BATCHES_SINCE, Fetch, Fetched, OLDEST_PROTOCOL_VERSION, Order, PAYOUTS_SINCE,
+    PROTOCOL_VERSION, PeerMessage, Question, Reply, Request, ShardAudit, Summary, Tag, Trust,
 };
 pub use node::{Barrier, Caller, Node, Output, room_for};
 pub use poll::{Poll, Vote};
-pub use record::{Accepted, Attempt, Ballot, Hold, Record, Settlement, Terms};
+pub use record::{Accepted, Attempt, Ballot, Hold, Payout, Record, Settlement, Terms};
 pub use storage::{Batches, Damaged, Filed, Notes, Page, Progress, Pruned, Saved, Storage, Topic};
 pub use totals::Totals;
 

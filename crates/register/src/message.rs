@@ -19,6 +19,8 @@ pub const PROTOCOL_VERSION: u16 = 2;
 pub const OLDEST_PROTOCOL_VERSION: u16 = 1;
 /// A peer that speaks only an earlier version needs every settlement to keep its arrival number.
 pub const BATCHES_SINCE: u16 = 2;
+/// A caller that speaks only an earlier version cannot read a payout.
+pub const PAYOUTS_SINCE: u16 = 2;
 
 /// Drawn at random for one question, so that no answer meant for another can be counted for it.
 pub type Tag = u64;
@@ -107,6 +109,20 @@ pub enum Answer {
     NotVoting,
     Audited(Box<ShardAudit>),
     Inspected(Box<Inspection>),
+}
+
+impl Answer {
+    /// Whether it tells of a payout, or of a claim to one.
+    pub fn shows_payout(&self) -> bool {
+        let is_flagged = |it: &Option<Accepted>| it.is_some_and(|it| it.settlement.is_payout);
+        match self {
+            Self::Promised(accepted) => is_flagged(accepted),
+            Self::Open { record, .. } => record.terms.is_payout || is_flagged(&record.accepted),
+            Self::Decided(settlement) => settlement.is_payout,
+            Self::Audited(audit) => audit.epochs.values().any(|totals| totals.paid_out > 0),
+            _ => false,
+        }
+    }
 }
 
 /// Counts each spend of one shard once. It includes every spend that was settled before the audit

@@ -3,20 +3,26 @@
 use quietmeter_protocol::{Claim, Element, Epoch, Money, Nullifier, Refund, Salt};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::{PackedSettlement, PackedTerms};
+
 /// A [`Claim`] without its nullifier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "PackedTerms", into = "PackedTerms")]
 pub struct Terms {
     pub salt: Salt,
     pub state: Element,
     pub reserve: Money,
     pub epoch: Epoch,
     pub floor: Epoch,
+    /// Its winner runs no backend, and settles the reserve as paid out (W1). Replicas may hold a
+    /// loser's claim, so only the flag of a decided [`Settlement`] says what happened.
+    pub is_payout: bool,
 }
 
 impl From<&Claim> for Terms {
     fn from(claim: &Claim) -> Self {
         let Claim { salt, state, reserve, epoch, floor, .. } = *claim;
-        Self { salt, state, reserve, epoch, floor }
+        Self { salt, state, reserve, epoch, floor, is_payout: false }
     }
 }
 
@@ -25,25 +31,69 @@ impl Terms {
     pub fn charged(&self, charge: Money) -> Settlement {
         let Self { salt, state, reserve, epoch, .. } = *self;
         let charge = charge.min(reserve);
-        Settlement { salt, state, refund: reserve.saturating_sub(charge), charge, epoch }
+        let refund = reserve.saturating_sub(charge);
+        Settlement { salt, state, refund, charge, epoch, is_payout: false }
+    }
+
+    /// What the claim's winner proposes, and nobody else: `charge`, or a payout's whole reserve.
+    pub fn won(&self, charge: Money) -> Settlement {
+        match self.is_payout {
+            true => Settlement { is_payout: true, ..self.charged(self.reserve) },
+            false => self.charged(charge),
+        }
     }
 }
 
 /// How a spend ended: the one value that a nullifier's replicas agree on (S3).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "PackedSettlement", into = "PackedSettlement")]
 pub struct Settlement {
     pub salt: Salt,
     pub state: Element,
     pub refund: Money,
     pub charge: Money,
     pub epoch: Epoch,
+    /// `charge` bought nothing, and is owed to the spender (W1).
+    pub is_payout: bool,
 }
 
 impl Settlement {
-    /// What the gateway signs.
-    pub fn refund_for(&self, nullifier: Nullifier) -> Refund {
+    /// What the gateway signs. A payout has nothing to sign until the ledger has closed it (W1).
+    pub fn refund_for(&self, nullifier: Nullifier) -> Result<Refund, Payout> {
         let Self { salt, state, refund: amount, epoch, .. } = *self;
-        Refund { nullifier, salt, state, amount, epoch }
+        let refund = Refund { nullifier, salt, state, amount, epoch };
+        if self.is_payout {
+            Err(Payout(Refund { amount: self.charge, ..refund }))
+        } else {
+            Ok(refund)
+        }
+    }
+}
+
+/// A spend that was decided as a payout. Only a flagged settlement makes one, so a voucher that
+/// takes its amount from here is never for a served call (W2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Payout(Refund);
+
+impl Payout {
+    /// That of the spend.
+    pub fn nullifier(&self) -> Nullifier {
+        self.0.nullifier
+    }
+
+    /// The whole reserve.
+    pub fn amount(&self) -> Money {
+        self.0.amount
+    }
+
+    /// What to sign once its voucher has been redeemed (W3).
+    pub fn redeemed(&self) -> Refund {
+        Refund { amount: Money::ZERO, ..self.0 }
+    }
+
+    /// What to sign once its voucher can never be redeemed (W3).
+    pub fn lapsed(&self) -> Refund {
+        self.0
     }
 }
 

@@ -1,18 +1,18 @@
 //! Sums over the settlements of one shard and epoch.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Key, Settlement};
 
 /// The size, worth and fingerprint of a set of settlements. Order does not matter.
 ///
 /// Keys are secret and uniform, and a key has one settlement, so equal totals mean equal sets except
 /// with odds of about 2^-112. Replicas compare totals to prove that they have missed nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Totals {
     pub count: u64,
     /// In nano-dollars.
     pub charged: u128,
+    /// In nano-dollars, and no part of `charged` (W5).
+    pub paid_out: u128,
     /// The wrapping sum of the keys.
     pub fingerprint: u128,
 }
@@ -20,7 +20,8 @@ pub struct Totals {
 impl Totals {
     pub fn add(&mut self, key: Key, settlement: &Settlement) {
         self.count += 1;
-        self.charged += u128::from(settlement.charge.nanos());
+        let sum = if settlement.is_payout { &mut self.paid_out } else { &mut self.charged };
+        *sum += u128::from(settlement.charge.nanos());
         self.fingerprint = self.fingerprint.wrapping_add(key.number());
     }
 
@@ -29,6 +30,7 @@ impl Totals {
         Self {
             count: self.count.saturating_sub(part.count),
             charged: self.charged.saturating_sub(part.charged),
+            paid_out: self.paid_out.saturating_sub(part.paid_out),
             fingerprint: self.fingerprint.wrapping_sub(part.fingerprint),
         }
     }
@@ -37,6 +39,7 @@ impl Totals {
     pub fn join(&mut self, other: Self) {
         self.count += other.count;
         self.charged += other.charged;
+        self.paid_out += other.paid_out;
         self.fingerprint = self.fingerprint.wrapping_add(other.fingerprint);
     }
 }

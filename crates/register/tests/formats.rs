@@ -12,6 +12,7 @@ use quietmeter_register::{
 use quietmeter_shardmap::Layout;
 use quietmeter_shardmap::ShardId;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 fn size(value: &impl Serialize) -> usize {
     postcard::to_stdvec(value).unwrap().len()
@@ -43,6 +44,7 @@ fn the_largest_parts_of_messages_fit_in_a_mebibyte() {
         reserve: Money::MAX,
         epoch,
         floor: epoch,
+        is_payout: true,
     };
     let settlement = terms.charged(Money::from_nanos(1 << 55).unwrap());
     let ballot = Ballot { round: u32::MAX, draw: u64::MAX };
@@ -54,7 +56,9 @@ fn the_largest_parts_of_messages_fit_in_a_mebibyte() {
         promised: ballot,
         accepted,
     };
-    let totals = Totals { count: u64::MAX, charged: u128::MAX, fingerprint: u128::MAX };
+    // Over a trillion dollars, in each epoch of one shard.
+    let (charged, paid_out) = (u128::MAX, (1 << 70) - 1);
+    let totals = Totals { count: u64::MAX, charged, paid_out, fingerprint: u128::MAX };
     let summary = (
         vec![(epoch, Filed { all: totals, sealed: totals }); MAX_LIFETIME as usize + 1_000],
         vec![(epoch, totals); MAX_PRUNED_EPOCHS],
@@ -73,12 +77,42 @@ fn the_largest_parts_of_messages_fit_in_a_mebibyte() {
 
 #[test]
 fn pruned_totals_stay_bounded_and_exact_however_the_horizon_moves() {
-    let all = Totals { count: 2, charged: 3, fingerprint: 5 };
+    let all = Totals { count: 2, charged: 3, paid_out: 7, fingerprint: 5 };
     let filed: Vec<_> = (1..=6_000).map(|epoch| (epoch, Filed { all, sealed: all })).collect();
     let at_once = Pruned::default().up_to(5_001, &filed);
     assert_eq!(at_once, Pruned::default().up_to(4_501, &filed).up_to(5_001, &filed[4_500..]));
     assert_eq!(at_once.totals.len(), MAX_PRUNED_EPOCHS);
     assert_eq!(at_once.totals.values().map(|totals| totals.charged).sum::<u128>(), 15_000);
+    assert_eq!(at_once.totals.values().map(|totals| totals.paid_out).sum::<u128>(), 35_000);
+}
+
+/// The tuples are these types as version 0.2.0 has them.
+#[test]
+fn only_a_payout_has_other_bytes_than_in_the_last_release_and_that_release_refuses_them() {
+    fn check<Old: Serialize + DeserializeOwned, New>(old: Old, ordinary: New, payout: New)
+    where
+        New: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug,
+    {
+        assert_eq!(postcard::to_stdvec(&ordinary), postcard::to_stdvec(&old));
+        assert!(postcard::from_bytes::<Old>(&postcard::to_stdvec(&payout).unwrap()).is_err());
+        let both = (payout, ordinary);
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&both).unwrap()), Ok(both));
+    }
+    for reserve in [Money::from_nanos(1).unwrap(), Money::MAX] {
+        let (salt, state, epoch, floor) = (1u64, Element::from(2), 4u32, 3u32);
+        let call = Terms { salt, state, reserve, epoch, floor, is_payout: false };
+        let payout = Terms { is_payout: true, ..call };
+        check((salt, state, reserve, epoch, floor), call, payout);
+        let settled = [call.won(reserve), payout.won(Money::ZERO)];
+        check((salt, state, Money::ZERO, reserve, epoch), settled[0], settled[1]);
+        let [charged, paid_out] = settled.map(|settlement| {
+            let mut totals = Totals::default();
+            totals.add([0; Key::BYTES].into(), &settlement);
+            totals
+        });
+        check((1u64, u128::from(reserve.nanos()), 0u128), charged, paid_out);
+        assert_eq!((paid_out.charged, paid_out.paid_out), (0, charged.charged));
+    }
 }
 
 proptest! {
@@ -100,7 +134,7 @@ proptest! {
     fn whatever_decodes_as_a_message_encodes_to_the_same_message(
         bytes in prop::collection::vec(prop_oneof![4 => 0..5u8, 1 => any::<u8>()], 0..200),
     ) {
-        fn check<T: Serialize + serde::de::DeserializeOwned + PartialEq>(bytes: &[u8]) -> bool {
+        fn check<T: Serialize + DeserializeOwned + PartialEq>(bytes: &[u8]) -> bool {
             let again = |message: &T| postcard::from_bytes(&postcard::to_stdvec(message).unwrap()).ok();
             postcard::from_bytes::<T>(bytes).ok().is_none_or(|message| again(&message) == Some(message))
         }

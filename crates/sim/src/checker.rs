@@ -37,6 +37,11 @@ pub fn charge(ticket: usize) -> Money {
     Money::from_nanos(1 << ticket).expect("there are fewer tickets than bits of money")
 }
 
+/// What the winner of a claim on these terms settles for.
+pub fn due(ticket: usize, terms: &Terms) -> Money {
+    if terms.is_payout { terms.reserve } else { charge(ticket) }
+}
+
 pub fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Verdict {
     if holds { Ok(()) } else { Err(otherwise()) }
 }
@@ -92,14 +97,15 @@ impl Checker {
         let ticket = &mut self.tickets[number];
         let first = *ticket.settlement.get_or_insert(settlement);
         ensure(first == settlement, || format!("ticket {number} has two settlements"))?;
-        let made_of = |terms: &Terms, charge: Money| {
+        let made_of = |terms: &Terms, charge: Money, is_payout: bool| {
             let Settlement { salt, state, refund, epoch, .. } = settlement;
-            (salt, state, epoch, settlement.charge)
-                == (terms.salt, terms.state, terms.epoch, charge)
+            (salt, state, epoch, settlement.charge, settlement.is_payout)
+                == (terms.salt, terms.state, terms.epoch, charge, is_payout)
                 && refund.checked_add(charge) == Some(terms.reserve)
         };
-        let genuine = ticket.ran.is_some_and(|terms| made_of(&terms, charge(number)))
-            || ticket.spends.iter().any(|terms| made_of(terms, Money::ZERO));
+        let genuine =
+            ticket.ran.is_some_and(|terms| made_of(&terms, due(number, &terms), terms.is_payout))
+                || ticket.spends.iter().any(|terms| made_of(terms, Money::ZERO, false));
         ensure(genuine, || {
             format!("ticket {number}'s settlement is neither its charge nor a refund")
         })
@@ -124,16 +130,17 @@ impl Checker {
 
     /// An epoch's totals must be exactly those of some settlements of that shard and epoch.
     fn check_totals(&self, shard: ShardId, epoch: Epoch, totals: &Totals) -> Verdict {
-        let (mut count, mut charged) = (0, 0);
+        let (mut count, mut sums) = (0, [0, 0]);
         for (number, ticket) in self.tickets.iter().enumerate() {
             if members(totals.fingerprint) >> number & 1 == 1 {
                 let filed =
                     ticket.settlement.filter(|s| s.epoch == epoch && ticket.slot.shard == shard);
                 let filed = filed.ok_or(format!("an audit miscounted ticket {number}"))?;
-                (count, charged) = (count + 1, charged + u128::from(filed.charge.nanos()));
+                count += 1;
+                sums[usize::from(filed.is_payout)] += u128::from(filed.charge.nanos());
             }
         }
-        ensure((count, charged) == (totals.count, totals.charged), || {
+        ensure((count, sums) == (totals.count, [totals.charged, totals.paid_out]), || {
             format!("an audit's totals for epoch {epoch} are not those of its spends")
         })
     }

@@ -16,6 +16,7 @@ pub struct Counts {
     pub accepted: u64,
     /// Tickets that were signed with a full refund.
     pub refunded: u64,
+    pub payouts: u64,
     pub refused: u64,
     pub audits: u64,
     /// Rises of a shard's horizon.
@@ -53,6 +54,7 @@ impl Report {
         sum.jobs += more.jobs;
         sum.accepted += more.accepted;
         sum.refunded += more.refunded;
+        sum.payouts += more.payouts;
         sum.refused += more.refused;
         sum.audits += more.audits;
         sum.horizons += more.horizons;

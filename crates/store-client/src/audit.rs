@@ -19,6 +19,8 @@ pub struct Totals {
     pub calls: u64,
     /// In nano-dollars.
     pub charged: u128,
+    /// In nano-dollars, and no part of `charged`.
+    pub paid_out: u128,
 }
 
 /// Counts each spend once, and includes every spend that was settled before the audit began.
@@ -41,6 +43,7 @@ impl Audit {
             let sum = self.epochs.entry(epoch).or_default();
             sum.calls += totals.count;
             sum.charged += totals.charged;
+            sum.paid_out += totals.paid_out;
         }
     }
 }

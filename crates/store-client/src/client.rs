@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
-use quietmeter_register::{Permit, ShardAudit, Unavailable};
+use quietmeter_register::{Payout, Permit, ShardAudit, Unavailable};
 use quietmeter_shardmap::{ShardId, ShardMap};
 use quietmeter_transport::{Credentials, Rest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -27,6 +27,7 @@ pub enum ClaimOutcome {
     Won(Claimed),
     InProgress,
     Settled(Refund),
+    PaidOut(Payout),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +35,7 @@ pub enum LookUp {
     NotFound,
     InProgress,
     Settled(Refund),
+    PaidOut(Payout),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +90,12 @@ impl StoreClient {
         let pending = claims.into_iter().map(admit).collect();
         self.hand_over(batch);
         pending
+    }
+
+    /// Claims the nullifier and settles the whole reserve as paid out (W1). It gives no [`Claimed`],
+    /// so no backend can run on it. The result is how the ticket was spent, whether now or earlier.
+    pub fn pay_out(&self, claim: Claim) -> Pending<LookUp> {
+        self.submit(|room, responder| Command::PayOut(claim, room, responder))
     }
 
     /// Searches `epochs` for the nullifier, and recovers its refund if its call was orphaned (S6).

@@ -7,7 +7,8 @@ use std::time::Duration;
 use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
 use quietmeter_register::{
-    Coordinator, Effect, Job, Locator, Outcome, Permit, Reply, ShardAudit, Tick, Unavailable,
+    Coordinator, Effect, Job, Locator, Outcome, Payout, Permit, Reply, ShardAudit, Terms, Tick,
+    Unavailable,
 };
 use quietmeter_shardmap::{Layout, ShardId, ShardMap};
 use quietmeter_transport::{Load, Rest};
@@ -27,6 +28,7 @@ pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
 pub enum Command {
     Claim(Claim, OwnedSemaphorePermit, Responder<ClaimOutcome>),
     LookUp(Nullifier, RangeInclusive<Epoch>, OwnedSemaphorePermit, Responder<LookUp>),
+    PayOut(Claim, OwnedSemaphorePermit, Responder<LookUp>),
     Settle(Nullifier, Permit, Money, Haste, Responder<Refund>),
     Abandon(Permit),
     Audit(ShardId, Responder<ShardAudit>),
@@ -35,9 +37,21 @@ pub enum Command {
 
 /// Who waits for a job. A job keeps its share of the client's room until it ends.
 enum Waiter {
-    Claim { claim: Claim, responder: Responder<ClaimOutcome>, _room: OwnedSemaphorePermit },
-    LookUp { nullifier: Nullifier, responder: Responder<LookUp>, _room: OwnedSemaphorePermit },
-    Settle { nullifier: Nullifier, responder: Responder<Refund> },
+    Claim {
+        claim: Claim,
+        responder: Responder<ClaimOutcome>,
+        _room: OwnedSemaphorePermit,
+    },
+    /// Or a payout.
+    LookUp {
+        nullifier: Nullifier,
+        responder: Responder<LookUp>,
+        _room: OwnedSemaphorePermit,
+    },
+    Settle {
+        nullifier: Nullifier,
+        responder: Responder<Refund>,
+    },
     Audit(Responder<ShardAudit>),
 }
 
@@ -151,14 +165,18 @@ impl Driver {
 
         let (mut effects, mut sent) = (std::mem::take(&mut self.effects), 0);
         effects.extend(self.coordinator.effects());
-        for effect in effects.drain(..) {
-            match effect {
-                Effect::Send { to, request, within } => {
-                    self.mesh.send(now, to, &request, Duration::from_millis(within));
-                    sent += 1;
+        while !effects.is_empty() {
+            for effect in effects.drain(..) {
+                match effect {
+                    Effect::Send { to, request, within } => {
+                        self.mesh.send(now, to, &request, Duration::from_millis(within));
+                        sent += 1;
+                    }
+                    Effect::Done { job, outcome } => self.finish(tick, job, outcome),
                 }
-                Effect::Done { job, outcome } => self.finish(job, outcome),
             }
+            // Those of payouts that have just won their claims.
+            effects.extend(self.coordinator.effects());
         }
         self.effects = effects;
         self.requests_sent.increment(sent);
@@ -187,6 +205,16 @@ impl Driver {
                 self.coordinator.look_up(tick, job, slot, epochs);
                 Waiter::LookUp { nullifier, responder, _room }
             }
+            Command::PayOut(claim, _room, responder) => {
+                let slot = self.locator.slot(&claim.nullifier, self.layout);
+                self.coordinator.claim(
+                    tick,
+                    job,
+                    slot,
+                    Terms { is_payout: true, ..(&claim).into() },
+                );
+                Waiter::LookUp { nullifier: claim.nullifier, responder, _room }
+            }
             Command::Settle(nullifier, permit, charge, haste, responder) => {
                 let slack = match haste {
                     Haste::Now => Duration::ZERO,
@@ -205,7 +233,7 @@ impl Driver {
         self.waiters.insert(job, waiter);
     }
 
-    fn finish(&mut self, job: Job, outcome: Outcome) {
+    fn finish(&mut self, tick: Tick, job: Job, outcome: Outcome) {
         match self.waiters.remove(&job).expect("a job ends once") {
             Waiter::Claim { claim, responder, .. } => {
                 let result = match (outcome, self.commands.upgrade()) {
@@ -215,19 +243,30 @@ impl Driver {
                     }
                     (Outcome::Won(permit), None) => return self.coordinator.abandon(permit),
                     (Outcome::InProgress, _) => Ok(ClaimOutcome::InProgress),
-                    (other, _) => refund(claim.nullifier, other).map(ClaimOutcome::Settled),
+                    (other, _) => decided(claim.nullifier, other)
+                        .map(|it| it.map_or_else(ClaimOutcome::PaidOut, ClaimOutcome::Settled)),
                 };
                 let _ = responder.send(result);
             }
-            Waiter::LookUp { nullifier, responder, .. } => {
-                let _ = responder.send(match outcome {
+            Waiter::LookUp { nullifier, responder, _room } => {
+                let result = match outcome {
+                    Outcome::Won(permit) => {
+                        self.coordinator.settle(tick, job, permit, Money::ZERO, 0);
+                        self.waiters.insert(job, Waiter::LookUp { nullifier, responder, _room });
+                        return;
+                    }
                     Outcome::NotFound => Ok(LookUp::NotFound),
                     Outcome::InProgress => Ok(LookUp::InProgress),
-                    other => refund(nullifier, other).map(LookUp::Settled),
-                });
+                    other => decided(nullifier, other)
+                        .map(|it| it.map_or_else(LookUp::PaidOut, LookUp::Settled)),
+                };
+                let _ = responder.send(result);
             }
             Waiter::Settle { nullifier, responder } => {
-                let _ = responder.send(refund(nullifier, outcome));
+                // Only a shard that has lost its records can decide a payout for a call's permit.
+                let refund =
+                    decided(nullifier, outcome).and_then(|it| it.or(Err(Unavailable::NoMajority)));
+                let _ = responder.send(refund);
             }
             Waiter::Audit(responder) => {
                 let _ = responder.send(match outcome {
@@ -245,7 +284,7 @@ impl Driver {
     }
 }
 
-fn refund(nullifier: Nullifier, outcome: Outcome) -> Result<Refund, Unavailable> {
+fn decided(nullifier: Nullifier, outcome: Outcome) -> Result<Result<Refund, Payout>, Unavailable> {
     match outcome {
         Outcome::Settled(settlement) => Ok(settlement.refund_for(nullifier)),
         other => Err(refusal(other)),

@@ -21,4 +21,4 @@ pub use clock::Clock;
 pub use inbox::{Inbox, Post};
 pub use inspect::inspect;
 pub use mesh::{Mesh, MeshEvent};
-pub use quietmeter_register::Unavailable;
+pub use quietmeter_register::{Payout, Unavailable};

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{Answer, Caller, PeerMessage, Question, Reply, Request, Terms};
+use quietmeter_register::{
+    Answer, Caller, PAYOUTS_SINCE, PeerMessage, Question, Reply, Request, Terms,
+};
 use quietmeter_shardmap::{NodeId, ShardMap};
 use quietmeter_store_client::wire::{Frame, PROTOCOL};
 use quietmeter_store_client::{Inbox, Post};
@@ -40,9 +42,10 @@ pub struct Latest {
 pub struct Callers {
     inbox: Inbox<News>,
     full_since: Option<Instant>,
-    senders: HashMap<Caller, Sender>,
-    /// Each store node's newest link, and the version of the protocol on it.
-    peers: HashMap<NodeId, (Caller, u16)>,
+    /// Each with the version of the protocol on its link.
+    senders: HashMap<Caller, (Sender, u16)>,
+    /// Each store node's newest link.
+    peers: HashMap<NodeId, Caller>,
     _accepting: AbortOnDropHandle<()>,
 }
 
@@ -85,16 +88,15 @@ impl Callers {
             match self.inbox.take()? {
                 News::Heard(heard) => return Some(heard),
                 News::Opened(caller, node, sender, version) => {
-                    self.senders.insert(caller, sender);
+                    self.senders.insert(caller, (sender, version));
                     if let Some(node) = node {
-                        self.peers.insert(node, (caller, version));
+                        self.peers.insert(node, caller);
                         return Some(Heard::PeerConnected(node));
                     }
                 }
                 News::Closed(caller, node) => {
                     self.senders.remove(&caller);
-                    let is_newest =
-                        |node: &_| self.peers.get(node).is_some_and(|it| it.0 == caller);
+                    let is_newest = |node: &_| self.peers.get(node) == Some(&caller);
                     if let Some(node) = node.filter(is_newest) {
                         self.peers.remove(&node);
                     }
@@ -105,13 +107,17 @@ impl Callers {
 
     /// Like any message, the reply is lost if the link is closed or full.
     pub fn reply(&self, caller: Caller, reply: &Reply) {
-        self.senders.get(&caller).map(|sender| sender.send(&Frame::Message(reply)));
+        let Some((sender, version)) = self.senders.get(&caller) else { return };
+        // A gateway of version 0.2.0 would drop the link, and every call on it.
+        let _ = match *version < PAYOUTS_SINCE && reply.answer.shows_payout() {
+            true => sender.send(&Frame::Message(Reply { answer: Answer::Busy, ..*reply })),
+            false => sender.send(&Frame::Message(reply)),
+        };
     }
 
     pub fn send_to_peer(&self, node: NodeId, message: PeerMessage) {
-        let Some(&(caller, version)) = self.peers.get(&node) else { return };
-        let message = Frame::Message(message.for_version(version));
-        self.senders.get(&caller).map(|sender| sender.send(&message));
+        let link = self.peers.get(&node).and_then(|caller| self.senders.get(caller));
+        link.map(|(sender, version)| sender.send(&Frame::Message(message.for_version(*version))));
     }
 }
 

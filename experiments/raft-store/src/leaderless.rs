@@ -120,7 +120,7 @@ impl Gateway for StoreClient {
             Ok(ClaimOutcome::Won(claimed)) => {
                 Outcome::Won(Box::new(|charge| claimed.settle(charge).map(Result::ok).boxed()))
             }
-            Ok(ClaimOutcome::InProgress) => Outcome::InProgress,
+            Ok(ClaimOutcome::InProgress | ClaimOutcome::PaidOut(_)) => Outcome::InProgress,
             Ok(ClaimOutcome::Settled(refund)) => Outcome::Settled(refund),
             Err(_) => Outcome::Refused,
         };

@@ -41,6 +41,7 @@ pub fn call(number: u64, shards: u32, epoch: Epoch) -> (Slot, Settlement) {
         refund: Money::from_nanos(reserve - charge).expect("at most $5"),
         charge: Money::from_nanos(charge).expect("at most $5"),
         epoch,
+        is_payout: false,
     };
     let key = Key::from(std::array::from_fn(|index| bytes[48 + index]));
     // The first shard gets about twice the others' share.
@@ -49,11 +50,11 @@ pub fn call(number: u64, shards: u32, epoch: Epoch) -> (Slot, Settlement) {
 }
 
 fn open_record(settlement: Settlement, accepted: bool) -> Record {
-    let Settlement { salt, state, refund, charge, epoch } = settlement;
+    let Settlement { salt, state, refund, charge, epoch, is_payout } = settlement;
     let reserve = refund.checked_add(charge).expect("at most $5");
     let ballot = Ballot::default();
     Record {
-        terms: Terms { salt, state, reserve, epoch, floor: epoch - 1 },
+        terms: Terms { salt, state, reserve, epoch, floor: epoch - 1, is_payout },
         lowest_floor: epoch - 1,
         hold: if accepted { Hold::Pinned } else { Hold::Granted(!salt) },
         promised: ballot,

@@ -195,13 +195,14 @@ impl Model {
 }
 
 pub fn open_record(settlement: Settlement, attempt: u64) -> Record {
-    let Settlement { salt, state, refund, charge, epoch } = settlement;
+    let Settlement { salt, state, refund, charge, epoch, is_payout } = settlement;
     let terms = Terms {
         salt,
         state,
         reserve: refund.checked_add(charge).unwrap(),
         epoch,
         floor: epoch - 1,
+        is_payout,
     };
     let ballot = Ballot { round: 3, draw: attempt };
     let (hold, accepted) = match attempt % 2 {

@@ -108,6 +108,7 @@ pub fn record(number: u64, epoch: Epoch) -> (Key, Settlement) {
         refund: money(bytes[5]),
         charge: money(bytes[6]),
         epoch,
+        is_payout: false,
     };
     (Key::from(*bytes.as_flattened().last_chunk().unwrap()), settlement)
 }

@@ -238,3 +238,27 @@ fn reading_a_few_arrivals_from_a_large_table_takes_many_short_calls() {
     wanted.sort_by_key(|record| record.0);
     assert_eq!(read_all(&mut rig.disk, SHARD, 1, 99_990..100_000, 1000), Ok(wanted));
 }
+
+#[test]
+fn a_payout_keeps_its_flag_in_the_log_a_table_and_a_sealed_file() {
+    let flagged = |number: u64| {
+        let (key, settlement) = record(number, 1);
+        (key, Settlement { is_payout: number.is_multiple_of(7), ..settlement })
+    };
+    let (memory, records) = (Memory::default(), (0..2_000).map(flagged).collect::<Vec<_>>());
+    let mut rig = Rig::open(&memory, small());
+    for (key, settlement) in &records {
+        rig.disk.settle(Slot { shard: SHARD, key: *key }, settlement);
+    }
+    rig.sync().unwrap();
+    let all = totals(&records);
+    assert!(all.paid_out > 0);
+    let model = Model { shelves: [((SHARD, 1), records)].into(), ..Model::default() };
+    for seal_below in [1, 2, 2] {
+        drop(rig);
+        rig = Rig::open(&memory, small());
+        rig.seal_below(seal_below);
+        model.check_records(&mut rig.disk).unwrap();
+        assert_eq!(rig.disk.filed(SHARD)[0].1.all, all);
+    }
+}

@@ -244,7 +244,9 @@ async fn pay(
                     paying.won();
                     return Ok((quote, (claimed, paying)));
                 }
-                Ok(ClaimOutcome::InProgress) => return Err(Refusal::in_progress()),
+                Ok(ClaimOutcome::InProgress | ClaimOutcome::PaidOut(_)) => {
+                    return Err(Refusal::in_progress());
+                }
                 Ok(ClaimOutcome::Settled(refund)) => {
                     drop(paying);
                     holder.turn().await;

@@ -65,7 +65,7 @@ impl Refunds {
         holder.turn().await;
         match found? {
             LookUp::NotFound => Ok(None),
-            LookUp::InProgress => Err(Refusal::in_progress()),
+            LookUp::InProgress | LookUp::PaidOut(_) => Err(Refusal::in_progress()),
             LookUp::Settled(refund) => Ok(Some(self.sign(&refund))),
         }
     }

@@ -177,7 +177,7 @@ fn converse(
         let [charge, refund] =
             [charge, (1 << 40) - charge].map(|it| Money::from_nanos(it).unwrap());
         let slot = Slot { shard: ShardId(rand::random_range(0..12)), key };
-        disk.settle(slot, &Settlement { salt, state, refund, charge, epoch: 1 });
+        disk.settle(slot, &Settlement { salt, state, refund, charge, epoch: 1, is_payout: false });
         truths.insert(key, Truth { wallet, time });
         if time % 100 == 0 {
             // No node takes calls this fast. Unchecked, they could all come within one slow flush.

@@ -93,7 +93,7 @@ impl Operation {
     /// The winner owns ballot 0, below which there is nothing to ask about, so it skips phase 1.
     pub fn settle(wire: &mut Wire, job: Job, permit: Permit, charge: Money, slack: Tick) -> Self {
         let Permit { slot, terms, involved } = permit;
-        let accepted = Accepted { ballot: Ballot::default(), settlement: terms.charged(charge) };
+        let accepted = Accepted { ballot: Ballot::default(), settlement: terms.won(charge) };
         let question = Question::Accept { terms, accepted };
         let mut operation = Self::new(wire, Purpose::Settle, slot, question);
         operation.evidence.terms = Some(terms);

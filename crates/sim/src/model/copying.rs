@@ -79,7 +79,10 @@ fn add(totals: &mut Totals, key: u8) {
     let mut bytes = [0; Key::BYTES];
     bytes[usize::from(key)] = 1;
     let (state, refund, charge) = (Element::default(), Money::ZERO, Money::ZERO);
-    totals.add(bytes.into(), &Settlement { salt: 0, state, refund, charge, epoch: 1 });
+    totals.add(
+        bytes.into(),
+        &Settlement { salt: 0, state, refund, charge, epoch: 1, is_payout: false },
+    );
 }
 
 fn totals(keys: &[u8]) -> Totals {

@@ -15,11 +15,18 @@ fn ballot(recoverer: u8) -> Ballot {
 impl Register {
     fn terms(&self, attempt: u8) -> Terms {
         let (epoch, floor) = self.spends[usize::from(attempt)];
-        Terms { salt: attempt.into(), state: Element::default(), reserve: Money::MAX, epoch, floor }
+        Terms {
+            salt: attempt.into(),
+            state: Element::default(),
+            reserve: Money::MAX,
+            epoch,
+            floor,
+            is_payout: attempt == 1,
+        }
     }
 
     pub(super) fn charge(&self, attempt: u8) -> Accepted {
-        Accepted { ballot: Ballot::default(), settlement: self.terms(attempt).charged(Money::MAX) }
+        Accepted { ballot: Ballot::default(), settlement: self.terms(attempt).won(Money::MAX) }
     }
 
     /// Each question that has been sent, and whether its sender is still counting answers to it.

@@ -8,11 +8,12 @@ use quietmeter_shardmap::ShardId;
 
 use super::process::{Core, Pid};
 use super::{Event, World};
-use crate::checker::{Checker, MAX_TICKETS, Tickets, Verdict, charge, ensure};
+use crate::checker::{Checker, MAX_TICKETS, Tickets, Verdict, charge, due, ensure};
 use crate::profile::Weather;
 
 /// Kept back for the fresh spends that follow healing.
 const SPARE_TICKETS: usize = 3;
+const PAYOUT_GAP: u64 = 5;
 const ORPHAN_LIMIT: Tick = 10_000;
 
 /// A job under way, with what was already true when it began.
@@ -71,10 +72,19 @@ impl World {
                 reserve: Money::from_nanos((1 << 55) + salt % 1_000).expect("it is below 2^56"),
                 epoch: ticket.born.max(self.epoch - self.dice.below(2) as u32),
                 floor: ticket.born - lower,
+                is_payout: false,
             });
         }
+        let terms = self.dice.pick(&ticket.spends);
+        // One claim can be proved for two requests, so the very same terms come with and without it.
+        let is_payout = !self.healing && self.counts.jobs.is_multiple_of(PAYOUT_GAP);
+        self.claim(number, Terms { is_payout, ..terms })
+    }
+
+    fn claim(&mut self, number: usize, terms: Terms) -> Verdict {
+        let ticket = &mut self.checker.tickets[number];
         ticket.claiming += 1;
-        let (slot, terms, signed) = (ticket.slot, self.dice.pick(&ticket.spends), ticket.signed);
+        let (slot, signed) = (ticket.slot, ticket.signed);
         let errand = Errand::Claim { ticket: number, terms, signed };
         self.begin(None, errand, |gateway, now, job| gateway.claim(now, job, slot, terms))
     }
@@ -191,11 +201,13 @@ impl World {
                 Outcome::Settled(settlement),
             ) => {
                 self.checker.settled(ticket, settlement)?;
+                let due = self.checker.tickets[ticket].ran.map(|terms| due(ticket, &terms));
                 let robbed =
-                    matches!(errand, Errand::Settle { .. }) && settlement.charge != charge(ticket);
+                    matches!(errand, Errand::Settle { .. }) && Some(settlement.charge) != due;
                 ensure(!(mild && robbed), || format!("ticket {ticket}'s running call was robbed"))?;
                 if !std::mem::replace(&mut self.checker.tickets[ticket].signed, true) {
                     self.counts.refunded += u64::from(settlement.charge == Money::ZERO);
+                    self.counts.payouts += u64::from(settlement.is_payout);
                     self.ambush();
                 }
             }
@@ -216,6 +228,11 @@ impl World {
             (Errand::Audit { shard, signed, accepted }, Outcome::Audited(audit)) => {
                 self.counts.audits += 1;
                 self.checker.audited(shard, audit, signed, accepted)?;
+            }
+            (Errand::Claim { ticket, terms, .. }, Outcome::Unavailable(Unavailable::Outdated))
+                if terms.is_payout =>
+            {
+                self.claim(ticket, Terms { is_payout: false, ..terms })?
             }
             (_, Outcome::Unavailable(cause)) => {
                 self.counts.refused += 1;

@@ -39,7 +39,7 @@ pub fn slot(number: u64) -> Slot {
 }
 
 pub fn terms(salt: u64, epoch: Epoch, floor: Epoch) -> Terms {
-    Terms { salt, state: Element::from(salt), reserve: Money::MAX, epoch, floor }
+    Terms { salt, state: Element::from(salt), reserve: Money::MAX, epoch, floor, is_payout: false }
 }
 
 /// Each attempt has a proof of its own.

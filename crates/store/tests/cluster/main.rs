@@ -5,6 +5,7 @@ mod epochs;
 mod filling;
 mod hangs;
 mod moves;
+mod payouts;
 mod replays;
 mod returns;
 mod searches;

@@ -54,6 +54,7 @@ impl History {
                 Ok(ClaimOutcome::Settled(refund)) => Some(refund),
                 // The machine stalled for several short epochs. A wallet would prove again.
                 Err(Unavailable::Expired) if !has_run => return,
+                Ok(ClaimOutcome::PaidOut(_)) => panic!("nobody asked for a payout"),
                 Ok(ClaimOutcome::InProgress) | Err(_) => None,
             };
             let possible = [charge, Money::ZERO].map(|charge| Refund::after(&claim, charge));

@@ -1,0 +1,65 @@
+//! A payout's flag: who can set it, where it is counted, and who is shown it (W1, W5).
+
+use quietmeter_protocol::{Claim, Money};
+use quietmeter_register::{Answer, Locator, Question, Request, Terms};
+use quietmeter_shardmap::Layout;
+use quietmeter_store_client::wire::{Frame, PROTOCOL};
+use quietmeter_store_client::{ClaimOutcome, LookUp, StoreClient, Unavailable};
+use quietmeter_testkit::eventually;
+use quietmeter_transport::{Endpoint, Protocol, Role, connect};
+
+use crate::support::calls::{fresh_claim, money, win};
+use crate::support::{Cluster, Plan};
+
+/// Waits until the gateway's map shows that every node knows the flag.
+async fn pay_out(gateway: &StoreClient, claim: Claim) -> LookUp {
+    eventually("the nodes have reported their release", async || {
+        let outcome = gateway.pay_out(claim).await;
+        (outcome != Err(Unavailable::Outdated)).then(|| outcome.unwrap())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_ticket_is_served_or_paid_out_and_the_audit_keeps_them_apart() {
+    let mut cluster = Cluster::start(Plan::default()).await;
+    let (gateway, [served, cashed]) = (cluster.gateway().await, [1, 1].map(fresh_claim));
+    let running = win(&gateway, served).await;
+    assert_eq!(pay_out(&gateway, served).await, LookUp::InProgress);
+    let refund = running.settle(served.reserve).await.unwrap();
+    assert_eq!(pay_out(&gateway, served).await, LookUp::Settled(refund));
+
+    let LookUp::PaidOut(payout) = pay_out(&gateway, cashed).await else { panic!("it is fresh") };
+    assert_eq!((payout.amount(), payout.redeemed().amount), (cashed.reserve, Money::ZERO));
+    cluster.stop_stores(&[0, 1, 2]).await;
+    (0..3).for_each(|index| cluster.start_store(index));
+    cluster.until_caught_up().await;
+    let gateway = cluster.gateway().await;
+    let again = pay_out(&gateway, Claim { reserve: money(1), ..cashed }).await;
+    assert_eq!(again, LookUp::PaidOut(payout));
+    assert!(matches!(gateway.claim(cashed).await, Ok(ClaimOutcome::PaidOut(it)) if it == payout));
+    let totals = cluster.audit().await.epochs[&1];
+    let [charged, paid_out] = [served, cashed].map(|claim| claim.reserve.nanos().into());
+    assert_eq!((totals.calls, totals.charged, totals.paid_out), (2, charged, paid_out));
+}
+
+#[tokio::test]
+async fn a_gateway_of_the_last_release_is_told_to_try_elsewhere_and_keeps_its_link() {
+    let cluster = Cluster::start(Plan::default()).await;
+    let address = cluster.stores[0].spec.address.clone();
+    let endpoint = Endpoint { name: "store-0".into(), role: Role::Store, address };
+    let credentials = cluster.credentials("gateway", Role::Gateway);
+    let claim = fresh_claim(1);
+    let slot = Locator::new(&[0; 32]).slot(&claim.nullifier, Layout::of(1));
+    let terms = Terms { is_payout: true, ..Terms::from(&claim) };
+    for (version, question, expected) in [
+        (PROTOCOL.version, Question::Claim(terms), Answer::Yes),
+        (PROTOCOL.oldest_version, Question::LookUp(1..=1), Answer::Busy),
+    ] {
+        let protocol = Protocol { version, ..PROTOCOL };
+        let mut link = connect(&credentials, &endpoint, protocol).await.unwrap();
+        link.sender.send(&Frame::Message(Request::Ask { tag: 1, slot, question })).unwrap();
+        let reply: Frame<quietmeter_register::Reply> = link.receiver.receive().await.unwrap();
+        assert!(matches!(reply, Frame::Message(reply) if reply.answer == expected));
+    }
+}
