@@ -1,7 +1,7 @@
 //! The quote: the most that a request can cost, from the request alone.
 
 use quietmeter_protocol::Money;
-use quietmeter_protocol::api::{BUILT_IN_PATH, Code};
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code};
 
 use crate::dialect::rpc;
 use crate::request::{self, Rule};
@@ -149,7 +149,7 @@ impl PriceTable {
         target: &str,
         body: &[u8],
     ) -> Result<Quote, QuoteError> {
-        if (method, target) == ("POST", BUILT_IN_PATH) {
+        if matches!((method, target), ("POST", BUILT_IN_PATH | BRIDGE_PATH)) {
             return Quote::new(Kind::BuiltIn, Tariff::fixed(self.base_fee(), Money::ZERO));
         }
         let (path, query) = target.split_once('?').unwrap_or((target, ""));

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Money;
+use crate::{Generation, Money, Statement};
 
 /// Every path that a gateway answers by itself starts with this.
 pub const OWN_PATHS: &str = "/quietmeter/";
@@ -20,9 +20,12 @@ pub const HEADS_PATH: &str = "/quietmeter/v1/heads";
 pub const TILES_PATH: &str = "/quietmeter/v1/tiles/";
 /// `GET` with `<nullifier>?epoch=<last>[&from=<first>]` appended: the refund ticket of a spend filed
 /// in those epochs, in [`REFUND_HEADER`]. Otherwise [`Code::NotSpent`] or [`Code::InProgress`].
+/// The spend is taken to be of the generation of the first epoch, unless `&generation=<number>` follows.
 pub const REFUNDS_PATH: &str = "/quietmeter/v1/refunds/";
 /// `POST`, paid: does nothing, for the base fee. It moves, renews and cancels credit.
 pub const BUILT_IN_PATH: &str = "/quietmeter/v1/noop";
+/// `POST`, paid: as [`BUILT_IN_PATH`], for a proof of [`Statement::Bridge`].
+pub const BRIDGE_PATH: &str = "/quietmeter/v1/bridge";
 /// `POST`: a sealed request, which stands for any of the others. At a relay, `/` and the spend's
 /// sector may follow.
 pub const SEALED_PATH: &str = "/quietmeter/v1/sealed";
@@ -34,6 +37,28 @@ pub const OHTTP_KEYS_PATH: &str = "/.well-known/ohttp-gateway";
 pub const SIGNED_PRICES_PATH: &str = "/quietmeter/v1/signed-prices";
 /// `GET`: the signed [`RelayList`](crate::RelayList).
 pub const RELAYS_PATH: &str = "/quietmeter/v1/relays";
+/// `GET`: the [`Notices`](crate::Notices), as JSON.
+pub const NOTICES_PATH: &str = "/quietmeter/v1/notices";
+const GENERATIONS_PATH: &str = "/quietmeter/v1/generations/";
+
+/// `GET`: the proving key of a generation's statement, which never changes.
+pub fn key_path(generation: Generation, statement: Statement) -> String {
+    match statement {
+        Statement::Spend if generation == 0 => PROVING_KEY_PATH.into(),
+        Statement::Spend => format!("{GENERATIONS_PATH}{generation}/proving-key"),
+        Statement::Bridge => format!("{GENERATIONS_PATH}{generation}/bridge-key"),
+    }
+}
+
+/// The key of which this is the [`key_path`].
+pub fn key_at(path: &str) -> Option<(Generation, Statement)> {
+    let generation = match path {
+        PROVING_KEY_PATH => 0,
+        _ => path.strip_prefix(GENERATIONS_PATH)?.split_once('/')?.0.parse().ok()?,
+    };
+    let keys = [Statement::Spend, Statement::Bridge].map(|statement| (generation, statement));
+    keys.into_iter().find(|(generation, statement)| key_path(*generation, *statement) == path)
+}
 
 /// The media type of a sealed request.
 pub const SEALED_REQUEST_TYPE: &str = "message/ohttp-chunked-req";
@@ -88,11 +113,12 @@ pub enum Code {
     RootUnknown,
     Overloaded,
     UnknownKey,
+    GenerationEnded,
 }
 
 impl Code {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::PaymentRequired,
         Self::InvalidSpend,
         Self::InvalidRequest,
@@ -108,6 +134,7 @@ impl Code {
         Self::RootUnknown,
         Self::Overloaded,
         Self::UnknownKey,
+        Self::GenerationEnded,
     ];
 
     pub fn status(self) -> u16 {
@@ -116,6 +143,7 @@ impl Code {
             Self::PaymentRequired => 402,
             Self::UnknownRoute | Self::NotSpent => 404,
             Self::InProgress | Self::AlreadySpent => 409,
+            Self::GenerationEnded => 410,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::BackendFailed => 502,

@@ -15,6 +15,8 @@ pub enum Document {
     Relays,
     SealingKey,
     Prices,
+    Notice,
+    Switch,
 }
 
 impl Document {
@@ -54,6 +56,8 @@ impl Document {
             Self::Relays => b"quietmeter relays",
             Self::SealingKey => b"quietmeter sealing key",
             Self::Prices => b"quietmeter prices",
+            Self::Notice => b"quietmeter notice",
+            Self::Switch => b"quietmeter switch",
         };
         [tag, &deployment.0, &[VERSION], content].concat()
     }
