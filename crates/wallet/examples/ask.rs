@@ -6,8 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
-use quietmeter_protocol::Dollars;
-use quietmeter_wallet::{Options, Request, Wallet};
+use quietmeter_wallet::{Dollars, Options, Request, Wallet};
 use serde_json::{Value, json};
 
 #[tokio::main]

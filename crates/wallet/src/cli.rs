@@ -1,19 +1,21 @@
 //! `quietmeter wallet`. Results go to stdout, and progress to stderr.
 
-use std::io::{self, IsTerminal, Write};
+mod call;
+mod proxy;
+mod show;
+
+use std::ffi::OsString;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, bail};
-use quietmeter_protocol::{DeploymentId, Dollars, Money};
-use tokio::signal::unix::{SignalKind, signal};
+use anyhow::Context;
+use quietmeter_protocol::{DeploymentId, Money, Provider};
 
-use crate::error::explain_expiry;
-use crate::{Balance, Entry, Event, Options, Price, Proxy, Request, Setup, Status, Wallet};
-
-const SPOT_CHECK: &str = "a spot check found no other copy of this wallet at work. If you restored \
-    a disk snapshot or used a copy, only `balance --catch-up` is sure to be right";
+use self::call::{CallArgs, RequestArgs};
+use self::proxy::ServeArgs;
+use self::show::{show_balance, show_entry, show_prices, show_status};
+use crate::{Error, Options, Setup, Wallet};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -59,7 +61,7 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Print a new code for the operator to fund
+    /// Print a new code to pay for, and on stderr where to pay
     DepositCode,
     /// Collect waiting deposits and refunds, and show the balance
     Balance {
@@ -70,14 +72,14 @@ enum Command {
         #[arg(long)]
         catch_up: bool,
     },
-    /// Make one paid POST, and print the answer as it arrives
+    /// Make one paid call, and print the answer as it arrives
     Call {
         #[command(flatten)]
-        request: RequestArgs,
+        call: CallArgs,
         #[command(flatten)]
         limits: LimitArgs,
     },
-    /// Print the Authorization value that pays for exactly this POST of application/json
+    /// Print the Authorization value that pays for exactly this method, path, headers and body
     Sign {
         #[command(flatten)]
         request: RequestArgs,
@@ -100,12 +102,16 @@ enum Command {
     },
     /// Run a local proxy that pays for whatever an SDK sends it
     Serve {
-        /// A loopback address
-        #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8402")]
-        listen: String,
-        /// Let web pages of this origin spend, such as https://app.example
-        #[arg(long, value_name = "ORIGIN")]
-        allow_origin: Vec<String>,
+        #[command(flatten)]
+        proxy: ServeArgs,
+        #[command(flatten)]
+        limits: LimitArgs,
+    },
+    /// Run a command whose OpenAI and Anthropic SDKs pay from this wallet
+    Run {
+        /// The program and its arguments, after --
+        #[arg(required = true, trailing_var_arg = true, value_name = "COMMAND")]
+        command: Vec<OsString>,
         #[command(flatten)]
         limits: LimitArgs,
     },
@@ -131,15 +137,6 @@ struct RouteArgs {
 }
 
 #[derive(Debug, clap::Args)]
-struct RequestArgs {
-    /// Such as /v1/chat/completions
-    path: String,
-    /// The JSON body. @FILE reads it from a file, and @- from stdin
-    #[arg(long, short, value_name = "BODY", allow_hyphen_values = true)]
-    data: String,
-}
-
-#[derive(Debug, clap::Args)]
 struct LimitArgs {
     /// Refuse a call that could cost more than this, in dollars
     #[arg(long, value_name = "AMOUNT")]
@@ -159,22 +156,6 @@ impl RouteArgs {
     fn setup(self, deployment: Option<DeploymentId>) -> Setup {
         let Self { gateways, relay, direct, socks5, ca } = self;
         Setup { gateways, deployment, relays: relay, direct, socks5, ca_file: ca }
-    }
-}
-
-impl RequestArgs {
-    fn read(self) -> anyhow::Result<Request> {
-        let body = match self.data.strip_prefix('@') {
-            Some("-") => io::read_to_string(io::stdin()).context("cannot read stdin")?.into_bytes(),
-            Some(path) => std::fs::read(path).with_context(|| format!("cannot read {path}"))?,
-            None => self.data.into_bytes(),
-        };
-        if body.starts_with("\u{feff}".as_bytes()) {
-            bail!(
-                "the body starts with a byte order mark, which JSON does not allow. Save it as plain UTF-8"
-            );
-        }
-        Ok(Request::post(&self.path, body)?)
     }
 }
 
@@ -221,7 +202,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
             Ok(())
         }
-        Command::DepositCode => print(open(options)?.deposit_code().await?),
+        Command::DepositCode => deposit_code(&open(options)?).await,
         Command::Balance { json, catch_up } => {
             let wallet = open(options)?;
             if catch_up {
@@ -229,12 +210,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
             show_balance(&wallet, wallet.balance().await?, json)
         }
-        Command::Call { request, limits } => {
-            call(&open(limits.apply(options))?, &request.read()?).await
-        }
+        Command::Call { call, limits } => call.run(&open(limits.apply(options))?).await,
         Command::Sign { request } => {
             let wallet = open(options)?;
-            print(wallet.sign(&request.read()?).await?.to_authorization())?;
+            let spend = wallet.sign(&request.read(&[])?).await;
+            print(spend.map_err(|cause| explained(&wallet, cause))?.to_authorization())?;
             upkeep(&wallet).await;
             Ok(())
         }
@@ -258,43 +238,30 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
             show_balance(&wallet, wallet.balance().await?, false)
         }
-        Command::Serve { listen, allow_origin, limits } => {
+        Command::Serve { proxy, limits } => {
+            proxy.serve(open(Options { parallel: true, ..limits.apply(options) })?).await
+        }
+        Command::Run { command, limits } => {
             let wallet = open(Options { parallel: true, ..limits.apply(options) })?;
-            serve(wallet, &listen, &allow_origin).await
+            std::process::exit(proxy::run(wallet, &command).await?)
         }
     }
 }
 
-async fn call(wallet: &Wallet, request: &Request) -> anyhow::Result<()> {
-    let mut answer = wallet.call(request).await?;
-    let (status, mut ends_line) = (answer.status, true);
-    let printed = async {
-        while let Some(chunk) = answer.chunk().await? {
-            let mut stdout = io::stdout();
-            stdout
-                .write_all(&chunk)
-                .and_then(|()| stdout.flush())
-                .context("cannot write to stdout")?;
-            ends_line = chunk.ends_with(b"\n");
-        }
-        anyhow::Ok(())
-    };
-    let printed = printed.await;
-    if !ends_line && io::stdout().is_terminal() {
-        print("")?;
-    }
-    if !answer.is_free() {
-        match answer.receipt().await {
-            Ok(receipt) => say(&format!("charged {}{}", receipt.charge, basis(receipt.estimated))),
-            Err(cause) => say(&cause.to_string()),
-        }
-    }
-    printed?;
-    upkeep(wallet).await;
-    if !status.is_success() {
-        bail!("the answer, printed above, has status {status}");
+async fn deposit_code(wallet: &Wallet) -> anyhow::Result<()> {
+    let code = wallet.deposit_code().await?;
+    let Provider { name, checkout } =
+        wallet.current_provider().await.or_else(|_| wallet.provider())?;
+    print(code)?;
+    if let Some(link) = checkout {
+        let name = name.as_deref().unwrap_or("the provider");
+        say(&format!("pay {name} at {}", link.with_code(&code)));
     }
     Ok(())
+}
+
+fn explained(wallet: &Wallet, cause: Error) -> anyhow::Error {
+    anyhow::anyhow!(wallet.explain(&cause))
 }
 
 /// It follows the command's own work, which has succeeded whatever happens here.
@@ -304,127 +271,4 @@ async fn upkeep(wallet: &Wallet) {
     {
         say(&format!("other lanes were not tended: {cause}"));
     }
-}
-
-async fn serve(wallet: Wallet, listen: &str, origins: &[String]) -> anyhow::Result<()> {
-    // Each call takes two sockets and a lock, and the usual soft limit is 1,024 files.
-    let files = rustix::process::Resource::Nofile;
-    let limit = rustix::process::getrlimit(files);
-    let _ = rustix::process::setrlimit(
-        files,
-        rustix::process::Rlimit { current: limit.maximum, ..limit },
-    );
-    wallet.prover().await?;
-    let proxy = Proxy::bind(wallet, listen, origins).await?;
-    let (first, second) = (nth_signal(1)?, nth_signal(2)?);
-    let url = format!("http://{}", proxy.address());
-    print(format_args!("ready {url}"))?;
-    say(&format!("set OPENAI_BASE_URL={url}/v1 or ANTHROPIC_BASE_URL={url}, with any API key"));
-    let stop = async {
-        first.await;
-        say("stopping once the calls under way have ended. A second signal cuts them off");
-    };
-    tokio::select! {
-        () = proxy.run_until(stop) => Ok(()),
-        () = second => Ok(()),
-    }
-}
-
-/// Ends when SIGINT and SIGTERM have come `count` times between them.
-fn nth_signal(count: usize) -> io::Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    Ok(async move {
-        for _ in 0..count {
-            tokio::select! {
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-            }
-        }
-    })
-}
-
-fn basis(estimated: bool) -> &'static str {
-    if estimated { " (an estimate)" } else { "" }
-}
-
-fn time(seconds: u64) -> String {
-    // Four digits of year are all that the format has.
-    let seconds = seconds.min(253_402_300_799);
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
-}
-
-/// Fails, once the figures are printed, if they may leave money out.
-fn show_balance(wallet: &Wallet, balance: Balance, json: bool) -> anyhow::Result<()> {
-    if let expired @ 1.. = balance.expired.saturating_sub(balance.out_of_reach) {
-        say(&explain_expiry(expired, wallet.identity.deployment.lifetime()));
-    }
-    print_balance(balance, json)?;
-    match balance.out_of_reach {
-        0 => Ok(()),
-        amount => Err(crate::Error::OutOfReach(amount).into()),
-    }
-}
-
-fn print_balance(balance: Balance, json: bool) -> anyhow::Result<()> {
-    if json {
-        return print(serde_json::to_string(&balance)?);
-    }
-    if balance.current && !balance.exhaustive && balance.out_of_reach == 0 {
-        say(SPOT_CHECK);
-    }
-    print(format_args!("balance {}", Dollars(balance.balance.into())))?;
-    print(format_args!("pending {}", Dollars(balance.pending.into())))?;
-    if balance.expired > 0 {
-        print(format_args!("expired {}", Dollars(balance.expired.into())))?;
-    }
-    if balance.unresolved > 0 {
-        print(format_args!("charged or expired {}", Dollars(balance.unresolved.into())))?;
-    }
-    balance.expires_at.map_or(Ok(()), |at| {
-        print(format_args!(
-            "expires {}, unless a call, `serve` or `renew` runs before then",
-            time(at)
-        ))
-    })
-}
-
-fn show_status(status: &Status, json: bool) -> anyhow::Result<()> {
-    if json {
-        return print(serde_json::to_string(status)?);
-    }
-    print(format_args!("deployment {}", status.deployment))?;
-    print(format_args!("gateways {}", status.gateways.join(" ")))?;
-    status.relay_list.iter().try_for_each(|list| print(format_args!("relay list {list}")))?;
-    print(status.summary())
-}
-
-fn show_prices(prices: &[Price], json: bool) -> anyhow::Result<()> {
-    if json {
-        return print(serde_json::to_string(prices)?);
-    }
-    prices.iter().try_for_each(|Price { name, amount, accepted }| {
-        let change = match accepted {
-            Some(accepted) if accepted == amount => String::new(),
-            Some(accepted) => format!(" (was {accepted})"),
-            None => " (new)".into(),
-        };
-        print(format_args!("{:<14} {name}{change}", Dollars(amount.nanos().into())))
-    })
-}
-
-fn show_entry(entry: &Entry) -> anyhow::Result<()> {
-    let (sign, what) = match &entry.event {
-        Event::Deposit => ('+', "deposit".to_owned()),
-        Event::Call { path } => ('-', format!("call {path}{}", basis(entry.estimated))),
-        Event::Fee { purpose } => ('-', format!("fee {purpose:?}").to_lowercase()),
-        Event::Expired => ('-', "expired".to_owned()),
-        Event::Unresolved => ('-', "charged or expired".to_owned()),
-        Event::OtherCopy => ('-', "spent by another copy of this wallet".to_owned()),
-    };
-    print(format_args!(
-        "{} {sign}{:<14} {what}",
-        time(entry.at / 1000),
-        Dollars(entry.amount.into())
-    ))
 }

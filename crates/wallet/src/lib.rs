@@ -13,6 +13,9 @@
 //! # Ok(()) }
 //! ```
 //!
+//! This crate is the only dependency that a program needs besides Tokio: it re-exports every type
+//! in its own signatures.
+//!
 //! Any future here may be dropped, and the process killed, at any moment without losing money.
 //! `docs/wallet.md` is the manual.
 
@@ -35,6 +38,14 @@ mod serve;
 mod setup;
 mod wallet;
 
+pub use bytes::Bytes;
+pub use http;
+pub use quietmeter_meter::QuoteError;
+pub use quietmeter_protocol::api::{Code, ErrorDetail};
+pub use quietmeter_protocol::{
+    Checkout, DeploymentId, DepositCode, Dollars, Epoch, Money, Provider, RefundTicket, Spend,
+};
+
 pub use crate::core::lanes::Purpose;
 pub use consent::Price;
 pub use error::{Error, Shortfall};
@@ -43,7 +54,7 @@ pub use net::relays::{RelayInUse, Status};
 pub use net::route::Setup;
 pub use pay::answer::{Answer, Receipt};
 pub use request::Request;
-pub use serve::Proxy;
+pub use serve::{Access, Proxy};
 pub use wallet::{Balance, Options, Wallet};
 
 #[cfg(test)]

@@ -132,6 +132,8 @@ pub const DOCUMENT_BYTES: usize = 16 << 20;
 pub const REFUSAL_BYTES: usize = 64 << 10;
 /// Connections that the proxy serves at once. Further ones wait in the listen queue.
 pub const CONNECTIONS: usize = 2048;
+/// The shortest token that apps may be asked for.
+pub const TOKEN_BYTES: usize = 16;
 /// How long the proxy keeps a connection on which no request comes.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(300);
 /// How long a proxy that is told to stop waits for the calls that are under way.

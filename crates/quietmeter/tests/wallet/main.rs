@@ -1,6 +1,7 @@
 //! The wallet against clusters of real processes.
 
 mod accidents;
+mod apps;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;

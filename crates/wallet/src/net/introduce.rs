@@ -71,8 +71,14 @@ async fn meet(
     let first = if is_confirmed { route.clone() } else { route.direct() };
     let gateways = Gateways::new(&first, None, options)?;
     let deployment = agreed_deployment(&gateways, id, options).await?;
+    let shown = match relays::lists(&gateways, &deployment).await {
+        Err(_) if !route.is_relayed() => Vec::new(),
+        shown => shown?,
+    };
+    if let Some(newest) = shown.last() {
+        route.learn_provider(newest);
+    }
     if route.is_relayed() {
-        let shown = relays::lists(&gateways, &deployment).await?;
         let named = route.relays.take().into_iter().chain(shown).filter(relays::names_a_relay);
         route.relays = named.max_by_key(|list| list.number);
         if route.urls().is_empty() {

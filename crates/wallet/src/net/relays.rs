@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use quietmeter_protocol::api::RELAYS_PATH;
-use quietmeter_protocol::{Deployment, DeploymentId, Relay, RelayList};
+use quietmeter_protocol::{Deployment, DeploymentId, Provider, Relay, RelayList};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
@@ -40,6 +40,8 @@ pub(crate) fn names_a_relay(list: &RelayList) -> bool {
 pub struct Status {
     /// The id to compare with other users'.
     pub deployment: DeploymentId,
+    /// Its name and checkout link, as it signed them.
+    pub provider: Provider,
     /// The gateways that the wallet was given. It connects to them only if it has no relay.
     pub gateways: Vec<String>,
     /// The relays that all requests go through. There are none if calls are direct.
@@ -99,6 +101,7 @@ impl Wallet {
         }
         Ok(Status {
             deployment: self.identity.id,
+            provider: self.provider()?,
             gateways: route.gateways.clone(),
             relays,
             relay_list: route.relays.as_ref().map(fingerprint),
@@ -107,6 +110,47 @@ impl Wallet {
             awaits_a_relay: route.awaits_a_relay(),
             provider_sees_address,
         })
+    }
+
+    /// The provider's name and checkout link, as last fetched. It sends nothing.
+    pub fn provider(&self) -> Result<Provider> {
+        Ok(self.gateways.way()?.route.provider.clone().unwrap_or_default().1)
+    }
+
+    /// The same, fetched anew. A wallet with a relay also does so with the prices.
+    pub async fn current_provider(&self) -> Result<Provider> {
+        self.move_to_a_relay().await?;
+        self.adopt_provider(lists(&self.gateways, &self.identity.deployment).await?.pop()).await?;
+        self.provider()
+    }
+
+    /// A sentence to follow news of low funds. It holds no code, since agents paste errors into prompts.
+    pub(crate) fn where_to_pay(&self) -> Option<String> {
+        let Provider { name, checkout } = self.provider().ok()?;
+        let from = name.map_or(String::new(), |name| format!(" from {name}"));
+        Some(format!("Buy credit{from} at {}", checkout?.without_code()))
+    }
+
+    /// The error's message, and where to pay if it is for lack of funds.
+    pub fn explain(&self, error: &Error) -> String {
+        match (error, self.where_to_pay()) {
+            (Error::InsufficientFunds(_), Some(advice)) => format!("{error}. {advice}"),
+            _ => error.to_string(),
+        }
+    }
+
+    async fn adopt_provider(&self, list: Option<RelayList>) -> Result<()> {
+        let mut route = self.gateways.way()?.route.clone();
+        let Some(list) = list.filter(|list| route.learn_provider(list)) else { return Ok(()) };
+        let wallet = self.clone();
+        blocking(move || {
+            wallet.state.locked(|| {
+                let mut stored = Identity::load(&wallet.files)?;
+                stored.route.learn_provider(&list);
+                stored.save(&wallet.files)
+            })
+        })
+        .await
     }
 
     /// Comes before any other request of a wallet from before relays, since it may change their way.
@@ -151,16 +195,17 @@ impl Wallet {
         }
         let is_newer =
             |list: &RelayList| route.relays.as_ref().is_none_or(|it| it.number < list.number);
-        match shown.pop().filter(is_newer) {
-            Some(list) if names_a_relay(&list) => self.adopt_list(route, list).await,
+        let newest = shown.pop();
+        match newest.clone().filter(is_newer) {
+            Some(list) if names_a_relay(&list) => self.adopt_list(route, list).await?,
             Some(_) if route.via == Via::Listed => {
                 let note = "the deployment no longer names a relay, so the wallet keeps to its last \
                     ones. `quietmeter wallet gateways --direct` goes without";
                 self.mention(note.into());
-                Ok(())
             }
-            _ => Ok(()),
+            _ => {}
         }
+        self.adopt_provider(newest).await
     }
 
     async fn adopt_list(&self, former: Route, list: RelayList) -> Result<()> {

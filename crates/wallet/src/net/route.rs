@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use quietmeter_protocol::{DeploymentId, RelayList};
+use quietmeter_protocol::{DeploymentId, Provider, RelayList};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::files::failed;
@@ -63,6 +63,9 @@ pub(crate) struct Route {
     /// The deployment's newest list that named a relay. Its signature has been checked.
     #[serde(default)]
     pub relays: Option<RelayList>,
+    /// What the newest list that was seen says of the provider, with that list's number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provider: Option<(u64, Provider)>,
 }
 
 impl Route {
@@ -77,6 +80,7 @@ impl Route {
             ca_pem: None,
             via: Via::Listed,
             relays: None,
+            provider: None,
         };
         let kept = kept.unwrap_or(fresh);
         let via = match (setup.direct, setup.relays.is_empty(), kept.via) {
@@ -99,7 +103,20 @@ impl Route {
             ca_pem: ca_pem.or(kept.ca_pem),
             via,
             relays: kept.relays,
+            provider: kept.provider,
         })
+    }
+
+    /// Takes the provider's name and link from `list` if it is newer, and says whether it did.
+    pub fn learn_provider(&mut self, list: &RelayList) -> bool {
+        let is_news = match &self.provider {
+            Some((number, _)) => *number < list.number,
+            None => !list.provider.is_blank(),
+        };
+        if is_news {
+            self.provider = Some((list.number, list.provider.clone()));
+        }
+        is_news
     }
 
     pub fn is_relayed(&self) -> bool {

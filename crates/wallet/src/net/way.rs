@@ -58,10 +58,15 @@ pub(crate) struct Way {
 }
 
 impl Way {
-    /// The hops of a `former` way stay good if `route` differs from it only in the list of relays.
+    /// The hops of a `former` way stay good if `route` differs from it only in what the provider lists.
     pub fn new(route: &Route, former: Option<&Way>, options: &Options) -> Result<Self> {
-        let same =
-            |way: &&Way| Route { relays: route.relays.clone(), ..way.route.clone() } == *route;
+        let same = |way: &&Way| {
+            Route {
+                relays: route.relays.clone(),
+                provider: route.provider.clone(),
+                ..way.route.clone()
+            } == *route
+        };
         let connector = match former.filter(same) {
             Some(former) => former.connector.clone(),
             None => Arc::new(Connector::new(route, options)?),
@@ -124,7 +129,8 @@ mod tests {
 
     fn way(urls: &[&str], via: Via) -> Way {
         let gateways = urls.iter().map(|url| url.to_string()).collect();
-        let route = Route { gateways, socks5: None, ca_pem: None, via, relays: None };
+        let route =
+            Route { gateways, socks5: None, ca_pem: None, via, relays: None, provider: None };
         Way::new(&route, None, &Options::default()).unwrap()
     }
 

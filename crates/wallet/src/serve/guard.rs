@@ -1,20 +1,34 @@
-//! Keeps web pages from spending. Any page can make a browser send a request to loopback.
+//! Who may spend through the proxy. Any web page can make a browser send a request to loopback.
 
 use std::net::IpAddr;
 
 use http::header::{
     ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
     ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_REQUEST_HEADERS, ACCESS_CONTROL_REQUEST_METHOD,
-    HOST, ORIGIN, VARY,
+    AUTHORIZATION, HOST, ORIGIN, VARY,
 };
 use http::uri::Authority;
 use http::{HeaderMap, HeaderValue, StatusCode, Uri};
 
 use super::refusal::Refusal;
 use crate::error::{Error, Result};
+use crate::limits;
+
+/// Who may use a [`super::Proxy`]. By default: any program on this machine, and no web page.
+#[derive(Clone, Default)]
+pub struct Access {
+    /// Origins whose web pages may spend, such as `https://app.example`.
+    pub origins: Vec<String>,
+    /// What every app must give as its API key.
+    pub token: Option<String>,
+    /// Lets the proxy listen beyond loopback. It then needs a token, and a wallet with a daily cap.
+    pub remote: bool,
+}
 
 pub(super) struct Guard {
     origins: Vec<String>,
+    /// Hashes are compared in constant time.
+    token: Option<blake3::Hash>,
 }
 
 /// A page whose own name has been pointed at 127.0.0.1 is same-origin, but still sends that name.
@@ -27,7 +41,16 @@ fn is_loopback(host: &HeaderValue) -> bool {
 }
 
 impl Guard {
-    pub fn new(origins: &[String]) -> Result<Self> {
+    pub fn new(Access { origins, token, .. }: &Access) -> Result<Self> {
+        let is_fit = |token: &str| {
+            token.len() >= limits::TOKEN_BYTES && token.bytes().all(|it| it.is_ascii_graphic())
+        };
+        if token.as_deref().is_some_and(|token| !is_fit(token)) {
+            return Err(Error::Input(format!(
+                "a token is one word of at least {} letters, digits and signs",
+                limits::TOKEN_BYTES
+            )));
+        }
         let origin = |text: &String| {
             let uri = text.parse::<Uri>().ok().filter(|uri| uri.path() == "/");
             let parts =
@@ -36,13 +59,29 @@ impl Guard {
                 Error::Input(format!("`{text}` is not one origin, such as https://app.example"))
             })
         };
-        Ok(Self { origins: origins.iter().map(origin).collect::<Result<_>>()? })
+        Ok(Self {
+            origins: origins.iter().map(origin).collect::<Result<_>>()?,
+            token: token.as_ref().map(|token| blake3::hash(token.as_bytes())),
+        })
+    }
+
+    /// OpenAI's SDKs give their key as a bearer token, Anthropic's as `x-api-key`, and Azure's as `api-key`.
+    pub fn check_token(&self, headers: &HeaderMap) -> Result<(), Refusal> {
+        let Some(token) = self.token else { return Ok(()) };
+        let names = [AUTHORIZATION.as_str(), "x-api-key", "api-key"];
+        let values = names.into_iter().flat_map(|name| headers.get_all(name));
+        let mut keys = values.filter_map(|value| value.as_bytes().rsplit(|it| *it == b' ').next());
+        keys.any(|key| blake3::hash(key) == token).then_some(()).ok_or_else(|| {
+            let advice = "give the token in the wallet's --token-file as the API key";
+            Refusal::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice)
+        })
     }
 
     /// Returns the headers that let an allowed page read the response. An app needs none.
     pub fn admit(&self, headers: &HeaderMap) -> Result<HeaderMap, Refusal> {
         let refuse = |code, message: &str| Err(Refusal::new(StatusCode::FORBIDDEN, code, message));
-        if !headers.get_all(HOST).iter().all(is_loopback) {
+        // A container calls its host by another name, and a page cannot know the token.
+        if self.token.is_none() && !headers.get_all(HOST).iter().all(is_loopback) {
             return refuse("host_not_allowed", "the wallet answers only as localhost or 127.0.0.1");
         }
         let allowed = |origin: &HeaderValue| {
@@ -81,9 +120,13 @@ impl Guard {
 mod tests {
     use super::*;
 
+    fn allowing(origin: &str) -> Result<Guard> {
+        Guard::new(&Access { origins: vec![origin.into()], ..Access::default() })
+    }
+
     #[test]
     fn apps_and_allowed_pages_pass_and_nothing_else_does() {
-        let guard = Guard::new(&["https://app.example/".into()]).unwrap();
+        let guard = allowing("https://app.example/").unwrap();
         let admits = |headers: &[(&'static str, &'static str)]| {
             let pair = |&(name, value): &(&'static str, &'static str)| {
                 (http::HeaderName::from_static(name), HeaderValue::from_static(value))
@@ -102,7 +145,7 @@ mod tests {
         assert!(!admits(&[("host", "localhost"), ("origin", "null")]));
         assert!(!admits(&[("host", "localhost"), ("sec-fetch-site", "cross-site")]));
         for origin in ["*", "null", "app.example", "https://app.example/page"] {
-            assert!(Guard::new(&[origin.into()]).is_err(), "{origin}");
+            assert!(allowing(origin).is_err(), "{origin}");
         }
     }
 }

@@ -6,11 +6,12 @@ mod refusal;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream;
 use http::header::{CONTENT_LENGTH, UPGRADE};
-use http::{HeaderValue, Method, Response, StatusCode};
+use http::{HeaderMap, HeaderValue, Method, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
@@ -18,11 +19,13 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
+use quietmeter_meter::{PriceTable, QuoteError};
 use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER, RETURNED_HEADERS};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+pub use self::guard::Access;
 use self::guard::Guard;
 use self::refusal::Refusal;
 use crate::error::{Error, Result};
@@ -47,14 +50,25 @@ struct Handler {
 impl Proxy {
     /// Listens on a loopback address. Web pages are refused, except from `origins`.
     pub async fn bind(wallet: Wallet, address: &str, origins: &[String]) -> Result<Self> {
-        let guard = Guard::new(origins)?;
+        Self::bind_with(wallet, address, &Access { origins: origins.to_vec(), ..Access::default() })
+            .await
+    }
+
+    /// Listens for those whom `access` lets in.
+    pub async fn bind_with(wallet: Wallet, address: &str, access: &Access) -> Result<Self> {
+        let guard = Guard::new(access)?;
         let bad = |cause: &dyn std::fmt::Display| {
             Error::Input(format!("cannot listen on {address}: {cause}"))
         };
         let found = tokio::net::lookup_host(address).await.map_err(|cause| bad(&cause))?;
         let mut found: Vec<SocketAddr> = found.collect();
-        if !found.iter().all(|address| address.ip().is_loopback()) {
-            return Err(bad(&"anyone who could reach it could spend the balance. Use 127.0.0.1"));
+        let is_guarded =
+            access.remote && access.token.is_some() && wallet.options.max_day.is_some();
+        if !is_guarded && !found.iter().all(|address| address.ip().is_loopback()) {
+            return Err(bad(
+                &"anyone who could reach it could spend the balance. Use 127.0.0.1, or \
+                give all of --allow-remote, --token-file FILE and --max-day AMOUNT",
+            ));
         }
         found.sort_by_key(SocketAddr::is_ipv6);
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
@@ -129,6 +143,8 @@ impl Handler {
             let mut preflight = Response::new(whole(Bytes::new()));
             *preflight.status_mut() = StatusCode::NO_CONTENT;
             preflight
+        } else if let Err(refusal) = self.guard.check_token(request.headers()) {
+            refusal.into_response().map(whole)
         } else if request.headers().get(UPGRADE).is_some_and(is_websocket) {
             // This status has a client such as Codex CLI use plain HTTP at once, without retries.
             let advice = "each call is paid for by itself, so use HTTP in place of a WebSocket";
@@ -136,16 +152,23 @@ impl Handler {
                 .into_response()
                 .map(whole)
         } else {
-            match self.forward(request).await {
-                Ok(answer) => pass_on(answer),
-                Err(cause) => Refusal::from(cause).into_response().map(whole),
-            }
+            self.forward(request).await.unwrap_or_else(|it| it.into_response().map(whole))
         };
         response.headers_mut().extend(cors);
         response
     }
 
-    async fn forward(&self, request: http::Request<Incoming>) -> Result<Answer> {
+    async fn forward(&self, request: http::Request<Incoming>) -> Result<Response<Body>, Refusal> {
+        let refuse = |cause| Refusal::of(cause, &self.wallet);
+        let request = self.read(request).await.map_err(refuse)?;
+        match self.wallet.call(&request).await {
+            Ok(answer) => Ok(pass_on(answer)),
+            Err(cause) if is_json_rpc(&request) => Err(refuse(cause).for_json_rpc()),
+            Err(cause) => Err(refuse(cause)),
+        }
+    }
+
+    async fn read(&self, request: http::Request<Incoming>) -> Result<Request> {
         let (head, body) = request.into_parts();
         if body.size_hint().lower() > limits::REQUEST_BYTES as u64 {
             return Err(Error::TooLarge);
@@ -156,12 +179,30 @@ impl Handler {
                 false => Error::Input(format!("the request's body cannot be read: {cause}")),
             }
         })?;
-        let read = move || {
-            let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
-            Request::new(head.method.clone(), target, &head.headers, body.to_bytes())
-        };
-        self.wallet.call(&blocking(read).await?).await
+        let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
+        let target = as_sold(&*self.wallet.prices(Duration::MAX).await?, &head.method, target);
+        let read = move || Request::new(head.method, &target, &head.headers, body.to_bytes());
+        blocking(read).await
     }
+}
+
+/// Some SDKs want `/v1` in their base URL and others add it, so an app's path may lack it or have
+/// it twice. A path that is sold as it stands is left alone.
+fn as_sold(prices: &PriceTable, method: &Method, target: &str) -> String {
+    let method = if method == Method::HEAD { "GET" } else { method.as_str() };
+    let is_sold = |target: &String| {
+        !matches!(prices.quote(method, target, &[]), Err(QuoteError::UnknownRoute))
+    };
+    let other = match target.strip_prefix("/v1") {
+        Some(rest) if rest.starts_with('/') => rest.to_owned(),
+        Some(rest) if rest.is_empty() || rest.starts_with('?') => format!("/{rest}"),
+        _ => format!("/v1{target}"),
+    };
+    [target.to_owned(), other].into_iter().find(is_sold).unwrap_or_else(|| target.to_owned())
+}
+
+fn is_json_rpc(request: &Request) -> bool {
+    request.body.windows(9).any(|word| word == br#""jsonrpc""#)
 }
 
 fn is_websocket(protocol: &HeaderValue) -> bool {
@@ -172,21 +213,26 @@ fn whole(bytes: Bytes) -> Body {
     Full::new(bytes).map_err(|never| match never {}).boxed_unsync()
 }
 
-/// Passes each piece on as it arrives. If the app hangs up, dropping the answer hangs up too.
-fn pass_on(answer: Answer) -> Response<Body> {
+pub(crate) fn headers_for_app(answer: &Answer) -> HeaderMap {
     let is_passed = |name: &str| {
         RETURNED_HEADERS.contains(&name) || [CAP_HEADER, CHARGE_HEADER].contains(&name)
     };
-    let mut response = Response::new(());
-    *response.status_mut() = answer.status;
-    let headers = response.headers_mut();
+    let mut headers = HeaderMap::new();
     for (name, value) in answer.headers.iter().filter(|(name, _)| is_passed(name.as_str())) {
         headers.append(name, value.clone());
     }
     if let Some(length) = answer.headers.get(CONTENT_LENGTH).filter(|_| answer.is_free()) {
         headers.insert(CONTENT_LENGTH, length.clone());
     }
-    headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+    headers
+}
+
+/// Passes each piece on as it arrives. If the app hangs up, dropping the answer hangs up too.
+fn pass_on(answer: Answer) -> Response<Body> {
+    let mut response = Response::new(());
+    *response.status_mut() = answer.status;
+    *response.headers_mut() = headers_for_app(&answer);
+    response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     let chunks = stream::try_unfold(answer, |mut answer| async {
         Ok(answer.chunk().await?.map(|chunk| (Frame::data(chunk), answer)))
     });

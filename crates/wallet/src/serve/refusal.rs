@@ -1,12 +1,16 @@
-//! The wallet's own errors, in a shape that both vendors' SDKs show to the user.
+//! The wallet's own errors, in shapes that apps' SDKs show to the user.
 
 use bytes::Bytes;
 use http::header::{CONTENT_TYPE, RETRY_AFTER};
 use http::{Response, StatusCode};
+use hyper::ext::ReasonPhrase;
 use quietmeter_protocol::api::Code;
 use serde_json::{Value, json};
 
 use crate::error::Error;
+use crate::wallet::Wallet;
+
+const REASON_BYTES: usize = 1024;
 
 pub(super) struct Refusal {
     status: StatusCode,
@@ -24,9 +28,14 @@ impl Refusal {
     pub fn into_response(self) -> Response<Bytes> {
         let Self { status, code, message, retryable } = self;
         let message = format!("quietmeter wallet: {message}");
+        // ethers, urllib and Requests show only the status line.
+        let letters = message.chars().map(|it| if matches!(it, ' '..='~') { it } else { '?' });
+        let said = String::from_iter(letters.take(REASON_BYTES));
+        let reason = format!("{} - {said}", status.canonical_reason().unwrap_or_default());
         let error = json!({"type": code, "code": code, "message": message, "retryable": retryable});
         let mut response = Response::builder()
             .status(status)
+            .extension(ReasonPhrase::try_from(reason).expect("it is printable ASCII"))
             .header(CONTENT_TYPE, "application/json")
             .header("x-should-retry", retryable.to_string());
         if retryable {
@@ -35,10 +44,13 @@ impl Refusal {
         let body = json!({"type": "error", "error": error}).to_string();
         response.body(body.into()).expect("the headers are valid")
     }
-}
 
-impl From<Error> for Refusal {
-    fn from(error: Error) -> Self {
+    /// An Ethereum client takes the words "insufficient funds" to be about the user's ether.
+    pub fn for_json_rpc(self) -> Self {
+        Self { message: self.message.replacen("insufficient funds", "out of credit", 1), ..self }
+    }
+
+    pub fn of(error: Error, wallet: &Wallet) -> Self {
         let gateways = |code: Code| (code.status(), json!(code));
         let (status, code) = match &error {
             Error::Refused(detail) => gateways(detail.code),
@@ -63,6 +75,6 @@ impl From<Error> for Refusal {
             _ => (500, json!("wallet_failed")),
         };
         let status = StatusCode::from_u16(status).expect("each is a status");
-        Self { status, code, message: error.to_string(), retryable: error.is_transient() }
+        Self { status, code, message: wallet.explain(&error), retryable: error.is_transient() }
     }
 }

@@ -1,0 +1,153 @@
+//! `wallet call` and `wallet sign`: one request, described as it would be to curl.
+
+use std::io::{self, IsTerminal, Read, Write};
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use http::header::CONTENT_TYPE;
+use http::{HeaderMap, HeaderName, HeaderValue, Method};
+use sha2::{Digest, Sha256};
+
+use super::show::basis;
+use super::{explained, print, say, upkeep};
+use crate::request::JSON;
+use crate::{Request, Wallet, limits};
+
+#[derive(Debug, clap::Args)]
+pub(super) struct RequestArgs {
+    /// Such as /v1/chat/completions, with any query
+    path: String,
+    /// The body. @FILE reads it from a file, and @- from stdin
+    #[arg(long, short, value_name = "BODY", allow_hyphen_values = true)]
+    data: Option<String>,
+    /// [default: POST with a body, and GET without]
+    #[arg(long, short = 'X', value_parser = method)]
+    method: Option<Method>,
+    /// Such as 'Content-Type: audio/wav'. Without that one, a body is JSON. May be repeated
+    #[arg(long, short = 'H', value_name = "NAME: VALUE", value_parser = header)]
+    header: Vec<(HeaderName, HeaderValue)>,
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct CallArgs {
+    #[command(flatten)]
+    request: RequestArgs,
+    /// A field of a multipart form, in place of --data. NAME=@FILE uploads a file. May be repeated
+    #[arg(long, short = 'F', value_name = "NAME=VALUE", conflicts_with = "data")]
+    form: Vec<String>,
+    /// Print the answer's status and headers on stderr
+    #[arg(long, short = 'i')]
+    show_headers: bool,
+}
+
+fn method(typed: &str) -> anyhow::Result<Method> {
+    Ok(typed.to_ascii_uppercase().parse()?)
+}
+
+fn header(typed: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
+    let (name, value) = typed.split_once(':').context("a header is typed as 'NAME: VALUE'")?;
+    Ok((name.trim().parse()?, value.trim().parse()?))
+}
+
+/// The text itself, or what `@FILE` or `@-` holds. Reading stops just past the limit on a request.
+fn contents(typed: &str) -> anyhow::Result<Vec<u8>> {
+    let Some(path) = typed.strip_prefix('@') else { return Ok(typed.into()) };
+    let (mut bytes, most) = (Vec::new(), limits::REQUEST_BYTES as u64 + 1);
+    let read = match path {
+        "-" => io::stdin().take(most).read_to_end(&mut bytes),
+        _ => std::fs::File::open(path).and_then(|file| file.take(most).read_to_end(&mut bytes)),
+    };
+    read.with_context(|| format!("cannot read {path}"))?;
+    Ok(bytes)
+}
+
+/// A form's content type and body. A file goes by `file` and its extension, from which servers tell
+/// its format: the rest of its name could say whose it is.
+fn multipart(fields: &[String]) -> anyhow::Result<(HeaderValue, Vec<u8>)> {
+    let quoted = |text: &str| text.replace('"', "%22").replace('\r', "%0D").replace('\n', "%0A");
+    let mut parts = Vec::new();
+    for field in fields {
+        let (name, value) = field.split_once('=').context("a field is typed as NAME=VALUE")?;
+        let mut head = format!("Content-Disposition: form-data; name=\"{}\"", quoted(name));
+        if let Some(path) = value.strip_prefix('@') {
+            let file =
+                Path::new("file").with_extension(Path::new(path).extension().unwrap_or_default());
+            head += &format!("; filename=\"{}\"", quoted(&file.to_string_lossy()));
+            head += "\r\nContent-Type: application/octet-stream";
+        }
+        parts.push([head.as_bytes(), b"\r\n\r\n", &contents(value)?].concat());
+    }
+    // No part can hold a hash of itself.
+    let boundary = hex::encode(&Sha256::digest(parts.concat())[..16]);
+    let mut body = format!("--{boundary}").into_bytes();
+    for part in parts {
+        body.extend([b"\r\n", &part[..], b"\r\n--", boundary.as_bytes()].concat());
+    }
+    body.extend(b"--\r\n");
+    Ok((format!("multipart/form-data; boundary={boundary}").parse()?, body))
+}
+
+impl RequestArgs {
+    pub fn read(self, form: &[String]) -> anyhow::Result<Request> {
+        let mut headers = HeaderMap::from_iter(self.header);
+        let body = if form.is_empty() {
+            self.data.as_deref().map(contents).transpose()?
+        } else {
+            let (content_type, body) = multipart(form)?;
+            headers.insert(CONTENT_TYPE, content_type);
+            Some(body)
+        };
+        if let Some(body) = &body {
+            let is_json = *headers.entry(CONTENT_TYPE).or_insert(JSON) == JSON;
+            ensure!(
+                !is_json || !body.starts_with("\u{feff}".as_bytes()),
+                "the body starts with a byte order mark, which JSON does not allow. Save it as plain UTF-8"
+            );
+        }
+        let method = self.method.unwrap_or(if body.is_some() { Method::POST } else { Method::GET });
+        Ok(Request::new(method, &self.path, &headers, body.unwrap_or_default().into())?)
+    }
+}
+
+impl CallArgs {
+    pub async fn run(self, wallet: &Wallet) -> anyhow::Result<()> {
+        let answer = wallet.call(&self.request.read(&self.form)?).await;
+        let mut answer = answer.map_err(|cause| explained(wallet, cause))?;
+        if self.show_headers {
+            say(&format!("status {}", answer.status));
+            for (name, value) in &crate::serve::headers_for_app(&answer) {
+                say(&format!("{name}: {}", value.as_bytes().escape_ascii()));
+            }
+        }
+        let (status, mut ends_line) = (answer.status, true);
+        let printed = async {
+            while let Some(chunk) = answer.chunk().await? {
+                let mut stdout = io::stdout();
+                stdout
+                    .write_all(&chunk)
+                    .and_then(|()| stdout.flush())
+                    .context("cannot write to stdout")?;
+                ends_line = chunk.ends_with(b"\n");
+            }
+            anyhow::Ok(())
+        };
+        let printed = printed.await;
+        if !ends_line && io::stdout().is_terminal() {
+            print("")?;
+        }
+        if !answer.is_free() {
+            match answer.receipt().await {
+                Ok(receipt) => {
+                    say(&format!("charged {}{}", receipt.charge, basis(receipt.estimated)))
+                }
+                Err(cause) => say(&cause.to_string()),
+            }
+        }
+        printed?;
+        upkeep(wallet).await;
+        if !status.is_success() {
+            bail!("the answer, printed above, has status {status}");
+        }
+        Ok(())
+    }
+}

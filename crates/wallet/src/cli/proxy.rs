@@ -1,0 +1,163 @@
+//! `wallet serve` and `wallet run`: the proxy, for as long as a signal or a command allows.
+
+use std::ffi::OsString;
+use std::io::{self, ErrorKind, IsTerminal};
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, Command};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{print, say, upkeep};
+use crate::{Access, Proxy, Wallet};
+
+/// The SDKs insist on a key. This one also takes the place of a real key, which the app could
+/// otherwise send to the vendor along with the prompt.
+const ANY_KEY: &str = "quietmeter";
+
+#[derive(Debug, clap::Args)]
+pub(super) struct ServeArgs {
+    /// A loopback address, unless --allow-remote is given
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8402")]
+    listen: String,
+    /// Let web pages of this origin spend, such as https://app.example
+    #[arg(long, value_name = "ORIGIN")]
+    allow_origin: Vec<String>,
+    /// Let --listen name any address, as apps in containers need. The traffic is not encrypted
+    #[arg(long, requires_all = ["token_file", "max_day"])]
+    allow_remote: bool,
+    /// Serve only apps that give this file's contents as their API key. A missing file is made
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+impl ServeArgs {
+    pub async fn serve(self, wallet: Wallet) -> anyhow::Result<()> {
+        let token = self.token_file.as_deref().map(token_in).transpose()?;
+        let access = Access { origins: self.allow_origin, token, remote: self.allow_remote };
+        let (proxy, url) = listen(wallet, &self.listen, &access).await?;
+        let (first, second) = (nth_signal(1)?, nth_signal(2)?);
+        print(format_args!("ready {url}"))?;
+        let key = match self.token_file {
+            Some(file) => format!("the token in {} as the API key", file.display()),
+            None => "any API key".into(),
+        };
+        say(&format!("set OPENAI_BASE_URL={url}/v1 or ANTHROPIC_BASE_URL={url}, with {key}"));
+        let stop = async {
+            first.await;
+            say("stopping once the calls under way have ended. A second signal cuts them off");
+        };
+        tokio::select! {
+            () = proxy.run_until(stop) => Ok(()),
+            () = second => Ok(()),
+        }
+    }
+}
+
+fn token_in(file: &Path) -> anyhow::Result<String> {
+    if !file.exists() {
+        let token = format!("qm-{}\n", hex::encode(rand::random::<[u8; 24]>()));
+        quietmeter_files::create(file, token)
+            .with_context(|| format!("cannot make {}", file.display()))?;
+    }
+    let text =
+        std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
+}
+
+async fn listen(wallet: Wallet, address: &str, access: &Access) -> anyhow::Result<(Proxy, String)> {
+    wallet.prover().await?;
+    let proxy = Proxy::bind_with(wallet, address, access).await?;
+    let url = format!("http://{}", proxy.address());
+    Ok((proxy, url))
+}
+
+/// Returns the command's exit status, as a shell would give it.
+pub(super) async fn run(wallet: Wallet, words: &[OsString]) -> anyhow::Result<i32> {
+    let (proxy, url) = listen(wallet.clone(), "127.0.0.1:0", &Access::default()).await?;
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]).envs(environment(&url));
+    let mut signals = Signals::catch()?;
+    let mut child = match command.spawn() {
+        Ok(child) => child,
+        Err(cause) => {
+            say(&format!("error: cannot run {}: {cause}", words[0].display()));
+            return Ok(if cause.kind() == ErrorKind::NotFound { 127 } else { 126 });
+        }
+    };
+    let mut ended = Ok(0);
+    proxy.run_until(async { ended = signals.attend(&mut child).await }).await;
+    // The command may have hung up on a call, whose refund is still to be collected.
+    tokio::select! {
+        () = upkeep(&wallet) => {}
+        _ = signals.next() => {}
+    }
+    Ok(ended?)
+}
+
+/// What the vendors' SDKs read, and the other spellings that LangChain and LiteLLM prefer.
+fn environment(url: &str) -> Vec<(&'static str, String)> {
+    let mut all = Vec::new();
+    let mut set = |names: &[&'static str], value: &str| {
+        all.extend(names.iter().map(|name| (*name, value.to_owned())));
+    };
+    set(&["OPENAI_BASE_URL", "OPENAI_API_BASE"], &format!("{url}/v1"));
+    set(&["ANTHROPIC_BASE_URL", "ANTHROPIC_API_BASE", "ANTHROPIC_API_URL", "QUIETMETER_URL"], url);
+    set(&["OPENAI_API_KEY", "ANTHROPIC_API_KEY"], ANY_KEY);
+    // An app that has an HTTP proxy would send that its prompts.
+    let names = ["no_proxy", "NO_PROXY"];
+    match names.iter().find_map(|name| std::env::var(name).ok().filter(|it| !it.is_empty())) {
+        Some(hosts) if hosts == "*" => set(&names, &hosts),
+        Some(hosts) => set(&names, &format!("{hosts},127.0.0.1")),
+        None => set(&names, "127.0.0.1"),
+    }
+    all
+}
+
+/// The signals that ask a process to end.
+struct Signals([tokio::signal::unix::Signal; 2]);
+
+impl Signals {
+    fn catch() -> io::Result<Self> {
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    async fn next(&mut self) -> Signal {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            _ = interrupt.recv() => Signal::INT,
+            _ = terminate.recv() => Signal::TERM,
+        }
+    }
+
+    /// Leaves it to `child` whether a signal ends it, since many take Ctrl-C and go on calling.
+    async fn attend(&mut self, child: &mut Child) -> io::Result<i32> {
+        // A terminal has sent its Ctrl-C to the child too.
+        let has_terminal = io::stdin().is_terminal() || io::stderr().is_terminal();
+        loop {
+            tokio::select! {
+                ended = child.wait() => {
+                    return ended.map(|it| it.code().unwrap_or(128 + it.signal().unwrap_or(0)));
+                }
+                signal = self.next() => {
+                    let pid = child.id().and_then(|id| Pid::from_raw(id as i32));
+                    if let Some(pid) = pid.filter(|_| signal != Signal::INT || !has_terminal) {
+                        let _ = kill_process(pid, signal);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Ends when SIGINT and SIGTERM have come `count` times between them.
+fn nth_signal(count: usize) -> io::Result<impl Future<Output = ()>> {
+    let mut signals = Signals::catch()?;
+    Ok(async move {
+        for _ in 0..count {
+            signals.next().await;
+        }
+    })
+}

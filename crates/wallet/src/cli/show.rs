@@ -1,0 +1,100 @@
+//! Balances, prices and history, as a person or a script reads them.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use quietmeter_protocol::{Dollars, Provider};
+
+use super::{print, say};
+use crate::error::explain_expiry;
+use crate::{Balance, Entry, Event, Price, Status, Wallet};
+
+const SPOT_CHECK: &str = "a spot check found no other copy of this wallet at work. If you restored \
+    a disk snapshot or used a copy, only `balance --catch-up` is sure to be right";
+
+pub(super) fn basis(estimated: bool) -> &'static str {
+    if estimated { " (an estimate)" } else { "" }
+}
+
+fn time(seconds: u64) -> String {
+    // Four digits of year are all that the format has.
+    let seconds = seconds.min(253_402_300_799);
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
+}
+
+/// Fails, once the figures are printed, if they may leave money out.
+pub(super) fn show_balance(wallet: &Wallet, balance: Balance, json: bool) -> anyhow::Result<()> {
+    if let expired @ 1.. = balance.expired.saturating_sub(balance.out_of_reach) {
+        say(&explain_expiry(expired, wallet.identity.deployment.lifetime()));
+    }
+    print_balance(balance, json)?;
+    match balance.out_of_reach {
+        0 => Ok(()),
+        amount => Err(crate::Error::OutOfReach(amount).into()),
+    }
+}
+
+fn print_balance(balance: Balance, json: bool) -> anyhow::Result<()> {
+    if json {
+        return print(serde_json::to_string(&balance)?);
+    }
+    if balance.current && !balance.exhaustive && balance.out_of_reach == 0 {
+        say(SPOT_CHECK);
+    }
+    print(format_args!("balance {}", Dollars(balance.balance.into())))?;
+    print(format_args!("pending {}", Dollars(balance.pending.into())))?;
+    if balance.expired > 0 {
+        print(format_args!("expired {}", Dollars(balance.expired.into())))?;
+    }
+    if balance.unresolved > 0 {
+        print(format_args!("charged or expired {}", Dollars(balance.unresolved.into())))?;
+    }
+    balance.expires_at.map_or(Ok(()), |at| {
+        print(format_args!(
+            "expires {}, unless a call, `serve` or `renew` runs before then",
+            time(at)
+        ))
+    })
+}
+
+pub(super) fn show_status(status: &Status, json: bool) -> anyhow::Result<()> {
+    if json {
+        return print(serde_json::to_string(status)?);
+    }
+    print(format_args!("deployment {}", status.deployment))?;
+    let Provider { name, checkout } = &status.provider;
+    name.iter().try_for_each(|name| print(format_args!("provider {name}")))?;
+    checkout.iter().try_for_each(|link| print(format_args!("checkout {}", link.without_code())))?;
+    print(format_args!("gateways {}", status.gateways.join(" ")))?;
+    status.relay_list.iter().try_for_each(|list| print(format_args!("relay list {list}")))?;
+    print(status.summary())
+}
+
+pub(super) fn show_prices(prices: &[Price], json: bool) -> anyhow::Result<()> {
+    if json {
+        return print(serde_json::to_string(prices)?);
+    }
+    prices.iter().try_for_each(|Price { name, amount, accepted }| {
+        let change = match accepted {
+            Some(accepted) if accepted == amount => String::new(),
+            Some(accepted) => format!(" (was {accepted})"),
+            None => " (new)".into(),
+        };
+        print(format_args!("{:<14} {name}{change}", Dollars(amount.nanos().into())))
+    })
+}
+
+pub(super) fn show_entry(entry: &Entry) -> anyhow::Result<()> {
+    let (sign, what) = match &entry.event {
+        Event::Deposit => ('+', "deposit".to_owned()),
+        Event::Call { path } => ('-', format!("call {path}{}", basis(entry.estimated))),
+        Event::Fee { purpose } => ('-', format!("fee {purpose:?}").to_lowercase()),
+        Event::Expired => ('-', "expired".to_owned()),
+        Event::Unresolved => ('-', "charged or expired".to_owned()),
+        Event::OtherCopy => ('-', "spent by another copy of this wallet".to_owned()),
+    };
+    print(format_args!(
+        "{} {sign}{:<14} {what}",
+        time(entry.at / 1000),
+        Dollars(entry.amount.into())
+    ))
+}
