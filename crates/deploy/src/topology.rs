@@ -354,7 +354,7 @@ impl Topology {
             for (setting, is_set, roles) in [
                 ("tls", node.tls.is_some(), &[Gateway, Relay][..]),
                 ("backend_url", node.backend_url.is_some(), &[Gateway]),
-                ("memory", node.memory.is_some(), &[Gateway]),
+                ("memory", node.memory.is_some(), &[Gateway, Relay]),
                 ("billing", node.billing.is_some(), &[Ledger]),
                 ("calls_per_address", node.calls_per_address.is_some(), &[Relay]),
             ] {

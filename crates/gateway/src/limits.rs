@@ -140,9 +140,6 @@ pub const FREE_CALLS: u32 = 200;
 /// How much of its message a refusal keeps. It may quote the request.
 pub const MESSAGE_BYTES: usize = 1024;
 
-/// The part of the memory budget that callers may hold. The rest is for the process itself, the
-/// deposit tree, and what the allocator has yet to hand back.
-pub const COUNTED_SIXTEENTHS: usize = 8;
 /// What a connection is counted as, with its task, its backend's connection and its first
 /// [`UNCOUNTED_BYTES`] of each buffer.
 pub const CONNECTION_BYTES: usize = 12 << 10;
@@ -153,27 +150,10 @@ pub const HANDSHAKE_BYTES: usize = 48 << 10;
 /// What HTTP/2 adds, and what each of its streams is counted as.
 pub const MULTIPLEXED_BYTES: usize = 768 << 10;
 pub const STREAM_BYTES: usize = CONNECTION_BYTES;
-/// A connection whose unpaid streams outnumber its paid ones by more than this is read in turns, and
-/// begins no more while memory is short.
-pub const UNPAID_STREAMS: usize = 64;
 /// What unpacking a reply adds.
 pub const DECODER_BYTES: usize = 128 << 10;
 /// The most that one read of a body adds to it.
 pub const READ_BYTES: usize = 64 << 10;
-/// Whoever holds more leaves the last eighth of the memory to the others.
-pub const LARGE_HOLDING: usize = 192 << 10;
-/// A paid call that holds that much gives way to one that is waiting for memory, once it lags this
-/// far behind a megabyte a second, or has held it for half of the longest wait.
-pub const HOARDING_TIME: Duration = Duration::from_secs(2);
-/// An unpaid caller that is newer than this gives way only to somebody who is waiting,
-pub const NEW_TIME: Duration = Duration::from_secs(1);
-/// and one that is newer than this to nobody.
-pub const GRACE_TIME: Duration = Duration::from_millis(250);
-/// The longest wait for memory, and the longest pause between looks.
-pub const MEMORY_WAIT: Duration = Duration::from_secs(20);
-pub const MEMORY_POLL: Duration = Duration::from_millis(32);
-/// The longest wait for other connections to close.
-pub const CONNECTION_WAIT: Duration = Duration::from_secs(10);
 /// How often sources are forgotten and readiness is reviewed.
 pub const TIDYING_PERIOD: Duration = Duration::from_millis(250);
 /// The shards that are tried before a gateway counts as cut off from the store.
@@ -190,6 +170,11 @@ pub const UNPAID_TURN: Duration = Duration::from_millis(1);
 pub const PROMPT_READS: usize = 4;
 /// A source is suspect once its spends that paid nothing outnumber the others by this many.
 pub const WASTED_SPENDS: usize = 16;
+/// So many of those are then answered each second. The refusal of a false proof waits for up to the
+/// first time, and that of a repeated one, which an honest retry also gets, for up to the second.
+pub const WASTE_REFUSALS: u32 = 200;
+pub const FALSE_PROOF_PAUSE: Duration = Duration::from_secs(30);
+pub const REPEAT_PAUSE: Duration = Duration::from_secs(2);
 /// The proofs that a source may have in the first queue, for each verifier thread.
 pub const PROMPT_PROOFS: usize = BATCH;
 /// While both queues have work, the second gets one batch in so many.

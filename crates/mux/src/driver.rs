@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::frame::{self, Code};
-use crate::limits::{LINGER, READ_BYTES};
+use crate::limits::{LINGER, READ_BYTES, ROOM_POLL, UNFLUSHED_BYTES};
 use crate::state::{COUNTED, Connection, Phase};
 use crate::{Error, Fields, Settings, Stream, hpack};
 
@@ -22,6 +22,26 @@ const TICKS: u32 = 6;
 
 thread_local! {
     static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+}
+
+/// A server's say in how much of its memory and time one connection takes.
+pub trait Room {
+    /// The connection's buffers take so many bytes now. False ends the connection.
+    fn may_hold(&mut self, cx: &Context, bytes: usize) -> bool;
+
+    /// Asked after each read that brought something, and again for as long as it says no.
+    fn may_read_on(&mut self) -> bool;
+}
+
+/// For a connection that its [`Settings`] alone bound.
+impl Room for () {
+    fn may_hold(&mut self, _: &Context, _: usize) -> bool {
+        true
+    }
+
+    fn may_read_on(&mut self) -> bool {
+        true
+    }
 }
 
 /// Serves a connection to its end. `unread` is what has been read from the socket already. `accept`
@@ -34,8 +54,20 @@ pub async fn serve(
     stop: impl Future<Output = ()>,
     accept: impl FnMut(Fields, Stream),
 ) {
+    serve_within(socket, unread, settings, stop, accept, ()).await
+}
+
+/// As [`serve`], within what `room` allows.
+pub async fn serve_within(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    unread: Vec<u8>,
+    settings: Settings,
+    stop: impl Future<Output = ()>,
+    accept: impl FnMut(Fields, Stream),
+    room: impl Room,
+) {
     let connection = Arc::new(Mutex::new(Connection::new(settings, false)));
-    let mut running = pin!(Driver::new(socket, connection.clone(), accept).run(unread));
+    let mut running = pin!(Driver::new(socket, connection.clone(), accept, room).run(unread));
     tokio::select! {
         biased;
         () = &mut running => return,
@@ -51,7 +83,7 @@ pub fn connect(
     settings: Settings,
 ) -> (Client, impl Future<Output = ()>) {
     let connection = Arc::new(Mutex::new(Connection::new(settings, true)));
-    (Client(connection.clone()), Driver::new(socket, connection, |_, _| {}).run(Vec::new()))
+    (Client(connection.clone()), Driver::new(socket, connection, |_, _| {}, ()).run(Vec::new()))
 }
 
 /// Begins requests on one connection.
@@ -116,10 +148,13 @@ impl Drop for Client {
     }
 }
 
-struct Driver<S, A> {
+struct Driver<S, A, R> {
     socket: S,
     connection: Arc<Mutex<Connection>>,
     accept: A,
+    room: R,
+    /// When `room` is next asked, if it has stopped the reading.
+    paused: Option<Pin<Box<Sleep>>>,
     /// The start of a frame.
     partial: Vec<u8>,
     /// Taken from the connection, and written up to `.1`.
@@ -138,13 +173,15 @@ struct Driver<S, A> {
 /// Why the connection ends, and what the peer is told, if it can be.
 type End = Option<Code>;
 
-impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream)> Driver<S, A> {
-    fn new(socket: S, connection: Arc<Mutex<Connection>>, accept: A) -> Self {
+impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Driver<S, A, R> {
+    fn new(socket: S, connection: Arc<Mutex<Connection>>, accept: A, room: R) -> Self {
         let tick = connection.lock().settings.silence / TICKS;
         Self {
             socket,
             connection,
             accept,
+            room,
+            paused: None,
             partial: Vec::new(),
             writing: Default::default(),
             is_flushed: true,
@@ -186,19 +223,33 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream)> Driver<S, A> {
     }
 
     fn step(&mut self, cx: &mut Context) -> Result<(), End> {
+        let mut asks = self.paused.take_if(|pause| pause.as_mut().poll(cx).is_ready()).is_some();
+        if asks {
+            cx.waker().wake_by_ref();
+        }
         // Streams take what one read brought before the next, and other connections get their turn.
-        if self.poll_read(cx)?.is_ready() {
+        if !asks && self.paused.is_none() && self.poll_read(cx, &mut asks)?.is_ready() {
             cx.waker().wake_by_ref();
         }
         while self.tick.as_mut().poll(cx).is_ready() {
             self.count_tick()?;
         }
         while self.poll_write(cx).map_err(|_| None)?.is_ready() && self.take_frames(cx)? {}
+        let unflushed = if self.is_flushed { 0 } else { UNFLUSHED_BYTES };
+        let own = self.partial.capacity() + self.writing.0.capacity() + unflushed;
+        let held = own + self.connection.lock().held();
+        if !self.room.may_hold(cx, held) {
+            return Err(None);
+        }
+        if asks && !self.room.may_read_on() {
+            self.paused = Some(Box::pin(sleep(ROOM_POLL)));
+            cx.waker().wake_by_ref();
+        }
         Ok(())
     }
 
     /// Ready if there may be more to read at once.
-    fn poll_read(&mut self, cx: &mut Context) -> Poll<Result<(), End>> {
+    fn poll_read(&mut self, cx: &mut Context, has_read: &mut bool) -> Poll<Result<(), End>> {
         LANDING.with_borrow_mut(|landing| {
             let mut landing = ReadBuf::new(landing);
             let mut outcome = Poll::Ready(Ok(()));
@@ -208,6 +259,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream)> Driver<S, A> {
                     if read.is_ok() && landing.remaining() < before { Ok(()) } else { Err(None) }
                 });
             }
+            *has_read = !landing.filled().is_empty();
             self.receive(landing.filled())?;
             outcome
         })
@@ -305,7 +357,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream)> Driver<S, A> {
 }
 
 /// Also when its task is cancelled, so that no stream waits for ever.
-impl<S, A> Drop for Driver<S, A> {
+impl<S, A, R> Drop for Driver<S, A, R> {
     fn drop(&mut self) {
         self.connection.lock().close(None);
     }

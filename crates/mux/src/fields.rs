@@ -32,6 +32,11 @@ impl Fields {
         is_valid
     }
 
+    /// The memory that they take.
+    pub(crate) fn bytes(&self) -> usize {
+        self.names.capacity() + self.values.capacity() + size_of_val(&self.ends[..])
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&str, &[u8])> {
         self.ends.iter().scan((0, 0), |starts, &ends| {
             let starts = std::mem::replace(starts, ends);

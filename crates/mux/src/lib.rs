@@ -22,7 +22,7 @@ mod stream;
 
 use std::time::Duration;
 
-pub use driver::{Client, connect, serve};
+pub use driver::{Client, Room, connect, serve, serve_within};
 pub use fields::Fields;
 pub use stream::Stream;
 

@@ -34,5 +34,9 @@ pub const UNWRITTEN_ANSWERS: usize = 8192;
 pub const WORTH_WRITING: usize = 16 << 10;
 /// Read in one go.
 pub const READ_BYTES: usize = 64 << 10;
+/// What TLS holds of a write that the peer is not taking.
+pub const UNFLUSHED_BYTES: usize = 64 << 10;
+/// How often a connection that may not read asks again.
+pub const ROOM_POLL: Duration = Duration::from_millis(20);
 /// For the last bytes to leave, and for the peer to close its end.
 pub const LINGER: Duration = Duration::from_secs(2);

@@ -93,11 +93,13 @@ impl Connection {
         } else if stream.has_received_end || !stream.has_head {
             self.reset(frame.stream, Code::Protocol);
         } else {
+            let before = stream.data.capacity();
             stream.data.extend_from_slice(content);
             stream.has_received_end = frame.has(frame::END_STREAM);
             if stream.is_reading {
                 stream.wake();
             }
+            self.unread += stream.data.capacity() - before;
         }
         Ok(())
     }
@@ -139,13 +141,16 @@ impl Connection {
             return self.reset(id, Code::Protocol);
         };
         match (stream.has_head, fields.status()) {
-            (true, None) if ends => stream.trailers = Some(fields.into()),
+            (true, None) if ends => {
+                (stream.trailer_bytes, stream.trailers) = (fields.bytes(), Some(fields.into()))
+            }
             (false, Some(200..)) => (stream.has_head, stream.head) = (true, Some(fields.into())),
             (false, Some(_)) if !ends => return,
             _ => return self.reset(id, Code::Protocol),
         }
         stream.has_received_end = ends;
         stream.wake();
+        self.unread += stream.trailer_bytes;
     }
 
     fn on_request(&mut self, id: u32, ends: bool, fields: Option<Fields>, begun: &mut Begun) {

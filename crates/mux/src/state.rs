@@ -59,6 +59,8 @@ pub struct Connection {
     pub unfinished: Option<(u32, bool, Vec<u8>)>,
     /// Bytes received since the connection's window was last opened.
     pub received: u32,
+    /// The memory that all streams' data and trailers take.
+    pub unread: usize,
     pub window_changes_left: u32,
     /// The answers to pings and settings that are in `out`.
     pub unwritten_answers: usize,
@@ -74,6 +76,7 @@ pub struct Open {
     pub head: Option<Box<Fields>>,
     pub data: Vec<u8>,
     pub trailers: Option<Box<Fields>>,
+    pub trailer_bytes: usize,
     pub has_received_end: bool,
     /// How much of our window the peer has used. What is not in `data` can be given back.
     pub used: u32,
@@ -136,6 +139,7 @@ impl Connection {
             decoder: Decoder::new(if is_client { usize::MAX } else { RECALLED_BYTES }),
             unfinished: None,
             received: 0,
+            unread: 0,
             window_changes_left: WINDOW_CHANGES,
             unwritten_answers: 0,
             silent_ticks: 0,
@@ -162,6 +166,13 @@ impl Connection {
 
     pub fn stream(&mut self, id: u32) -> &mut Open {
         self.streams.get_mut(&id).expect("a stream is kept until its handle is dropped")
+    }
+
+    /// The memory that its buffers take.
+    pub fn held(&self) -> usize {
+        let unfinished = self.unfinished.as_ref().map_or(0, |(.., block)| block.capacity());
+        let table = self.streams.capacity() * size_of::<(u32, Open)>();
+        self.unread + self.out.capacity() + unfinished + table
     }
 
     pub fn wake_driver(&mut self) {
@@ -279,8 +290,9 @@ impl Connection {
         task: &Waker,
     ) -> Poll<Result<bool, Error>> {
         let half_window = self.settings.window / 2;
-        let stream = self.stream(id);
+        let stream = self.streams.get_mut(&id).expect("its handle is reading");
         let mut arrived = std::mem::take(&mut stream.data);
+        self.unread -= arrived.capacity();
         let has_data = !arrived.is_empty();
         if data.capacity() == 0 {
             *data = arrived
@@ -303,6 +315,7 @@ impl Connection {
     /// Resets the stream, unless it has ended both ways.
     pub fn forget(&mut self, id: u32) {
         let stream = self.streams.remove(&id).expect("a stream has one handle");
+        self.unread -= stream.data.capacity() + stream.trailer_bytes;
         if stream.error.is_none() && !(stream.has_sent_end && stream.has_received_end) {
             // A server that has answered in full needs no more of the request.
             let code =

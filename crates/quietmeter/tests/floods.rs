@@ -30,6 +30,7 @@ const MIB: usize = 1 << 20;
 /// Where the paid calls come from.
 const HERE: [u8; 4] = [127, 0, 0, 1];
 const ELSEWHERE: [u8; 4] = [127, 0, 0, 2];
+const PROOFS: &str = "quietmeter_gateway_proofs_total";
 const PAYERS: usize = 4;
 
 fn scale() -> usize {
@@ -262,6 +263,31 @@ async fn unpaid_requests_and_false_proofs_wait_behind_paid_calls() -> Result<()>
     siege
         .outlasts("trailers", HERE, Habit::Repeats, many(20, trailers + &"a: b\r\n".repeat(MIB)))
         .await
+}
+
+#[tokio::test]
+async fn more_connections_than_the_kernel_can_queue_keep_nobody_out() -> Result<()> {
+    let mut siege = Siege::start(500, Shape::default()).await?;
+    let alone = head(CHAT, 99, Some(&siege.spend(CHAT, b"").await?));
+    siege.outlasts("a rush", ELSEWHERE, Habit::Holds, many(9000, alone)).await
+}
+
+#[tokio::test]
+async fn false_proofs_leave_room_for_paid_calls_from_their_own_address() -> Result<()> {
+    let mut siege = Siege::start(3000 * scale().min(3), Shape::default()).await?;
+    let body = chat("hello");
+    let request = head(CHAT, body.len(), Some(&siege.spend(CHAT, body.as_bytes()).await?)) + &body;
+    let senders = many(2500, request.replace("hello", "hullo").repeat(20));
+    let senders = senders[..senders.len().min(5000)].to_vec();
+    let (count, node) = (senders.len(), &siege.testbed.process("gateway-0").node);
+    let _flood = Flood::start(HERE, node.address.to_string().parse()?, Habit::Repeats, senders)?;
+    // Until its first proof is found false, a connection of the flood is like any other.
+    let proofs = async || siege.testbed.metric("gateway-0", PROOFS).await;
+    eventually("each has tried", async || {
+        Ok((proofs().await? > count as f64 + 500.0).then_some(()))
+    })
+    .await?;
+    siege.outlasts("false proofs", HERE, Habit::Repeats, Vec::new()).await
 }
 
 /// An HTTP/2 connection's greeting, and then frames of one kind.

@@ -3,16 +3,20 @@
 //! Dropping the stream to the gateway resets it, so a caller that stops stops the backend.
 
 use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 
+use futures_util::poll;
+use quietmeter_budget::Paying;
 use quietmeter_mux::{Error, Fields, Stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::front::Exchange;
 use crate::gateways::{Gateways, Wish};
-use crate::limits;
 use crate::link::{INCREMENTAL, Link};
 use crate::refusal::{NO_STORE, Refusal};
-use crate::shares::{Caller, Held, Resource, Turn};
+use crate::shares::{Address, Caller, Held, Holder, Memory, Resource, Turn};
+use crate::{limits, strain};
 
 /// Each connection to a draining gateway may turn a call away once.
 const ATTEMPTS: usize = limits::LINKS + 2;
@@ -21,23 +25,34 @@ const ATTEMPTS: usize = limits::LINKS + 2;
 pub async fn carry(
     gateways: &Gateways,
     caller: &Caller,
+    holder: &Holder,
     wish: Wish,
     exchange: &mut impl Exchange,
 ) -> Result<(), Refusal> {
     // Boxed, so that an open stream does not carry the state of this phase.
-    let (head, stream) = Box::pin(deliver(gateways, caller, wish, exchange)).await?;
-    pass_back(head, stream, exchange).await;
+    let (head, stream) = Box::pin(deliver(gateways, caller, holder, wish, exchange)).await?;
+    pass_back(head, stream, holder, exchange).await;
     Ok(())
+}
+
+/// A relay cannot tell a paid call from a false one. To the budget, a call counts as paid for as long
+/// as the relay is waiting for its gateway, and not for its caller.
+fn getting_on(holder: &Holder) -> Paying<Address> {
+    let paying = holder.paying();
+    paying.won();
+    holder.settled();
+    paying
 }
 
 /// Returns the head of the gateway's reply.
 async fn deliver(
     gateways: &Gateways,
     caller: &Caller,
+    holder: &Holder,
     wish: Wish,
     exchange: &mut impl Exchange,
 ) -> Result<(Fields, Stream), Refusal> {
-    let mut request = Some(Request::gather(caller, exchange).await?);
+    let mut request = Some(Request::gather(caller, holder, exchange).await?);
     for _ in 0..ATTEMPTS {
         let turn = tokio::select! {
             biased;
@@ -46,6 +61,7 @@ async fn deliver(
         };
         let link = gateways.choose(wish).ok_or(Refusal::NO_GATEWAY)?;
         let Ok(mut stream) = link.post(wish.shown_sector()) else { continue };
+        let _getting_on = request.as_ref().filter(|it| it.is_whole).map(|_| getting_on(holder));
         let (mut turn, new_until) = (Some(turn), Instant::now() + limits::NEW_TIME);
         let outcome = tokio::select! {
             biased;
@@ -128,14 +144,26 @@ struct Request {
     deadline: Instant,
     /// Even what has been passed on counts, since a gateway holds it until the rest is there.
     held: Held,
+    memory: Memory,
 }
 
 impl Request {
     /// The whole request, or the start of a large one.
-    async fn gather(caller: &Caller, exchange: &mut impl Exchange) -> Result<Self, Refusal> {
+    async fn gather(
+        caller: &Caller,
+        holder: &Holder,
+        exchange: &mut impl Exchange,
+    ) -> Result<Self, Refusal> {
         let (held, deadline) =
             (caller.take(Resource::UploadBytes, 0)?, Instant::now() + limits::UPLOAD_TIME);
-        let mut request = Self { bytes: Vec::new(), length: 0, is_whole: false, deadline, held };
+        let mut request = Self {
+            bytes: Vec::new(),
+            length: 0,
+            is_whole: false,
+            deadline,
+            held,
+            memory: holder.memory(),
+        };
         while !request.is_whole && request.length <= limits::GATHERED_BYTES {
             request.read_more(exchange).await?;
         }
@@ -153,7 +181,12 @@ impl Request {
         if self.length > limits::REQUEST_BYTES {
             return Err(Refusal::TOO_LARGE);
         }
-        self.held.grow(self.bytes.len() - before)
+        self.memory.holder().progressed(self.bytes.len() - before);
+        self.held.grow(self.bytes.len() - before)?;
+        self.memory.set(self.bytes.capacity());
+        // It reads on, or asks for a reply, only while the next bytes would fit.
+        let has_room = self.memory.grow_to(self.bytes.capacity() + limits::OPEN_BYTES).await;
+        has_room.then_some(()).ok_or(Refusal::NO_MEMORY)
     }
 
     /// Passes it on, no faster than the gateway takes it and for as long as that wants more.
@@ -178,7 +211,12 @@ impl Request {
 }
 
 /// The gateway may send more only as the caller takes what has come (R7).
-async fn pass_back(head: Fields, mut stream: Stream, exchange: &mut impl Exchange) -> Option<()> {
+async fn pass_back(
+    head: Fields,
+    mut stream: Stream,
+    holder: &Holder,
+    exchange: &mut impl Exchange,
+) -> Option<()> {
     // Only what a wallet needs is passed back, so a gateway cannot give a client a cookie to return.
     let kept = head.iter().filter(|(name, _)| matches!(*name, "content-type" | "retry-after"));
     let headers: Vec<_> =
@@ -186,11 +224,23 @@ async fn pass_back(head: Fields, mut stream: Stream, exchange: &mut impl Exchang
     exchange.begin(head.status()?, &headers);
     drop(headers);
     drop(head);
+    let mut paying = getting_on(holder);
     loop {
         let mut piece = Vec::new();
         let reading = poll_fn(|cx| stream.poll_read(cx, &mut piece));
         let is_last = unless_hung_up(exchange, reading).await.ok()?.ok()?;
-        exchange.send(piece, is_last).await?;
+        strain::count_work();
+        let bytes = piece.capacity();
+        let mut sending = pin!(exchange.send(piece, is_last));
+        if let Poll::Ready(sent) = poll!(&mut sending) {
+            sent?;
+        } else {
+            drop(paying);
+            let mut piling_up = holder.memory();
+            piling_up.set(bytes + limits::GATEWAYS.window as usize);
+            sending.await?;
+            paying = getting_on(holder);
+        }
         if is_last {
             return Some(());
         }

@@ -12,6 +12,7 @@ mod limits;
 mod link;
 mod refusal;
 mod shares;
+mod strain;
 mod trust;
 mod view;
 
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::{Counter, counter, gauge};
+use quietmeter_budget::Budget;
 use quietmeter_protocol::DeploymentId;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -27,7 +29,8 @@ use tokio_util::sync::CancellationToken;
 
 use cache::Cache;
 use gateways::Gateways;
-use shares::{Resource, Shares};
+use shares::{Address, Resource, Shares};
+use strain::Strain;
 
 /// Gives the certificate for each new connection, so that it can be renewed meanwhile.
 pub type Certificate = Arc<dyn Fn() -> Arc<rustls::ServerConfig> + Send + Sync>;
@@ -48,11 +51,15 @@ pub struct Config {
     pub threads: NonZeroUsize,
     /// How many new calls one address may have at the gateways at once.
     pub calls_per_address: NonZeroUsize,
+    /// The bytes that the process keeps within, whatever callers do.
+    pub memory: usize,
 }
 
 impl Config {
     /// Few enough that a gateway works through them in a moment, even if each proof is false.
     pub const CALLS_PER_ADDRESS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+    /// Room for about 28,000 wallets' connections.
+    pub const MEMORY: usize = 2 << 30;
     /// All threads share the connections to gateways, so more would mostly wait for each other.
     pub const MOST_USEFUL_THREADS: usize = 4;
 }
@@ -62,6 +69,8 @@ struct Relay {
     gateways: Arc<Gateways>,
     cache: Arc<Cache>,
     shares: Arc<Shares>,
+    budget: Arc<Budget<Address>>,
+    strain: Arc<Strain>,
     ready: watch::Receiver<bool>,
     calls: Counter,
 }
@@ -74,10 +83,14 @@ pub async fn run(
     ready: watch::Sender<bool>,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
-    let mut threads = tokio::runtime::Builder::new_multi_thread();
-    let threads = threads.worker_threads(config.threads.get()).thread_name("relay").enable_all();
-    let threads = Threads(Some(threads.build()?));
-    threads.0.as_ref().expect("it was just made").spawn(serve(config, ready, shutdown)).await?
+    let strain = Strain::new();
+    let threads = Threads(Some(strain.runtime(config.threads.get())?));
+    threads
+        .0
+        .as_ref()
+        .expect("it was just made")
+        .spawn(serve(config, strain, ready, shutdown))
+        .await?
 }
 
 /// A runtime that can be dropped inside another.
@@ -91,19 +104,29 @@ impl Drop for Threads {
 
 async fn serve(
     config: Config,
+    strain: Arc<Strain>,
     ready: watch::Sender<bool>,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
     let gateways = Gateways::connect(&config)?;
     // When another relay dies, all its wallets arrive at once.
     rustix::net::listen(&config.listener, i32::MAX)?;
+    // Accepted sockets inherit this. Otherwise each that is not read would hold megabytes there.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&config.listener).set_tcp_notsent_lowat(limits::UNSENT_BYTES)?;
     config.listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(config.listener)?;
+    let shares = Shares::new(config.calls_per_address.get());
+    let budget = Budget::new("relay", config.memory, shares.capacity(Resource::Connections));
+    let kept = budget.clone();
+    tokio::spawn(async move { kept.keep().await });
     let relay = Arc::new(Relay {
         cache: Cache::start(gateways.clone()),
         gateways,
         ready: ready.subscribe(),
-        shares: Shares::new(config.calls_per_address.get()),
+        shares,
+        budget,
+        strain,
         calls: counter!("quietmeter_relay_calls_total"),
     });
     let watching = async {

@@ -29,6 +29,32 @@ pub const GATEWAYS: Settings = Settings {
     gather: Duration::ZERO,
 };
 
+/// What a connection is counted as, with the first [`UNCOUNTED_BYTES`] of its buffers.
+pub const CONNECTION_BYTES: usize = 16 << 10;
+pub const UNCOUNTED_BYTES: usize = 8 << 10;
+/// What TLS adds, and what it adds until its handshake is over.
+pub const TLS_BYTES: usize = 16 << 10;
+pub const HANDSHAKE_BYTES: usize = 64 << 10;
+/// What HTTP/1.1 adds: the library's two buffers, that of TLS, and two pieces of a reply.
+pub const HTTP1_BYTES: usize = 3 * READ_BYTES + 2 * GATEWAYS.window as usize;
+/// What an open request is counted as, and the most that a page of the relay's own adds. A longer
+/// page is shared among all who read it.
+pub const OPEN_BYTES: usize = 4 << 10;
+pub const PAGE_BYTES: usize = 16 << 10;
+/// What the kernel keeps of a reply that it cannot send yet.
+#[cfg(target_os = "linux")]
+pub const UNSENT_BYTES: u32 = 64 << 10;
+
+/// The relay is strained once no thread has paused for this long,
+pub const STRAINED_AFTER: Duration = Duration::from_millis(100);
+/// and the one that asks has done so many things since it did. A stall of the machine does none.
+pub const STRAINING_WORK: u32 = 256;
+/// An address that causes so many reads and connections in one such spell then waits for this long.
+pub const FLOODING_WORK: u32 = 128;
+pub const FLOOD_PAUSE: Duration = Duration::from_secs(1);
+/// If the spell lasts this long all the same, new calls are refused until a thread has paused.
+pub const SWAMPED_AFTER: Duration = Duration::from_millis(250);
+
 /// Callers' connections, if the limit on open files allows it.
 pub const CONNECTIONS: usize = 500_000;
 /// Descriptors left for gateways and the process itself.

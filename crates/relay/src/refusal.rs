@@ -4,6 +4,8 @@ use bytes::Bytes;
 use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail};
 
 use crate::front::Exchange;
+use crate::limits;
+use crate::shares::Holder;
 
 pub const JSON: &str = "application/json";
 pub const NO_STORE: &str = "no-store";
@@ -15,6 +17,8 @@ pub struct Refusal(pub Code, pub &'static str);
 impl Refusal {
     pub const CROWDED: Self =
         Self(Code::RateLimited, "this address has used its share of the relay for the moment");
+    pub const NO_TIME: Self = Self(Code::Overloaded, "the relay has no time for another call");
+    pub const NO_MEMORY: Self = Self(Code::Overloaded, "the relay has no memory for this call");
     pub const NO_GATEWAY: Self = Self(Code::Overloaded, "the relay has no gateway for this call");
     pub const LOST: Self =
         Self(Code::Overloaded, "the relay lost its gateway, which may or may not have the call");
@@ -51,7 +55,9 @@ impl Page {
         Self { refused: None, body, kind, caching }
     }
 
-    pub async fn send(self, exchange: &mut impl Exchange) {
+    pub async fn send(self, holder: &Holder, exchange: &mut impl Exchange) {
+        let mut memory = holder.memory();
+        memory.set(self.body.len().min(limits::PAGE_BYTES));
         let length = self.body.len().to_string();
         let mut headers = vec![
             ("content-type", self.kind.as_bytes()),

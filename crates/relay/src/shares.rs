@@ -9,9 +9,14 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use rustix::process::getrlimit;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::limits;
 use crate::refusal::Refusal;
+use crate::strain::{self, Strain};
+
+pub type Holder = quietmeter_budget::Holder<Address>;
+pub type Memory = quietmeter_budget::Memory<Address>;
 
 #[derive(Clone, Copy)]
 pub enum Resource {
@@ -30,11 +35,23 @@ pub struct Shares {
 }
 
 /// It has no `Debug`, so it cannot reach a log.
-struct Address {
+pub struct Address {
     key: IpAddr,
     shares: Arc<Shares>,
     held: Counts,
     new_calls: Arc<Semaphore>,
+    flood: Mutex<Flood>,
+}
+
+impl quietmeter_budget::Source for Address {}
+
+/// What an address has caused while the relay was strained.
+#[derive(Default)]
+struct Flood {
+    /// When that spell began.
+    spell: Option<Instant>,
+    work: u32,
+    waits_until: Option<Instant>,
 }
 
 /// Some of a resource, until it is dropped.
@@ -71,6 +88,15 @@ impl Shares {
         self.used[resource as usize].load(Relaxed)
     }
 
+    pub fn capacity(&self, resource: Resource) -> usize {
+        self.capacity[resource as usize]
+    }
+
+    /// An operator who lets one address have every new call takes it for a crowd.
+    fn are_for_a_crowd(&self) -> bool {
+        self.new_calls == limits::REQUESTS
+    }
+
     /// Fails if the address has its share of connections.
     pub fn admit(self: &Arc<Self>, ip: IpAddr) -> Result<Caller, Refusal> {
         // A household is given a whole /56 of IPv6, and could otherwise pass for a crowd.
@@ -83,7 +109,13 @@ impl Shares {
             let known = addresses.entry(key).or_default();
             known.upgrade().unwrap_or_else(|| {
                 let (shares, new_calls) = (self.clone(), Semaphore::new(self.new_calls).into());
-                let address = Arc::new(Address { key, shares, held: Counts::default(), new_calls });
+                let address = Arc::new(Address {
+                    key,
+                    shares,
+                    held: Counts::default(),
+                    new_calls,
+                    flood: Mutex::default(),
+                });
                 *known = Arc::downgrade(&address);
                 address
             })
@@ -106,6 +138,29 @@ impl Drop for Address {
 }
 
 impl Caller {
+    pub fn address(&self) -> Arc<Address> {
+        self.connection.address.clone()
+    }
+
+    /// Counts a connection or a read. An address that keeps every thread busy is told until when to
+    /// wait, before the relay would begin to refuse everybody's calls.
+    pub fn pause(&self, strain: &Strain) -> Option<Instant> {
+        strain::count_work();
+        let Address { flood, shares, .. } = &*self.connection.address;
+        let mut flood = flood.lock();
+        flood.waits_until.take_if(|until| *until <= Instant::now());
+        if let spell @ Some(_) = strain.spell(limits::STRAINED_AFTER)
+            && flood.waits_until.is_none()
+            && !shares.are_for_a_crowd()
+        {
+            flood.work = if flood.spell == spell { flood.work + 1 } else { 1 };
+            flood.spell = spell;
+            let is_flood = flood.work > limits::FLOODING_WORK;
+            flood.waits_until = is_flood.then(|| Instant::now() + limits::FLOOD_PAUSE);
+        }
+        flood.waits_until
+    }
+
     pub fn take(&self, resource: Resource, amount: usize) -> Result<Held, Refusal> {
         let mut held = Held { address: self.connection.address.clone(), resource, amount: 0 };
         held.grow(amount).map(|()| held)
@@ -134,9 +189,11 @@ impl Held {
             }
             Resource::UploadBytes => usize::MAX,
         };
-        // An operator who lets one address have every new call takes it for a crowd.
-        let is_crowd = shares.new_calls == limits::REQUESTS;
-        let share = if is_crowd { held[at].load(Relaxed) + free } else { free / limits::SHARE };
+        let share = if shares.are_for_a_crowd() {
+            held[at].load(Relaxed) + free
+        } else {
+            free / limits::SHARE
+        };
         if more > 0 && held[at].load(Relaxed) + more > most.min(share) {
             return Err(Refusal::CROWDED);
         }
@@ -195,6 +252,20 @@ mod tests {
         let ips = ["2001:db8:0:1::1", "2001:db8:0:ff::2", "192.0.2.1", "::ffff:192.0.2.1"];
         let _callers = ips.map(|ip| shares.admit(ip.parse().unwrap()));
         assert_eq!(shares.addresses.lock().len(), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_that_strains_the_relay_waits_and_others_do_not() {
+        let (shares, strain) = (Shares::with([900; 3], 2), Strain::new());
+        let [flood, other] = [1, 2].map(|last| shares.admit([192, 0, 2, last].into()).unwrap());
+        assert!((0..1000).all(|_| flood.pause(&strain).is_none()));
+        tokio::time::advance(limits::STRAINED_AFTER).await;
+        let until = (0..1000).find_map(|_| flood.pause(&strain)).unwrap();
+        assert!(other.pause(&strain).is_none());
+        strain.pause();
+        assert_eq!(flood.pause(&strain), Some(until));
+        tokio::time::sleep_until(until).await;
+        assert!(flood.pause(&strain).is_none());
     }
 
     #[tokio::test(start_paused = true)]

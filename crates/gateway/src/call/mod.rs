@@ -74,7 +74,10 @@ pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller
     let cleared = match Box::pin(clear(context, request, holder, caller)).await {
         Ok(Some(cleared)) => cleared,
         Ok(None) => return,
-        Err(refusal) => return refusal.send(gateway, caller).await,
+        Err(refusal) => {
+            Box::pin(holder.source().turn_to_refuse(refusal.code)).await;
+            return refusal.send(gateway, caller).await;
+        }
     };
     let Cleared { request, pool, expected, tariff, claimed } = cleared;
     let (claimed, _paying) = claimed.unzip();

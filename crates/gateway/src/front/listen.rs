@@ -85,7 +85,7 @@ async fn accept(listener: TcpListener, workers: Arc<Workers>) {
     // Handshakes in a row on one thread find their tables in its cache, and wake no other thread.
     let in_a_row = if workers.tls.is_some() { limits::HANDSHAKES_IN_A_ROW } else { 1 };
     for count in (0..usize::MAX).cycle() {
-        let (socket, from) = match listener.accept().await {
+        let (socket, from) = match budget.accept(&listener).await {
             Ok(accepted) => accepted,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
             Err(error) => {

@@ -221,7 +221,9 @@ impl Place {
         buffers.set(limits::MULTIPLEXED_BYTES);
         let mut dealt = self.number * limits::STREAMS_IN_A_ROW;
         let accept = move |fields, stream| {
-            let (_counted, Some(holder)) = (&buffers, holder.stream()) else { return };
+            let (_counted, Some(holder)) = (&buffers, holder.stream(limits::STREAM_BYTES)) else {
+                return;
+            };
             dealt += 1;
             let worker = workers.for_stream(dealt);
             let (context, running) = (worker.context.clone(), worker.calls.clone());

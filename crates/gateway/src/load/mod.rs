@@ -8,4 +8,3 @@ pub mod quota;
 pub mod source;
 pub mod spread;
 pub mod turns;
-mod victims;

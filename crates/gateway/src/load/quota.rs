@@ -56,6 +56,17 @@ impl Rate {
         self.allows_many(now, 1)
     }
 
+    /// How long an event must wait for its turn. One that would wait over `longest` takes no turn.
+    pub fn queue(&self, now: Instant, longest: Duration) -> Duration {
+        let mut busy_until = self.busy_until.lock();
+        let end = now.max(*busy_until) + self.gap;
+        let wait = end.saturating_duration_since(now + Duration::from_secs(1));
+        if wait <= longest {
+            *busy_until = end;
+        }
+        wait.min(longest)
+    }
+
     /// Room for one is room for all, or a stream of small requests would keep out every large one.
     pub fn allows_many(&self, now: Instant, events: u32) -> bool {
         let mut busy_until = self.busy_until.lock();

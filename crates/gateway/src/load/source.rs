@@ -12,9 +12,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use quietmeter_protocol::api::Code;
 use tokio::sync::Semaphore;
 
 use super::quota::Rate;
+use super::{pace, turns};
 use crate::limits;
 
 pub struct Source {
@@ -28,6 +30,8 @@ pub struct Source {
     /// Its look-ups that wait for the store or the ledger.
     pub look_ups: AtomicUsize,
     pub free_calls: Rate,
+    /// The refusals of its wasted spends, while it is suspect.
+    refusals: Rate,
     /// By how many its recent spends that paid nothing outnumber those that paid.
     waste: AtomicUsize,
 }
@@ -38,8 +42,22 @@ impl Source {
         self.waste.fetch_add(1, Relaxed);
     }
 
-    pub fn paid(&self) {
-        _ = self.waste.fetch_update(Relaxed, Relaxed, |waste| waste.checked_sub(1));
+    /// Comes before the refusal of a wasted spend, which waits its turn if the source is suspect.
+    ///
+    /// A false proof cannot be told from a true one until the work is done. But a caller that waits
+    /// for its answer sends no other, so the queue is left to those who share its address.
+    pub async fn turn_to_refuse(&self, code: Code) {
+        let longest = match code {
+            Code::InvalidSpend => limits::FALSE_PROOF_PAUSE,
+            Code::AlreadySpent | Code::InProgress => limits::REPEAT_PAUSE,
+            _ => return,
+        };
+        if self.is_suspect() {
+            let pause = self.refusals.queue(tokio::time::Instant::now().into_std(), longest);
+            if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
+            }
+        }
     }
 
     /// Whether most of its spends have lately paid nothing, so that the next waits as if unpaid.
@@ -50,7 +68,24 @@ impl Source {
     /// Lets its waste fade, and says whether anything is still counted against it.
     fn fade(&self, now: Instant) -> bool {
         let halve = |waste| (waste > 0).then_some(waste / 2);
-        self.waste.fetch_update(Relaxed, Relaxed, halve).is_ok() || !self.free_calls.is_rested(now)
+        !self.refusals.is_rested(now)
+            || self.waste.fetch_update(Relaxed, Relaxed, halve).is_ok()
+            || !self.free_calls.is_rested(now)
+    }
+}
+
+impl quietmeter_budget::Source for Source {
+    fn turn(&self) -> impl Future<Output = ()> + Send {
+        turns::for_work(self)
+    }
+
+    fn paid(&self) {
+        pace::count_paid(1);
+        _ = self.waste.fetch_update(Relaxed, Relaxed, |waste| waste.checked_sub(1));
+    }
+
+    fn finished(&self) {
+        pace::count_paid(-1);
     }
 }
 
@@ -79,6 +114,7 @@ impl Sources {
             proofs: 0.into(),
             look_ups: 0.into(),
             free_calls: Rate::per_second(limits::FREE_CALLS),
+            refusals: Rate::per_second(limits::WASTE_REFUSALS),
             waste: 0.into(),
         };
         self.known.lock().entry(name).or_insert_with(|| new().into()).clone()
@@ -93,7 +129,29 @@ impl Sources {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::future::join_all;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_that_waits_for_its_refusals_is_slowed_and_a_few_mistakes_are_not() {
+        let source = Sources::new(1).of([192, 0, 2, 1].into());
+        // The source was made by the real clock.
+        tokio::time::advance(limits::FALSE_PROOF_PAUSE).await;
+        let start = tokio::time::Instant::now();
+        let flood = |count| {
+            join_all((0..count).map(|_| async {
+                source.wasted();
+                source.turn_to_refuse(Code::InvalidSpend).await
+            }))
+        };
+        flood(limits::WASTED_SPENDS + limits::WASTE_REFUSALS as usize).await;
+        assert_eq!(start.elapsed().as_millis(), 0);
+        flood(10 * limits::WASTE_REFUSALS as usize).await;
+        assert_eq!(start.elapsed().as_secs(), 10);
+        flood(100 * limits::WASTE_REFUSALS as usize).await;
+        assert_eq!(start.elapsed().as_secs(), 40);
+    }
 
     #[test]
     fn a_subscriber_is_one_source_and_is_forgotten_once_it_has_left() {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quietmeter_deploy::{Bundle, NodeRole, files};
+use quietmeter_deploy::{Bundle, Memory, NodeRole, files};
 use quietmeter_gateway::PublicTls;
 use quietmeter_protocol::DeploymentId;
 use quietmeter_relay::{Certificate, Config};
@@ -45,6 +45,9 @@ pub struct Args {
     /// How many new calls one address may have at the gateways at once
     #[arg(long, value_name = "N", default_value_t = Config::CALLS_PER_ADDRESS)]
     calls_per_address: NonZeroUsize,
+    /// The memory to keep within, whatever callers do [default: 2GiB]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| Memory::try_from(text.to_owned()))]
+    memory: Option<Memory>,
     /// [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -69,6 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
         deployment: args.deployment,
         threads: args.threads.unwrap_or_else(default_threads),
         calls_per_address: args.calls_per_address,
+        memory: args.memory.map_or(Config::MEMORY, Memory::bytes),
     };
     let scheme = if config.tls.is_some() { "https" } else { "http" };
     let url = format!("{scheme}://{}", config.listener.local_addr()?);
@@ -93,6 +97,7 @@ pub(super) fn of_bundle(bundle: &Bundle) -> Result<Config> {
         deployment: Some(bundle.deployment()?.id()),
         threads: node.threads.unwrap_or_else(default_threads),
         calls_per_address: node.calls_per_address.unwrap_or(Config::CALLS_PER_ADDRESS),
+        memory: node.memory.map_or(Config::MEMORY, Memory::bytes),
     })
 }
 

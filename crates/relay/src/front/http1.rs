@@ -28,6 +28,10 @@ pub async fn serve(
     unread: Vec<u8>,
     stop: &CancellationToken,
 ) {
+    let mut buffers = session.holder.memory();
+    if !buffers.grow_to(limits::HTTP1_BYTES).await {
+        return;
+    }
     let requests = AtomicU64::new(0);
     let service = hyper::service::service_fn(|request: Request<Incoming>| {
         requests.fetch_add(1, Relaxed);
@@ -38,9 +42,12 @@ pub async fn serve(
             (head.method.as_str(), text("content-type"), text("content-length"));
         let errand = session.route(method, head.uri.path(), kind, length, text(DETOUR_HEADER));
         let ((begin, begun), (pieces, piped)) = (oneshot::channel(), mpsc::channel(1));
-        tokio::spawn(session.clone().answer(errand, Plain { body, begin: Some(begin), pieces }));
+        session.begin(errand, Plain { body, begin: Some(begin), pieces });
         let reply = Piped { pieces: piped, has_ended: false };
-        async { begun.await.map(|head: Response<()>| head.map(|()| reply)) }
+        async {
+            session.unless_flooding().await;
+            begun.await.map(|head: Response<()>| head.map(|()| reply))
+        }
     });
     let (reading, writing) = tokio::io::split(socket);
     let socket = TokioIo::new(tokio::io::join(Cursor::new(unread).chain(reading), writing));

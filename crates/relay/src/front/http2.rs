@@ -2,8 +2,9 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Context;
 
-use quietmeter_mux::{Fields, Stream};
+use quietmeter_mux::{Fields, Room, Stream, serve_within};
 use quietmeter_protocol::api::DETOUR_HEADER;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -11,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::{Exchange, Header, Session};
 use crate::limits;
 use crate::link::Socket;
+use crate::shares::Memory;
 
 pub async fn serve(
     session: Arc<Session>,
@@ -24,9 +26,40 @@ pub async fn serve(
         let (kind, length) = (text("content-type"), text("content-length"));
         let errand = session.route(text(":method"), path, kind, length, text(DETOUR_HEADER));
         let exchange = Multiplexed { stream, takes_body: text(":method") != "HEAD" };
-        tokio::spawn(session.clone().answer(errand, exchange));
+        session.begin(errand, exchange);
     };
-    quietmeter_mux::serve(socket, unread, limits::CALLERS, stop.cancelled(), accept).await
+    let room = Backlog { session: &session, memory: None };
+    serve_within(socket, unread, limits::CALLERS, stop.cancelled(), accept, room).await
+}
+
+/// What a connection holds beyond the usual. It has a holder of its own, so that it can be taken back,
+/// with the connection, even while one of its calls is getting on.
+struct Backlog<'a> {
+    session: &'a Session,
+    memory: Option<(Memory, usize)>,
+}
+
+impl Room for Backlog<'_> {
+    fn may_hold(&mut self, cx: &Context, bytes: usize) -> bool {
+        let Some(bytes @ 1..) = bytes.checked_sub(limits::UNCOUNTED_BYTES) else {
+            self.memory = None;
+            return true;
+        };
+        let memory = self.memory.take().map(|(memory, _)| memory);
+        let Some(mut memory) = memory.or_else(|| Some(self.session.holder.stream(0)?.memory()))
+        else {
+            return false;
+        };
+        memory.set(bytes);
+        self.memory.insert((memory, bytes)).0.holder().poll_evicted(cx).is_pending()
+    }
+
+    fn may_read_on(&mut self) -> bool {
+        let fits =
+            |(memory, bytes): &(Memory, usize)| memory.has_room_for(bytes + limits::READ_BYTES);
+        self.session.caller.pause(&self.session.relay.strain).is_none()
+            && self.memory.iter().all(fits)
+    }
 }
 
 struct Multiplexed {

@@ -6,6 +6,7 @@ mod http1;
 mod http2;
 
 use std::io::{self, ErrorKind};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use quietmeter_protocol::api::{self, Code};
 use quietmeter_transport::Backoff;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -22,7 +23,7 @@ use tokio_util::task::TaskTracker;
 use crate::gateways::Wish;
 use crate::link::Socket;
 use crate::refusal::{NO_STORE, Page, Refusal};
-use crate::shares::{Caller, Resource};
+use crate::shares::{Caller, Holder, Resource};
 use crate::{Certificate, Relay, call, limits};
 
 /// No method of HTTP/1.1 is called so.
@@ -57,8 +58,8 @@ pub async fn serve(
 ) {
     let (tasks, mut backoff) = (TaskTracker::new(), Backoff::default());
     let dropped = metrics::counter!("quietmeter_relay_dropped_connections_total");
-    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
-        let (socket, from) = match accepted {
+    while let Some(accepted) = shutdown.run_until_cancelled(next_caller(&listener, relay)).await {
+        let (socket, from, has_room) = match accepted {
             Ok(accepted) => accepted,
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
             Err(error) => {
@@ -68,20 +69,18 @@ pub async fn serve(
             }
         };
         backoff.reset();
-        let Ok(caller) = relay.shares.admit(from.ip()) else {
+        let Some(caller) = relay.shares.admit(from).ok().filter(|_| has_room) else {
             dropped.increment(1);
             continue;
         };
-        let session = Arc::new(Session { relay: relay.clone(), caller });
-        let (greeting, stop) = (Box::pin(greet(socket, tls.clone())), shutdown.child_token());
-        tasks.spawn(async move {
-            let greeted = stop.run_until_cancelled(timeout(limits::HANDSHAKE_TIME, greeting)).await;
-            let Some(Ok(Ok((socket, unread)))) = greeted else { return };
-            match unread.starts_with(HTTP2_START) {
-                true => http2::serve(session, socket, unread, &stop).await,
-                false => Box::pin(http1::serve(session, socket, unread, &stop)).await,
-            }
-        });
+        let bytes = limits::CONNECTION_BYTES + tls.as_ref().map_or(0, |_| limits::TLS_BYTES);
+        let holder = relay.budget.connection(caller.address(), bytes);
+        let session = Arc::new(Session { relay: relay.clone(), caller, holder: holder.clone() });
+        tasks.spawn(holder.unless_evicted(session.converse(
+            socket,
+            tls.clone(),
+            shutdown.child_token(),
+        )));
     }
     drop(listener);
     tasks.close();
@@ -90,25 +89,20 @@ pub async fn serve(
     }
 }
 
-/// The socket, and enough of its first bytes to tell which version of HTTP it speaks.
-async fn greet(
-    socket: TcpStream,
-    tls: Option<Certificate>,
-) -> io::Result<(Box<dyn Socket>, Vec<u8>)> {
-    socket.set_nodelay(true)?;
-    let mut socket: Box<dyn Socket> = match tls {
-        Some(certificate) => Box::new(TlsAcceptor::from(certificate()).accept(socket).await?),
-        None => Box::new(socket),
-    };
-    let mut unread = vec![0; HTTP2_START.len()];
-    socket.read_exact(&mut unread).await?;
-    Ok((socket, unread))
+/// The next connection, where it is from, and whether room could be made for it.
+async fn next_caller(
+    listener: &TcpListener,
+    relay: &Relay,
+) -> io::Result<(TcpStream, IpAddr, bool)> {
+    let (socket, from) = relay.budget.accept(listener).await?;
+    Ok((socket, from.ip(), relay.budget.room_to_connect().await))
 }
 
 /// One caller's connection. Its task holds the `Arc` once, and so does each open request.
 struct Session {
     relay: Arc<Relay>,
     caller: Caller,
+    holder: Holder,
 }
 
 /// All that is kept of a request's head.
@@ -118,6 +112,51 @@ enum Errand {
 }
 
 impl Session {
+    async fn converse(
+        self: Arc<Self>,
+        socket: TcpStream,
+        tls: Option<Certificate>,
+        stop: CancellationToken,
+    ) {
+        // Boxed, or a handshake's state would count in the size of every connection's task.
+        let greeting = Box::pin(timeout(limits::HANDSHAKE_TIME, self.greet(socket, tls)));
+        let Some(Ok(Ok((socket, unread)))) = stop.run_until_cancelled(greeting).await else {
+            return;
+        };
+        match unread.starts_with(HTTP2_START) {
+            true => http2::serve(self, socket, unread, &stop).await,
+            false => Box::pin(http1::serve(self, socket, unread, &stop)).await,
+        }
+    }
+
+    /// The socket, and enough of its first bytes to tell which version of HTTP it speaks.
+    async fn greet(
+        &self,
+        socket: TcpStream,
+        tls: Option<Certificate>,
+    ) -> io::Result<(Box<dyn Socket>, Vec<u8>)> {
+        self.unless_flooding().await;
+        socket.set_nodelay(true)?;
+        let mut socket: Box<dyn Socket> = match tls {
+            Some(certificate) => {
+                let mut memory = self.holder.memory();
+                memory.set(limits::HANDSHAKE_BYTES);
+                Box::new(TlsAcceptor::from(certificate()).accept(socket).await?)
+            }
+            None => Box::new(socket),
+        };
+        let mut unread = vec![0; HTTP2_START.len()];
+        socket.read_exact(&mut unread).await?;
+        Ok((socket, unread))
+    }
+
+    /// Counts a piece of work, and waits for as long as its address has to.
+    async fn unless_flooding(&self) {
+        while let Some(until) = self.caller.pause(&self.relay.strain) {
+            sleep_until(until).await;
+        }
+    }
+
     /// A header that is absent is given as empty.
     fn route(
         &self,
@@ -144,26 +183,43 @@ impl Session {
                 {
                     return Err(Refusal::TOO_LARGE);
                 }
+                if self.relay.strain.is_swamped() {
+                    return Err(Refusal::NO_TIME);
+                }
                 Ok(Errand::Carry(Wish { sector, is_detour: detour == "1" }))
             }
             _ => Err(Refusal::UNKNOWN),
         }
     }
 
-    async fn answer(self: Arc<Self>, errand: Result<Errand, Refusal>, mut exchange: impl Exchange) {
+    /// Answers a request in a task of its own. One that there is no memory for is cut.
+    fn begin(self: &Arc<Self>, errand: Result<Errand, Refusal>, exchange: impl Exchange + 'static) {
+        let Some(holder) = self.holder.stream(limits::OPEN_BYTES) else { return };
+        holder.may_pay(true);
+        tokio::spawn(holder.clone().unless_evicted(self.clone().answer(holder, errand, exchange)));
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        holder: Holder,
+        errand: Result<Errand, Refusal>,
+        mut exchange: impl Exchange,
+    ) {
         let place = self.caller.take(Resource::Requests, 1);
         let page = match place.as_ref().map_err(|refusal| *refusal).and(errand) {
             Ok(Errand::Show(page)) => page,
             Ok(Errand::Carry(wish)) => {
                 self.relay.calls.increment(1);
-                match call::carry(&self.relay.gateways, &self.caller, wish, &mut exchange).await {
+                match call::carry(&self.relay.gateways, &self.caller, &holder, wish, &mut exchange)
+                    .await
+                {
                     Ok(()) => return,
                     Err(refusal) => refusal.into(),
                 }
             }
             Err(refusal) => refusal.into(),
         };
-        page.send(&mut exchange).await;
+        page.send(&holder, &mut exchange).await;
     }
 }
 

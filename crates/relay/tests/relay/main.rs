@@ -3,4 +3,5 @@
 mod cache;
 mod calls;
 mod faults;
+mod memory;
 mod rig;

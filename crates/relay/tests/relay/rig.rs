@@ -226,6 +226,7 @@ impl Rig {
             deployment: None,
             threads: NonZeroUsize::new(2).unwrap(),
             calls_per_address: Config::CALLS_PER_ADDRESS,
+            memory: Config::MEMORY,
         };
         adjust(&mut config);
         let address = config.listener.local_addr().unwrap();

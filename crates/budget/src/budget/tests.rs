@@ -4,15 +4,24 @@ use super::*;
 
 const MIB: usize = 1 << 20;
 
+type Budget = super::Budget<()>;
+type Holder = super::Holder<()>;
+
+impl Source for () {}
+
+thread_local! {
+ static SOURCE: Arc<()> = Arc::default();
+}
+
 fn start(connections: usize) -> Arc<Budget> {
-    let budget = Budget::new(160 * MIB / limits::COUNTED_SIXTEENTHS * 16, connections, 1);
+    let budget = Budget::new("test", 160 * MIB / limits::COUNTED_SIXTEENTHS * 16, connections);
     let kept = budget.clone();
     tokio::spawn(async move { kept.keep().await });
     budget
 }
 
-fn connect(budget: &Arc<Budget>, source: u8) -> Holder {
-    budget.connection([127, 0, 0, source].into(), 1000)
+fn connect(budget: &Arc<Budget>) -> Holder {
+    budget.connection(SOURCE.with(Arc::clone), 1000)
 }
 
 /// Holds `bytes` at `standing` until it is evicted or told to stop.
@@ -44,7 +53,7 @@ async fn a_while() {
 async fn memory_comes_from_the_unpaid_first_and_then_from_paid_hoarders() {
     let budget = start(1000);
     let holding = |count, bytes, standing| -> Vec<_> {
-        (0..count).map(|_| hold(connect(&budget, 1), bytes, standing)).collect()
+        (0..count).map(|_| hold(connect(&budget), bytes, standing)).collect()
     };
     let streams = holding(100, 100 << 10, Standing::Running);
     let claiming = holding(1, 20 * MIB, Standing::Claiming);
@@ -53,7 +62,7 @@ async fn memory_comes_from_the_unpaid_first_and_then_from_paid_hoarders() {
     a_while().await;
     assert_eq!(gone(&unpaid), 0, "nothing is short");
 
-    let (first, second) = (connect(&budget, 1), connect(&budget, 1));
+    let (first, second) = (connect(&budget), connect(&budget));
     let (_paying, mut memory) = (first.paying(), first.memory());
     assert!(memory.grow_to(25 * MIB).await);
     assert_eq!((gone(&unpaid), gone(&slow)), (4, 0));
@@ -66,14 +75,14 @@ async fn memory_comes_from_the_unpaid_first_and_then_from_paid_hoarders() {
 #[tokio::test(start_paused = true)]
 async fn a_connection_stays_while_one_of_its_streams_pays() {
     let budget = start(32);
-    let relay = connect(&budget, 1);
-    let stream = hold(relay.stream().unwrap(), 0, Standing::Running);
+    let relay = connect(&budget);
+    let stream = hold(relay.stream(12 << 10).unwrap(), 0, Standing::Running);
     let relay = hold(relay, 0, Standing::Unpaid);
     a_while().await;
     let mut flood = Vec::new();
     for _ in 0..200 {
         assert!(budget.room_to_connect().await);
-        flood.push(hold(connect(&budget, 1), 0, Standing::Unpaid));
+        flood.push(hold(connect(&budget), 0, Standing::Unpaid));
     }
     assert!(gone(&flood) >= 200 - 32 && gone(&[relay, stream]) == 0);
 }
@@ -81,8 +90,7 @@ async fn a_connection_stays_while_one_of_its_streams_pays() {
 #[tokio::test(start_paused = true)]
 async fn a_gateway_that_is_full_of_paid_calls_says_so_and_gets_everything_back() {
     let budget = start(32);
-    let calls: Vec<_> =
-        (0..32).map(|_| hold(connect(&budget, 1), MIB, Standing::Running)).collect();
+    let calls: Vec<_> = (0..32).map(|_| hold(connect(&budget), MIB, Standing::Running)).collect();
     a_while().await;
     assert!(budget.is_exhausted() && !budget.room_to_connect().await && gone(&calls) == 0);
     calls.iter().for_each(JoinHandle::abort);

@@ -1,0 +1,287 @@
+//! The totals of memory and connections, and taking them back when they run short.
+
+use std::cell::Cell;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use metrics::{Counter, Gauge, counter, gauge};
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::task::unconstrained;
+use tokio::time::{Instant, sleep};
+
+use crate::holder::{Account, Holder, Standing};
+use crate::victims::{Candidate, rank};
+use crate::{Source, limits};
+
+/// So much of something, in sixteenths of which the budget's rules are stated.
+pub(crate) struct Stock {
+    pub used: AtomicUsize,
+    limit: usize,
+}
+
+impl Stock {
+    fn sixteenths(&self, count: usize) -> usize {
+        self.limit * count / 16
+    }
+
+    /// Past this, room is taken back. What lies above is for small and new callers meanwhile.
+    pub fn high(&self) -> usize {
+        self.sixteenths(14)
+    }
+
+    pub fn is_nearly_gone(&self) -> bool {
+        self.used.load(Relaxed) >= self.sixteenths(15)
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+
+    /// What must go for `wanted` more to fit, with a margin that makes one search last a while.
+    fn excess(&self, wanted: usize) -> usize {
+        let total = self.used.load(Relaxed) + wanted;
+        if total > self.high() { total - self.sixteenths(13) } else { 0 }
+    }
+}
+
+/// All that callers may make one server hold. [`Budget::keep`] must be running.
+pub struct Budget<S> {
+    pub(crate) memory: Stock,
+    pub(crate) connections: Stock,
+    pub(crate) accounts: Mutex<Slab<Arc<Account<S>>>>,
+    pub(crate) started: Instant,
+    /// The most bytes that anyone has waited for since the last search.
+    wanted: AtomicUsize,
+    is_short: Notify,
+    /// The last search was for somebody who is waiting, and found nobody to give way.
+    is_hopeless: AtomicBool,
+    /// How many connections in a row were already waiting to be accepted.
+    rush: AtomicUsize,
+    held: Gauge,
+    evictions: [Counter; 2],
+}
+
+impl<S: Source> Budget<S> {
+    /// `memory` is for the whole process. The names of the metrics begin with `quietmeter_` and `role`.
+    pub fn new(role: &str, memory: usize, connections: usize) -> Arc<Self> {
+        let name = |metric| format!("quietmeter_{role}_{metric}");
+        let stock = |limit| Stock { used: 0.into(), limit };
+        let evictions = |paid| counter!(name("evictions_total"), "paid" => paid);
+        let budget = Self {
+            memory: stock(memory / 16 * limits::COUNTED_SIXTEENTHS),
+            connections: stock(connections),
+            accounts: Mutex::default(),
+            started: Instant::now(),
+            wanted: 0.into(),
+            is_short: Notify::new(),
+            is_hopeless: false.into(),
+            rush: 0.into(),
+            held: gauge!(name("held_bytes")),
+            evictions: ["false", "true"].map(evictions),
+        };
+        gauge!(name("connection_limit")).set(connections as f64);
+        gauge!(name("held_bytes_limit")).set(budget.memory.limit as f64);
+        budget.into()
+    }
+
+    /// Counts a new connection, which takes `bytes` for as long as it is open.
+    pub fn connection(self: &Arc<Self>, from: Arc<S>, bytes: usize) -> Holder<S> {
+        if self.connections.used.fetch_add(1, Relaxed) >= self.connections.high() {
+            self.is_short.notify_one();
+        }
+        Holder::new(self.clone(), from, None, bytes)
+    }
+
+    /// The next connection. The kernel's queue of them is short, and once it is full every address
+    /// loses its packets alike. So room is made faster for as long as that queue does not empty.
+    pub async fn accept(&self, listener: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
+        tokio::task::consume_budget().await;
+        if let Some(waiting) = unconstrained(listener.accept()).now_or_never() {
+            self.rush.fetch_add(1, Relaxed);
+            return waiting;
+        }
+        self.rush.store(0, Relaxed);
+        listener.accept().await
+    }
+
+    /// How many connections are open beyond the limit, if it has been reached.
+    pub fn connections_over(&self) -> Option<usize> {
+        self.connections.used.load(Relaxed).checked_sub(self.connections.limit)
+    }
+
+    fn is_full(&self) -> bool {
+        self.connections_over().is_some() || self.memory.used.load(Relaxed) >= self.memory.limit
+    }
+
+    /// Waits until one more connection fits. False if paid calls hold the room.
+    pub async fn room_to_connect(&self) -> bool {
+        let since = Instant::now();
+        while self.is_full() {
+            if self.is_hopeless.load(Relaxed) || since.elapsed() > limits::CONNECTION_WAIT {
+                return false;
+            }
+            self.want(1);
+            sleep(Duration::from_millis(1)).await;
+        }
+        true
+    }
+
+    /// Whether a new caller would be turned away now.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_full() && self.is_hopeless.load(Relaxed)
+    }
+
+    /// Starts a search for room. `bytes` is what somebody is waiting for, if anybody is.
+    pub(crate) fn want(&self, bytes: usize) {
+        self.wanted.fetch_max(bytes, Relaxed);
+        self.is_short.notify_one();
+    }
+
+    /// Takes room back whenever it runs short. It never returns.
+    pub async fn keep(&self) {
+        let search = async {
+            loop {
+                self.is_short.notified().await;
+                let began = Instant::now();
+                self.take_back();
+                // A server that is simply full must not spend its time finding that out.
+                sleep(4 * began.elapsed() + Duration::from_millis(1)).await;
+            }
+        };
+        let tidy = async {
+            loop {
+                sleep(limits::TIDYING_PERIOD).await;
+                self.held.set(self.memory.used.load(Relaxed) as f64);
+                // Those who were too new to be closed may have lingered since.
+                self.want(self.is_full().into());
+            }
+        };
+        tokio::join!(search, tidy);
+    }
+
+    fn take_back(&self) {
+        let wanted = self.wanted.swap(0, Relaxed);
+        let (bytes, places) = (self.memory.excess(wanted), self.connections.excess(0));
+        if bytes + places == 0 {
+            return self.is_hopeless.store(false, Relaxed);
+        }
+        let accounts: Vec<_> = self.accounts.lock().iter().map(|(_, it)| it.clone()).collect();
+        let is_urgent = wanted > 0
+            || self.memory.used.load(Relaxed) >= self.memory.limit
+            || self.is_exhausted();
+        let search = Search {
+            accounts: &accounts,
+            now: self.started.elapsed(),
+            budget: self,
+            is_urgent,
+            is_rushed: self.rush.load(Relaxed) >= limits::RUSHING_CONNECTIONS,
+            has_found: false.into(),
+        };
+        search.among_unpaid(&self.connections, places, Account::connections, Account::age);
+        let lacking = search.among_unpaid(&self.memory, bytes, Account::bytes, Account::stall);
+        if wanted > 0 {
+            // No margin is taken from those who have paid.
+            search.among_paid(lacking.saturating_sub(self.memory.sixteenths(1)));
+        }
+        let has_hope = search.has_found.get() || search.leaving(Account::bytes) > 0;
+        self.is_hopeless.store(is_urgent && !has_hope, Relaxed);
+    }
+}
+
+struct Search<'a, S> {
+    budget: &'a Budget<S>,
+    accounts: &'a [Arc<Account<S>>],
+    now: Duration,
+    /// Somebody is waiting for the room.
+    is_urgent: bool,
+    /// So are many connections, in the kernel's queue.
+    is_rushed: bool,
+    /// Somebody will give way, now or once its time is up.
+    has_found: Cell<bool>,
+}
+
+impl<S: Source> Search<'_, S> {
+    /// What is held by those who have been told to leave.
+    fn leaving(&self, holds: fn(&Account<S>) -> usize) -> usize {
+        self.accounts.iter().filter(|it| it.standing().is_leaving()).map(|it| holds(it)).sum()
+    }
+
+    fn ranked(
+        &self,
+        holds: fn(&Account<S>) -> usize,
+        is_eligible: impl Fn(&Account<S>) -> bool,
+    ) -> Vec<Candidate<&Account<S>>> {
+        let eligible = self.accounts.iter().filter(|it| holds(it) > 0 && is_eligible(it));
+        let candidates = eligible.map(|it| Candidate {
+            who: &**it,
+            source: Arc::as_ptr(&it.source).addr(),
+            holds: holds(it),
+            lag: it.lag(self.now),
+        });
+        rank(candidates.collect())
+    }
+
+    /// Returns how much of `excess` is still to be found. `waited` says whose time is up.
+    fn among_unpaid(
+        &self,
+        stock: &Stock,
+        excess: usize,
+        holds: fn(&Account<S>) -> usize,
+        waited: fn(&Account<S>, Duration) -> Duration,
+    ) -> usize {
+        let mut lacking = excess.saturating_sub(self.leaving(holds));
+        if lacking == 0 {
+            return 0;
+        }
+        let unpaid = self.ranked(holds, Account::is_unpaid);
+        let mut held: usize = unpaid.iter().map(|it| it.holds).sum();
+        for Candidate { who, holds, .. } in unpaid {
+            // Every paying caller begins as an unpaid one, so some room stays theirs.
+            let is_new = who.age(self.now) < limits::NEW_TIME;
+            if lacking > 0 && held > stock.sixteenths(if is_new { 4 } else { 1 }) {
+                (lacking, held) = (lacking.saturating_sub(holds), held - holds);
+                let grace = if self.is_urgent { limits::GRACE_TIME } else { limits::NEW_TIME };
+                let is_overtaken = self.is_rushed && who.lag(self.now) >= limits::RUSHED_GRACE_TIME;
+                self.evict(
+                    who,
+                    is_overtaken || waited(who, self.now) >= grace,
+                    &[Standing::Unpaid],
+                );
+            }
+        }
+        lacking
+    }
+
+    fn among_paid(&self, mut lacking: usize) {
+        const PAID: [Standing; 2] = [Standing::Delivering, Standing::Running];
+        let hoards = |it: &Account<S>| it.is_large() && PAID.contains(&it.standing());
+        for Candidate { who, holds, .. } in self.ranked(Account::bytes, hoards) {
+            if lacking > 0 {
+                lacking = lacking.saturating_sub(holds);
+                let is_due = who.lag(self.now) >= limits::HOARDING_TIME
+                    || who.age(self.now) >= limits::MEMORY_WAIT / 2;
+                self.evict(who, is_due, &PAID);
+            }
+        }
+    }
+
+    /// One that is too new is waited for. Taking the next in its place would let a flood that keeps
+    /// coming back push out everybody else.
+    fn evict(&self, who: &Account<S>, is_due: bool, from: &[Standing]) {
+        self.has_found.set(true);
+        if is_due && from.iter().any(|from| who.evict(*from)) {
+            self.budget.evictions[usize::from(from != [Standing::Unpaid])].increment(1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,30 @@
+//! The budget's fixed limits. `docs/gateway.md` states them for operators.
+
+use std::time::Duration;
+
+/// The part of the memory budget that callers may hold. The rest is for the process itself, the
+/// deposit tree, and what the allocator has yet to hand back.
+pub const COUNTED_SIXTEENTHS: usize = 8;
+/// A connection whose unpaid streams outnumber its paid ones by more than this is read in turns, and
+/// begins no more while memory is short.
+pub const UNPAID_STREAMS: usize = 64;
+/// Whoever holds more leaves the last eighth of the memory to the others.
+pub const LARGE_HOLDING: usize = 192 << 10;
+/// A paid call that holds that much gives way to one that is waiting for memory, once it lags this
+/// far behind a megabyte a second, or has held it for half of the longest wait.
+pub const HOARDING_TIME: Duration = Duration::from_secs(2);
+/// An unpaid caller that is newer than this gives way only to somebody who is waiting,
+pub const NEW_TIME: Duration = Duration::from_secs(1);
+/// and one that is newer than this to nobody,
+pub const GRACE_TIME: Duration = Duration::from_millis(250);
+/// unless connections are coming faster than that lets them in. It then goes once it lags by this.
+pub const RUSHED_GRACE_TIME: Duration = Duration::from_millis(25);
+/// They are, once so many in a row were already waiting to be accepted.
+pub const RUSHING_CONNECTIONS: usize = 1024;
+/// The longest wait for memory, and the longest pause between looks.
+pub const MEMORY_WAIT: Duration = Duration::from_secs(20);
+pub const MEMORY_POLL: Duration = Duration::from_millis(32);
+/// The longest wait for other connections to close.
+pub const CONNECTION_WAIT: Duration = Duration::from_secs(10);
+/// How often the budget looks for room without being asked.
+pub const TIDYING_PERIOD: Duration = Duration::from_millis(250);
