@@ -8,6 +8,7 @@ mod deposit;
 pub mod limits;
 mod members;
 pub mod message;
+mod notices;
 mod status;
 mod watch;
 

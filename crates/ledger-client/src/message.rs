@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quietmeter_protocol::{DepositCode, Head};
+use quietmeter_protocol::{Chain, DepositCode, Extent, Generation, Head};
 use quietmeter_seal::{RingRequest, WrappedRing};
 use quietmeter_shardmap::{Command, Delta, ShardMap, Topology, Version};
 use quietmeter_transport::Protocol;
@@ -59,6 +59,13 @@ pub enum Request {
     /// The ledger's voting nodes, as a node that is in touch with them knows them.
     Members,
     Record(Chore),
+    /// Waits a moment for a chain that has more than this.
+    WatchNotices(Extent),
+    OfferNotices(Chain),
+    Switch {
+        generation: Generation,
+        at_once: bool,
+    },
 }
 
 impl Request {
@@ -82,6 +89,7 @@ impl Request {
             | Self::BackupState
             | Self::BackupLeaves(_) => FIRST_FORMAT,
             Self::BackupPayments(_) | Self::SealingKeys(_) | Self::Members | Self::Record(_) => 2,
+            Self::WatchNotices(_) | Self::OfferNotices(_) | Self::Switch { .. } => 2,
         }
     }
 }
@@ -107,6 +115,7 @@ pub enum Answer {
     Backup(Bytes),
     SealingKeys(Option<WrappedRing>),
     Members(Vec<Peer>),
+    Notices(Chain),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

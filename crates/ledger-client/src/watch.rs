@@ -6,38 +6,63 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_protocol::{Deployment, Head, Height, ROOT_WINDOW, Root, SignedHead};
+use quietmeter_protocol::{
+    Deployment, Generation, Head, Height, Notices, ROOT_WINDOW, Root, SignedHead,
+};
 use quietmeter_shardmap::ShardMap;
 use tokio::sync::watch;
 
 use crate::limits::{ATTEMPT, LAST_RETRY, WATCH_ATTEMPT};
 use crate::message::{Answer, Request};
-use crate::{Error, LedgerClient};
+use crate::{Error, LedgerClient, notices};
 
-/// The newest signed head of each of the last 64 roots (C8), oldest first. Never empty.
+/// The newest signed head of each of the last 64 roots (C8), with notices that hold every switch up to
+/// the newest one's epoch. So an epoch is only ever known together with its generation (K4).
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Window(Vec<SignedHead>);
+pub struct Window {
+    heads: Heads,
+    notices: Arc<Notices>,
+}
+
+/// Oldest first, and never empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Heads(Vec<SignedHead>);
 
 impl Window {
     pub fn heads(&self) -> &[SignedHead] {
-        &self.0
+        &self.heads.0
     }
 
     pub fn newest(&self) -> &Head {
-        self.0.last().expect("a window is never empty").head()
+        self.heads.newest().head()
+    }
+
+    pub fn notices(&self) -> &Arc<Notices> {
+        &self.notices
+    }
+
+    /// That of the newest epoch.
+    pub fn generation(&self) -> Generation {
+        self.notices.schedule().of(self.newest().epoch)
     }
 
     /// `None` for a height that is too old, or above [`newest`](Self::newest) and so not yet seen.
     pub fn root_at(&self, height: Height) -> Option<Root> {
-        let at = self.0.binary_search_by_key(&height, |signed| signed.head().height).ok()?;
-        Some(self.0[at].head().root)
+        let at = self.heads().binary_search_by_key(&height, |signed| signed.head().height).ok()?;
+        Some(self.heads()[at].head().root)
+    }
+}
+
+impl Heads {
+    fn newest(&self) -> &SignedHead {
+        self.0.last().expect("a window is never empty")
     }
 
     /// `news` replaces the heads from its first height on. After a long outage it begins higher,
     /// and is then the whole window.
     fn updated(old: Option<&Self>, news: Vec<SignedHead>) -> Option<Self> {
         let first = news.first()?.head().height;
-        let old = old.filter(|old| first <= old.newest().height).map_or(&[][..], Self::heads);
+        let old = old.filter(|old| first <= old.newest().head().height).map_or(&[][..], |it| &it.0);
         let kept = old.iter().filter(|signed| signed.head().height < first).copied();
         let mut heads: Vec<SignedHead> = kept.chain(news).collect();
         heads.drain(..heads.len().saturating_sub(ROOT_WINDOW));
@@ -45,22 +70,72 @@ impl Window {
     }
 }
 
+/// The two watches that a [`Window`] is made from.
+struct Parts {
+    heads: watch::Receiver<Arc<Heads>>,
+    notices: watch::Receiver<Arc<Notices>>,
+}
+
+impl Parts {
+    /// Waits until either has news, and the notices explain the heads.
+    async fn next(&mut self) -> Arc<Window> {
+        loop {
+            tokio::select! {
+                Ok(()) = self.heads.changed() => {}
+                Ok(()) = self.notices.changed() => {}
+                // Only while the runtime shuts down.
+                else => std::future::pending().await,
+            }
+            let heads = Heads::clone(&self.heads.borrow_and_update());
+            let window = Window { heads, notices: self.notices.borrow_and_update().clone() };
+            if window.generation() >= window.heads.newest().generation() {
+                return Arc::new(window);
+            }
+        }
+    }
+}
+
 impl LedgerClient {
     /// Waits, for as long as it takes, for the current window. A task then keeps it current until
     /// every receiver has been dropped.
     pub async fn watch_heads(&self, deployment: &Deployment) -> watch::Receiver<Arc<Window>> {
+        let notices = self.watch_notices(deployment.clone());
         let (id, key) = (deployment.id(), deployment.head_key);
-        let ask = |known: Option<&Window>| Request::WatchHeads(known.map(|old| *old.newest()));
-        let update = move |known: Option<&Window>, answer| {
+        let ask = |known: Option<&Heads>| Request::WatchHeads(known.map(|it| *it.newest().head()));
+        let update = move |known: Option<&Heads>, answer| {
             let Answer::Heads { signed, .. } = answer else { return Err(Error::Mismatch) };
             let verify = |bytes| SignedHead::verify(bytes, &id, &key);
             let news = signed.chunks(SignedHead::BYTES).map(verify).collect::<Result<_, _>>();
             let news = news.map_err(|error| {
                 Error::Refused(format!("the ledger's heads are not this deployment's: {error}"))
             })?;
-            Window::updated(known, news).ok_or(Error::Mismatch)
+            Heads::updated(known, news).ok_or(Error::Mismatch)
         };
-        self.follow(ask, update).await
+        let mut parts = Parts { heads: self.follow(ask, update).await, notices };
+        parts.heads.mark_changed();
+        let (sender, receiver) = watch::channel(parts.next().await);
+        tokio::spawn(async move {
+            loop {
+                tokio::select! {
+                    window = parts.next() => sender.send_replace(window),
+                    () = sender.closed() => return,
+                };
+            }
+        });
+        receiver
+    }
+
+    /// It begins empty, since a ledger of an older release has no notices to give.
+    fn watch_notices(&self, deployment: Deployment) -> watch::Receiver<Arc<Notices>> {
+        let ask = |known: Option<&Notices>| notices::watch(known.map(Notices::chain));
+        let update = move |known: Option<&Notices>, answer| {
+            let refused =
+                |cause| Error::Refused(format!("the ledger's notices are refused: {cause}"));
+            let news = notices::chain_in(answer)?.verify(&deployment);
+            let news = news.map_err(|cause| refused(cause.to_string()))?;
+            known.unwrap_or(&news).merged(&news).map_err(|fork| refused(fork.to_string()))
+        };
+        self.follow_from(Arc::default(), ask, update)
     }
 
     /// Likewise for the shard map. A store node counts as up for as long as it keeps this watch.
@@ -79,7 +154,16 @@ impl LedgerClient {
         ask: fn(Option<&T>) -> Request,
         update: impl Fn(Option<&T>, Answer) -> Result<T, Error> + Send + Sync + 'static,
     ) -> watch::Receiver<Arc<T>> {
-        let (sender, receiver) = watch::channel(self.next(None, ask, &update).await);
+        self.follow_from(self.next(None, ask, &update).await, ask, update)
+    }
+
+    fn follow_from<T: Send + Sync + 'static>(
+        &self,
+        first: Arc<T>,
+        ask: fn(Option<&T>) -> Request,
+        update: impl Fn(Option<&T>, Answer) -> Result<T, Error> + Send + Sync + 'static,
+    ) -> watch::Receiver<Arc<T>> {
+        let (sender, receiver) = watch::channel(first);
         let client = self.clone();
         tokio::spawn(async move {
             loop {
@@ -94,7 +178,7 @@ impl LedgerClient {
     }
 
     /// A node sends only what is newer than `known`, so one that lags cannot move a copy back.
-    async fn next<T>(
+    pub(crate) async fn next<T>(
         &self,
         known: Option<&T>,
         ask: fn(Option<&T>) -> Request,

@@ -70,7 +70,7 @@ pub async fn keep_time(node: &Node, replica: &Replica) {
             clock.observe(time, applied.state.tick_ms(), Instant::now());
             clock.read(Instant::now())
         };
-        if reached >= next && replica.raft.is_leader() {
+        if reached >= next && replica.raft.is_leader() && !applied.state.map.awaits_nodes() {
             reached = majority_time(node, replica, next).await.unwrap_or(next);
         }
         let wait = if reached < next { Duration::from_millis(next - reached) } else { RETRY };
@@ -123,6 +123,7 @@ fn report(node: &Node, replica: &Replica, ready: &watch::Sender<bool>) {
     gauge!("quietmeter_ledger_leader").set(u8::from(serving && leading));
     gauge!("quietmeter_ledger_format").set(state.format);
     gauge!("quietmeter_ledger_epoch").set(state.head().epoch);
+    gauge!("quietmeter_ledger_generation").set(state.generation());
     gauge!("quietmeter_ledger_root_height").set(state.head().height as f64);
     let age = |then| Duration::from_millis(state.time.saturating_sub(then));
     gauge!("quietmeter_ledger_backup_age_seconds").set(age(state.added.backed_up));

@@ -8,8 +8,8 @@ use quietmeter_credit::tree::{CAPACITY, Frontier, Leaf};
 use quietmeter_ledger_client::message::{FIRST_FORMAT, Format};
 use quietmeter_ledger_client::{Chore, CodeState, DepositRefusal, Receipt, Totals};
 use quietmeter_protocol::{
-    CHECKPOINT_ROOTS, Commitment, Deployment, DeploymentId, Epoch, Head, Height, Money,
-    ROOT_WINDOW, Root,
+    CHECKPOINT_ROOTS, Chain, Commitment, Deployment, DeploymentId, Epoch, Fork, Generation, Head,
+    Height, Money, Notices, ROOT_WINDOW, Root, Schedule,
 };
 use quietmeter_shardmap::{Command, Refusal, Restoration, ShardMap, Version};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,10 @@ pub enum Change {
     PaidDeposit(Vec<(Offer, Option<Payment>)>),
     /// Kept so that alerts can tell when one is overdue, whichever nodes have restarted.
     Record(Chore),
+    /// A chain whose signatures have been checked, and the first epochs that it gives.
+    Notices(Chain, Schedule),
+    /// Begins this epoch now, if it is the next and a generation begins with it (K4).
+    Hurry(Epoch),
 }
 
 impl Change {
@@ -75,6 +79,10 @@ impl Change {
             true => Self::PaidDeposit(offers),
             false => Self::Deposit(offers.into_iter().map(|(offer, _)| offer).collect()),
         }
+    }
+
+    pub fn notices(checked: &Notices) -> Self {
+        Self::Notices(checked.chain().clone(), checked.schedule().clone())
     }
 
     /// The first format that has this change. It is not committed until the ledger is in that one.
@@ -88,6 +96,7 @@ impl Change {
             | Self::Map(_) => FIRST_FORMAT,
             Self::Upgrade(format) => *format,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
+            Self::Notices(..) | Self::Hurry(_) => 2,
         }
     }
 }
@@ -103,6 +112,8 @@ impl fmt::Display for Change {
             Self::Map(_) => "map",
             Self::Upgrade(_) => "upgrade",
             Self::Record(_) => "record",
+            Self::Notices(..) => "notices",
+            Self::Hurry(_) => "hurry",
         })
     }
 }
@@ -130,6 +141,21 @@ pub struct Added {
     pub backed_up: u64,
     pub audited: u64,
     pub audit_failed: bool,
+    pub chain: Arc<Chain>,
+    /// What `chain` says of switches.
+    pub schedule: Schedule,
+    /// How much of [`State::time`] was skipped by switches that did not wait for their epoch.
+    pub hurried: u64,
+}
+
+/// Why the ledger does not take a chain of notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Misfit {
+    #[error("the notices contradict the ledger's: {0}")]
+    Fork(#[from] Fork),
+    /// Tickets born since then have been spent in one generation, and could be again in the other.
+    #[error("the notices have a switch in epoch {0}, which the ledger has reached without one")]
+    Past(Epoch),
 }
 
 /// Its own encoding is that of the first format, and is frozen. Store and send it only inside an
@@ -204,6 +230,32 @@ impl State {
 
     pub fn head(&self) -> Head {
         *self.heads.back().expect("the window is never empty")
+    }
+
+    /// That of the present epoch. A switch that is still to come does not count.
+    pub fn generation(&self) -> Generation {
+        self.added.schedule.of(self.head().epoch)
+    }
+
+    /// The ledger's chain, joined with one that gives `schedule`. A restored ledger takes a switch
+    /// of the past, but only while every shard is shut.
+    pub fn chain_with(&self, chain: &Chain, schedule: &Schedule) -> Result<Chain, Misfit> {
+        let merged = self.added.chain.merged(chain)?;
+        match schedule.first_epoch(self.added.schedule.newest() + 1) {
+            Some(first) if first <= self.head().epoch && !self.map.awaits_nodes() => {
+                Err(Misfit::Past(first))
+            }
+            _ => Ok(merged),
+        }
+    }
+
+    /// Takes what [`Self::chain_with`] allows.
+    pub fn take_notices(&mut self, chain: &Chain, schedule: &Schedule) -> Result<(), Misfit> {
+        self.added.chain = Arc::new(self.chain_with(chain, schedule)?);
+        if schedule.newest() > self.added.schedule.newest() {
+            self.added.schedule = schedule.clone();
+        }
+        Ok(())
     }
 
     /// What a watcher that has `known` lacks. Nothing, if it is ahead of this node.
@@ -281,6 +333,10 @@ impl State {
             Change::Record(Chore::Audit { passed }) => {
                 (self.added.audited, self.added.audit_failed) = (self.time, !passed);
             }
+            Change::Notices(chain, schedule) => _ = self.take_notices(chain, schedule),
+            Change::Hurry(epoch) => self.hurry(*epoch),
+            // It could otherwise pass a switch that only the store nodes remember (K4).
+            Change::Tick(_) if self.map.awaits_nodes() => {}
             Change::Tick(time) if *time == self.next_tick() => self.tick(*time),
             Change::Tick(_) | Change::Upgrade(_) => {}
         }
@@ -340,6 +396,17 @@ impl State {
         self.time = time;
         if time == self.next_epoch_at() {
             self.reach(self.head().epoch + 1);
+        }
+    }
+
+    fn hurry(&mut self, epoch: Epoch) {
+        if epoch == self.head().epoch + 1 && self.added.schedule.of(epoch) > self.generation() {
+            let (skipped, added) = (self.next_epoch_at() - self.time, &mut self.added);
+            // No backup or audit becomes overdue by it.
+            for time in [&mut added.hurried, &mut added.backed_up, &mut added.audited] {
+                *time += skipped;
+            }
+            self.reach(epoch);
         }
     }
 

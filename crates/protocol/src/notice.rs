@@ -105,6 +105,11 @@ impl Chain {
         Extent { notices: self.notices.len(), switches: self.switches.len() }
     }
 
+    /// Whether any generation after 0 has been given a first epoch.
+    pub fn has_switched(&self) -> bool {
+        !self.switches.is_empty()
+    }
+
     /// All that either has.
     pub fn merged(&self, other: &Self) -> Result<Self, Fork> {
         let longer = |one: &[String], other: &[String]| match one

@@ -221,6 +221,11 @@ impl ShardMap {
         self.muster.as_ref().is_some_and(|muster| !muster.knows_epoch)
     }
 
+    /// Whether a restored ledger has yet to hear from some store node, which may know of a switch.
+    pub fn awaits_nodes(&self) -> bool {
+        self.muster.as_ref().is_some_and(|muster| !muster.awaited(self).is_empty())
+    }
+
     /// The map as gateways and store nodes get it, which every release can read.
     pub fn for_watchers(&self) -> Self {
         Self { muster: None, ..self.clone() }

@@ -1,5 +1,6 @@
 //! A store node's dealings with the ledger. None of them holds up a call.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use quietmeter_ledger_client::LedgerClient;
@@ -19,12 +20,15 @@ pub struct Ledger {
     reports: mpsc::Sender<Command>,
     /// These wait apart, since a ledger of version 0.2.0 keeps each waiting and never takes it.
     later_reports: mpsc::Sender<Command>,
-    _tasks: [AbortOnDropHandle<()>; 3],
+    _tasks: [AbortOnDropHandle<()>; 4],
 }
 
 impl Ledger {
     /// Waits, for as long as it takes, until the ledger answers and its map has a node called `name`.
-    pub async fn join(client: &LedgerClient, name: &str) -> (Self, NodeId) {
+    pub async fn join(client: &LedgerClient, name: &str, data_dir: &Path) -> (Self, NodeId) {
+        // Before the node shows its epoch, or a restored ledger could reach a switch unawares (K4).
+        let notices = data_dir.join("notices");
+        client.return_notices(&notices).await;
         let mut maps = client.watch_map().await;
         let id = loop {
             if let Some(id) = maps.borrow_and_update().node_named(name) {
@@ -39,6 +43,7 @@ impl Ledger {
             tokio::spawn(send_reports(client.clone(), unsent)),
             tokio::spawn(send_reports(client.clone(), later)),
             tokio::spawn(follow_epoch(client.clone(), epoch)),
+            tokio::spawn(client.clone().keep_notices(notices)),
         ];
         (
             Self {

@@ -114,7 +114,8 @@ async fn start(
         tracing::warn!(?pause, "the last few starts did not last: waiting before this one");
         tokio::time::sleep(pause).await;
     }
-    let (ledger, id) = Ledger::join(&config.ledger, &config.credentials.identity().name).await;
+    let (ledger, id) =
+        Ledger::join(&config.ledger, &config.credentials.identity().name, &config.data_dir).await;
     let listener = listener.try_clone()?.try_into()?;
     Ok(Serving::new(id, disk, ledger, listener, config.credentials.clone(), epochs_ahead))
 }

@@ -1,6 +1,6 @@
 //! Starts a ledger again from a backup, after a majority of its disks were lost.
 //!
-//! This brings back the deposits and the heads. The store nodes bring back the shard map (S15).
+//! This brings back the deposits, the heads and the notices. The store nodes bring back the shard map (S15).
 
 mod later;
 
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use quietmeter_credit::tree::{Frontier, TileId, Tiles};
 use quietmeter_files::Draft;
 use quietmeter_ledger_client::message::FORMAT;
-use quietmeter_protocol::{Head, SignedHead};
+use quietmeter_protocol::{Head, Notices, SignedHead};
 use quietmeter_shardmap::{NodeSpec, Restoration, Version};
 
 use self::later::{Later, Record};
@@ -27,6 +27,8 @@ pub struct SinceBackup {
     /// Signed heads end to end, as one or more gateways serve them. Wallets halt at a ledger that
     /// contradicts a head, so the restored one has to lead to these.
     pub heads: Vec<u8>,
+    /// Chains of notices, each as a gateway serves it or a bundle holds it.
+    pub notices: Vec<Vec<u8>>,
     /// Billing's records, as bodies of requests in which a deposit may also give its `index`. They may
     /// come in any order, and repeat each other or the backup.
     pub deposits: Vec<Vec<u8>>,
@@ -113,7 +115,8 @@ async fn rewrite<F: Future<Output = Option<Bytes>>>(
     records: &[Record],
     tile: &impl Fn(TileId) -> F,
 ) -> Result<Restored> {
-    let heads = joined_heads(config, &state, &since.heads)?;
+    let notices = joined_notices(config, &state, &since.notices)?;
+    let heads = joined_heads(config, &state, &since.heads, &notices)?;
     let newest = *heads.last().expect("a state has a head");
     let later = Later::gather(disk, state.frontier.size()..newest.size, records, tile).await?;
     // These codes were young enough when they were first funded.
@@ -138,7 +141,8 @@ async fn rewrite<F: Future<Output = Option<Bytes>>>(
         topology: since.stores.clone(),
         knows_epoch: !since.heads.is_empty(),
     };
-    let state = state.restored(rand::random(), &restoration, &heads)?;
+    let mut state = state.restored(rand::random(), &restoration, &heads)?;
+    state.take_notices(notices.chain(), notices.schedule())?;
     let (head, unpublished) = (state.head(), state.frontier.size() - newest.size);
     let first = Applied::first(state, &config.peers);
     disk.write(move |disk| disk.begin_history(&first)).await?;
@@ -155,12 +159,31 @@ async fn apply(disk: &Disk, mut state: State, changes: Vec<Change>) -> Result<(S
     Ok(disk.write(write).await?)
 }
 
+fn joined_notices(config: &Config, state: &State, chains: &[Vec<u8>]) -> Result<Notices> {
+    chains.iter().try_fold(state.added.chain.verify(&config.deployment)?, |joined, chain| {
+        let chain = Notices::verify(chain, &config.deployment);
+        Ok(joined.merged(&chain.context("the notices are not this deployment's")?)?)
+    })
+}
+
 /// The file's heads and the gateways', oldest first.
-fn joined_heads(config: &Config, state: &State, signed: &[u8]) -> Result<Vec<Head>> {
+fn joined_heads(
+    config: &Config,
+    state: &State,
+    signed: &[u8],
+    notices: &Notices,
+) -> Result<Vec<Head>> {
     let mut heads: Vec<Head> = state.heads_since(None).collect();
     for bytes in signed.chunks(SignedHead::BYTES) {
         let signed = SignedHead::verify(bytes, &state.deployment, &config.deployment.head_key);
-        heads.push(*signed.context("the heads are not this deployment's")?.head());
+        let signed = signed.context("the heads are not this deployment's")?;
+        ensure!(
+            signed.generation() <= notices.schedule().of(signed.head().epoch),
+            "the heads are of generation {}, and no notices were found that lead to it: give a copy \
+             with --notices",
+            signed.generation()
+        );
+        heads.push(*signed.head());
     }
     heads.sort_by_key(crate::state::order);
     ensure!(

@@ -7,14 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use quietmeter_credit::tree::TileId;
 use quietmeter_ledger_client::limits::WATCH_HOLD;
-use quietmeter_ledger_client::message::{Answer, Failure, Format, Request, Response};
+use quietmeter_ledger_client::message::{Answer, FIRST_FORMAT, Failure, Format, Request, Response};
 use quietmeter_ledger_client::{Deposit, Phase, Status};
-use quietmeter_protocol::Head;
+use quietmeter_protocol::{Chain, Extent, Head};
 use quietmeter_shardmap::limits::MAX_SHARDS;
 use quietmeter_shardmap::{Command, Version};
 use quietmeter_transport::{Identity, Role};
 
 use super::deposit::{check_code, deposit};
+use super::notices;
 use crate::controller::liveness;
 use crate::copy::{Part, serve_part};
 use crate::disk::{Applied, Reading};
@@ -29,7 +30,8 @@ fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
         Request::SealingKeys(_) => role == Role::Gateway,
-        Request::WatchMap(_) => role != Role::Billing,
+        Request::WatchNotices(_) => true,
+        Request::WatchMap(_) | Request::OfferNotices(_) => role != Role::Billing,
         Request::Deposit(_) | Request::CheckCode(_) | Request::Totals => {
             matches!(role, Role::Operator | Role::Billing)
         }
@@ -51,6 +53,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         | Request::RemoveMember(_)
         | Request::Vouch
         | Request::Record(_)
+        | Request::Switch { .. }
         | Request::BackupState
         | Request::BackupLeaves(_)
         | Request::BackupPayments(_) => role == Role::Operator,
@@ -79,7 +82,12 @@ pub async fn answer(
         Request::Totals => Ok(Answer::Totals(node.replica()?.agreed().await?.state.totals())),
         Request::Status => status(&node).await.map(|status| Answer::Status(status.into())),
         Request::Change(command) => change_map(&node, &caller, command).await.map(Answer::Changed),
-        Request::WatchHeads(known) => watch_heads(&node, known).await,
+        Request::WatchHeads(known) => watch_heads(&node, format, known).await,
+        Request::WatchNotices(known) => watch_notices(&node, known).await,
+        Request::OfferNotices(chain) => notices::offer(&node, &chain).await.map(Answer::Notices),
+        Request::Switch { generation, at_once } => {
+            notices::switch(&node, generation, at_once).await.map(Answer::Notices)
+        }
         Request::WatchMap(known) => watch_map(&node, known).await,
         Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Answer::SealingKeys),
         Request::Tile(name) => tile(&node, &name).await.map(Answer::Tile),
@@ -180,16 +188,30 @@ async fn news(
     }
 }
 
-async fn watch_heads(node: &Node, known: Option<Head>) -> Response {
+async fn watch_heads(node: &Node, format: Format, known: Option<Head>) -> Response {
     let has_news = |state: &State| state.heads_since(known.as_ref()).next().is_some();
     let Some(applied) = news(node, known.is_none(), has_news).await? else {
         return Ok(Answer::Done);
     };
     let state = &applied.state;
     super::deposit::knows_epoch(state)?;
-    let sign = |head| node.config.head_key.sign(&state.deployment, head).to_bytes();
+    // It would take the new epochs for the old generation's, and let a deposit be spent in both (K4).
+    if format == FIRST_FORMAT && state.generation() > 0 {
+        return Err(refused(
+            "the refund key has been rotated, which this release cannot follow: upgrade it",
+        ));
+    }
+    let sign = |head: Head| {
+        let generation = state.added.schedule.of(head.epoch);
+        node.config.head_key.sign_in(&state.deployment, head, generation).to_bytes()
+    };
     let signed = state.heads_since(known.as_ref()).flat_map(sign).collect();
     Ok(Answer::Heads { newest: state.head(), signed })
+}
+
+async fn watch_notices(node: &Node, known: Extent) -> Response {
+    let applied = news(node, false, |state| state.added.chain.extent().exceeds(known)).await?;
+    Ok(applied.map_or(Answer::Done, |it| Answer::Notices(Chain::clone(&it.state.added.chain))))
 }
 
 async fn watch_map(node: &Node, known: Option<Version>) -> Response {

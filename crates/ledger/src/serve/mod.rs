@@ -2,6 +2,7 @@
 
 mod client;
 mod deposit;
+pub mod notices;
 mod peer;
 
 use std::future::ready;

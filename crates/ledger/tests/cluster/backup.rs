@@ -43,7 +43,7 @@ async fn a_restore_keeps_every_head_and_reuses_no_view() {
     let (mut windows, mut maps) =
         (gateway.watch_heads(&cluster.deployment).await, gateway.watch_map().await);
     let seen = windows.borrow().clone();
-    let since = |deposits| SinceBackup { heads: signed(&seen), deposits, stores: None };
+    let since = |deposits| SinceBackup { heads: signed(&seen), deposits, ..Default::default() };
 
     // Twice from one backup, which must not give the same views twice.
     for _ in 0..2 {

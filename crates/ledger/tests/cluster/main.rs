@@ -3,6 +3,7 @@
 mod backup;
 mod damage;
 mod deposits;
+mod generations;
 mod harness;
 mod map;
 mod rejoin;

@@ -13,13 +13,14 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use quietmeter_deploy::{Bundle, Node, NodeRole, Topology};
 use quietmeter_ledger::{Restored, SinceBackup};
-use quietmeter_protocol::api::{HEADS_PATH, TILES_PATH};
+use quietmeter_protocol::Notices;
+use quietmeter_protocol::api::{HEADS_PATH, NOTICES_PATH, TILES_PATH};
 
 use crate::output::{note, print};
 
 const PATIENCE: Duration = Duration::from_secs(10);
-/// More than a tile, or a window of heads.
-const REPLY_BYTES: usize = 1 << 20;
+/// More than a tile, or a window of heads, too.
+const REPLY_BYTES: usize = Notices::MAX_BYTES;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,6 +45,9 @@ pub struct Args {
     /// What gateways served at /quietmeter/v1/heads. The restored ledger must lead to these
     #[arg(long, value_name = "FILE")]
     heads: Option<PathBuf>,
+    /// What gateways served at /quietmeter/v1/notices, or a store node's file `notices`
+    #[arg(long, value_name = "FILE")]
+    notices: Vec<PathBuf>,
     /// Billing's records since the backup, as JSON bodies of requests, in any order. May be repeated
     #[arg(long, value_name = "FILE")]
     deposits: Vec<PathBuf>,
@@ -60,6 +64,7 @@ pub async fn run(args: Args) -> Result<()> {
     let listed = |role| topology.iter().flat_map(move |topology| topology.with_role(role));
     let mut since = SinceBackup {
         heads: args.heads.as_deref().map(read).transpose()?.unwrap_or_default(),
+        notices: args.notices.iter().map(|path| read(path)).collect::<Result<_>>()?,
         deposits: args.deposits.iter().map(|path| read(path)).collect::<Result<_>>()?,
         stores: topology.as_ref().map(|_| listed(NodeRole::Store).map(Node::spec).collect()),
     };
@@ -68,6 +73,8 @@ pub async fn run(args: Args) -> Result<()> {
         false => args.gateway,
     })?;
     since.heads.extend(gateways.heads().await);
+    // After the heads, so that they hold every switch that a head has passed.
+    since.notices.extend(gateways.notices().await);
     ensure!(
         args.forget_later_heads || !since.heads.is_empty(),
         "no gateway gave its heads, and without them wallets would halt: name one that has kept \
@@ -136,6 +143,12 @@ impl Gateways {
             }
         }
         heads
+    }
+
+    /// A gateway of an older release has none.
+    async fn notices(&self) -> Vec<Vec<u8>> {
+        let replies = join_all(self.urls.iter().map(|url| self.get(url, NOTICES_PATH))).await;
+        replies.into_iter().flatten().map(Vec::from).collect()
     }
 
     async fn tile(&self, path: String) -> Option<Bytes> {
