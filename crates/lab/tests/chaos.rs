@@ -29,3 +29,23 @@ fn calls_go_on_while_relays_are_struck_and_keys_turn_over() {
     let report = chaos("--duration 25s --faults relays --tls --backend-http2");
     assert!(report["keys_in_calm"].as_array().unwrap().len() >= 2, "{report}");
 }
+
+#[test]
+fn a_dead_backend_fails_only_its_own_calls() {
+    let report = chaos("--duration 10s --faults backends --tls");
+    assert!(report["fault_kinds"]["KillBackend"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn revoked_nodes_stay_out() {
+    let report = chaos("--duration 10s --faults revocations --tls");
+    assert!(report["fault_kinds"].to_string().contains("Revoke"), "{report}");
+}
+
+#[test]
+fn a_reopened_shard_forgets_nothing_outside_its_window() {
+    let report = chaos("--duration 33s --faults reopen --tls");
+    for figure in ["before_window", "in_window"] {
+        assert!(report[figure].as_u64() > Some(0), "{figure}: {report}");
+    }
+}

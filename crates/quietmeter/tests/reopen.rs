@@ -6,10 +6,11 @@ use std::fs;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use anyhow::{Result, ensure};
-use futures_util::future::join_all;
-use quietmeter::local::{Program, Shape};
+use futures_util::future::{join_all, try_join_all};
+use quietmeter::local::{self, Program, Shape};
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_wallet::{Request, Wallet};
+use serde_json::json;
 
 /// Whether it succeeded, and what it printed.
 async fn reopen(testbed: &Testbed, flags: &[&str]) -> Result<(bool, String)> {
@@ -19,11 +20,37 @@ async fn reopen(testbed: &Testbed, flags: &[&str]) -> Result<(bool, String)> {
     Ok((output.status.success(), String::from_utf8([output.stdout, output.stderr].concat())?))
 }
 
-async fn call(wallet: &Wallet) -> Result<()> {
-    let mut answer = wallet.call(&Request::post(CHAT, chat("hello"))?).await?;
+/// Returns the charge.
+async fn pay(wallet: &Wallet, request: Request) -> Result<u64> {
+    let mut answer = wallet.call(&request).await?;
     answer.bytes().await?;
     ensure!(answer.status.is_success(), "the call failed");
-    answer.receipt().await?;
+    Ok(answer.receipt().await?.charge.nanos())
+}
+
+/// Each call costs about half of what is left, and the cheapest calls on sale take the rest.
+async fn spend_everything(wallet: &Wallet) -> Result<()> {
+    // In nano-dollars, by the sample prices.
+    const TOKEN: u64 = 4000;
+    const BASE_FEE: u64 = 1000;
+    const PING: u64 = 10_000;
+    let (before, mut charged, mut calls) = (wallet.balance().await?.balance, 0, 0);
+    while let left @ BASE_FEE.. = wallet.balance().await?.balance {
+        let (tokens, pings) = (left / TOKEN / 2, (left - BASE_FEE) / PING);
+        let ping = json!({ "jsonrpc": "2.0", "id": 1, "method": "sim_ping" });
+        let request = if tokens > 50 {
+            Request::post(CHAT, local::chat(&format!("[sim tokens={tokens}]"), tokens.try_into()?))
+        } else if pings > 1 {
+            Request::post("/rpc", json!(vec![ping; pings as usize - 1]).to_string())
+        } else {
+            Request::post("/v1/messages/count_tokens", chat("hello"))
+        };
+        (charged, calls) = (charged + pay(wallet, request?).await?, calls + 1);
+    }
+    let left = wallet.balance().await?;
+    println!("{calls} calls were charged {charged} of {before} nano-dollars");
+    assert_eq!([left.pending, left.expired, left.unresolved], [0; 3]);
+    assert!(before - charged < 20 * BASE_FEE, "all but the fees of a few merges bought calls");
     Ok(())
 }
 
@@ -46,7 +73,8 @@ async fn wallets_keep_their_money_and_copied_spends_stay_spent() -> Result<()> {
     let (paid, done) = (AtomicUsize::new(0), AtomicBool::new(false));
     let load = join_all(wallets.iter().map(async |wallet| {
         while !done.load(Ordering::Relaxed) {
-            paid.fetch_add(call(wallet).await.is_ok().into(), Ordering::Relaxed);
+            let request = Request::post(CHAT, chat("hello")).expect("it is valid");
+            paid.fetch_add(pay(wallet, request).await.is_ok().into(), Ordering::Relaxed);
         }
     }));
     let faults = async {
@@ -92,7 +120,7 @@ async fn wallets_keep_their_money_and_copied_spends_stay_spent() -> Result<()> {
         // Each call costs under $0.0001, and reserves far more.
         let most_spent = 100_000 * (paid.load(Ordering::Relaxed) as u64 + 4);
         assert!(balance.await?.balance >= 1_000_000_000 - most_spent);
-        call(wallet).await?;
     }
+    try_join_all(wallets.iter().map(spend_everything)).await?;
     Ok(())
 }

@@ -120,7 +120,9 @@ impl Client {
         let terms = Terms { head, reserve: "0.01".parse()?, split: false };
         let claim = Claim { floor, ..lane.spend(&self.mint, terms, target, &body).claim };
         let authorization = self.mint.spend(claim, &head, target, &body).to_authorization();
-        let offer = Offer { mark, claim, height: head.height, price: price.nanos(), for_backend };
+        let (height, price) = (head.height, price.nanos());
+        let asks_to_fail = wish.directive.starts_with("fail");
+        let offer = Offer { mark, claim, height, price, for_backend, asks_to_fail };
         self.history.record(Event::Offer(offer));
         Ok(Some(Paid { offer, target, authorization, body, text }))
     }

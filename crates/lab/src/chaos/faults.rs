@@ -4,14 +4,17 @@
 //! episode only on a cluster that is at rest. All others are free, and also strike nodes that are
 //! still catching up from the episode before.
 
-mod restore;
-
+mod backends;
 mod relays;
+mod reopen;
+mod restore;
+mod revoke;
 
 use std::collections::HashSet;
+use std::process;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quietmeter::local::{LocalCluster, Signal};
 use quietmeter_deploy::NodeRole::{self, Backend, Gateway, Ledger, Relay, Store};
 use quietmeter_shardmap::Command;
@@ -32,12 +35,19 @@ pub const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
 /// Time for a signal to reach every thread of a busy process.
 const TAKES_EFFECT: Duration = Duration::from_millis(300);
 
-/// Which nodes a run strikes.
+/// What a run strikes.
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Scope {
+    /// Every fault that is within the budget
     All,
     /// One relay at a time. No call through another may fail
     Relays,
+    /// One backend of the pool at a time. Only the calls that it was running may fail
+    Backends,
+    /// Certificates of gateways and store nodes, amid free faults
+    Revocations,
+    /// A majority of a shard's disks, once, amid free faults. `reopen` must report what is lost
+    Reopen,
 }
 
 /// Leaves running only the nodes that have lost their disks and those that were away just before.
@@ -54,6 +64,9 @@ pub struct Faults {
     free: Deck,
     damaging: Deck,
     relays: relays::RelayFaults,
+    /// Apart from `random`, which therefore gives the same faults with or without these.
+    for_backends: StdRng,
+    leaked: Vec<revoke::Leaked>,
     /// The nodes that were meant to stop, or that may.
     struck: HashSet<String>,
     /// Told to stop. Any that is still draining when the episode ends is killed.
@@ -64,9 +77,12 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub fn new(cluster: LocalCluster, network: Network, seed: u64) -> Self {
-        let (random, free, damaging) =
-            (StdRng::seed_from_u64(seed), Deck::free(), Deck::damaging());
+    pub fn new(cluster: LocalCluster, network: Network, seed: u64, scope: Scope) -> Self {
+        let (random, free) = (StdRng::seed_from_u64(seed), Deck::free());
+        let damaging = match scope {
+            Scope::Revocations => Deck::revoking(),
+            _ => Deck::damaging(),
+        };
         let (struck, terminated, damaged) = Default::default();
         Self {
             cluster,
@@ -75,6 +91,8 @@ impl Faults {
             free,
             damaging,
             relays: relays::RelayFaults::new(seed),
+            for_backends: StdRng::seed_from_u64(!seed ^ 1),
+            leaked: Vec::new(),
             struck,
             terminated,
             damaged,
@@ -93,18 +111,22 @@ impl Faults {
         until_at_rest(&self.cluster.operator).await?;
         self.back_up_ledger().await?;
         while Instant::now() < end {
-            let calm = history.now();
-            self.wait(0.5, 5.0).await;
-            history.record(Event::Calm(history.since(calm)));
+            self.stay_calm(history).await;
             let damage =
                 self.random.random_ratio(4, 5).then(|| self.damaging.deal(&mut self.random));
-            let drained = match damage {
-                Some(Kind::Restore) => Some(self.restore(history, watch).await?),
-                Some(kind) => self.damage(kind, history).await?,
-                None => None,
-            };
+            let (mut drained, mut revoked) = (None, None);
+            match damage {
+                Some(Kind::Restore) => drained = Some(self.restore(history, watch).await?),
+                Some(Kind::Revoke(role)) => revoked = Some(self.revoke(role, history).await?),
+                Some(kind) => drained = self.damage(kind, history).await?,
+                None => {}
+            }
             for _ in 0..self.random.random_range(1..=2) {
                 self.episode(history, watch).await?;
+                self.try_leaked(history).await?;
+            }
+            if let Some(revoked) = revoked {
+                self.readmit(revoked, history, watch).await?;
             }
             if matches!(damage, Some(Kind::FlipBits(_))) {
                 // Rot counts as damage, though `status` cannot know of it until a scrub has come by.
@@ -119,8 +141,16 @@ impl Faults {
             self.note_crashes(history);
             self.note_needless_mends(history);
             rest?;
+            self.try_leaked(history).await?;
         }
         Ok(())
+    }
+
+    /// Leaves a cluster that is at rest alone for a while.
+    async fn stay_calm(&mut self, history: &Recorder) {
+        let calm = history.now();
+        self.wait(0.5, 5.0).await;
+        history.record(Event::Calm(history.since(calm)));
     }
 
     /// Returns the node that it drained, if it did.
@@ -233,6 +263,7 @@ impl Faults {
             let nodes = self.strike(kind)?;
             record(history, kind, &nodes);
             self.perhaps_strike_relay(history);
+            self.perhaps_kill_backend(history).await;
             if matches!(kind, Kind::MajorityDown | Kind::IsolateGateway) {
                 sleep(TAKES_EFFECT).await;
                 let gateway = (kind == Kind::IsolateGateway).then(|| nodes[0].clone());
@@ -305,6 +336,7 @@ impl Faults {
             self.revive(name)?;
             self.wait(0.0, 0.2).await;
         }
+        self.network.closed.send_modify(HashSet::clear);
         self.revive_relays()
     }
 
@@ -370,6 +402,21 @@ impl Faults {
     async fn wait(&mut self, least_seconds: f64, most_seconds: f64) {
         sleep(Duration::from_secs_f64(self.random.random_range(least_seconds..most_seconds))).await;
     }
+
+    /// The program that the nodes run, with another subcommand.
+    fn quietmeter(&self, subcommand: &str) -> process::Command {
+        let mut program = self.cluster.processes[0].argv.iter().take_while(|word| *word != "run");
+        let mut command = process::Command::new(program.next().expect("a command has a program"));
+        command.args(program).arg(subcommand);
+        command
+    }
+}
+
+/// Returns what the command printed, or its complaint as the error.
+async fn run(mut command: process::Command) -> Result<String> {
+    let output = tokio::task::spawn_blocking(move || command.output()).await??;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
 }
 
 fn record(history: &Recorder, kind: Kind, nodes: &[String]) {

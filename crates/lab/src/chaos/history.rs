@@ -87,6 +87,19 @@ pub enum Event {
         span: Span,
         relay: String,
     },
+    /// One backend of the pool died at some moment in this span.
+    BackendDied(Span),
+    /// A node let in a certificate that had been revoked for over 3 s.
+    TookRevoked {
+        at: Micros,
+        node: String,
+        holder: String,
+    },
+    /// Shards lost a majority of their disks at `lost_at`, and `reopen` reported this window.
+    Reopened {
+        remembers_before_unix_ms: u64,
+        lost_at: Micros,
+    },
     /// The audit after healing.
     Audit(Totals),
     /// Seen directly: a crash, a cluster that does not heal, a secret in a file.
@@ -102,6 +115,9 @@ pub struct Offer {
     pub price: u64,
     /// False for the built-in route.
     pub for_backend: bool,
+    /// Whether the request tells the backend to fail.
+    #[serde(default)]
+    pub asks_to_fail: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The kinds of fault, and how often each comes.
 
-use quietmeter_deploy::NodeRole::{self, Ledger, Store};
+use quietmeter_deploy::NodeRole::{self, Gateway, Ledger, Store};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
@@ -32,6 +32,11 @@ pub enum Kind {
     CutRelayFromCallers,
     /// Every ledger disk is lost while seats move, and the ledger is restored from an old backup.
     Restore,
+    /// A node runs on with a revoked certificate, and gets a new one after the episodes.
+    Revoke(NodeRole),
+    KillBackend,
+    /// A majority of a shard's disks is lost, which is over the budget, and the operator reopens it.
+    Reopen,
 }
 
 const FREE: [Kind; 13] = {
@@ -53,7 +58,7 @@ const FREE: [Kind; 13] = {
     ]
 };
 
-const DAMAGING: [Kind; 15] = {
+const DAMAGING: [Kind; 17] = {
     use Kind::*;
     [
         Wipe(Store),
@@ -71,8 +76,12 @@ const DAMAGING: [Kind; 15] = {
         Grow,
         Restore,
         Restore,
+        Revoke(Gateway),
+        Revoke(Store),
     ]
 };
+
+const REVOKING: [Kind; 2] = [Kind::Revoke(Gateway), Kind::Revoke(Store)];
 
 const FOR_RELAYS: [Kind; 6] = {
     use Kind::*;
@@ -92,6 +101,10 @@ impl Deck {
 
     pub fn damaging() -> Self {
         Self { all: &DAMAGING, left: Vec::new() }
+    }
+
+    pub fn revoking() -> Self {
+        Self { all: &REVOKING, left: Vec::new() }
     }
 
     pub fn for_relays() -> Self {

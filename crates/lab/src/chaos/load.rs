@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
+use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Epoch, RefundTicket};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -112,8 +112,10 @@ impl Load {
         Ok(())
     }
 
-    /// After healing: every spend from `epoch` on, and a sample of the older ones, newest first.
-    pub async fn replay_all(&self, epoch: Epoch) {
+    /// After healing: every spend that has not expired, and a sample of the others, newest first.
+    pub async fn replay_all(&self) {
+        let lifetime = self.client.operator.cluster.deployment.lifetime();
+        let epoch = self.client.newest().epoch.saturating_sub(lifetime);
         let mut spent = self.spent.lock().clone();
         spent.retain(|it| it.paid.offer.claim.epoch >= epoch || rand::random_ratio(1, 20));
         let replay = async |spent: Arc<Spent>| {

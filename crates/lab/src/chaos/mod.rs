@@ -68,7 +68,7 @@ pub struct Args {
     /// Put the forged wallets this far from the relays and gateways, as a round trip
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration, default_value = "0s")]
     client_distance: Duration,
-    /// Which nodes are struck
+    /// What is struck
     #[arg(long, value_enum, default_value_t = Scope::All, conflicts_with = "cluster")]
     faults: Scope,
     /// Gateways and relays serve TLS
@@ -170,7 +170,9 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
             return until_at_rest(&operator).await;
         };
         match args.faults {
-            Scope::All => faults.run(&history, &watch, end).await,
+            Scope::All | Scope::Revocations => faults.run(&history, &watch, end).await,
+            Scope::Reopen => faults.run_with_reopening(&history, &watch, &load, end).await,
+            Scope::Backends => faults.run_on_backends(&history, end).await,
             Scope::Relays => faults.run_on_relays(&history, end).await,
         }
     };
@@ -191,7 +193,7 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
         ensure!(paid > 0, "the real wallet cannot pay after healing");
         let callers = timeout(HEALS_WITHIN, callers.join_all()).await;
         callers.context("a caller never got its answer")?.into_iter().collect::<Result<()>>()?;
-        load.replay_all(client.newest().epoch.saturating_sub(lifetime)).await;
+        load.replay_all().await;
         watch.check_all_codes().await;
         let is_closed =
             async || Ok(watch::audit(&operator).await.ok().filter(|it| it.open_claims == 0));
@@ -224,6 +226,7 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
     let shape = Shape {
         gateways: 3,
         relays: 2,
+        backends: 2,
         // Every caller reaches a relay through its proxy, and so from one address.
         calls_per_address: NonZeroUsize::new(1 << 20),
         tls: args.tls.then(|| self_signed(&directory.with_file_name(""))).transpose()?,
@@ -248,7 +251,7 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
     Mint::provision(directory)?;
     let mut cluster = LocalCluster::launch(directory, program)?;
     cluster.until_serving().await?;
-    Ok(Faults::new(cluster, network, args.seed))
+    Ok(Faults::new(cluster, network, args.seed, args.faults))
 }
 
 /// Returns how many calls the wallet paid for.

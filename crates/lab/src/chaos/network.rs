@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 
 use crate::caller::far::delay;
 
-const BEHIND: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 2));
+pub const BEHIND: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 2));
 const READ_BYTES: usize = 1 << 16;
 /// The kernel lists sockets in several reads, and can skip one while others open and close.
 const LOOKS: usize = 4;
@@ -27,7 +27,9 @@ pub type Cuts = HashSet<(String, String)>;
 
 pub struct Network {
     pub cuts: watch::Sender<Cuts>,
-    _proxies: JoinSet<()>,
+    /// The nodes whose proxies have dropped their connections, and refuse new ones.
+    pub closed: watch::Sender<HashSet<String>>,
+    _proxies: JoinSet<Result<()>>,
 }
 
 struct Proxy {
@@ -48,8 +50,8 @@ impl Network {
     ) -> Result<Self> {
         let regions: BTreeSet<_> = topology.nodes.iter().map(|it| it.region.to_string()).collect();
         let (cuts, mut proxies) = (watch::Sender::default(), JoinSet::new());
-        let nodes = topology.nodes.iter_mut();
-        for node in nodes.filter(|node| node.role != NodeRole::Backend) {
+        let closed = watch::Sender::default();
+        for node in &mut topology.nodes {
             node.bind = Some(BEHIND);
             let nearer = regions.range(..node.region.to_string()).count() as u32;
             let round_trip = distance * if node.role == NodeRole::Store { nearer } else { 0 };
@@ -58,18 +60,36 @@ impl Network {
                 let (node, pid_files) = (node.name.to_string(), pid_files.to_owned());
                 let proxy =
                     Arc::new(Proxy { node, port, round_trip, cuts: cuts.subscribe(), pid_files });
-                proxies.spawn(async move {
-                    while let Ok((socket, _)) = listener.accept().await {
-                        tokio::spawn(proxy.clone().carry(socket));
-                    }
-                });
+                proxies.spawn(proxy.serve(listener, closed.subscribe()));
             }
         }
-        Ok(Self { cuts, _proxies: proxies })
+        Ok(Self { cuts, closed, _proxies: proxies })
     }
 }
 
 impl Proxy {
+    async fn serve(
+        self: Arc<Self>,
+        mut listener: TcpListener,
+        mut closed: watch::Receiver<HashSet<String>>,
+    ) -> Result<()> {
+        loop {
+            let mut connections = JoinSet::new();
+            loop {
+                tokio::select! {
+                    accepted = listener.accept() => {
+                        connections.spawn(self.clone().carry(accepted?.0));
+                    }
+                    Some(_) = connections.join_next() => {}
+                    _ = closed.wait_for(|closed| closed.contains(&self.node)) => break,
+                }
+            }
+            drop((listener, connections));
+            closed.wait_for(|closed| !closed.contains(&self.node)).await?;
+            listener = TcpListener::bind((Ipv4Addr::LOCALHOST, self.port)).await?;
+        }
+    }
+
     async fn carry(self: Arc<Self>, mut near: TcpStream) -> Result<()> {
         let mut far = TcpStream::connect((BEHIND, self.port)).await?;
         near.set_nodelay(true)?;

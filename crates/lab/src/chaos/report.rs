@@ -30,6 +30,11 @@ pub struct Report {
     refunded_in_full: usize,
     /// Offers that were first sent while their gateway could reach no majority.
     sent_in_outages: usize,
+    /// Spends that got their tickets before the window of a reopening, those inside it, and those of
+    /// the latter that were then denied, run again or given a second ticket.
+    before_window: usize,
+    in_window: usize,
+    forgotten: usize,
     fault_kinds: Counts,
     answers: Counts,
     /// Tries of tickets that were already settled, by how old the settlement was.
@@ -71,6 +76,15 @@ impl Report {
             let settled = story.settled();
             report.accepted += usize::from(settled.is_some());
             report.refunded_in_full += usize::from(story.runs() > 0 && story.charge() == Some(0));
+            let is_before = |(at, _)| index.windows.iter().any(|window| at < window.from);
+            report.before_window += usize::from(settled.is_some_and(is_before));
+            if index.forgettings(story) > 0 {
+                report.in_window += 1;
+                let is_denied = |it| check::shows_forgetting(&index, story, it);
+                let is_twice = story.runs() > 1 || story.tickets().len() > 1;
+                report.forgotten +=
+                    usize::from(is_twice || story.exchanges.iter().copied().any(is_denied));
+            }
             for exchange in &story.exchanges {
                 let answer = match (&exchange.answer, exchange.ask) {
                     (Answer::Garbled(_), _) => "Garbled".into(),
@@ -122,6 +136,13 @@ impl fmt::Display for Report {
         writeln!(f, "faults      {} ({})", self.faults, list(&self.fault_kinds))?;
         writeln!(f, "answers     {}", list(&self.answers))?;
         writeln!(f, "replays     {}", list(&self.replays))?;
+        if self.in_window > 0 {
+            let Self { before_window, in_window, forgotten, .. } = self;
+            writeln!(
+                f,
+                "reopened    {before_window} spends before the window, {in_window} in it, {forgotten} of those forgotten"
+            )?;
+        }
         write!(f, "violations  {}", self.violations)?;
         self.examples.iter().try_for_each(|it| write!(f, "\n  {:?}: {}", it.promise, it.evidence))
     }

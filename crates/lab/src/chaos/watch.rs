@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::client::Client;
 use super::history::{Event, Mark, Standing, Totals};
+use super::network::BEHIND;
 use super::ways::Prepared;
 use crate::caller::Reading;
 
@@ -168,7 +169,11 @@ impl Watch {
         let Client { history, operator, prefix, .. } = &*self.client;
         let mut runs = HashMap::<Mark, u32>::new();
         for backend in operator.cluster.topology.with_role(NodeRole::Backend) {
-            let url = format!("{}/sim/marks", backend.url());
+            // Its proxy may be closed.
+            let url = match backend.bind {
+                Some(BEHIND) => format!("http://{BEHIND}:{}/sim/marks", backend.address.port()),
+                _ => format!("{}/sim/marks", backend.url()),
+            };
             let reply = timeout(BACKEND_PATIENCE, fetch::get(&url)).await?;
             let reply = reply.with_context(|| format!("cannot reach {}", backend.name))?;
             for (mark, count) in serde_json::from_slice::<HashMap<&str, u32>>(reply.body())? {

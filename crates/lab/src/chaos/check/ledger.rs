@@ -74,11 +74,16 @@ fn deposits<'a>(index: &Index<'a>, findings: &mut Findings) -> HashMap<&'a str, 
 
 fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, findings: &mut Findings) {
     let (before, mut after) = (index.before, None);
-    let charges = index.stories.values().filter_map(|story| story.charge());
+    let (kept, doubtful): (Vec<_>, Vec<_>) =
+        index.stories.values().partition(|story| index.forgettings(story) == 0);
+    let charges = kept.iter().filter_map(|story| story.charge());
+    // What a reopened shard may have forgotten is counted once at most.
+    let mut in_doubt: u128 = doubtful.iter().map(|it| u128::from(it.highest_charge())).sum();
     let mut spends = before.spends + charges.clone().count() as u64;
     let mut charged = before.charged + charges.map(u128::from).sum::<u128>();
     for event in index.events {
         match event {
+            Event::Wallet { charged: more, .. } if !index.windows.is_empty() => in_doubt += more,
             Event::Wallet { paid, charged: more, .. } => {
                 (spends, charged) = (spends + paid, charged + more)
             }
@@ -90,7 +95,9 @@ fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, findings: &mut Findings
         return findings.require(false, Promise::AuditExact, || "there was no last audit".into());
     };
     // The real wallet also spends on renewals and cancellations, which only its balance shows.
-    let is_exact = after.charged == charged && after.spends >= spends && after.open_claims == 0;
+    let is_exact = (charged..=charged + in_doubt).contains(&after.charged)
+        && after.spends >= spends
+        && after.open_claims == 0;
     let evidence = || format!("{after:?}, but {spends} tickets add up to {charged}");
     findings.require(is_exact, Promise::AuditExact, evidence);
     let is_covered = after.charged <= after.deposited;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use quietmeter_protocol::{Epoch, Head, Nullifier, RefundTicket};
 use serde::Serialize;
 
+pub use self::spends::shows_forgetting;
 use super::history::{Answer, Ask, Event, Exchange, Mark, Micros, Offer, Span, Totals, micros};
 
 /// How long a relay may take to find its gateways again, and their newest key.
@@ -24,6 +25,9 @@ pub enum Promise {
     RightAnswer,
     /// Sealed calls reach a gateway and come back, whatever other relays do and as keys turn over.
     RelayServes,
+    /// A backend's death fails only the calls that it was running.
+    PoolServes,
+    RevokedStaysOut,
     RootWindow,
     RootInTime,
     OneTicket,
@@ -58,8 +62,13 @@ impl Findings {
 pub fn all(index: &Index<'_>) -> Vec<Violation> {
     let mut findings = Findings::default();
     for event in index.events {
-        if let Event::Trouble(what) = event {
-            findings.require(false, Promise::NoTrouble, || what.clone());
+        match event {
+            Event::Trouble(what) => findings.require(false, Promise::NoTrouble, || what.clone()),
+            Event::TookRevoked { at, node, holder } => {
+                let evidence = || format!("{node} took a revoked certificate of {holder} at {at}");
+                findings.require(false, Promise::RevokedStaysOut, evidence);
+            }
+            _ => {}
         }
     }
     spends::check(index, &mut findings);
@@ -80,6 +89,25 @@ pub struct Story<'a> {
 impl Story<'_> {
     pub fn runs(&self) -> u32 {
         self.ran.values().map(|(runs, _)| runs).sum()
+    }
+
+    /// Each different ticket that it got.
+    pub fn tickets(&self) -> Vec<RefundTicket> {
+        let mut tickets = Vec::new();
+        for ticket in self.exchanges.iter().filter_map(|it| it.ticket) {
+            if !tickets.contains(&ticket) {
+                tickets.push(ticket);
+            }
+        }
+        tickets
+    }
+
+    /// The most that any run of it was charged, or should have been.
+    fn highest_charge(&self) -> u64 {
+        let reserve = self.offers.iter().map(|offer| offer.claim.reserve.nanos()).max();
+        let least_refund = self.tickets().iter().map(|it| it.refund.amount.nanos()).min();
+        let seen = reserve.zip(least_refund).map_or(0, |(reserve, it)| reserve.saturating_sub(it));
+        self.offers.iter().map(|offer| offer.price).fold(seen, u64::max)
     }
 
     /// The first ticket, and when it arrived.
@@ -126,14 +154,19 @@ pub struct Index<'a> {
     outages: Vec<(Span, Option<&'a str>)>,
     calms: Vec<Span>,
     downs: Vec<(Span, &'a str)>,
+    backend_deaths: Vec<Span>,
+    /// For each reopening, from the time that it reported until the disks were lost.
+    pub windows: Vec<Span>,
 }
 
 impl<'a> Index<'a> {
     pub fn new(events: &'a [Event]) -> Self {
         let mut index = Self { events, ..Self::default() };
+        let mut began_unix_ms = 0;
         for event in events {
             match event {
-                &Event::Begin { lifetime, base_fee, before, .. } => {
+                &Event::Begin { lifetime, base_fee, before, unix_ms, .. } => {
+                    began_unix_ms = unix_ms;
                     (index.lifetime, index.base_fee, index.before) = (lifetime, base_fee, before);
                 }
                 Event::Offer(offer) => {
@@ -159,6 +192,11 @@ impl<'a> Index<'a> {
                 Event::Outage { span, gateway } => index.outages.push((*span, gateway.as_deref())),
                 Event::Calm(span) => index.calms.push(*span),
                 Event::Down { span, relay } => index.downs.push((*span, relay)),
+                Event::BackendDied(span) => index.backend_deaths.push(*span),
+                &Event::Reopened { remembers_before_unix_ms, lost_at } => {
+                    let from = remembers_before_unix_ms.saturating_sub(began_unix_ms) * 1000;
+                    index.windows.push(Span { from, to: lost_at });
+                }
                 _ => {}
             }
         }
@@ -168,6 +206,20 @@ impl<'a> Index<'a> {
 
     fn story_of(&mut self, mark: Mark) -> Option<&mut Story<'a>> {
         self.stories.get_mut(&self.offers.get(&mark)?.claim.nullifier)
+    }
+
+    /// How many reopenings may have forgotten this spend: it was sent before their disks were lost,
+    /// and had no ticket by the time that they reported (S16).
+    pub fn forgettings(&self, story: &Story<'_>) -> usize {
+        let began = story.exchanges.iter().map(|it| it.span.from).min();
+        let ended = story.settled().map_or(Micros::MAX, |(at, _)| at);
+        let is_inside = |it: &&Span| began.is_some_and(|began| began <= it.to) && ended >= it.from;
+        self.windows.iter().filter(is_inside).count()
+    }
+
+    /// Whether nothing was wrong throughout, apart from relays and backends.
+    fn is_calm(&self, from: Micros, to: Micros) -> bool {
+        self.calms.iter().any(|calm| calm.from <= from && to <= calm.to)
     }
 
     /// No node can have known a newer head than this at `time`.
@@ -188,9 +240,7 @@ impl<'a> Index<'a> {
         let was_down = |(down, relay): &(Span, &str)| {
             *relay == exchange.gateway && down.from <= to && from <= down.to
         };
-        exchange.key.is_some()
-            && self.calms.iter().any(|calm| calm.from <= from && to <= calm.to)
-            && !self.downs.iter().any(was_down)
+        exchange.key.is_some() && self.is_calm(from, to) && !self.downs.iter().any(was_down)
     }
 
     /// Each offer that was sent during an outage, and until that ended only to gateways in it.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quietmeter_protocol::api::Code;
 
-use super::super::history::{Answer, Ask, Exchange, Micros, Offer, micros};
+use super::super::history::{Answer, Ask, Exchange, Micros, Offer, Span, micros};
 use super::{Findings, Index, Promise, Story, was_served};
 
 // Stated here again, so that a change to the servers' constants cannot move what is checked.
@@ -17,7 +17,7 @@ pub(super) fn check(index: &Index<'_>, findings: &mut Findings) {
             findings.require(holds, promise, || format!("{}: {what}", nullifier.0));
         };
         acceptance(index, story, &mut require);
-        ticket(story, &mut require);
+        ticket(index, story, &mut require);
         for exchange in &story.exchanges {
             answer(index, story, exchange, &mut require);
         }
@@ -32,8 +32,9 @@ pub(super) fn check(index: &Index<'_>, findings: &mut Findings) {
 
 fn acceptance(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(bool, Promise, &str)) {
     let served = story.exchanges.iter().filter(|it| was_served(it)).count();
-    require(story.runs() <= 1, Promise::RunsOnce, "the backend ran it more than once");
-    require(served <= 1, Promise::RunsOnce, "it was served more than once");
+    let most = 1 + index.forgettings(story);
+    require(story.runs() as usize <= most, Promise::RunsOnce, "the backend ran it too often");
+    require(served <= most, Promise::RunsOnce, "it was served too often");
     for offer in story.offers.iter().filter(|offer| offer.for_backend) {
         let is_answered = |it: &Exchange| matches!(it.answer, Answer::Whole | Answer::Part);
         let has_run = story.ran.contains_key(&offer.mark);
@@ -55,20 +56,20 @@ fn was_answered_in_calm(index: &Index<'_>, story: &Story<'_>) -> bool {
     let is_paid =
         |it: &Exchange| was_served(it) && it.answer == Answer::Whole && it.ticket.is_some();
     let ended = story.exchanges.iter().find(|it| is_paid(it)).map(|it| it.span.to);
-    began
-        .zip(ended)
-        .is_some_and(|(from, to)| index.calms.iter().any(|it| it.from <= from && to <= it.to))
+    began.zip(ended).is_some_and(|(from, to)| index.is_calm(from, to))
 }
 
-fn ticket(story: &Story<'_>, require: &mut impl FnMut(bool, Promise, &str)) {
-    let Some((_, first)) = story.settled() else { return };
-    let is_alone = story.exchanges.iter().filter_map(|it| it.ticket).all(|other| other == first);
-    require(is_alone, Promise::OneTicket, "it got two different tickets");
+fn ticket(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(bool, Promise, &str)) {
+    let (tickets, forgettings) = (story.tickets().len(), index.forgettings(story));
+    if tickets == 0 {
+        return;
+    }
+    require(tickets <= 1 + forgettings, Promise::OneTicket, "it got too many different tickets");
     let (Some(winner), Some(charge)) = (story.winner(), story.charge()) else {
         return require(false, Promise::RightTicket, "its ticket fits no offer and its reserve");
     };
     // A recovery may refund any of the offers in full (S4). Only the one that ran may be charged.
-    for offer in story.offers.iter().filter(|_| charge > 0) {
+    for offer in story.offers.iter().filter(|_| charge > 0 && forgettings == 0) {
         let was_accepted =
             story.ran.contains_key(&offer.mark) || story.sends(offer.mark).any(was_served);
         let is_winner = offer.mark == winner.mark;
@@ -94,35 +95,49 @@ fn answer(
             );
         }
     };
+    let may_forget = index.forgettings(story) > 0;
+    require(may_forget || !shows_forgetting(index, story, exchange), Promise::NeverForgotten);
     match (ask, answer) {
         (Ask::LookUp(_), Answer::Whole) | (Ask::Pay(_), Answer::Refused(Code::AlreadySpent)) => {
             require(ticket.is_some(), Promise::RightAnswer);
         }
-        (Ask::LookUp(_), Answer::Refused(Code::NotSpent)) => {
-            require(!must_be_known(index, story, exchange), Promise::NeverForgotten);
-        }
+        (Ask::LookUp(_), Answer::Refused(Code::NotSpent)) => {}
         (Ask::Pay(mark), Answer::Refused(Code::StaleRoot)) => {
             require(!is_fresh(index, index.offers[mark], exchange), Promise::RootWindow);
-            let is_winner = story.winner().is_some_and(|winner| winner.mark == *mark);
-            require(!(is_winner && must_be_known(index, story, exchange)), Promise::NeverForgotten);
         }
         (Ask::Pay(mark), Answer::Refused(Code::RootUnknown)) => {
             require(!is_overdue(index, index.offers[mark], exchange), Promise::RootInTime);
+        }
+        (Ask::Pay(mark), Answer::Refused(Code::BackendFailed)) => {
+            let died = |death: &Span| span.from <= death.to && death.from <= span.to;
+            let has_cause = index.offers[mark].asks_to_fail
+                || index.backend_deaths.iter().any(died)
+                || !index.is_calm(span.from, span.to);
+            require(has_cause, Promise::PoolServes);
         }
         (_, Answer::Whole | Answer::Part) => {}
         (_, Answer::Lost | Answer::Outer(_)) => {
             require(!index.is_sealed_in_calm(exchange), Promise::RelayServes);
         }
         (_, Answer::Refused(code)) => {
-            use Code::{
-                BackendFailed, InProgress, Overloaded, RateLimited, RootUnknown, ShardUnavailable,
-            };
-            let honest =
-                [BackendFailed, InProgress, Overloaded, RateLimited, RootUnknown, ShardUnavailable];
+            use Code::{InProgress, Overloaded, RateLimited, RootUnknown, ShardUnavailable};
+            let honest = [InProgress, Overloaded, RateLimited, RootUnknown, ShardUnavailable];
             require(honest.contains(code), Promise::RightAnswer);
         }
         (_, Answer::Garbled(_)) => require(false, Promise::RightAnswer),
     }
+}
+
+/// Whether the answer denies a spend that the store should know.
+pub fn shows_forgetting(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> bool {
+    let denies = match (exchange.ask, &exchange.answer) {
+        (Ask::LookUp(_), Answer::Refused(Code::NotSpent)) => true,
+        (Ask::Pay(mark), Answer::Refused(Code::StaleRoot)) => {
+            story.winner().is_some_and(|winner| winner.mark == mark)
+        }
+        _ => false,
+    };
+    denies && must_be_known(index, story, exchange)
 }
 
 /// Whether the spend was seen to be accepted before `exchange` began, and had not expired by its end.
@@ -145,5 +160,5 @@ fn is_overdue(index: &Index<'_>, offer: &Offer, exchange: &Exchange) -> bool {
     let since = exchange.span.from.saturating_sub(ROOT_WITHIN);
     let head = index.ledger_before(since);
     head.is_some_and(|head| head.height >= offer.height && head.epoch >= offer.claim.epoch)
-        && index.calms.iter().any(|calm| calm.from <= since && exchange.span.to <= calm.to)
+        && index.is_calm(since, exchange.span.to)
 }

@@ -39,7 +39,7 @@ fn offer(mark: Mark) -> Offer {
         epoch: EPOCH,
         floor: EPOCH - 1,
     };
-    Offer { mark, claim, height: HEIGHT, price: PRICE, for_backend: true }
+    Offer { mark, claim, height: HEIGHT, price: PRICE, for_backend: true, asks_to_fail: false }
 }
 
 fn ticket(mark: Mark, charge: u64) -> Option<RefundTicket> {
@@ -291,4 +291,44 @@ fn the_audit_is_the_sum_of_the_tickets() {
 #[test]
 fn trouble_is_a_violation() {
     assert_eq!(with([Event::Trouble("a node panicked".into())]), [NoTrouble]);
+}
+
+#[test]
+fn a_revoked_certificate_that_is_let_in_is_a_violation() {
+    let took = Event::TookRevoked { at: 0, node: "a".into(), holder: "b".into() };
+    assert_eq!(with([took]), [RevokedStaysOut]);
+}
+
+#[test]
+fn a_backends_death_fails_only_the_calls_that_it_was_running() {
+    let failed = |death| {
+        let mut history = sound(ticket(0, PRICE));
+        history[6] =
+            exchange(10, Ask::Pay(0), Answer::Refused(Code::BackendFailed), ticket(0, PRICE));
+        history.extend([Event::Calm(between(0, 20)), Event::BackendDied(death)]);
+        broken(&history)
+    };
+    assert_eq!(failed(between(9, 10)), []);
+    assert_eq!(failed(between(8, 9)), [PoolServes]);
+    assert_eq!(failed(between(11, 12)), [PoolServes]);
+}
+
+#[test]
+fn a_reopened_shard_may_forget_only_inside_its_window_and_only_once() {
+    let reopened = |from: u64, to: u64| Event::Reopened {
+        remembers_before_unix_ms: from * 1000,
+        lost_at: to * SECOND,
+    };
+    let again = || exchange(15, Ask::Pay(1), Answer::Whole, ticket(1, PRICE));
+    let audit = |charged: u64| Event::Audit(Totals { charged: charged.into(), ..AUDIT });
+    assert_eq!(with([reopened(9, 12), not_spent(14), again(), ran(16, 1, 1)]), []);
+    assert_eq!(with([reopened(9, 12), audit(0)]), []);
+    assert_eq!(with([reopened(9, 12), again(), ran(16, 1, 2)]), [RunsOnce]);
+    assert_eq!(with([reopened(9, 12), again(), ran(16, 1, 1), audit(2 * PRICE)]), [AuditExact]);
+    for (from, to) in [(11, 12), (5, 9)] {
+        assert_eq!(with([reopened(from, to), not_spent(14)]), [NeverForgotten]);
+        assert_eq!(with([reopened(from, to), audit(0)]), [AuditExact]);
+        let twice = with([reopened(from, to), again(), ran(16, 1, 1)]);
+        assert_eq!(twice, [RunsOnce, OneTicket, RightCharge]);
+    }
 }

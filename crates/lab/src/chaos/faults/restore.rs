@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use quietmeter_deploy::NodeRole::{Ledger, Store};
 use quietmeter_deploy::{Bundle, Cluster};
 use quietmeter_shardmap::Command as Change;
@@ -16,7 +16,7 @@ use super::super::disk;
 use super::super::history::Recorder;
 use super::super::kinds::Kind;
 use super::super::watch::Watch;
-use super::{Faults, TAKES_EFFECT, record};
+use super::{Faults, TAKES_EFFECT, record, run};
 use crate::Billing;
 
 /// Billing lists this many of its last deposits in order. No gateway may have their tiles yet.
@@ -30,7 +30,7 @@ impl Faults {
         let file = directory.join(fs::read_dir(&directory)?.count().to_string());
         let mut backup = self.quietmeter("backup");
         backup.arg("--cluster").arg(&self.cluster.operator.cluster.directory).arg(file);
-        run(backup).await
+        run(backup).await.map(drop)
     }
 
     /// Leaves the store nodes just started, for an episode to strike. Returns the one that it drained.
@@ -112,18 +112,4 @@ impl Faults {
         }
         Ok(restore)
     }
-
-    /// The program that the nodes run, with another subcommand.
-    fn quietmeter(&self, subcommand: &str) -> Command {
-        let mut program = self.cluster.processes[0].argv.iter().take_while(|word| *word != "run");
-        let mut command = Command::new(program.next().expect("a command has a program"));
-        command.args(program).arg(subcommand);
-        command
-    }
-}
-
-async fn run(mut command: Command) -> Result<()> {
-    let output = tokio::task::spawn_blocking(move || command.output()).await??;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
 }

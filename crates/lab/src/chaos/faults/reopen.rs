@@ -1,0 +1,83 @@
+//! Loses a majority of a shard's disks, and reopens it as the runbook says (S16).
+
+use anyhow::{Context, Result};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tokio::time::Instant;
+
+use super::super::history::{Event, Recorder};
+use super::super::kinds::Kind;
+use super::super::load::Load;
+use super::super::watch::Watch;
+use super::super::{disk, until_at_rest};
+use super::{Faults, record, run};
+use crate::eventually;
+
+impl Faults {
+    /// Free faults, and one loss after two thirds of the time. More losses would leave few spends
+    /// outside their windows, and those are the ones for which every promise must hold.
+    pub async fn run_with_reopening(
+        &mut self,
+        history: &Recorder,
+        watch: &Watch,
+        load: &Load,
+        end: Instant,
+    ) -> Result<()> {
+        let loss = end - end.saturating_duration_since(Instant::now()) / 3;
+        self.episodes_until(loss, history, watch).await?;
+        self.lose_and_reopen(history).await?;
+        until_at_rest(&self.cluster.operator).await?;
+        // By the end of a long run, what was forgotten would have expired anyway.
+        load.replay_all().await;
+        self.episodes_until(end, history, watch).await
+    }
+
+    async fn episodes_until(
+        &mut self,
+        end: Instant,
+        history: &Recorder,
+        watch: &Watch,
+    ) -> Result<()> {
+        loop {
+            until_at_rest(&self.cluster.operator).await?;
+            self.stay_calm(history).await;
+            if Instant::now() >= end {
+                return Ok(());
+            }
+            self.episode(history, watch).await?;
+        }
+    }
+
+    async fn lose_and_reopen(&mut self, history: &Recorder) -> Result<()> {
+        let map = self.cluster.operator.ledger.status().await?.map;
+        let (_, shard) = map.shards().choose(&mut self.random).context("there is no shard")?;
+        let seated: Vec<_> = shard.nodes().filter_map(|id| map.node(id)).collect();
+        let lost = seated.sample(&mut self.random, shard.majority());
+        let lost: Vec<_> = lost.map(|node| node.spec.name.clone()).collect();
+        record(history, Kind::Reopen, &lost);
+        lost.iter().for_each(|name| self.kill(name));
+        let lost_at = history.now();
+        self.wait(0.0, 3.0).await;
+        for name in &lost {
+            disk::empty(&self.cluster.process(name).data_dir)?;
+            self.revive(name)?;
+        }
+
+        // It changes nothing until the empty nodes answer.
+        let said = eventually("the shards are reopened", async || {
+            let mut reopen = self.quietmeter("reopen");
+            reopen.arg("--cluster").arg(&self.cluster.operator.cluster.directory);
+            reopen.arg("--accept-loss");
+            match run(reopen).await {
+                Err(said) if said.to_string().contains("nothing changed") => Ok(None),
+                outcome => outcome.map(Some),
+            }
+        });
+        let said = said.await?;
+        let time = said.split_once("ended before ").and_then(|(_, rest)| rest.split('.').next());
+        let time =
+            humantime::parse_rfc3339(time.with_context(|| format!("no window in: {said}"))?)?;
+        let unix_ms = time.duration_since(std::time::UNIX_EPOCH)?.as_millis().try_into()?;
+        history.record(Event::Reopened { remembers_before_unix_ms: unix_ms, lost_at });
+        Ok(())
+    }
+}
