@@ -9,7 +9,7 @@ calls until an operator vouched. While a region is down, every restart does that
 |---|---|
 | A witness on tmpfs, to prove that a disk is current | It can be made safe, but needs plumbing in every unit and container, survives neither a reboot nor a lost disk, and believes a memory snapshot that was reverted |
 | A high-water mark that a peer or the gateways keep | It lets a spend run twice |
-| Keep the distrust, and take the dead seat out of the count (S12, S13). Believe a disk only directly after a clean stop (S14) | Holds in [the model](../experiments/benching). Chosen |
+| Keep the distrust, and take the dead seat out of the count (S12, S13). Believe a disk only directly after a clean stop (S14) | Holds in [the model](../crates/sim/src/model/benching). Chosen |
 
 The one new cost is that a benched node cannot vote again while the ledger is down. And since a benched seat is no witness in a restore, one more
 lost disk at that moment keeps its shard shut.
@@ -42,3 +42,5 @@ keeps the promises and costs most wallets everything, so the operator may choose
 - **A node that does not answer stops the command.** It may hold the shard, and then nothing need be lost.
 - **The window is stated by when calls ended.** Going back by the longest call has no meaning, since a stream has no longest length.
 - **The time of the last copy is only in memory.** Store nodes consult no calendar, and a stored time would help to date records.
+- **It also ends a restore that lacks witnesses.** One benched seat and one empty disk left a shard shut, with no way out. Counting the benched seat as a witness is
+  a bug that the model finds, so nothing automatic will do. `node vouch` for the survivor is not enough either: its own seat can have moved while it slept. So the operator accepts that loss by name.

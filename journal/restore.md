@@ -16,7 +16,7 @@ The backup was treated as the only record of things that others knew better: sto
 
 ## Where the shards are (S15)
 
-[The model](../experiments/benching) tries every order of events for one nullifier. Its 34 searches of restores and their bugs come out as expected, in up to 3.7 million states each.
+[The model](../crates/sim/src/model/benching) tries every order of events for one nullifier. Its 34 searches of restores and their bugs come out as expected, in up to 3.7 million states each.
 
 | Option | Result |
 |---|---|

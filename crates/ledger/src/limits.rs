@@ -35,6 +35,8 @@ pub const SCRUB_LEAVES: u64 = 1024;
 pub const SCRUB_REST: u32 = 3;
 /// The first scrub leaves a node this long to catch up.
 pub const FIRST_SCRUB: Duration = Duration::from_secs(300);
+/// How often a node looks whether its open file is still the one in its directory.
+pub const FILE_CHECK: Duration = Duration::from_secs(1);
 /// Between a trouble with the disk and the next try.
 pub const REOPEN_AFTER: Duration = Duration::from_secs(1);
 /// A node whose disk was full starts again once it can write this much.

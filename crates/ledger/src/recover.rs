@@ -21,7 +21,7 @@ pub async fn recover(config: &Config, trouble: &Trouble) -> anyhow::Result<()> {
     gauge!("quietmeter_ledger_leader").set(0);
     match trouble {
         Trouble::Full => return wait_for_room(config).await,
-        Trouble::Changed(_) | Trouble::Failed(_) => {
+        Trouble::Changed(_) | Trouble::Failed(_) | Trouble::Gone => {
             tracing::error!("{trouble}; opening it again to check it");
             sleep(REOPEN_AFTER).await;
         }

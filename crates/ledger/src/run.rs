@@ -8,7 +8,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::disk::{Applied, Disk, Reading, Trouble};
+use crate::disk::{Applied, Disk, FILE_NAME, Reading, Trouble};
 use crate::node::Node;
 use crate::recover::{self, recover};
 use crate::replica::Replica;
@@ -80,10 +80,11 @@ async fn live(
         }
     };
     recover::count(None);
-    let alarm = disk.alarm.clone();
+    let (alarm, gone) = (disk.alarm.clone(), scrub::until_gone(config.data_dir.join(FILE_NAME)));
     let node = Arc::new(Node::new(config, me, disk));
     tokio::select! {
         trouble = alarm.raised() => Ok(Some(trouble)),
+        trouble = gone => Ok(Some(trouble)),
         ended = work(&node, listener, billing, ready, stop) => match ended {
             Ok(()) => Ok(None),
             Err(error) => alarm.trouble().map(Some).ok_or(error),

@@ -1,6 +1,8 @@
 //! Reads a node's whole file through, so that damage is found before a second node has some too.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -9,7 +11,7 @@ use quietmeter_credit::tree::{Frontier, Leaf, TILE_LEVELS, TileId};
 use quietmeter_protocol::Commitment;
 
 use crate::disk::{Applied, Disk, Reading, Trouble, Writing, wrong};
-use crate::limits::{FIRST_SCRUB, SCRUB_LEAVES, SCRUB_REST};
+use crate::limits::{FILE_CHECK, FIRST_SCRUB, SCRUB_LEAVES, SCRUB_REST};
 use crate::node::Node;
 use crate::payment::PaymentsHash;
 use crate::replica::Replica;
@@ -30,6 +32,18 @@ pub async fn scrub(node: &Node, replica: &Replica) {
             Ok(()) => counter!("quietmeter_ledger_scrubs_total").increment(1),
             Err(error) => tracing::error!(%error, "a scrub did not finish"),
         }
+    }
+}
+
+/// Returns once `path` no longer leads to the file that it leads to now.
+pub fn until_gone(path: PathBuf) -> impl Future<Output = Trouble> {
+    let identity = move || path.metadata().map(|file| (file.dev(), file.ino())).ok();
+    let opened = identity();
+    async move {
+        while opened.is_some() && identity() == opened {
+            tokio::time::sleep(FILE_CHECK).await;
+        }
+        Trouble::Gone
     }
 }
 

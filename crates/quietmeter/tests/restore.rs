@@ -283,3 +283,37 @@ async fn forgetting_later_heads_does_not_set_the_epoch_back() -> Result<()> {
     assert!(call().await?.status.is_success());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_restore_beside_a_covered_seat_and_an_empty_disk_goes_on_after_reopen() -> Result<()> {
+    let mut testbed = common::start(quick()).await;
+    let (mut lanes, file) = (testbed.lanes(24).await?, back_up(&testbed)?);
+    testbed.process("store-0").kill();
+    until_status_says(&testbed, "12 of 12 shards lack a replica, with store-0 benched and").await?;
+    let paid = Paid::make(&testbed, &mut lanes, "covered").await?;
+
+    let heads = save_heads(&testbed).await?;
+    lose_ledger(&mut testbed)?;
+    testbed.process("store-1").kill();
+    fs::remove_dir_all(&testbed.process("store-1").data_dir)?;
+    restore(&mut testbed, &file, &[&"--heads", &heads], &[])?;
+    until_status_says(&testbed, "if those disks are lost, see `quietmeter reopen`").await?;
+    let said = quietmeter(&[&"reopen", &"--cluster", &testbed.directory()]).unwrap_err();
+    assert!(said.to_string().contains("12 of 12 shards have too few disks"), "{said}");
+    quietmeter(&[&"reopen", &"--cluster", &testbed.directory(), &"--accept-loss"])?;
+    testbed.until_healthy().await?;
+    paid.check_none_runs_again(&testbed, "covered").await
+}
+
+#[tokio::test]
+async fn restore_writes_nothing_into_a_store_nodes_directory() -> Result<()> {
+    let mut testbed = common::start(quick()).await;
+    let (file, bundle) = (back_up(&testbed)?, testbed.operator.cluster.bundle_path("ledger-1"));
+    let data = testbed.process("store-0").data_dir.clone();
+    let forget = "--forget-later-heads";
+    let said = quietmeter(&[&"restore", &"--bundle", &bundle, &"--data", &data, &file, &forget]);
+    let said = said.unwrap_err().to_string();
+    assert!(said.contains("belongs to the store node store-0"), "{said}");
+    assert!(!data.join("ledger.redb").exists());
+    Ok(())
+}

@@ -160,7 +160,8 @@ impl Kind {
                 Severity::Refusing,
                 format!("{shards} are shut: {nodes} have shown the restored ledger no view of them"),
                 "start those nodes on the disks that they last ran on; if there are nodes that the \
-                 ledger does not list, run `quietmeter node add` for each"
+                 ledger does not list, run `quietmeter node add` for each; if those disks are lost, \
+                 see `quietmeter reopen`"
                     .into(),
             ),
             Self::Unopened => (

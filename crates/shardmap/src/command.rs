@@ -64,7 +64,7 @@ pub enum Command {
         shards: Vec<(ShardId, ViewNumber, Outlook)>,
     },
     /// From the operator, who has found these nodes' disks lost in this view, and gives up whatever
-    /// only they held (S16).
+    /// only they held (S16). View 0 is that of a shard for which a restored ledger lacks witnesses.
     Reopen {
         shard: ShardId,
         view: ViewNumber,
@@ -145,6 +145,7 @@ impl ShardMap {
                 self.check_current(*member)?;
                 self.observe(*member, shards, next)
             }
+            Command::Reopen { shard, view: 0, .. } => self.waive_witnesses(*shard)?,
             Command::Reopen { shard, view, lost } => self.reopen(*shard, *view, lost, next)?,
             Command::WriteOff(node) => {
                 self.known(*node)?;

@@ -322,6 +322,30 @@ impl ShardMap {
         (seats.len() == self.replicas() && nodes.len() == seats.len()).then_some(seats)
     }
 
+    /// The shards that [`Self::waive_witnesses`] would seat. A watcher's copy does not say.
+    pub fn unwitnessed(&self) -> Vec<ShardId> {
+        let Some(muster) = &self.muster else { return Vec::new() };
+        let can_be_waived = |(id, wait): &(ShardId, Wait)| {
+            let Evidence { newest, witnesses, whole } = &muster.shards[id];
+            let is_held = |node| witnesses.contains(&node) && whole.contains_key(&node);
+            matches!(wait, Wait::Witnesses(_))
+                && self.shards[id.0 as usize].nodes().any(is_held)
+                && whole.values().all(|seated| seated <= newest)
+        };
+        self.waits().into_iter().filter(can_be_waived).map(|(id, _)| id).collect()
+    }
+
+    /// S16: the operator takes the newest view that was shown for the last, though too few disks are
+    /// left to prove it. If there was a later one, whatever was spent in it may be forgotten.
+    pub(crate) fn waive_witnesses(&mut self, id: ShardId) -> Result<bool, Refusal> {
+        if !self.unwitnessed().contains(&id) {
+            return Err(Refusal::Invalid(format!("shard {id} has changed since it was inspected")));
+        }
+        let evidence = self.muster.as_mut().and_then(|muster| muster.shards.get_mut(&id));
+        evidence.expect("it waits").witnesses.extend(self.shards[id.0 as usize].nodes());
+        Ok(true)
+    }
+
     pub(crate) fn write_off(&mut self, node: NodeId) -> Result<bool, Refusal> {
         let unneeded = "no restored ledger waits for store nodes: drain a node that is gone";
         let muster = self.muster.as_mut().ok_or_else(|| Refusal::Invalid(unneeded.into()))?;

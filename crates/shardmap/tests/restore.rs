@@ -153,9 +153,8 @@ fn an_empty_disk_is_no_witness() {
     cluster.waits("s2, s3 have shown the restored ledger no view");
 }
 
-#[test]
-fn a_benching_is_kept_and_a_benched_seat_is_no_witness() {
-    let mut cluster = Cluster::new(3, 3);
+/// Restores beside a benched third seat and an empty first one. Returns that node, and its disk.
+fn restore_beside_a_bench_and_an_empty_disk(cluster: &mut Cluster) -> (usize, Showing) {
     let shard = cluster.map.shard(SHARD).unwrap().clone();
     for seat in &shard.seats[..2] {
         let shards =
@@ -168,7 +167,31 @@ fn a_benching_is_kept_and_a_benched_seat_is_no_witness() {
     cluster.restore(false);
     (0..3).for_each(|node| cluster.start(node));
     cluster.waits(&format!("s{active} have shown the restored ledger no view"));
+    (active, intact)
+}
 
+#[test]
+fn the_operator_can_reopen_a_shard_that_lacks_witnesses_but_not_one_without_a_disk() {
+    let reopen = Command::Reopen { shard: SHARD, view: 0, lost: Vec::new() };
+    let mut cluster = Cluster::new(3, 3);
+    assert!(cluster.map.apply(&reopen).is_err(), "it has a view");
+    restore_beside_a_bench_and_an_empty_disk(&mut cluster);
+    cluster.map.apply(&reopen).unwrap();
+    let standings = cluster.map.shard(SHARD).unwrap().seats.iter().map(|seat| seat.standing);
+    assert!(standings.eq([Standing::Copying, Standing::Rejoining, Standing::Rejoining]));
+    assert!(!cluster.map.is_restoring());
+
+    cluster.disks.fill(Showing::default());
+    cluster.restore(false);
+    assert!(cluster.map.apply(&reopen).is_err(), "nodes are still awaited");
+    (0..3).for_each(|node| cluster.start(node));
+    assert!(cluster.map.apply(&reopen).is_err(), "no disk is left");
+}
+
+#[test]
+fn a_benching_is_kept_and_a_benched_seat_is_no_witness() {
+    let mut cluster = Cluster::new(3, 3);
+    let (active, intact) = restore_beside_a_bench_and_an_empty_disk(&mut cluster);
     cluster.disks[active] = intact;
     cluster.start(active);
     let shard = cluster.map.shard(SHARD).unwrap();

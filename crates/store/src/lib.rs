@@ -29,6 +29,8 @@ use quietmeter_transport::{Credentials, Rest, Role};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+pub use crate::owner::owner_of;
+
 pub struct Config {
     /// The name in the certificate is the node's name in the shard map.
     pub credentials: Credentials,

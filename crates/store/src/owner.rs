@@ -16,22 +16,33 @@ pub fn take_or_confirm(data_dir: &Path, name: &str, deployment: DeploymentId) ->
     let ours = format!("{name}.{deployment}");
     quietmeter_files::make_private_dir(data_dir)?;
     quietmeter_files::restrict(data_dir)?;
-    for file in fs::read_dir(data_dir)? {
-        let file = file?.file_name();
-        match file.to_str().and_then(|file| file.strip_prefix(PREFIX)) {
-            Some(owner) if owner == ours => return Ok(()),
-            Some(owner) => {
-                let (node, deployment) = owner.split_once('.').unwrap_or((owner, "unknown"));
-                bail!(
-                    "it holds the records of {node} in deployment {deployment}: give {name} its \
-                     own directory, or an empty one"
-                );
-            }
-            None => {}
-        }
+    match read(data_dir)? {
+        Some((node, theirs)) if format!("{node}.{theirs}") == ours => return Ok(()),
+        Some((node, deployment)) => bail!(
+            "it holds the records of {node} in deployment {deployment}: give {name} its own \
+             directory, or an empty one"
+        ),
+        None => {}
     }
     let note = "This file's name says which node and deployment the directory belongs to.\n";
     Ok(quietmeter_files::create(&data_dir.join(format!("{PREFIX}{ours}")), note)?)
+}
+
+/// The store node whose data directory this is, if it is one and can be read.
+pub fn owner_of(directory: &Path) -> Option<String> {
+    Some(read(directory).ok()??.0)
+}
+
+/// The node's name and its deployment.
+fn read(data_dir: &Path) -> Result<Option<(String, String)>> {
+    for file in fs::read_dir(data_dir)? {
+        let file = file?.file_name();
+        if let Some(owner) = file.to_str().and_then(|file| file.strip_prefix(PREFIX)) {
+            let (node, deployment) = owner.rsplit_once('.').unwrap_or((owner, "unknown"));
+            return Ok(Some((node.into(), deployment.into())));
+        }
+    }
+    Ok(None)
 }
 
 #[cfg(test)]

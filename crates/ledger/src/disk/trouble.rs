@@ -16,6 +16,9 @@ pub enum Trouble {
     /// The file must be opened again, which finds out what reached the device.
     #[error("the disk failed: {0}")]
     Failed(String),
+    /// The open file has lost its name, so nothing that is written to it would outlast the process.
+    #[error("the ledger's file has been deleted or replaced")]
+    Gone,
     /// The file would pass that check and is wrong all the same. It must be replaced.
     #[error("the ledger's file is wrong: {0}")]
     Wrong(String),

@@ -142,3 +142,15 @@ async fn two_nodes_that_differ_publish_nothing_until_the_third_returns() {
         repeat_changes_nothing(&cluster).await;
     }
 }
+
+#[tokio::test]
+async fn a_running_node_whose_file_is_deleted_copies_the_others() {
+    for leads in [false, true] {
+        let mut cluster = funded(NEVER).await;
+        arrange(&mut cluster, leads).await;
+        fs::remove_file(cluster.file(0)).unwrap();
+        until("the node has a file again", async || cluster.file(0).exists()).await;
+        cluster.all_ready().await;
+        repeat_changes_nothing(&cluster).await;
+    }
+}

@@ -126,6 +126,12 @@ fn store(bundle: &Bundle, data_dir: PathBuf) -> Result<quietmeter_store::Config>
 }
 
 pub(super) fn ledger(bundle: &Bundle, data_dir: PathBuf) -> Result<quietmeter_ledger::Config> {
+    if let Some(owner) = quietmeter_store::owner_of(&data_dir) {
+        anyhow::bail!(
+            "{} belongs to the store node {owner}: give the ledger node its own directory",
+            data_dir.display()
+        );
+    }
     let (settings, node) = (&bundle.settings, &bundle.settings.node);
     Ok(quietmeter_ledger::Config {
         credentials: credentials(bundle)?,

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use quietmeter_register::reopening::{Prospect, prospect};
-use quietmeter_shardmap::{Command, NodeId, ShardId};
+use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap};
 
 use super::Operator;
 use crate::output::print;
@@ -15,7 +15,9 @@ impl Operator {
     /// Prints what reopening gives up, and does it only if the operator `accepts_loss`.
     pub async fn reopen(&self, accepts_loss: bool) -> Result<()> {
         let map = self.ledger.status().await?.map;
-        ensure!(!map.is_restoring(), "finish the ledger's restore first: see `quietmeter status`");
+        if map.is_restoring() {
+            return self.reopen_unwitnessed(&map, accepts_loss).await;
+        }
         let asked = SystemTime::now();
         let inspect = async |(id, node): (NodeId, &quietmeter_shardmap::Node)| {
             let shards: Vec<ShardId> = map.shards_of(id).map(|(shard, _)| shard).collect();
@@ -72,5 +74,24 @@ impl Operator {
             (0, _) => Ok(()),
             _ => bail!("{gone} of {all} shards have no disk left, and stay shut until one returns"),
         }
+    }
+
+    /// A restored ledger seats a shard only once most of its unbenched disks have shown a view (S15).
+    async fn reopen_unwitnessed(&self, map: &ShardMap, accepts_loss: bool) -> Result<()> {
+        let shards = map.unwitnessed();
+        ensure!(!shards.is_empty(), "finish the ledger's restore first: see `quietmeter status`");
+        let (count, all) = (shards.len(), map.shard_count());
+        print(format!(
+            "{count} of {all} shards have too few disks left to prove that the restored ledger knows \
+             their last members. They can go on with the newest members that a disk has shown.\n\
+             If a later change was known only to disks that are lost, rolled back or written off, \
+             spends since that change may be forgotten, and can run again. You bear that loss."
+        ))?;
+        ensure!(accepts_loss, "nothing changed: run this with --accept-loss to reopen them");
+        for shard in shards {
+            let reopened = self.ledger.change_map(Command::Reopen { shard, view: 0, lost: vec![] });
+            reopened.await.context("some shards are still shut: run this again")?;
+        }
+        print(format!("reopened {count} shards; `quietmeter status` follows their copying"))
     }
 }

@@ -4,6 +4,7 @@
 //! them, such as who sends what when, is restated here with all timing left out. The simulator covers
 //! the production form of that.
 
+mod benching;
 mod copying;
 mod membership;
 mod register;
@@ -16,6 +17,7 @@ use std::thread::available_parallelism;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
+pub use self::benching::Setting;
 pub use self::copying::Copying;
 pub use self::register::{Register, Restart};
 
@@ -23,6 +25,7 @@ pub use self::register::{Register, Restart};
 pub enum Scope {
     Register(Register),
     Copying(Copying),
+    Benching(Setting),
 }
 
 pub struct Finding {
@@ -87,6 +90,8 @@ pub fn scopes(thorough: bool) -> Vec<(&'static str, Scope)> {
     let copying = |keys, batches| Scope::Copying(Copying { keys, setbacks: 2, batches });
     scopes.push(("incremental copying", copying(keys, false)));
     scopes.push(("incremental copying of batches", copying(2, true)));
+    let benching = benching::all().into_iter().filter(|setting| thorough || setting.is_quick);
+    scopes.extend(benching.map(|setting| (setting.name, Scope::Benching(setting))));
     scopes
 }
 
@@ -95,6 +100,7 @@ impl Scope {
         match self {
             Self::Register(model) => search(model),
             Self::Copying(model) => search(model),
+            Self::Benching(setting) => setting.check(),
         }
     }
 }
