@@ -67,8 +67,8 @@ pub const SEALED_REPLY_TYPE: &str = "message/ohttp-chunked-res";
 /// The media type of [`OHTTP_KEYS_PATH`].
 pub const OHTTP_KEYS_TYPE: &str = "application/ohttp-keys";
 
-/// The only headers of a backend's that a gateway or a wallet passes on. Others may describe the
-/// provider's account there, or have an app identify itself, as a cookie, an `ETag` or a `Link` does.
+/// The headers of a backend's that pass on every route. Others must be listed, since they may describe
+/// the provider's account there, or have an app identify itself, as a cookie or an `ETag` does.
 pub const RETURNED_HEADERS: [&str; 8] = [
     "content-type",
     "content-encoding",
@@ -84,6 +84,8 @@ pub const RETURNED_HEADERS: [&str; 8] = [
 pub const REFUND_HEADER: &str = "quietmeter-refund";
 /// The reply header that gives the output cap, if the gateway added it or lowered the caller's.
 pub const CAP_HEADER: &str = "quietmeter-output-cap";
+/// The header or trailer in which a backend reports the units that a call used.
+pub const UNITS_HEADER: &str = "quietmeter-units";
 /// With the value [`ESTIMATED`], says that the backend did not count all that was charged for.
 pub const CHARGE_HEADER: &str = "quietmeter-charge";
 pub const ESTIMATED: &str = "estimated";

@@ -22,7 +22,7 @@ mod wire;
 
 pub use deployment::{Deployment, DeploymentId};
 pub use deposit_code::DepositCode;
-pub use digest::{FORWARDED_HEADERS, request_digest};
+pub use digest::{FORWARDED_HEADERS, request_digest, request_digest_with};
 pub use document::Document;
 pub use element::{Commitment, Element, Nullifier, Root};
 pub use generation::{Generation, Schedule, Statement, store_key, voucher_seed};
