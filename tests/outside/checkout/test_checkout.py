@@ -1,0 +1,245 @@
+"""The example checkout, with Stripe's SDK against a mock, on a real cluster."""
+
+import json
+import logging
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import checkout
+import requests
+from ledger import Ledger, Unavailable
+from mock_stripe import MockStripe
+from orders import Orders
+from stack import DEADLINE_SECONDS, Stack
+from werkzeug.serving import make_server
+
+DOLLAR = 10**9
+SECRETS = {"STRIPE_SECRET_KEY": "sk_test_mock", "STRIPE_WEBHOOK_SECRET": "whsec_mock"}
+LINK = "https://pay.example/?code={code}"
+CHAT = '{"model": "sim", "max_tokens": 9, "messages": [{"role": "user", "content": "Hello"}]}'
+
+
+def until(condition):
+    deadline = time.monotonic() + DEADLINE_SECONDS
+    while not (found := condition()):
+        assert time.monotonic() < deadline, "it never came about"
+        time.sleep(0.1)
+    return found
+
+
+class Shop(unittest.TestCase):
+    """A cluster, a wallet, the mock and the service, shared by the tests of one class."""
+
+    @classmethod
+    def setUpClass(cls):
+        cls.stack = cls.enterClassContext(Stack())
+        cls.directory = Path(cls.stack.enter_context(tempfile.TemporaryDirectory()))
+        cls.cluster = cls.directory / "cluster"
+        flags = ["--provider", "Acme", "--checkout", LINK, "--root-interval", "100ms"]
+        gateways = cls.stack.serve("dev", "--dir", str(cls.cluster), *flags)
+        cls.wallet = ["wallet", "--dir", str(cls.directory / "wallet")]
+        cls.stack.run(*cls.wallet, "init", *gateways)
+        cls.ledger = Ledger(cls.cluster)
+
+        logging.getLogger("werkzeug").setLevel(logging.WARNING)
+        cls.stripe = MockStripe(SECRETS["STRIPE_WEBHOOK_SECRET"])
+        mock = make_server("127.0.0.1", 0, cls.stripe.app, threaded=True)
+        threading.Thread(target=mock.serve_forever).start()
+        cls.stack.callback(mock.shutdown)
+        cls.database = cls.directory / "orders.db"
+        cls.command = [sys.executable, checkout.__file__, "--cluster", cls.cluster, "--orders", cls.database]
+        cls.command += ["--stripe", f"http://127.0.0.1:{mock.port}", "--listen", "127.0.0.1:0"]
+        cls.start_service()
+
+    @classmethod
+    def start_service(cls):
+        service = subprocess.Popen([*cls.command, "serve"], env=os.environ | SECRETS, stdout=subprocess.PIPE)
+        cls.service = cls.stack.enter_context(service)
+        cls.stack.callback(service.terminate)
+        cls.site = service.stdout.readline().decode().split()[1]
+
+    def tool(self, command):
+        return subprocess.check_output([*self.command, command], env=os.environ | SECRETS, text=True)
+
+    def code(self):
+        return self.stack.run(*self.wallet, "deposit-code")
+
+    def offer(self, code, dollars=5):
+        return requests.post(self.site, {"code": code, "dollars": dollars}, allow_redirects=False)
+
+    def session(self, code, dollars=5):
+        return self.offer(code, dollars).headers["Location"].rsplit("/", 1)[1]
+
+    def pay(self, session):
+        """Returns the payment and its event, which has not been delivered."""
+        return self.stripe.pay(session), self.stripe.events[-1]
+
+    def deliver(self, event):
+        return self.stripe.deliver(event, f"{self.site}/webhook")
+
+    def funded(self, code):
+        return self.ledger.check(code).get("nano_dollars", 0)
+
+    def refunded(self, intent):
+        return self.stripe.charge_of(intent)["amount_refunded"]
+
+
+class Payments(Shop):
+    def test_a_customer_follows_the_wallets_link_and_gets_an_answer(self):
+        before = self.stack.ask(*self.wallet, "balance")["balance"]
+        command = [os.environ["QUIETMETER"], *self.wallet, "deposit-code"]
+        shown = subprocess.run(command, capture_output=True, text=True, check=True)
+        code = shown.stdout.strip()
+        [link] = [word for word in shown.stderr.split() if word.startswith("https://")]
+        self.assertEqual(link, LINK.format(code=code))
+
+        page = requests.get(link.replace("https://pay.example", self.site))
+        self.assertIn(f'value="{code}"', page.text)
+        self.assertEqual(page.headers["Referrer-Policy"], "no-referrer")
+        # The customer is back before any event has come.
+        done = requests.post(self.offer(code, 20).headers["Location"])
+        self.assertIn("$20.00 of credit is ready", done.text)
+        self.assertEqual(self.stack.ask(*self.wallet, "balance")["balance"] - before, 20 * DOLLAR)
+        self.assertIn("choices", self.stack.run(*self.wallet, "call", "/v1/chat/completions", "-d", CHAT))
+        self.assertNotIn(code, json.dumps(self.stripe.forms))
+
+    def test_repeats_at_once_and_later_fund_once_and_refund_nothing(self):
+        code = self.code()
+        intent, event = self.pay(self.session(code))
+        with ThreadPoolExecutor(8) as pool:
+            self.assertEqual(list(pool.map(self.deliver, [event] * 8)), [204] * 8)
+        self.assertEqual(self.deliver(event), 204)
+        self.assertEqual((self.funded(code), self.refunded(intent)), (5 * DOLLAR, 0))
+
+    def test_money_that_went_back_first_buys_nothing_in_either_order_of_events(self):
+        for order in (list, reversed):
+            for take_back, left in [
+                (lambda intent: self.stripe.refund(intent, 500), 0),
+                (lambda intent: self.stripe.refund(intent, 200), 3 * DOLLAR),
+                (self.stripe.dispute, 0),
+            ]:
+                code = self.code()
+                take_back(self.pay(self.session(code))[0])
+                refunds = len(self.stripe.refunds)
+                self.assertEqual([self.deliver(event) for event in order(self.stripe.events[-2:])], [204] * 2)
+                self.assertEqual((self.funded(code), len(self.stripe.refunds)), (left, refunds))
+
+    def test_a_refund_after_the_deposit_is_reported_as_a_loss(self):
+        intent, event = self.pay(self.session(self.code(), 100))
+        self.deliver(event)
+        self.stripe.refund(intent, 4000)
+        self.assertEqual([self.deliver(self.stripe.events[-1]), self.deliver(event)], [204, 204])
+        self.assertIn("got 10000 cents of credit, and 6000 remain paid", self.tool("reconcile"))
+
+    def test_of_two_payments_for_one_code_one_goes_back(self):
+        for at_once in (1, 4):
+            code = self.code()
+            (one, first), (other, second) = map(self.pay, [self.session(code), self.session(code)])
+            with ThreadPoolExecutor(at_once) as pool:
+                self.assertEqual(list(pool.map(self.deliver, [first, second] * 2)), [204] * 4)
+            self.assertEqual(self.funded(code), 5 * DOLLAR)
+            self.assertEqual(sorted(map(self.refunded, [one, other])), [0, 500])
+            self.assertIn("funded already", self.offer(code).text)
+
+    def test_a_payment_for_a_code_that_the_operator_funded_meanwhile_goes_back(self):
+        code = self.code()
+        intent, event = self.pay(self.session(code))
+        self.stack.run("deposit", "--cluster", str(self.cluster), code, "5")
+        self.assertEqual((self.deliver(event), self.refunded(intent)), (204, 500))
+
+    def test_a_payment_whose_event_never_comes_is_found(self):
+        code = self.code()
+        self.pay(self.session(code))
+        self.assertIn("is funded", self.tool("reconcile"))
+        self.assertEqual(self.funded(code), 5 * DOLLAR)
+
+    def test_bad_input_takes_no_money_and_funds_nothing(self):
+        code, sessions = self.code(), len(self.stripe.forms)
+        for typed, dollars in [(code[:-1], 5), ('"><script>', 5), (code, 7), (code, "five")]:
+            reply = self.offer(typed, dollars)
+            self.assertEqual(reply.status_code, 400)
+            self.assertNotIn("<script>", reply.text)
+        self.assertEqual(len(self.stripe.forms), sessions)
+        _, event = self.pay(self.session(f" {code}\n"))
+        self.assertEqual(MockStripe("another secret").deliver(event, f"{self.site}/webhook"), 400)
+        self.assertEqual(requests.post(f"{self.site}/webhook", json=event).status_code, 400)
+        self.assertEqual(self.funded(code), 0)
+        self.assertEqual((self.deliver(event), self.funded(code)), (204, 5 * DOLLAR))
+
+
+class Faults(Shop):
+    def setUp(self):
+        nodes = json.loads((self.cluster / "cluster.json").read_text())["nodes"]
+        self.ledgers = [node for node in nodes if node["role"] == "ledger"]
+
+    def kill(self, node):
+        os.kill(node["pid"], signal.SIGKILL)
+        until(lambda: not self.listens(node))
+
+    def listens(self, node):
+        try:
+            return requests.get(f"{node['admin_url']}/healthz").ok
+        except requests.ConnectionError:
+            return False
+
+    def start(self, node):
+        process = self.stack.enter_context(subprocess.Popen(node["argv"], stderr=subprocess.DEVNULL))
+        self.stack.callback(process.terminate)
+        node["pid"] = process.pid
+
+    def answer(self, deposit):
+        try:
+            return self.ledger.deposit(deposit)
+        except Unavailable:
+            return None
+
+    def test_failover_an_outage_a_crash_and_a_restore_lose_no_payment(self):
+        backup = self.directory / "ledger.backup"
+        self.stack.run("backup", "--cluster", str(self.cluster), str(backup))
+        codes = [self.code() for _ in range(2)]
+        (_, first), (_, second) = (self.pay(self.session(code)) for code in codes)
+
+        # The node that the service asks first. Stripe repeats the event while a leader is chosen.
+        self.kill(self.ledgers[0])
+        until(lambda: self.deliver(first) == 204)
+        self.assertEqual(self.funded(codes[0]), 5 * DOLLAR)
+
+        for node in self.ledgers[1:]:
+            self.kill(node)
+        self.assertEqual([self.deliver(second), self.offer(codes[1]).status_code], [503, 503])
+        # As if the service had died just after it sent the deposit.
+        orders = Orders(self.database)
+        orders.change(orders.unfinished()[0], state="sending", cents=500)
+        self.service.kill()
+        self.start_service()
+
+        later = self.directory / "later.json"
+        later.write_text(self.tool("export"))
+        deposits = json.loads(later.read_text())["deposits"]
+        self.assertEqual(
+            [(it["code"], it.pop("index", None)) for it in deposits], [(codes[0], 0), (codes[1], None)]
+        )
+        for node in self.ledgers:
+            shutil.rmtree(node["data_dir"])
+        node = self.ledgers[0]
+        where = ["--bundle", str(self.cluster / "nodes" / node["name"]), "--data", node["data_dir"]]
+        topology = ["--topology", str(self.cluster / "topology.toml")]
+        self.stack.run("restore", *where, str(backup), *topology, "--deposits", str(later))
+        for node in self.ledgers:
+            self.start(node)
+
+        # Only the export could tell the restored ledger which payment funded the code.
+        stranger = until(lambda: self.answer(deposits[0] | {"payment": "another"}))
+        self.assertEqual(stranger.get("reason"), "other_payment")
+        until(lambda: self.deliver(second) == 204)
+        self.assertEqual([self.funded(code) for code in codes], [5 * DOLLAR] * 2)
+        self.assertEqual(self.stripe.refunds, {})
