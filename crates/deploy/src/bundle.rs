@@ -7,14 +7,16 @@ use anyhow::{Context, Result, bail, ensure};
 use quietmeter_credit::RefundKey;
 use quietmeter_ledger_client::Peer;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, DeploymentId, HeadKey, RelayList};
+use quietmeter_protocol::{
+    Deployment, DeploymentId, HeadKey, Notices, RelayList, Statement, store_key,
+};
 use quietmeter_transport::{Credentials, Role};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use crate::cluster::with_spare;
 use crate::custody::{Estate, Survey};
+use crate::generations::{self, NOTICES, ProvingKeys, SEEDS};
 use crate::keys::{self, DEPLOYMENT, PROVING_KEY};
 use crate::relays::RELAYS;
 use crate::{
@@ -73,6 +75,13 @@ pub struct NodeSettings {
     pub ledger: Vec<Peer>,
 }
 
+impl NodeSettings {
+    fn write(&self, bundle: &Path, deployment: &Deployment) -> Result<()> {
+        let text = format!("{LABEL}{}\n{}", deployment.id(), toml::to_string(self)?);
+        files::write(&bundle.join(SETTINGS), text)
+    }
+}
+
 /// Where a relay sends its calls.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -81,6 +90,16 @@ pub struct Upstream {
     pub spares: Vec<String>,
     /// The gateways' own certificates, which may be from a private authority.
     pub ca: Option<PathBuf>,
+}
+
+/// What a gateway's bundle holds of the generations, each part checked against the others.
+pub struct Generations {
+    /// Empty in a bundle from 0.2.0.
+    pub notices: Notices,
+    /// From generation 0 on.
+    pub seeds: Vec<Seed>,
+    /// Of generation 0, and of each that is announced.
+    pub proving_keys: ProvingKeys,
 }
 
 #[derive(Clone)]
@@ -179,10 +198,33 @@ impl Bundle {
             node,
             ledger: topology.ledger_peers(),
         };
-        let text = format!("{LABEL}{}\n{}", estate.deployment.id(), toml::to_string(&settings)?);
-        files::write(&directory.join(SETTINGS), text)?;
+        settings.write(directory, &estate.deployment)?;
         // The name may have had another role before, or other settings.
         files::remove(directory, contents().filter(|name| !written.contains(name)))
+    }
+
+    /// Gives the gateways' bundles under `nodes` the topology's prices, and the ledger's the smallest
+    /// deposit that follows from them. Returns those that changed.
+    pub(crate) fn reprice(nodes: &Path, topology: &Topology) -> Result<Vec<PathBuf>> {
+        let deposits = topology.deposits.covering(check_prices(topology, nodes)?.base_fee())?;
+        let (prices, mut changed) = (files::read(&topology.prices)?, Vec::new());
+        for directory in files::subdirectories(nodes)? {
+            let Ok(mut bundle) = Self::open(&directory) else { continue };
+            match bundle.settings.node.role {
+                NodeRole::Gateway
+                    if files::read(&bundle.prices_path()).ok().as_ref() != Some(&prices) =>
+                {
+                    files::write(&bundle.prices_path(), &prices)?
+                }
+                NodeRole::Ledger if bundle.settings.deposits.range() != deposits.range() => {
+                    bundle.settings.deposits = deposits;
+                    bundle.settings.write(&directory, &bundle.deployment()?)?
+                }
+                _ => continue,
+            }
+            changed.push(directory);
+        }
+        Ok(changed)
     }
 
     /// Copies the files of the pools that `node` uses, and deletes those of any that it used before.
@@ -219,6 +261,7 @@ impl Bundle {
             let name = &*bundle.settings.node.name;
             if directory.ends_with(name) && topology.node(name).is_err() {
                 // The settings go last, so that an interrupted run leaves what the next one finds.
+                generations::remove(&directory)?;
                 files::remove(&directory, bundle.pool_files().iter().map(String::as_str))?;
                 files::remove(&directory, contents().chain([SETTINGS]))?;
             }
@@ -262,27 +305,49 @@ impl Bundle {
         Ok(deployment)
     }
 
-    /// A gateway with another key would sign tickets that no wallet can spend.
+    /// That of generation 0.
     pub fn refund_key(&self) -> Result<RefundKey> {
         Ok(RefundKey::from_seed(&*self.seed(Secret::Refund)?))
+    }
+
+    pub fn proving_key(&self) -> Result<Vec<u8>> {
+        Ok(self.generations()?.proving_keys.remove(&(0, Statement::Spend)).expect("it was read"))
     }
 
     pub fn head_key(&self) -> Result<HeadKey> {
         Ok(HeadKey::from_seed(&*self.seed(Secret::Head)?))
     }
 
-    /// A gateway with another key would look for every nullifier in the wrong place, and find each
-    /// one unspent. So this key is derived from the refund key, which the deployment vouches for.
+    /// That of generation 0.
     pub fn store_key(&self) -> Result<Seed> {
-        let seed = self.seed(Secret::Refund)?;
-        let hash = Sha256::new_with_prefix(b"quietmeter store key").chain_update(&seed);
-        Ok(Seed::new(hash.finalize().into()))
+        Ok(Seed::new(store_key(&*self.seed(Secret::Refund)?)))
     }
 
-    pub fn proving_key(&self) -> Result<Vec<u8>> {
-        let key = files::read(&self.directory.join(PROVING_KEY))?;
-        let is_right = keys::is_proving_key(&key, &self.deployment()?);
-        self.own(PROVING_KEY, is_right.then_some(key))
+    /// The files that change when a gateway is given a generation.
+    pub fn generation_paths(&self) -> [PathBuf; 2] {
+        [NOTICES, SEEDS].map(|name| self.directory.join(name))
+    }
+
+    /// A gateway with another seed would sign tickets that no wallet can spend. It would also look for
+    /// every nullifier in the wrong place, and find each one unspent.
+    pub fn generations(&self) -> Result<Generations> {
+        let (deployment, path) = (self.deployment()?, self.directory.join(NOTICES));
+        let notices = match path.exists() {
+            true => self.own(NOTICES, Notices::verify(&files::read(&path)?, &deployment).ok())?,
+            false => Notices::default(),
+        };
+        let mut seeds = vec![self.seed(Secret::Refund)?];
+        seeds.extend(self.own(SEEDS, generations::seeds_in(&self.directory, &notices)?)?);
+        let read = |(generation, statement)| {
+            let name = generations::key_file(generation, statement);
+            let key = files::read(&self.directory.join(&name))?;
+            let setup =
+                notices.setup(&deployment, generation, statement).filter(|it| it.made(&key));
+            self.own(&name, setup.map(|_| ((generation, statement), key)))
+        };
+        let all = generations::later_keys(notices.announced()).chain([(0, Statement::Spend)]);
+        let proving_keys = all.map(read).collect::<Result<_>>()?;
+        Ok(Generations { notices, seeds, proving_keys })
     }
 
     pub fn prices_path(&self) -> PathBuf {
@@ -373,8 +438,8 @@ pub(crate) fn check_inputs(topology: &Topology, nodes: &Path) -> Result<()> {
         move |cause| with_spare(cause, &path)
     };
     let gateway = topology.with_role(NodeRole::Gateway).next().expect("a topology has a gateway");
-    let prices = read_prices(&topology.prices).map_err(spare(gateway, PRICES))?;
-    for Pool { name, models, key_file, ca_file, .. } in &topology.pools {
+    check_prices(topology, nodes)?;
+    for Pool { name, key_file, ca_file, .. } in &topology.pools {
         let [key, ca] = pool_files(name).map(|file| nodes.join(&*gateway.name).join(file));
         key_file
             .iter()
@@ -384,13 +449,6 @@ pub(crate) fn check_inputs(topology: &Topology, nodes: &Path) -> Result<()> {
             .iter()
             .try_for_each(|it| check_pem(it, "CERTIFICATE"))
             .map_err(|it| with_spare(it, &ca))?;
-        // Most likely a slip, which would send that model's calls to another backend.
-        if let Some(model) = models.iter().find(|it| !it.ends_with('*') && !prices.sells(it)) {
-            bail!(
-                "the pool {name} takes the model {model:?}, which {} does not price",
-                topology.prices.display()
-            );
-        }
     }
     if let Some(file) = &topology.backend.key_file {
         check_backend_key(file).map_err(spare(gateway, BACKEND_KEY))?;
@@ -403,6 +461,22 @@ pub(crate) fn check_inputs(topology: &Topology, nodes: &Path) -> Result<()> {
         check_pem(&tls.key, "PRIVATE KEY").map_err(spare(node, TLS_KEY))?;
     }
     Ok(())
+}
+
+fn check_prices(topology: &Topology, nodes: &Path) -> Result<PriceTable> {
+    let gateway = topology.with_role(NodeRole::Gateway).next().expect("a topology has a gateway");
+    let spare = nodes.join(&*gateway.name).join(PRICES);
+    let prices = read_prices(&topology.prices).map_err(|cause| with_spare(cause, &spare))?;
+    for Pool { name, models, .. } in &topology.pools {
+        // Most likely a slip, which would send that model's calls to another backend.
+        if let Some(model) = models.iter().find(|it| !it.ends_with('*') && !prices.sells(it)) {
+            bail!(
+                "the pool {name} takes the model {model:?}, which {} does not price",
+                topology.prices.display()
+            );
+        }
+    }
+    Ok(prices)
 }
 
 /// Some tools keep the private key in the chain's file, and a relay must not get that.

@@ -2,6 +2,7 @@
 
 pub(crate) mod issued;
 
+use std::fs::File;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
@@ -15,7 +16,10 @@ use self::issued::Issued;
 use crate::custody::{self, Estate, FOUNDED, OWNER, Survey};
 use crate::keys::{self, AUTHORITY, DEPLOYMENT, SECRETS};
 use crate::record::{self, Founding, Owner};
-use crate::{Bundle, CredentialFiles, NodeRole, Topology, bundle, files, relays, routing};
+use crate::{
+    Bundle, CredentialFiles, NodeRole, Offline, Topology, bundle, files, generations, relays,
+    routing,
+};
 
 pub(crate) const NODES: &str = "nodes";
 const TOPOLOGY: &str = "topology.toml";
@@ -30,6 +34,16 @@ pub struct Cluster {
     pub deployment: Deployment,
     /// Set by [`Self::provision`] if it could not bring `secrets/` up to date.
     pub warning: Option<String>,
+}
+
+/// Keeps other commands from writing the directory.
+pub(crate) struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        // A process that another thread is spawning shares the open file, and would keep the lock.
+        let _ = self.0.unlock();
+    }
 }
 
 impl Cluster {
@@ -49,26 +63,54 @@ impl Cluster {
     }
 
     /// Makes the keys if the directory shows no trace of any, and puts back lost copies of them. It
-    /// then writes every bundle, with fresh certificates, and each region's routing, and deletes what
-    /// an earlier topology needed and this one does not. It never replaces a key.
+    /// then writes every bundle and each region's routing, and deletes what an earlier topology needed
+    /// and this one does not. It never replaces a key, nor a certificate that has a year left.
     ///
     /// Whoever keeps `trapdoor` can prove anything to this deployment. Only the lab passes one.
     pub fn provision(directory: &Path, trapdoor: Option<&Trapdoor>) -> Result<Self> {
+        Self::write_all(directory, trapdoor, false)
+    }
+
+    /// As [`Self::provision`], with a new certificate for everyone.
+    pub fn renew(directory: &Path) -> Result<Self> {
+        Self::write_all(directory, None, true)
+    }
+
+    /// While `secrets/` is offline, brings the bundles' prices up to date, which takes no key. Returns
+    /// the bundles that changed: none if `secrets/` is here, since [`Self::provision`] then does it all.
+    pub fn reprice_without_secrets(directory: &Path) -> Result<Vec<PathBuf>> {
+        let is_here =
+            std::fs::read_dir(directory.join(SECRETS)).is_ok_and(|mut it| it.next().is_some());
+        let Some(cluster) = Self::open(directory).ok().filter(|_| !is_here) else {
+            return Ok(Vec::new());
+        };
+        let _lock = Self::lock(directory)?;
+        Bundle::reprice(&directory.join(NODES), &cluster.topology)
+    }
+
+    /// Two first runs at once would each keep some of the other's keys.
+    pub(crate) fn lock(directory: &Path) -> Result<Lock> {
+        quietmeter_files::open_private(&directory.join(LOCK))
+            .and_then(|lock| lock.lock().map(|()| Lock(lock)))
+            .with_context(|| format!("cannot write in {}", directory.display()))
+    }
+
+    fn write_all(directory: &Path, trapdoor: Option<&Trapdoor>, renews_all: bool) -> Result<Self> {
         let topology = Self::read_topology(directory)?;
         let nodes = directory.join(NODES);
         bundle::check_inputs(&topology, &nodes)?;
         ShardMap::found(&topology.placement())?;
-        // Two first runs at once would each keep some of the other's keys.
-        let lock = quietmeter_files::open_private(&directory.join(LOCK))
-            .and_then(|lock| lock.lock().map(|()| lock))
-            .with_context(|| format!("cannot write in {}", directory.display()))?;
+        let _lock = Self::lock(directory)?;
         if !Self::is_begun(directory)? {
             keys::generate(directory, &topology.credit, trapdoor.unwrap_or(&Trapdoor::random()))?;
         }
         let survey = Survey::of(directory)?;
-        let mut estate = survey.judge()?;
+        let mut estate = Estate { renews_all, ..survey.judge()? };
         check_unchanged(directory, &topology, &mut estate)?;
+        let (notices, released) = generations::so_far(directory, &estate.deployment)?;
+        let handout = Offline::of(&estate).handout(directory, &notices, released)?;
         let mut unwritten = survey.fill(&estate)?;
+        unwritten = unwritten.or(generations::record(directory, &handout.notices)?);
         let issued = Issued::default().with_those_in(directory)?;
 
         for role in [Role::Operator, Role::Billing] {
@@ -77,7 +119,12 @@ impl Cluster {
         }
         let relays = relays::sign(directory, &topology, &estate.deployment, &estate.head_key)?;
         for node in &topology.nodes {
-            Bundle::write(&survey, &estate, &relays, &nodes.join(&*node.name), &topology, node)?;
+            let bundle = nodes.join(&*node.name);
+            match node.role {
+                NodeRole::Gateway => handout.write(&bundle)?,
+                _ => generations::remove(&bundle)?,
+            }
+            Bundle::write(&survey, &estate, &relays, &bundle, &topology, node)?;
         }
         let unrecorded = issued.with_those_in(directory)?.write(directory, &estate.revoked)?;
         unwritten = unwritten.or(unrecorded);
@@ -91,8 +138,6 @@ impl Cluster {
         cluster.warning = unwritten.map(|cause| {
             format!("secrets/ alone is not a whole backup, so keep the whole directory: {cause:#}")
         });
-        // A process that another thread is spawning shares the open file, and would keep the lock.
-        lock.unlock()?;
         Ok(cluster)
     }
 

@@ -1,14 +1,18 @@
 //! The files with which a node, an operator or a billing system proves who it is.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use quietmeter_transport::{Certificate, Credentials, Revocation, Revoked, Role};
+use quietmeter_transport::{Certificate, Credentials, Revocation, Revoked, Role, names_host};
 use zeroize::Zeroizing;
 
 use crate::custody::Estate;
 use crate::keys::AUTHORITY;
 use crate::{Address, files};
+
+/// A certificate with less than this left is renewed.
+const RENEWED_WITHIN: Duration = Duration::from_hours(365 * 24);
 
 pub struct CredentialFiles {
     authority: PathBuf,
@@ -26,7 +30,7 @@ impl CredentialFiles {
         Self { authority, identity, revoked }
     }
 
-    /// `billing` is where the holder serves ordinary HTTPS clients, if it does.
+    /// Keeps a certificate that is still good. `billing` is where the holder serves ordinary HTTPS clients, if it does.
     pub(crate) fn issue(
         &self,
         estate: &Estate,
@@ -34,16 +38,28 @@ impl CredentialFiles {
         role: Role,
         billing: Option<&Address>,
     ) -> Result<()> {
+        // A gateway keeps no list, and could otherwise start by dialling a revoked ledger node.
+        self.list(&estate.revoked)?;
+        files::write(&self.authority, estate.authority.certificate_pem())?;
+        if !estate.renews_all && self.is_good(name, role, billing) {
+            return Ok(());
+        }
         let revocation = estate.revoked.iter().find(|it| it.name == name);
         let mut issued =
             estate.authority.issue_after(name, role, revocation.map_or(0, |it| it.through))?;
         if let Some(address) = billing {
             estate.authority.add_address(&mut issued, address.host())?;
         }
-        // A gateway keeps no list, and could otherwise start by dialling a revoked ledger node.
-        self.list(&estate.revoked)?;
-        files::write(&self.authority, estate.authority.certificate_pem())?;
         files::write(&self.identity, Zeroizing::new(issued.certificate_pem + &issued.key_pem))
+    }
+
+    fn is_good(&self, name: &str, role: Role, billing: Option<&Address>) -> bool {
+        let Ok(held) = self.load_as(name, role) else { return false };
+        let (certificate, pem) = (held.certificate(), files::read_text(&self.identity));
+        let pem = Zeroizing::new(pem.unwrap_or_default());
+        UNIX_EPOCH + Duration::from_secs(certificate.expires) > SystemTime::now() + RENEWED_WITHIN
+            && !held.revoked().refuses(&certificate)
+            && billing.is_none_or(|address| names_host(&pem, address.host()))
     }
 
     pub(crate) fn list(&self, revoked: &[Revocation]) -> Result<()> {

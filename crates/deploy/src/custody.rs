@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 
 use crate::cluster::{NODES, issued};
 use crate::files;
-use crate::keys::{self, AUTHORITY, AUTHORITY_KEY, DEPLOYMENT, PROVING_KEY, SECRETS, Secret};
+use crate::keys::{self, AUTHORITY, AUTHORITY_KEY, DEPLOYMENT, PROVING_KEY, SECRETS, Secret, Seed};
 use crate::record::{self, Founding, Owner};
 
 pub(crate) const OWNER: &str = "owner.toml";
@@ -120,8 +120,12 @@ pub(crate) struct Estate {
     pub deployment: Deployment,
     pub authority: Authority,
     pub head_key: HeadKey,
+    /// That of generation 0.
+    pub refund_seed: Seed,
     pub founding: Option<Founding>,
     pub revoked: Vec<Revocation>,
+    /// Whether to replace even the certificates that are still good.
+    pub renews_all: bool,
 }
 
 impl Survey {
@@ -207,10 +211,21 @@ impl Survey {
             Founding::parse(mark.text().as_bytes()).unwrap_or(unread)
         });
         let founding = marks.max_by_key(|mark| mark.replicas);
-        let seed = self.all(Kind::Secret(Secret::Head)).find_map(|it| keys::parse_seed(it.text()));
-        let (authority, seed) = authority.zip(seed).expect("neither is lost");
-        let revoked = issued::revocations(&self.directory, &authority)?;
-        Ok(Estate { authority, head_key: HeadKey::from_seed(&seed), deployment, founding, revoked })
+        let seed =
+            |secret| self.all(Kind::Secret(secret)).find_map(|it| keys::parse_seed(it.text()));
+        let seeds = seed(Secret::Head).zip(seed(Secret::Refund));
+        let (authority, (head_seed, refund_seed)) = authority.zip(seeds).expect("none is lost");
+        let (head_key, revoked) =
+            (HeadKey::from_seed(&head_seed), issued::revocations(&self.directory, &authority)?);
+        Ok(Estate {
+            authority,
+            head_key,
+            refund_seed,
+            deployment,
+            founding,
+            revoked,
+            renews_all: false,
+        })
     }
 
     /// Gives each kind's homes a copy. `estate` is what [`Self::judge`] returned.

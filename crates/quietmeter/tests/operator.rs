@@ -94,7 +94,7 @@ async fn prices_and_certificates_change_without_a_restart() -> Result<()> {
     assert_eq!(base_fee().await?, 1000);
     let prices = testbed.directory().join("prices.toml");
     files::write(&prices, files::read_text(&prices)?.replace("$0.000001", "$0.000007"))?;
-    Cluster::provision(testbed.directory(), None)?;
+    Cluster::renew(testbed.directory())?;
     eventually("the fee changes", async || Ok((base_fee().await? == 7000).then_some(()))).await?;
 
     // A table that cannot be read leaves the last good one in force, and shows in the metrics.

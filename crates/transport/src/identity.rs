@@ -2,8 +2,10 @@
 
 use std::fmt;
 
-use rustls::pki_types::CertificateDer;
+use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
 use x509_parser::extensions::GeneralName;
 
@@ -101,6 +103,15 @@ pub fn expiry_of(pem: &str) -> Option<u64> {
     let certificate = CertificateDer::from_pem_slice(without_bom(pem).as_bytes()).ok()?;
     let (_, parsed) = x509_parser::parse_x509_certificate(&certificate).ok()?;
     parsed.validity().not_after.timestamp().try_into().ok()
+}
+
+/// Whether some certificate in PEM text is for `host`, whoever issued it.
+pub fn names_host(pem: &str, host: &str) -> bool {
+    let Ok(name) = ServerName::try_from(host.trim_matches(['[', ']'])) else { return false };
+    CertificateDer::pem_slice_iter(without_bom(pem).as_bytes()).flatten().any(|certificate| {
+        ParsedCertificate::try_from(&certificate)
+            .is_ok_and(|it| verify_server_name(&it, &name).is_ok())
+    })
 }
 
 impl fmt::Display for Identity {

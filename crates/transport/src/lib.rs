@@ -26,7 +26,7 @@ pub use call::{Client, answer_calls};
 pub use credentials::Credentials;
 pub use error::{CertificateError, Error};
 pub use handshake::{Endpoint, Protocol, connect};
-pub use identity::{Certificate, Identity, Role, expiry_of};
+pub use identity::{Certificate, Identity, Role, expiry_of, names_host};
 pub use link::{Enforcement, Link, Receiver, Sender};
 pub use listen::serve;
 pub use pace::{Load, Rest};

@@ -1,5 +1,6 @@
 //! The sample topology, provisioned as an operator would, and then got wrong in ordinary ways.
 
+mod generations;
 mod mishaps;
 
 use std::fs;
@@ -54,7 +55,8 @@ fn bundles_hold_only_their_roles_secrets_and_keys_are_made_once() {
     assert_eq!(
         listing(&gateway),
         format!(
-            "authority.pem backend.key {common} prices.toml proving.key refund.key relays.signed"
+            "authority.pem backend.key bridge-1.key {common} notices.signed prices.toml \
+             proving-1.key proving.key refund.key relays.signed"
         )
     );
     let bundle = Bundle::open(&gateway).unwrap();
@@ -63,6 +65,8 @@ fn bundles_hold_only_their_roles_secrets_and_keys_are_made_once() {
 
     let certificate = fs::read(gateway.join("identity.pem")).unwrap();
     assert_eq!(provision().unwrap().deployment, cluster.deployment);
+    assert_eq!(fs::read(gateway.join("identity.pem")).unwrap(), certificate);
+    Cluster::renew(directory.path()).unwrap();
     assert_ne!(fs::read(gateway.join("identity.pem")).unwrap(), certificate);
 
     fs::write(gateway.join("refund.key"), "00".repeat(32)).unwrap();
