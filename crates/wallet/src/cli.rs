@@ -191,7 +191,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Command::Gateways { route, afresh } => {
             Wallet::reroute(dir, route.setup(None), afresh, options.clone()).await?;
-            say(&Wallet::open_unchecked(dir, options)?.status()?.summary());
+            say(&crate::home::Home::open(dir, options)?.status()?.summary());
             Ok(())
         }
         Command::Status { json } => show_status(&open(options)?.status()?, json),

@@ -6,21 +6,17 @@
 use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use crate::core::lanes::Millis;
+use crate::core::Millis;
+use crate::unix;
 
 /// The steady clock's reading when the machine starts, which leaves room for all that came before.
 const START: Millis = 1 << 42;
 
 /// The steady clock. It runs on while the machine sleeps.
 pub(crate) fn now() -> Millis {
-    #[cfg(target_os = "linux")]
-    let time = clock_gettime(ClockId::Boottime);
-    #[cfg(not(target_os = "linux"))]
-    let time = clock_gettime(ClockId::Monotonic);
-    START + time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000
+    START + unix::since_boot().as_millis() as Millis
 }
 
 /// The date, in milliseconds of Unix time.
@@ -39,9 +35,7 @@ pub(crate) struct Reading {
 
 impl Reading {
     pub fn take() -> Self {
-        static BOOT: LazyLock<Option<String>> = LazyLock::new(|| {
-            Some(std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
-        });
+        static BOOT: LazyLock<Option<String>> = LazyLock::new(unix::boot_id);
         Self { boot: BOOT.clone(), steady: now(), wall: wall() }
     }
 

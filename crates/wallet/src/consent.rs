@@ -1,19 +1,19 @@
 //! The prices that the owner has accepted, and the refusal to pay much more than those.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use parking_lot::Mutex;
 use quietmeter_meter::{PriceTable, Quote};
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::core::lanes::{Purpose, Step};
-use crate::disk::files::Name;
+use crate::disk::files::{Files, Name};
 use crate::error::{Error, Result};
+use crate::home::{Home, blocking};
 use crate::limits;
 use crate::request::Request;
-use crate::wallet::{Wallet, blocking};
 
 /// The table that the owner accepted, and then each later one that was the first to price some
 /// request. A request is measured against the first of them that prices it, so renaming a route or
@@ -68,11 +68,26 @@ impl Accepted {
     }
 }
 
-impl Wallet {
-    /// The provider's prices, each with what the owner had accepted. With `accept`, these very
-    /// prices are accepted from now on, also by processes that are running.
-    pub async fn price_list(&self, accept: bool) -> Result<Vec<Price>> {
-        let table = self.prices(Duration::ZERO).await?;
+/// Keeps the file `prices`, and holds calls and fees against it.
+pub(crate) struct Consent {
+    home: Home,
+    /// What the file held when it was last read.
+    accepted: Mutex<Option<Arc<Accepted>>>,
+}
+
+impl Consent {
+    pub fn new(home: Home) -> Self {
+        Self { home, accepted: Mutex::default() }
+    }
+
+    /// Has the next use read the file again.
+    pub fn forget(&self) {
+        *self.accepted.lock() = None;
+    }
+
+    /// The lines of `table`, each with what the owner had accepted. With `accept`, it takes the
+    /// place of that.
+    pub async fn review(&self, table: Arc<PriceTable>, accept: bool) -> Result<Vec<Price>> {
         let before = self.accepted(&table).await;
         let lines = compared(&table, before.as_ref().map_or(&[], |before| before.tables()));
         match accept {
@@ -83,8 +98,8 @@ impl Wallet {
     }
 
     /// A wallet that has accepted nothing yet takes the `current` table.
-    pub(crate) async fn accepted(&self, current: &Arc<PriceTable>) -> Result<Arc<Accepted>> {
-        if let Some(accepted) = self.freshness.prices.accepted.lock().clone() {
+    pub async fn accepted(&self, current: &Arc<PriceTable>) -> Result<Arc<Accepted>> {
+        if let Some(accepted) = self.accepted.lock().clone() {
             return Ok(accepted);
         }
         let current = current.clone();
@@ -99,9 +114,9 @@ impl Wallet {
         &self,
         change: impl FnOnce(Result<Option<Accepted>>) -> Result<Option<Accepted>> + Send + 'static,
     ) -> Result<Arc<Accepted>> {
-        let wallet = self.clone();
+        let files = self.home.files.clone();
         let update = move || {
-            let stored = wallet.stored_prices();
+            let stored = stored(&files);
             let unchanged = stored.as_ref().ok().cloned().flatten();
             let Some(changed) = change(stored)? else {
                 return Ok(unchanged.expect("a wallet without the file is given one"));
@@ -109,30 +124,16 @@ impl Wallet {
             let json = |table: &PriceTable| serde_json::from_slice(&table.to_json_v2());
             let tables = changed.0.iter().map(json).collect::<Result<_, _>>().expect("it is JSON");
             let json = serde_json::to_vec(&Stored { tables }).expect("it has no maps");
-            wallet.files.write(Name::Prices, |_| json).map(|_| changed)
+            files.write(Name::Prices, |_| json).map(|_| changed)
         };
-        let wallet = self.clone();
-        let accepted = Arc::new(blocking(move || wallet.state.locked(update)).await?);
-        *self.freshness.prices.accepted.lock() = Some(accepted.clone());
+        let state = self.home.state.clone();
+        let accepted = Arc::new(blocking(move || state.locked(update)).await?);
+        *self.accepted.lock() = Some(accepted.clone());
         Ok(accepted)
     }
 
-    fn stored_prices(&self) -> Result<Option<Accepted>> {
-        let (files, name) = (&self.files, Name::Prices);
-        let contents = match files.has(name).then(|| files.load(name)) {
-            // Another wallet's consent is none.
-            None | Some(Err(Error::Foreign(_))) => return Ok(None),
-            Some(contents) => contents?,
-        };
-        let Stored { tables } = files.parse(name, &contents)?;
-        let tables = tables.iter().map(|json| PriceTable::from_json(json.get().as_bytes()));
-        let tables: Vec<_> =
-            tables.collect::<Result<_, _>>().map_err(|it| files.damaged(name, it))?;
-        Ok((!tables.is_empty()).then_some(Accepted(tables)))
-    }
-
     /// Refuses a call if any rate that it can be charged at has more than doubled.
-    pub(crate) async fn check_consent(
+    pub async fn check_call(
         &self,
         table: &Arc<PriceTable>,
         request: &Request,
@@ -150,7 +151,7 @@ impl Wallet {
                 return Err(Error::PriceRise { what, was, now });
             }
             if let Some((what, was, now)) = rises.first() {
-                self.mention(format!(
+                self.home.mention(format!(
                     "paying more than you accepted: {what} has risen from {was} to {now}"
                 ));
             }
@@ -175,13 +176,19 @@ impl Wallet {
 
     /// The same for a built-in call. Credit would expire without a renewal, and cannot be renewed
     /// under an abandoned spend or in half a merge. So those go on for longer.
-    pub(crate) async fn check_fee(&self, fee: Money, step: Step, purpose: Purpose) -> Result<()> {
+    pub async fn check_fee(
+        &self,
+        table: &Arc<PriceTable>,
+        fee: Money,
+        step: Step,
+        purpose: Purpose,
+    ) -> Result<()> {
         let keeps_credit_alive =
             matches!(purpose, Purpose::Renew | Purpose::Cancel) || matches!(step, Step::Merge(_));
         if keeps_credit_alive && fee.nanos() <= limits::RENEWAL_FEE {
             return Ok(());
         }
-        self.judge(&self.prices(Duration::MAX).await?, |accepted| async move {
+        self.judge(table, |accepted| async move {
             match accepted.0[0].base_fee() {
                 was if is_too_dear(was, fee) => {
                     Err(Error::PriceRise { what: "the base fee".into(), was, now: fee })
@@ -201,7 +208,20 @@ impl Wallet {
         if check(self.accepted(table).await?).await.is_ok() {
             return Ok(());
         }
-        *self.freshness.prices.accepted.lock() = None;
+        self.forget();
         check(self.accepted(table).await?).await
     }
+}
+
+fn stored(files: &Files) -> Result<Option<Accepted>> {
+    let name = Name::Prices;
+    let contents = match files.has(name).then(|| files.load(name)) {
+        // Another wallet's consent is none.
+        None | Some(Err(Error::Foreign(_))) => return Ok(None),
+        Some(contents) => contents?,
+    };
+    let Stored { tables } = files.parse(name, &contents)?;
+    let tables = tables.iter().map(|json| PriceTable::from_json(json.get().as_bytes()));
+    let tables: Vec<_> = tables.collect::<Result<_, _>>().map_err(|it| files.damaged(name, it))?;
+    Ok((!tables.is_empty()).then_some(Accepted(tables)))
 }

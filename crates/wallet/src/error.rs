@@ -148,6 +148,11 @@ pub enum Error {
     )]
     Unsettled,
     #[error(
+        "the call may yet run, once, since its spend has left and could not be taken back: {0}. \
+         `quietmeter wallet cancel` tries that again"
+    )]
+    InDoubt(Box<Error>),
+    #[error(
         "catching up has to wait for a call that is still running. Try again when it has ended"
     )]
     InProgress,

@@ -27,6 +27,7 @@ mod core;
 mod disk;
 mod error;
 mod history;
+mod home;
 mod ledger;
 pub mod limits;
 mod net;
@@ -36,6 +37,7 @@ mod request;
 mod rpc;
 mod serve;
 mod setup;
+mod unix;
 mod wallet;
 
 pub use bytes::Bytes;

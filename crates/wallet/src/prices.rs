@@ -10,33 +10,42 @@ use quietmeter_protocol::api::{PRICES_PATH, PRICES_V2_PATH, SIGNED_PRICES_PATH};
 use quietmeter_seal::verify_prices;
 
 use crate::clock::now;
-use crate::consent::{Accepted, compared};
-use crate::core::lanes::{Millis, elapsed};
+use crate::consent::{Consent, Price, compared};
+use crate::core::{Millis, elapsed};
 use crate::error::Result;
+use crate::home::Home;
 use crate::limits;
 use crate::net::round::Miss;
 use crate::net::way::Hop;
-use crate::wallet::Wallet;
 
 /// The table that was fetched last.
-#[derive(Default)]
 pub(crate) struct Prices {
+    home: Home,
     known: Mutex<Option<(Millis, Arc<PriceTable>)>>,
     /// Also holds the table before, to tell what has risen.
     fetching: tokio::sync::Mutex<Option<Arc<PriceTable>>>,
-    /// What the file `prices` held when it was last read.
-    pub accepted: Mutex<Option<Arc<Accepted>>>,
+    pub consent: Consent,
 }
 
 impl Prices {
+    pub fn new(home: Home) -> Self {
+        let (known, fetching) = Default::default();
+        Self { consent: Consent::new(home.clone()), home, known, fetching }
+    }
+
+    /// Has the next use fetch them again.
     pub fn forget(&self) {
         *self.known.lock() = None;
     }
-}
 
-impl Wallet {
-    pub(crate) async fn prices(&self, max_age: Duration) -> Result<Arc<PriceTable>> {
-        let Prices { known, fetching, accepted } = &self.freshness.prices;
+    /// The lines of today's table, which is accepted from now on with `accept`.
+    pub async fn list(&self, accept: bool) -> Result<Vec<Price>> {
+        self.consent.review(self.get(Duration::ZERO).await?, accept).await
+    }
+
+    /// A table that is at most `max_age` old.
+    pub async fn get(&self, max_age: Duration) -> Result<Arc<PriceTable>> {
+        let Self { known, fetching, consent, .. } = self;
         let fresh = || known.lock().clone().filter(|(at, _)| elapsed(*at, now()) <= max_age);
         if let Some((_, prices)) = fresh() {
             return Ok(prices);
@@ -45,12 +54,12 @@ impl Wallet {
         if let Some((_, prices)) = fresh() {
             return Ok(prices);
         }
-        self.move_to_a_relay().await?;
-        let (prices, ()) = tokio::try_join!(self.agreed_prices(), self.follow_relay_list())?;
+        self.home.move_to_a_relay().await?;
+        let (prices, ()) = tokio::try_join!(self.agreed_prices(), self.home.follow_relay_list())?;
         let prices = Arc::new(prices);
-        *accepted.lock() = None;
+        consent.forget();
         // A damaged file stops paid calls, and need not stop a balance or a renewal.
-        let consent = self.accepted(&prices).await.ok();
+        let consent = consent.accepted(&prices).await.ok();
         match last.replace(prices.clone()) {
             Some(before) => self.report_rises(&prices, std::slice::from_ref(&before)),
             None => self.report_rises(&prices, consent.as_ref().map_or(&[], |it| it.tables())),
@@ -68,14 +77,15 @@ impl Wallet {
         if !named.is_empty() {
             let more = if rises.next().is_some() { ", and more" } else { "" };
             let advice = "`quietmeter wallet prices` shows them, and `--accept` agrees";
-            self.options
+            self.home
+                .options
                 .say(format_args!("prices have risen: {}{more}. {advice}", named.join("; ")));
         }
     }
 
     /// One hop's table, and whether it is a gateway's that knows only the older rule for reserves.
     async fn prices_at(&self, hop: &Hop) -> Result<(PriceTable, bool), Miss> {
-        let (gateways, limit) = (&self.gateways, limits::DOCUMENT_BYTES);
+        let (gateways, limit) = (&self.home.gateways, limits::DOCUMENT_BYTES);
         let read = |json: &[u8]| {
             PriceTable::from_json(json)
                 .map_err(|cause| format!("its prices cannot be read: {cause}"))
@@ -86,7 +96,7 @@ impl Wallet {
                 None => (read(&gateways.fetch(hop, PRICES_PATH, limit).await?)?, true),
             });
         }
-        let (id, head_key) = (&self.identity.id, &self.identity.deployment.head_key);
+        let (id, head_key) = (&self.home.identity.id, &self.home.identity.deployment.head_key);
         let (signed, _) =
             tokio::try_join!(gateways.fetch(hop, SIGNED_PRICES_PATH, limit), gateways.key(hop))?;
         let (period, json) = verify_prices(&signed, id, head_key)
@@ -100,7 +110,8 @@ impl Wallet {
     /// Prices decide reserves, so a table that one gateway made for this wallet would mark its spends.
     async fn agreed_prices(&self) -> Result<PriceTable> {
         let shown_by = |hops| async move {
-            let shown = self.gateways.ask(hops, |hop| async move { self.prices_at(&hop).await });
+            let shown =
+                self.home.gateways.ask(hops, |hop| async move { self.prices_at(&hop).await });
             let (mut tables, are_old): (Vec<_>, Vec<_>) = shown.await?.into_iter().unzip();
             // Every gateway accepts a reserve by the older rule.
             for table in tables.iter_mut().filter(|_| are_old.contains(&true)) {
@@ -110,7 +121,7 @@ impl Wallet {
         };
         let mut tables = shown_by(2).await?;
         if tables.first() != tables.last() {
-            self.options.say(
+            self.home.options.say(
                 "the provider shows different prices: either they are being changed, or it is \
                  trying to mark this wallet's calls",
             );

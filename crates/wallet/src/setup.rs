@@ -4,55 +4,48 @@ use std::path::Path;
 
 use quietmeter_credit::{RefundPublicKey, WalletSecret};
 
+use crate::core::deposits::Mark;
+use crate::core::heads::to_hex;
 use crate::disk::files::{Files, Name};
-use crate::disk::identity::{Identity, Mark};
+use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::disk::state::State;
 use crate::disk::state_file::{self, Saved};
 use crate::error::{Error, Result};
+use crate::home::blocking;
 use crate::ledger::heads;
 use crate::net::introduce::Introduction;
 use crate::net::route::Setup;
-use crate::wallet::{Options, Wallet, blocking};
+use crate::wallet::Options;
 
-impl Wallet {
-    pub async fn init(dir: &Path, setup: Setup) -> Result<Self> {
-        Self::init_with(dir, setup, Options::default()).await
-    }
+/// Writes the files of a new wallet in `dir`.
+pub(crate) async fn create(dir: &Path, setup: &Setup, options: &Options) -> Result<()> {
+    let files = Files::at(dir);
+    check_vacant(&files)?;
+    let Introduction { deployment, route, gateways, proving_key: key } =
+        Introduction::get(setup, options).await?;
+    let id = deployment.id();
+    let refund_key = RefundPublicKey::from_bytes(&deployment.refund_key)
+        .map_err(|cause| Error::ProvingKey(cause.to_string()))?;
+    let window = heads::fetch(&gateways, &deployment).await??;
+    let head = window.newest().head();
+    let created = Mark { epoch: head.epoch, frontier: heads::frontier(&gateways, head).await? };
 
-    /// Makes a wallet in `dir`, pinned to the deployment behind the gateways (P3).
-    pub async fn init_with(dir: &Path, setup: Setup, options: Options) -> Result<Self> {
-        let files = Files::at(dir);
+    let secret = WalletSecret::random();
+    let identity = Identity { secret, deployment, id, refund_key, route, created };
+    // Without this head, the next gateway's could be older than the tree that the wallet starts at.
+    let head = Some(to_hex(window.newest()));
+    let mut lock = Lock::new(&files, options);
+    blocking(move || {
+        files.prepare()?;
+        let _held = lock.take()?;
         check_vacant(&files)?;
-        let Introduction { deployment, route, gateways, proving_key: key } =
-            Introduction::get(&setup, &options).await?;
-        let id = deployment.id();
-        let refund_key = RefundPublicKey::from_bytes(&deployment.refund_key)
-            .map_err(|cause| Error::ProvingKey(cause.to_string()))?;
-        let window = heads::fetch(&gateways, &deployment).await??;
-        let head = window.newest().head();
-        let created = Mark { epoch: head.epoch, frontier: heads::frontier(&gateways, head).await? };
-
-        let secret = WalletSecret::random();
-        let identity = Identity { secret, deployment, id, refund_key, route, created };
-        // Without this head, the next gateway's could be older than the tree that the wallet starts at.
-        let head = Some(heads::to_hex(window.newest()));
-        let mut lock = Lock::new(&files, &options);
-        blocking(move || {
-            files.prepare()?;
-            let _held = lock.take()?;
-            check_vacant(&files)?;
-            let files = files.of(identity.owner());
-            files.write(Name::ProvingKey, |_| key)?;
-            state_file::save(&files, &mut State { head, ..State::new(&identity.created) })?;
-            identity.save(&files)
-        })
-        .await?;
-        let wallet = Self::open_with(dir, options)?;
-        // Rises are measured from these, or failing that from the first that a later command sees.
-        let _ = wallet.prices(std::time::Duration::ZERO).await;
-        Ok(wallet)
-    }
+        let files = files.of(identity.owner());
+        files.write(Name::ProvingKey, |_| key)?;
+        state_file::save(&files, &mut State { head, ..State::new(&identity.created) })?;
+        identity.save(&files)
+    })
+    .await
 }
 
 /// Nothing may be replaced but what an `init` that was cut short has left.

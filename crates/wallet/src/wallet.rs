@@ -1,31 +1,37 @@
-//! The wallet, and those of its commands that pay for no call.
+//! The wallet as programs see it.
 
-use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::fmt;
 use std::ops::Deref;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use quietmeter_protocol::{DeploymentId, DepositCode, Epoch, Money};
+use http::Method;
+use quietmeter_meter::{Api, Kind, PriceTable};
+use quietmeter_protocol::api::Code;
+use quietmeter_protocol::{DeploymentId, DepositCode, Epoch, Money, Provider, Spend};
 use serde::Serialize;
 use tokio::time::sleep;
 
 use crate::clock::{now, wall};
+use crate::consent::Price;
 use crate::core::deposits::Rescan;
 use crate::core::lanes::{Plan, Purpose};
-use crate::disk::desk::Desk;
-use crate::disk::files::{Files, Name};
 use crate::disk::identity::Identity;
 use crate::disk::state::State;
-use crate::disk::state_file::StateFile;
 use crate::error::{Error, Result};
 use crate::history::Entry;
-use crate::ledger::Freshness;
+use crate::home::Home;
+use crate::ledger::Ledger;
 use crate::limits;
-use crate::net::gateways::Gateways;
+use crate::net::relays::Status;
+use crate::net::route::Setup;
+use crate::pay::answer::Answer;
 use crate::pay::proofs::Proofs;
+use crate::pay::{background, call, free, jobs};
+use crate::prices::Prices;
+use crate::request::Request;
 
 type Progress = Arc<dyn Fn(&str) + Send + Sync>;
 
@@ -79,16 +85,10 @@ pub struct Wallet(pub(crate) Arc<Inner>);
 
 #[doc(hidden)]
 pub struct Inner {
-    pub(crate) identity: Identity,
-    pub(crate) options: Options,
-    pub(crate) files: Files,
-    pub(crate) state: StateFile,
-    pub(crate) gateways: Gateways,
-    pub(crate) desk: Arc<Desk>,
+    pub(crate) home: Home,
+    pub(crate) ledger: Ledger,
+    pub(crate) prices: Prices,
     pub(crate) proofs: Proofs,
-    pub(crate) freshness: Freshness,
-    /// The notes that are given only once, and have been.
-    pub(crate) mentioned: Mutex<BTreeSet<String>>,
 }
 
 impl Deref for Wallet {
@@ -107,76 +107,140 @@ impl Options {
     }
 }
 
-/// Runs slow or blocking work off the async threads. It finishes even if the caller is dropped.
-pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    joined(tokio::task::spawn_blocking(work)).await
-}
-
-pub(crate) async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
-    match task.await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(value) => value,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and will drop this task too.
-        Err(Err(_)) => std::future::pending().await,
-    }
-}
-
 impl Wallet {
+    /// [`Self::init_with`] the default options.
+    pub async fn init(dir: &Path, setup: Setup) -> Result<Self> {
+        Self::init_with(dir, setup, Options::default()).await
+    }
+
+    /// Makes a wallet in `dir`, pinned to the deployment behind the gateways (P3).
+    pub async fn init_with(dir: &Path, setup: Setup, options: Options) -> Result<Self> {
+        crate::setup::create(dir, &setup, &options).await?;
+        let wallet = Self::open_with(dir, options)?;
+        // Rises are measured from these, or failing that from the first that a later command sees.
+        let _ = wallet.prices.get(Duration::ZERO).await;
+        Ok(wallet)
+    }
+
+    /// Rebuilds each damaged file, and goes on after contradictory heads or one from the future.
+    /// Returns what it did.
+    ///
+    /// Whether any money is out of reach shows only in the next [`Self::balance`].
+    pub async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> {
+        crate::disk::repair::repair(dir, options).await
+    }
+
+    /// [`Self::open_with`] the default options.
     pub fn open(dir: &Path) -> Result<Self> {
         Self::open_with(dir, Options::default())
     }
 
+    /// Opens the wallet in `dir`. It sends nothing.
     pub fn open_with(dir: &Path, options: Options) -> Result<Self> {
-        let wallet = Self::open_unchecked(dir, options)?;
-        let files = &wallet.files;
-        wallet.state.read(|_| {
+        let home = Home::open(dir, options)?;
+        let files = &home.files;
+        home.state.read(|_| {
             files.sweep();
             // Another process may have changed the gateways since they were read.
-            Identity::load(files)?.check_public(files, &wallet.options)
+            Identity::load(files)?.check_public(files, &home.options)
         })?;
-        Ok(wallet)
-    }
-
-    pub(crate) fn open_unchecked(dir: &Path, options: Options) -> Result<Self> {
-        let identity = Identity::load(&Files::at(dir))?;
-        let files = Files::at(dir).of(identity.owner());
-        files.prepare()?;
-        Ok(Self(Arc::new(Inner {
-            gateways: Gateways::following(&files, &identity, &options)?,
-            state: StateFile::new(&files, &identity, &options),
-            desk: Arc::new(Desk::new(files.clone())),
-            proofs: Proofs::default(),
-            freshness: Freshness::default(),
-            mentioned: Mutex::default(),
-            identity,
-            options,
-            files,
-        })))
+        let (ledger, prices) = (Ledger::new(home.clone()), Prices::new(home.clone()));
+        Ok(Self(Arc::new(Inner { ledger, prices, proofs: Proofs::new(home.clone()), home })))
     }
 
     /// The id to compare with other users' (P3).
     pub fn deployment_id(&self) -> DeploymentId {
-        self.identity.id
+        self.home.identity.id
     }
 
-    pub(crate) async fn snapshot(&self) -> Result<Arc<State>> {
-        let wallet = self.clone();
-        blocking(move || wallet.state.read(|state| Ok(state.clone()))).await
+    /// Sends `request` and pays for it, if it has a price. Returns when the answer begins.
+    ///
+    /// A request to a model first loses the fields that could identify its sender, and is refused
+    /// if it has one that the wallet does not know. JSON-RPC calls travel under other ids (P2).
+    pub async fn call(&self, request: &Request) -> Result<Answer> {
+        let prices = call::get_ready(self).await?;
+        let mut request = request.with_plain_headers();
+        if request.method == Method::HEAD {
+            request.method = Method::GET;
+            return match request.quote(&prices)?.kind {
+                Kind::Free => Ok(free::call(self, &request).await?.without_body()),
+                _ => Err(Error::Input("HEAD is only for free routes".into())),
+            };
+        }
+        let kind = match request.quote(&prices) {
+            Ok(quote) => quote.kind,
+            Err(cause) => return free::refuse_unpriced(self, cause).await,
+        };
+        // The provider writes the price table, so it alone must not decide what is removed.
+        if matches!(kind, Kind::Paid(api) if api.counts_tokens()) || request.is_for_a_model() {
+            let is_sold =
+                |field: &str| prices.allows(request.method.as_str(), &request.target, field);
+            let dropped;
+            (request, dropped) = request.without_identifying_fields(&self.home.options, is_sold)?;
+            for field in dropped {
+                self.home.mention(format!(
+                    "not sending the field {field}, which could identify you (--allow-field sends it)"
+                ));
+            }
+        }
+        match kind {
+            Kind::Free => free::call(self, &request).await,
+            Kind::Paid(Api::JsonRpc) => {
+                let (request, ids) = request.renumbered()?;
+                Ok(call::pay(self, &request).await?.restoring(ids))
+            }
+            _ => call::pay(self, &request).await,
+        }
     }
 
-    pub(crate) async fn change<T: Send + 'static>(
-        &self,
-        change: impl FnOnce(&mut State, &Wallet) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let wallet = self.clone();
-        blocking(move || wallet.state.write(|state| change(state, &wallet))).await
+    /// A spend that pays for exactly `request`, for someone else to send within ten minutes.
+    pub async fn sign(&self, request: &Request) -> Result<Spend> {
+        if request.quote(&*call::get_ready(self).await?)?.kind == Kind::Free {
+            return Err(Error::Input("this route is free, so there is nothing to sign".into()));
+        }
+        call::sign(self, request).await
+    }
+
+    /// Follows the ledger, does the upkeep and keeps proofs ready, until it is dropped.
+    pub async fn keep_warm(&self) -> Infallible {
+        background::run(self).await
+    }
+
+    /// The provider's prices, each with what the owner had accepted. With `accept`, these very
+    /// prices are accepted from now on, also by processes that are running.
+    pub async fn price_list(&self, accept: bool) -> Result<Vec<Price>> {
+        self.prices.list(accept).await
+    }
+
+    /// How calls travel now. It sends nothing.
+    pub fn status(&self) -> Result<Status> {
+        self.home.status()
+    }
+
+    /// The provider's name and checkout link, as last fetched. It sends nothing.
+    pub fn provider(&self) -> Result<Provider> {
+        self.home.provider()
+    }
+
+    /// The same, fetched anew. A wallet with a relay also does so with the prices.
+    pub async fn current_provider(&self) -> Result<Provider> {
+        self.home.current_provider().await
+    }
+
+    /// The error's message, and where to pay if it is for lack of funds.
+    pub fn explain(&self, error: &Error) -> String {
+        self.home.explain(error)
     }
 
     /// A code that has never been funded, for the operator's billing.
     pub async fn deposit_code(&self) -> Result<DepositCode> {
-        self.refresh(Duration::ZERO).await?;
-        let code = self.change(|state, _| state.deposits.offer()).await?;
-        Ok(DepositCode::new(&self.identity.id, self.commitment(code), code.0))
+        self.ledger.refresh(Duration::ZERO).await?;
+        let code = self
+            .home
+            .state
+            .change(|state| state.deposits.offer(&mut rand::rng()).ok_or(Error::TooManyCodes))
+            .await?;
+        Ok(DepositCode::new(&self.home.identity.id, self.home.identity.commitment(code), code.0))
     }
 
     /// Collects waiting deposits and refunds, and adds up. It spends nothing.
@@ -185,21 +249,23 @@ impl Wallet {
     pub async fn balance(&self) -> Result<Balance> {
         let since = now();
         let collected = self.collect().await;
-        let state = self.snapshot().await?;
+        let state = self.home.state.snapshot().await?;
         let current = match collected {
             Ok(()) if state.lanes.is_in_use_by_a_copy() => {
-                self.options.say("these figures are out of date: another copy is making a call");
+                self.home
+                    .options
+                    .say("these figures are out of date: another copy is making a call");
                 false
             }
             Ok(()) => true,
             // A copy's own figures could be wrong by any amount.
             Err(cause) if cause.is_transient() && !state.is_behind() => {
-                self.options.say(format_args!("these figures may be out of date: {cause}"));
+                self.home.options.say(format_args!("these figures may be out of date: {cause}"));
                 false
             }
             Err(cause) => return Err(cause),
         };
-        let (deployment, epoch) = (&self.identity.deployment, state.deposits.epoch());
+        let (deployment, epoch) = (&self.home.identity.deployment, state.deposits.epoch());
         let totals = state.lanes.totals(epoch, deployment.lifetime());
         let expires_at = totals.last_epoch.map(|last| {
             let epochs = u64::from(last.saturating_sub(epoch));
@@ -223,31 +289,33 @@ impl Wallet {
     }
 
     async fn collect(&self) -> Result<()> {
-        let found = self.find_deposits().await?;
-        if found == 0 && self.snapshot().await?.deposits.expects_one() {
+        let found = self.ledger.find_deposits().await?;
+        if found == 0 && self.home.state.snapshot().await?.deposits.expects_one() {
             // The deposit may have been confirmed a moment ago, with its root still on the way.
             sleep(limits::DEPOSIT_MOMENT).await;
-            self.refresh(Duration::ZERO).await?;
+            self.ledger.refresh(Duration::ZERO).await?;
         }
         let since = now();
-        self.work_through(move |lanes, scene| lanes.check(since, scene)).await.map(drop)
+        jobs::work_through(self, move |lanes, scene| lanes.check(since, scene)).await.map(drop)
     }
 
     /// Makes the next command look up every lane and search for deposits, as a restored backup does.
     /// Use it after a disk snapshot was restored, or a copy was in use. Gateways can link those look-ups.
     pub async fn assume_copied(&self) -> Result<()> {
-        self.change(|state, _| {
-            state.fall_behind(Rescan::Everything);
-            Ok(())
-        })
-        .await
+        self.home
+            .state
+            .change(|state| {
+                state.fall_behind(Rescan::Everything);
+                Ok(())
+            })
+            .await
     }
 
     /// Takes back the spends that never arrived, for a base fee each, and says how many there were.
     pub async fn cancel(&self) -> Result<usize> {
-        self.refresh(Duration::ZERO).await?;
+        self.ledger.refresh(Duration::ZERO).await?;
         let since = now();
-        let done = self.work_through(move |lanes, scene| lanes.cancel(since, scene)).await?;
+        let done = jobs::work_through(self, move |lanes, scene| lanes.cancel(since, scene)).await?;
         Ok(done.into_iter().filter(|purpose| *purpose == Purpose::Cancel).count())
     }
 
@@ -255,31 +323,64 @@ impl Wallet {
     /// then, or have [`Self::keep_warm`] do so. Returns the number of base fees paid.
     pub async fn upkeep(&self) -> Result<usize> {
         self.up_to_date().await?;
-        if self.may_overlook_a_deposit(&*self.snapshot().await?) {
-            self.read_backlog().await?;
+        if self.may_overlook_a_deposit(&*self.home.state.snapshot().await?) {
+            self.ledger.read_backlog().await?;
         }
-        Ok(self.work_through(|lanes, scene| lanes.upkeep(false, scene)).await?.len())
+        Ok(jobs::work_through(self, |lanes, scene| lanes.upkeep(false, scene)).await?.len())
     }
 
     /// Whether [`Self::upkeep`] had work at the last heads. Once prices are known it asks no gateway.
     pub(crate) async fn needs_upkeep(&self) -> Result<bool> {
-        let (fee, state) = (self.prices(Duration::MAX).await?.base_fee(), self.snapshot().await?);
-        let has_chores = state.lanes.upkeep(false, &self.scene(&state, fee)) != Plan::Nothing;
+        let (fee, state) =
+            (self.prices.get(Duration::MAX).await?.base_fee(), self.home.state.snapshot().await?);
+        let has_chores =
+            state.lanes.upkeep(false, &jobs::scene(self, &state, fee)) != Plan::Nothing;
         Ok(has_chores || self.may_overlook_a_deposit(&state))
     }
 
     /// A deposit that nobody looks for is not renewed, so the search cannot be put off for good.
     fn may_overlook_a_deposit(&self, state: &State) -> bool {
-        state.deposits.backlog_age() >= Some(self.identity.deployment.lifetime() / 4)
+        state.deposits.backlog_age() >= Some(self.home.identity.deployment.lifetime() / 4)
     }
 
     /// Every deposit, charge and fee, oldest first.
     pub async fn history(&self) -> Result<Vec<Entry>> {
-        let wallet = self.clone();
-        blocking(move || wallet.state.read(|state| state.history.entries(&wallet.files))).await
+        let files = self.home.files.clone();
+        self.home.state.look(move |state| state.history.entries(&files)).await
     }
 
-    pub(crate) fn missing_path(&self) -> Error {
-        self.files.damaged(Name::State, "it has no path to the deposit tree")
+    /// Counts the credit that is out of reach as expired. A newer state can still be put back later.
+    pub async fn accept_loss(&self) -> Result<()> {
+        self.balance().await?;
+        self.home.state.note(|lanes| lanes.accept_loss()).await
+    }
+
+    /// The prices, with heads that are new enough to prove under.
+    pub(crate) async fn up_to_date(&self) -> Result<Arc<PriceTable>> {
+        // While the schedule works, no call brings on a fetch.
+        let prices_age = limits::PRICE_AGE * if self.ledger.is_scheduled() { 3 } else { 1 };
+        let heads = self.ledger.confirm(self.ledger.max_age());
+        Ok(tokio::try_join!(biased; heads, self.prices.get(prices_age))?.1)
+    }
+
+    /// Has the next spend fetch heads and prices again.
+    pub(crate) fn forget(&self) {
+        self.ledger.forget();
+        self.prices.forget();
+    }
+
+    /// For when a gateway has refused a spend. If it calls the root stale, this waits for the
+    /// schedule: a fetch on the provider's word could be given a root that no other wallet has (R5).
+    pub(crate) async fn heed(&self, refusal: Code) {
+        match (refusal, self.ledger.is_scheduled()) {
+            (Code::StaleRoot | Code::PaymentRequired | Code::InvalidSpend, false) => self.forget(),
+            (Code::PaymentRequired | Code::InvalidSpend, true) => self.prices.forget(),
+            (Code::StaleRoot, true) => {
+                let note = "a gateway calls a recent root stale: the call waits for the next one";
+                self.home.mention(note.into());
+                self.ledger.next_heads().await;
+            }
+            _ => {}
+        }
     }
 }

@@ -22,7 +22,7 @@ async fn behind_a_stand_in(testbed: &Testbed) -> Result<(Wallet, StandIn)> {
     Ok((wallet, relay))
 }
 
-fn is_sealed(request: &http::Request<Bytes>) -> bool {
+pub fn is_sealed(request: &http::Request<Bytes>) -> bool {
     request.uri().path().starts_with(SEALED_PATH)
 }
 

@@ -8,6 +8,7 @@ mod common;
 mod damage;
 mod false_relay;
 mod faults;
+mod held_back;
 mod lag;
 mod library;
 mod nginx;

@@ -9,7 +9,7 @@ use quietmeter_wallet::{Error, Options};
 use super::*;
 
 /// Edits every gateway's price file, and waits until the wallet is shown a table with `amount`.
-async fn reprice(testbed: &Testbed, (from, to): (&str, &str), amount: u64) -> Result<()> {
+pub async fn reprice(testbed: &Testbed, (from, to): (&str, &str), amount: u64) -> Result<()> {
     let cluster = &testbed.operator.cluster;
     for gateway in cluster.topology.with_role(NodeRole::Gateway) {
         let path = Bundle::open(&cluster.bundle_path(&gateway.name))?.prices_path();

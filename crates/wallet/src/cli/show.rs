@@ -24,7 +24,7 @@ fn time(seconds: u64) -> String {
 /// Fails, once the figures are printed, if they may leave money out.
 pub(super) fn show_balance(wallet: &Wallet, balance: Balance, json: bool) -> anyhow::Result<()> {
     if let expired @ 1.. = balance.expired.saturating_sub(balance.out_of_reach) {
-        say(&explain_expiry(expired, wallet.identity.deployment.lifetime()));
+        say(&explain_expiry(expired, wallet.home.identity.deployment.lifetime()));
     }
     print_balance(balance, json)?;
     match balance.out_of_reach {

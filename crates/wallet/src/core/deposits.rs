@@ -5,15 +5,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use quietmeter_credit::TicketId;
 use quietmeter_credit::tree::{Frontier, Path, Tracker};
 use quietmeter_protocol::{Commitment, Deployment, Epoch, Head, Height};
+use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::identity::Mark;
-use crate::error::{Error, Result};
 use crate::limits;
 
 /// The epoch of a deposit code, and its number within that epoch.
 pub(crate) type Code = (Epoch, u32);
+
+/// A place in the ledger.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub epoch: Epoch,
+    pub frontier: Frontier,
+}
 
 /// How far back to search for deposits to codes that only another copy of the wallet knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -139,17 +145,18 @@ impl Deposits {
     }
 
     /// Drawn at random, since a backup cannot know which codes were handed out after it was taken.
-    pub fn offer(&mut self) -> Result<Code> {
+    /// `None` if too many are unfunded.
+    pub fn offer(&mut self, rng: &mut impl Rng) -> Option<Code> {
         let epoch = self.epoch();
         if self.offered.iter().filter(|code| code.0 == epoch).count() >= limits::CODE_GAP as usize {
-            return Err(Error::TooManyCodes);
+            return None;
         }
         let used: BTreeSet<_> = self.offered.iter().chain(&self.funded).collect();
         let free = (0..self.window(epoch)).map(|number| (epoch, number));
-        let code = free.filter(|code| !used.contains(code)).choose(&mut rand::rng());
+        let code = free.filter(|code| !used.contains(code)).choose(rng);
         let code = code.expect("the window is wider than the codes in use");
         self.offered.push(code);
-        Ok(code)
+        Some(code)
     }
 
     /// What to look for on the way to `head`.
@@ -224,6 +231,19 @@ impl Deposits {
         }
     }
 
+    /// Moves on to `head`, whose tree `tracker` has checked.
+    pub fn advance(
+        &mut self,
+        head: Head,
+        tracker: Tracker,
+        checkpoint: Option<(Height, Frontier)>,
+    ) {
+        if self.tracker.frontier().size() < head.size {
+            self.earlier = Some(self.tracker.frontier().clone());
+        }
+        (self.head, self.tracker, self.checkpoint) = (Some(head), tracker, checkpoint);
+    }
+
     /// The roots that a spend may name. The checkpoint is the one that passed the wallet's checks,
     /// and not the head's word, or a proof made ahead would be sent under one that is held back (P2).
     pub fn heights(&self) -> impl Iterator<Item = Height> {
@@ -272,7 +292,8 @@ mod tests {
     #[test]
     fn two_copies_seldom_hand_out_the_same_code() {
         // About 4 are expected, and over 40 has odds below one in 10^25.
-        let same = (0..4096).filter(|_| blank().offer().unwrap() == blank().offer().unwrap());
+        let offer = || blank().offer(&mut rand::rng()).unwrap();
+        let same = (0..4096).filter(|_| offer() == offer());
         assert!(same.count() <= 40);
     }
 
@@ -280,7 +301,7 @@ mod tests {
     fn no_code_is_handed_out_twice_however_many_are_funded() {
         let (mut deposits, mut seen) = (blank(), BTreeSet::new());
         for _ in 0..6 {
-            while let Ok(code) = deposits.offer() {
+            while let Some(code) = deposits.offer(&mut rand::rng()) {
                 assert!(seen.insert(code) && code.1 < deposits.window(7));
             }
             deposits.funded.append(&mut deposits.offered);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quietmeter_seal::SealingKey;
 
-use crate::core::lanes::{Millis, elapsed};
+use crate::core::{Millis, elapsed};
 use crate::error::{Error, Result};
 use crate::limits;
 

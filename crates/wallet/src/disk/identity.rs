@@ -1,24 +1,17 @@
 //! A wallet's secret, the one deployment that it is for, and the way there.
 
-use quietmeter_credit::tree::Frontier;
 use quietmeter_credit::{RefundPublicKey, State, TicketId, WalletSecret};
-use quietmeter_protocol::{Deployment, DeploymentId, Epoch, RefundTicket};
+use quietmeter_protocol::{Commitment, Deployment, DeploymentId, Epoch, RefundTicket};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
+use crate::core::deposits::{Code, Mark};
 use crate::disk::envelope::{Contents, Owner};
 use crate::disk::files::{Files, Name};
 use crate::error::{Error, Result};
 use crate::net::route::Route;
 use crate::wallet::Options;
-
-/// Where the ledger stood when the wallet was made. None of its deposits can be older.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Mark {
-    pub epoch: Epoch,
-    pub frontier: Frontier,
-}
 
 /// All of the file `wallet` but the secret.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -48,6 +41,7 @@ pub(crate) struct Identity {
     pub id: DeploymentId,
     pub refund_key: RefundPublicKey,
     pub route: Route,
+    /// Where the ledger stood when the wallet was made. None of its deposits can be older.
     pub created: Mark,
 }
 
@@ -103,6 +97,16 @@ impl Identity {
             })
         })?;
         Self::join(files, secret, &public).ok()
+    }
+
+    /// The highest floor on the deployment's menu that a ticket born in `born` can use (P2).
+    pub fn floor(&self, born: Epoch, epoch: Epoch) -> Epoch {
+        let floors: Vec<_> = self.deployment.floors(epoch).collect();
+        floors.iter().copied().find(|floor| *floor <= born).unwrap_or(floors[floors.len() - 1])
+    }
+
+    pub fn commitment(&self, (opened, number): Code) -> Commitment {
+        self.secret.commitment(self.secret.deposit_ticket(opened, number))
     }
 
     pub fn owner(&self) -> Owner {

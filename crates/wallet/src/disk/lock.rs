@@ -1,7 +1,6 @@
 //! The lock that lets one process at a time read or change a wallet's files.
 
 use std::fs::{File, TryLockError};
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Instant;
 
@@ -9,6 +8,7 @@ use crate::clock::now;
 use crate::disk::files::{Files, failed, open_private};
 use crate::error::{Error, Result};
 use crate::limits;
+use crate::unix::FileExt;
 use crate::wallet::Options;
 
 /// A process id and a time, each in 20 digits, which whoever takes the lock writes in its file.

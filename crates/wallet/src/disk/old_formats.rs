@@ -8,6 +8,7 @@ use quietmeter_protocol::{DepositCode, Money};
 use tempfile::TempDir;
 
 use crate::core::lanes::{Purpose, Step};
+use crate::pay::jobs::scene;
 use crate::{Error, Event, Wallet};
 
 fn fixture(name: &str) -> PathBuf {
@@ -26,20 +27,20 @@ fn copy_of(name: &str) -> TempDir {
 async fn a_wallet_in_format_1_opens_with_all_that_it_needs_to_spend() {
     let dir = copy_of("format-1");
     let wallet = Wallet::open(dir.path()).unwrap();
-    let state = wallet.snapshot().await.unwrap();
+    let state = wallet.home.state.snapshot().await.unwrap();
     let totals = state.lanes.totals(1, 365);
     assert_eq!((totals.balance, totals.pending, totals.lanes), (1_496_887_000, 1_000_000, 3));
     assert!(state.is_behind(), "a copy must catch up before it spends");
     let history = wallet.history().await.unwrap();
     assert_eq!((history.len(), &history[0].event), (35, &Event::Deposit));
 
-    let (scene, deposits) = (wallet.scene(&state, Money::ZERO), &state.deposits);
+    let (scene, deposits) = (scene(&wallet, &state, Money::ZERO), &state.deposits);
     let draft = |lane| {
         let step = Step::Turn { lane, purpose: Purpose::Renew };
         state.lanes.draft(step, &scene, TicketId::first(1, 0)).unwrap()
     };
     let [used, top_up] = [0, 1].map(|at| draft(deposits.paths[at].1.lane()));
-    let opened = wallet.identity.open(used.ticket.previous().unwrap(), &used.carried.unwrap());
+    let opened = wallet.home.identity.open(used.ticket.previous().unwrap(), &used.carried.unwrap());
     assert_eq!(opened.unwrap().left.nanos(), 993_989_000);
     let (_, path) = deposits.path(Some(top_up.ticket), deposits.tracker.frontier()).unwrap();
     assert_eq!(path.root(), deposits.head.unwrap().root);
@@ -53,16 +54,20 @@ async fn a_wallet_of_0_2_0_keeps_its_money_its_history_and_its_unfunded_code() {
     // The first turn upgrades it, and the second reads what that wrote.
     for _ in 0..2 {
         let wallet = Wallet::open(dir.path()).unwrap();
-        let state = wallet.snapshot().await.unwrap();
+        let state = wallet.home.state.snapshot().await.unwrap();
         let totals = state.lanes.totals(1, 365);
         assert_eq!((totals.balance, totals.pending, totals.lanes), (1_477_754_000, 20_000_000, 4));
         let history = wallet.history().await.unwrap();
         assert_eq!((history.len(), history[0].at), (38, 1_799_153_970_287));
         let (head, deposits) = (state.deposits.head.unwrap(), &state.deposits);
-        let [awaited] = deposits.pass(&head, &wallet.identity.deployment, 1).offered[..] else {
+        let [awaited] = deposits.pass(&head, &wallet.home.identity.deployment, 1).offered[..]
+        else {
             panic!("one code is unfunded")
         };
-        assert_eq!(DepositCode::new(&wallet.identity.id, wallet.commitment(awaited), 1), code);
+        assert_eq!(
+            DepositCode::new(&wallet.home.identity.id, wallet.home.identity.commitment(awaited), 1),
+            code
+        );
         for (_, ticket) in &deposits.paths {
             let (_, path) = deposits.path(Some(*ticket), deposits.tracker.frontier()).unwrap();
             assert_eq!(path.root(), head.root);
@@ -84,7 +89,7 @@ async fn a_state_in_format_1_is_not_taken_for_another_wallets() {
     // With no deposit it could be anyone's, so the search begins where the secret's own wallet did.
     let (wallet, _dir) = mixed(fresh, "format-1");
     let wallet = wallet.unwrap();
-    let deposits = &wallet.snapshot().await.unwrap().deposits;
+    let deposits = &wallet.home.state.snapshot().await.unwrap().deposits;
     assert!(deposits.needs_rescan() && deposits.head.is_none());
-    assert_eq!(*deposits.tracker.frontier(), wallet.identity.created.frontier);
+    assert_eq!(*deposits.tracker.frontier(), wallet.home.identity.created.frontier);
 }

@@ -11,109 +11,103 @@ use crate::disk::lock::Lock;
 use crate::disk::state::State;
 use crate::disk::state_file::{self, Saved};
 use crate::error::{Error, Result};
+use crate::home::{Home, blocking};
+use crate::ledger::Ledger;
 use crate::net::introduce::checked_proving_key;
-use crate::wallet::{Options, Wallet, blocking};
+use crate::wallet::Options;
 
-impl Wallet {
-    /// Rebuilds each damaged file, and goes on after contradictory heads or one from the future.
-    /// Returns what it did.
-    ///
-    /// Whether any money is out of reach shows only in the next [`Self::balance`].
-    pub async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> {
-        let (files, told) = (Files::at(dir), options.clone());
-        let mut done = Vec::from_iter(blocking(move || repair_secret(&files, &told)).await?);
-        let wallet = Self::open_unchecked(dir, options)?;
-        let own = wallet.clone();
-        done.extend(blocking(move || own.repair_state()).await?);
+/// Returns what it did, a phrase for each thing.
+pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> {
+    let (files, told) = (Files::at(dir), options.clone());
+    let mut done = Vec::from_iter(blocking(move || repair_secret(&files, &told)).await?);
+    let home = Home::open(dir, options)?;
+    let own = home.clone();
+    done.extend(blocking(move || repair_state(&own)).await?);
 
-        let (files, identity) = (&wallet.files, &wallet.identity);
-        if let Err(Error::Damaged { .. }) = identity.proving_key(files) {
-            let key = checked_proving_key(&wallet.gateways, &identity.deployment, &wallet.options);
-            let key = key.await?;
-            wallet.state.locked(|| files.write(Name::ProvingKey, |_| key))?;
-            done.push("fetched the proving key again".into());
-        }
-        if let Err(Error::Damaged { .. }) = wallet.history().await {
-            let start =
-                |state: &mut State, wallet: &Wallet| state.history.start_again(&wallet.files);
-            done.push(format!("started a new history{}", and_kept(wallet.change(start).await?)));
-        }
-        if wallet.snapshot().await?.fork.is_some() || wallet.holds_a_head_from_the_future().await {
-            let forget = |state: &mut State, wallet: &Wallet| {
-                (state.fork, state.head) = (None, None);
-                state.deposits.start_over(&wallet.identity.created);
-                Ok(())
-            };
-            wallet.change(forget).await?;
-            done.push("forgot the deposit tree seen so far".into());
-        }
-        Ok(done)
+    let (files, identity) = (&home.files, &home.identity);
+    if let Err(Error::Damaged { .. }) = identity.proving_key(files) {
+        let key = checked_proving_key(&home.gateways, &identity.deployment, &home.options);
+        let key = key.await?;
+        home.state.locked(|| files.write(Name::ProvingKey, |_| key))?;
+        done.push("fetched the proving key again".into());
     }
-
-    /// Counts the credit that is out of reach as expired. A newer state can still be put back later.
-    pub async fn accept_loss(&self) -> Result<()> {
-        self.balance().await?;
-        self.note(|lanes| lanes.accept_loss()).await
+    if let Err(Error::Damaged { .. }) = home.state.read(|state| state.history.entries(files)) {
+        let files = files.clone();
+        let start = move |state: &mut State| state.history.start_again(&files);
+        done.push(format!("started a new history{}", and_kept(home.state.change(start).await?)));
     }
-
-    /// Goes on from the copy of the state that is furthest on, or failing that from the secret.
-    fn repair_state(&self) -> Result<Option<String>> {
-        let files = &self.files;
-        // The search can take a minute, so it is made without the lock.
-        let best = self.best_copy()?;
-        self.state.locked(|| {
-            let present = self.state.peek(Name::State);
-            let progress = best.as_ref().map(|(_, state)| state.lanes.progress());
-            match &present {
-                Ok(present) if Some(present.lanes.progress()) >= progress => return Ok(None),
-                Ok(_) | Err(Error::Damaged { .. } | Error::Foreign(_)) => {}
-                Err(_) => return present.map(|_| None),
-            }
-            let stranded = held_by_another(files, &present).filter(|_| best.is_none());
-            if self.state.peek(Name::Spare).is_err() {
-                files.keep(Name::Spare)?;
-            }
-            let kept = files.keep(Name::State)?;
-            let (source, mut state) = match best {
-                Some((path, state)) => (path.display().to_string(), state),
-                None => ("the secret".into(), State::new(&self.identity.created)),
-            };
-            state.fall_behind(if progress.is_some() {
-                Rescan::SinceCopied
-            } else {
-                Rescan::Everything
-            });
-            state_file::save(files, &mut state)?;
-            match stranded.zip(kept.clone()) {
-                Some((held, kept)) => Err(Error::OthersMoney { kept, held }),
-                None => Ok(Some(format!("rebuilt the state from {source}{}", and_kept(kept)))),
-            }
-        })
-    }
-
-    /// Of this wallet's states that can be read or mended, the one that knows the newest spend.
-    fn best_copy(&self) -> Result<Option<(PathBuf, State)>> {
-        let (files, kind) = (&self.files, Name::State.kind());
-        let own = |path: &PathBuf, read: &dyn Fn(&[u8]) -> Option<envelope::Contents>| {
-            let contents = read(&fs::read(path).ok()?)?;
-            Some((path.clone(), self.state.parse(Name::State, contents).ok()?.state))
+    if home.state.snapshot().await?.fork.is_some()
+        || Ledger::new(home.clone()).holds_a_head_from_the_future().await
+    {
+        let created = identity.created.clone();
+        let forget = move |state: &mut State| {
+            (state.fork, state.head) = (None, None);
+            state.deposits.start_over(&created);
+            Ok(())
         };
-        let intact = |path: &PathBuf| own(path, &|bytes| envelope::unwrap(kind, bytes).ok());
-        let current = [Name::State, Name::Spare].map(|name| files.path(name));
-        let mut copies: Vec<_> = current.iter().filter_map(intact).collect();
-        if copies.iter().all(|(_, state)| state.lanes.progress() == 0) {
-            let mended = |bytes: &[u8]| {
-                envelope::unwrap(kind, bytes).err()?;
-                self.options.say("looking for a single bad byte in a damaged state");
-                envelope::mend(kind, bytes)
-            };
-            // Release 0.2.0 moved a damaged state to the last of these, and began again from nothing.
-            let damaged = [&current[..], &[files.beside(Name::State, "damaged")]].concat();
-            copies.extend(damaged.iter().filter_map(|path| own(path, &mended)));
-        }
-        copies.extend(kept_states(files)?.iter().filter_map(intact));
-        Ok(copies.into_iter().rev().max_by_key(|(_, state)| state.lanes.progress()))
+        home.state.change(forget).await?;
+        done.push("forgot the deposit tree seen so far".into());
     }
+    Ok(done)
+}
+
+/// Goes on from the copy of the state that is furthest on, or failing that from the secret.
+fn repair_state(home: &Home) -> Result<Option<String>> {
+    let files = &home.files;
+    // The search can take a minute, so it is made without the lock.
+    let best = best_copy(home)?;
+    home.state.locked(|| {
+        let present = home.state.peek(Name::State);
+        let progress = best.as_ref().map(|(_, state)| state.lanes.progress());
+        match &present {
+            Ok(present) if Some(present.lanes.progress()) >= progress => return Ok(None),
+            Ok(_) | Err(Error::Damaged { .. } | Error::Foreign(_)) => {}
+            Err(_) => return present.map(|_| None),
+        }
+        let stranded = held_by_another(files, &present).filter(|_| best.is_none());
+        if home.state.peek(Name::Spare).is_err() {
+            files.keep(Name::Spare)?;
+        }
+        let kept = files.keep(Name::State)?;
+        let (source, mut state) = match best {
+            Some((path, state)) => (path.display().to_string(), state),
+            None => ("the secret".into(), State::new(&home.identity.created)),
+        };
+        state.fall_behind(if progress.is_some() {
+            Rescan::SinceCopied
+        } else {
+            Rescan::Everything
+        });
+        state_file::save(files, &mut state)?;
+        match stranded.zip(kept.clone()) {
+            Some((held, kept)) => Err(Error::OthersMoney { kept, held }),
+            None => Ok(Some(format!("rebuilt the state from {source}{}", and_kept(kept)))),
+        }
+    })
+}
+
+/// Of this wallet's states that can be read or mended, the one that knows the newest spend.
+fn best_copy(home: &Home) -> Result<Option<(PathBuf, State)>> {
+    let (files, kind) = (&home.files, Name::State.kind());
+    let own = |path: &PathBuf, read: &dyn Fn(&[u8]) -> Option<envelope::Contents>| {
+        let contents = read(&fs::read(path).ok()?)?;
+        Some((path.clone(), home.state.parse(Name::State, contents).ok()?.state))
+    };
+    let intact = |path: &PathBuf| own(path, &|bytes| envelope::unwrap(kind, bytes).ok());
+    let current = [Name::State, Name::Spare].map(|name| files.path(name));
+    let mut copies: Vec<_> = current.iter().filter_map(intact).collect();
+    if copies.iter().all(|(_, state)| state.lanes.progress() == 0) {
+        let mended = |bytes: &[u8]| {
+            envelope::unwrap(kind, bytes).err()?;
+            home.options.say("looking for a single bad byte in a damaged state");
+            envelope::mend(kind, bytes)
+        };
+        // Release 0.2.0 moved a damaged state to the last of these, and began again from nothing.
+        let damaged = [&current[..], &[files.beside(Name::State, "damaged")]].concat();
+        copies.extend(damaged.iter().filter_map(|path| own(path, &mended)));
+    }
+    copies.extend(kept_states(files)?.iter().filter_map(intact));
+    Ok(copies.into_iter().rev().max_by_key(|(_, state)| state.lanes.progress()))
 }
 
 fn kept_states(files: &Files) -> Result<Vec<PathBuf>> {

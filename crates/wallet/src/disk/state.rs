@@ -3,9 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::clock::now;
-use crate::core::deposits::{Deposits, Rescan};
+use crate::core::deposits::{Deposits, Mark, Rescan};
 use crate::core::lanes::Lanes;
-use crate::disk::identity::Mark;
 use crate::error::{Error, Result};
 use crate::history::History;
 

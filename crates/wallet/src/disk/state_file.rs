@@ -1,40 +1,32 @@
 //! Keeps the state on disk, twice, and notices when it is somebody else's or a backup.
 
-use std::fs::{self, File, Metadata};
-use std::os::unix::fs::MetadataExt;
+use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use quietmeter_credit::WalletSecret;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use crate::clock::Reading;
 use crate::clock::now;
-use crate::core::deposits::Rescan;
+use crate::core::deposits::{Mark, Rescan};
+use crate::core::lanes::Lanes;
 use crate::disk::envelope::Contents;
 use crate::disk::files::{Files, Name, failed};
-use crate::disk::identity::{Identity, Mark};
+use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
+use crate::unix::{FileId, Version};
 use crate::wallet::Options;
-
-/// Tells a file from a copy of it: its inode, and its time of birth where that is known.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Home(u64, Option<SystemTime>);
-
-impl Home {
-    fn of(file: &File) -> Option<Self> {
-        file.metadata().ok().map(|found| Self(found.ino(), found.created().ok()))
-    }
-}
 
 /// The contents of a state file.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Saved<S = State> {
     /// The file that this was written to. In any other, it is a backup and may be out of date.
-    home: Option<Home>,
+    home: Option<FileId>,
     /// `None` in format 1.
     clock: Option<Reading>,
     pub state: S,
@@ -65,7 +57,7 @@ pub(crate) fn save(files: &Files, state: &mut State) -> Result<File> {
 fn write(files: &Files, name: Name, state: &State) -> Result<File> {
     files.write(name, |file| {
         // The spare may lag, so it counts as a backup even if it is renamed.
-        let home = Home::of(file).filter(|_| name == Name::State);
+        let home = FileId::of(file).filter(|_| name == Name::State);
         let saved = Saved { home, clock: Some(Reading::take()), state };
         serde_json::to_vec(&saved).expect("its maps have integer keys")
     })
@@ -73,13 +65,9 @@ fn write(files: &Files, name: Name, state: &State) -> Result<File> {
 
 struct Cached {
     state: Arc<State>,
-    stamp: (u64, u64, i64, i64),
+    version: Version,
     /// While it is open, no newer file can be given its inode.
     _file: File,
-}
-
-fn stamp(found: &Metadata) -> (u64, u64, i64, i64) {
-    (found.ino(), found.len(), found.ctime(), found.ctime_nsec())
 }
 
 struct Access {
@@ -87,19 +75,35 @@ struct Access {
     cached: Option<Cached>,
 }
 
-/// The state file. Each method blocks, and excludes every other thread and process meanwhile.
+/// Works on the state, or hears why that could not be read. What it returns tells its owner, once it
+/// is known whether the state was saved.
+type Edit = Box<dyn FnOnce(Result<&mut Arc<State>>) -> Reply + Send>;
+type Reply = Box<dyn FnOnce(Result<(), &Error>)>;
+
+/// The work that tasks are waiting for. One thread does all of it, and saves once for all that
+/// came in together.
+#[derive(Default)]
+struct Queue {
+    /// Each with whether it may change the state.
+    edits: Vec<(bool, Edit)>,
+    has_a_thread: bool,
+}
+
+/// The state file. Each method excludes every other thread and process, and all but the async ones block.
 pub(crate) struct StateFile {
     files: Files,
     secret: WalletSecret,
     created: Mark,
     options: Options,
     access: Mutex<Access>,
+    queue: Mutex<Queue>,
 }
 
 impl StateFile {
     pub fn new(files: &Files, identity: &Identity, options: &Options) -> Self {
         Self {
             access: Mutex::new(Access { lock: Lock::new(files, options), cached: None }),
+            queue: Mutex::default(),
             files: files.clone(),
             secret: identity.secret.clone(),
             created: identity.created.clone(),
@@ -120,26 +124,116 @@ impl StateFile {
         look(&self.load(&mut access.cached)?)
     }
 
+    pub async fn snapshot(self: &Arc<Self>) -> Result<Arc<State>> {
+        self.look(|state| Ok(state.clone())).await
+    }
+
+    /// Shows `look` the state as it is on disk, while nobody can change it.
+    pub async fn look<T: Send + 'static>(
+        self: &Arc<Self>,
+        look: impl FnOnce(&Arc<State>) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.enqueue(false, |state| look(state)).await
+    }
+
     /// Returns once the change is on disk. An error from `change` leaves the state as it was.
-    pub fn write<T>(&self, change: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
-        let mut access = self.access.lock();
-        let _held = access.lock.take()?;
-        let before = self.load(&mut access.cached)?;
-        let mut state = State::clone(&before);
-        let result = change(&mut state)?;
-        if state != *before {
-            // A call waits for the write that records its spend, so the spare skips such changes.
-            // Catching up finds them again, for as long as the spends that the spare does know.
-            let only_lanes = state.lanes.progress() == before.lanes.progress()
-                && state.is_complete() == before.is_complete()
-                && State { lanes: before.lanes.clone(), ..state.clone() } == *before;
-            let file = match only_lanes {
-                true => write(&self.files, Name::State, &state)?,
-                false => save(&self.files, &mut state)?,
-            };
-            self.remember(&mut access.cached, state, file)?;
+    pub async fn change<T: Send + 'static>(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut State) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.enqueue(true, |state| {
+            let mut changed = State::clone(state);
+            change(&mut changed).inspect(|_| *state = Arc::new(changed))
+        })
+        .await
+    }
+
+    /// A change to the lanes that cannot fail.
+    pub async fn note(
+        self: &Arc<Self>,
+        note: impl FnOnce(&mut Lanes) + Send + 'static,
+    ) -> Result<()> {
+        self.change(|state| {
+            note(&mut state.lanes);
+            Ok(())
+        })
+        .await
+    }
+
+    /// The work is done even if the caller is dropped.
+    async fn enqueue<T: Send + 'static>(
+        self: &Arc<Self>,
+        may_change: bool,
+        work: impl FnOnce(&mut Arc<State>) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (tell, told) = oneshot::channel();
+        let edit: Edit = Box::new(move |state| {
+            let done = catch_unwind(AssertUnwindSafe(|| work(state?)));
+            Box::new(move |saved| {
+                let _ = tell
+                    .send(done.map(|done| done.and_then(|it| saved.map(|()| it).map_err(again))));
+            })
+        });
+        let has_a_thread = {
+            let mut queue = self.queue.lock();
+            queue.edits.push((may_change, edit));
+            std::mem::replace(&mut queue.has_a_thread, true)
+        };
+        if !has_a_thread {
+            let file = self.clone();
+            tokio::task::spawn_blocking(move || while file.work_off_queue() {});
         }
-        Ok(result)
+        match told.await {
+            Ok(done) => done.unwrap_or_else(|panic| resume_unwind(panic)),
+            // The runtime is shutting down, and will drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Does what is waiting now, and returns false if that is nothing.
+    fn work_off_queue(&self) -> bool {
+        {
+            let mut queue = self.queue.lock();
+            queue.has_a_thread = !queue.edits.is_empty();
+            if !queue.has_a_thread {
+                return false;
+            }
+        }
+        let mut access = self.access.lock();
+        let opened = access.lock.take().and_then(|held| Ok((held, self.load(&mut access.cached)?)));
+        let (_held, before) = match opened {
+            Ok(opened) => opened,
+            Err(cause) => {
+                let (_, first) = self.queue.lock().edits.remove(0);
+                first(Err(cause))(Ok(()));
+                return true;
+            }
+        };
+        let edits = std::mem::take(&mut self.queue.lock().edits);
+        let (changes, looks): (Vec<_>, Vec<_>) = edits.into_iter().partition(|edit| edit.0);
+        // Looks go first, so that none sees a change which then fails to be saved.
+        let mut state = before.clone();
+        looks.into_iter().for_each(|(_, look)| look(Ok(&mut state))(Ok(())));
+        let replies: Vec<_> = changes.into_iter().map(|(_, edit)| edit(Ok(&mut state))).collect();
+        let saved = match Arc::ptr_eq(&state, &before) || state == before {
+            true => Ok(()),
+            false => self.replace(&mut access.cached, &before, Arc::unwrap_or_clone(state)),
+        };
+        replies.into_iter().for_each(|reply| reply(saved.as_ref().copied()));
+        true
+    }
+
+    fn replace(&self, cached: &mut Option<Cached>, before: &State, mut state: State) -> Result<()> {
+        // A call waits for the write that records its spend, so the spare skips such changes.
+        // Catching up finds them again, for as long as the spends that the spare does know.
+        let only_lanes = state.lanes.progress() == before.lanes.progress()
+            && state.is_complete() == before.is_complete()
+            && State { lanes: before.lanes.clone(), ..state.clone() } == *before;
+        let file = match only_lanes {
+            true => write(&self.files, Name::State, &state)?,
+            false => save(&self.files, &mut state)?,
+        };
+        self.remember(cached, state, file).map(drop)
     }
 
     /// Refuses another wallet's state. Format 1 names no owner, so there the deposits must tell.
@@ -166,14 +260,14 @@ impl StateFile {
     }
 
     fn load(&self, cached: &mut Option<Cached>) -> Result<Arc<State>> {
-        let on_disk = fs::metadata(self.files.path(Name::State)).ok().map(|found| stamp(&found));
-        if let Some(cached) = cached.as_ref().filter(|cached| Some(cached.stamp) == on_disk) {
+        let on_disk = Version::at(&self.files.path(Name::State));
+        if let Some(cached) = cached.as_ref().filter(|cached| Some(cached.version) == on_disk) {
             return Ok(cached.state.clone());
         }
         let file = self.files.open(Name::State)?;
         let Saved { home, clock, mut state } =
             self.parse(Name::State, self.files.read(Name::State, &file)?)?;
-        let is_backup = home != Home::of(&file);
+        let is_backup = home != FileId::of(&file);
         let spare_is_due =
             (is_backup || cached.is_none()) && self.check_spare(&mut state, is_backup)?;
         if is_backup {
@@ -216,7 +310,20 @@ impl StateFile {
         file: File,
     ) -> Result<Arc<State>> {
         let found = file.metadata().map_err(failed("read", &self.files.path(Name::State)))?;
-        let kept = Cached { state: Arc::new(state), stamp: stamp(&found), _file: file };
+        let kept = Cached { state: Arc::new(state), version: Version::of(&found), _file: file };
         Ok(cached.insert(kept).state.clone())
+    }
+}
+
+/// The error of one failed save, for each change that was in it.
+fn again(error: &Error) -> Error {
+    match error {
+        Error::File { action, path, cause } => {
+            failed(action, path)(std::io::Error::new(cause.kind(), cause.to_string()))
+        }
+        Error::Damaged { path, cause, remedy } => {
+            Error::Damaged { path: path.clone(), cause: cause.clone(), remedy }
+        }
+        other => Error::Input(other.to_string()),
     }
 }

@@ -10,13 +10,28 @@ use rayon::prelude::*;
 
 use crate::core::deposits::{Code, Deposits, Pass};
 use crate::disk::files::Name;
+use crate::home::{Home, blocking};
 use crate::limits;
-use crate::wallet::{Wallet, blocking};
 
 /// Unfunded codes, in the order of their commitments.
 pub(crate) struct Codes(Vec<(Commitment, Code)>);
 
 impl Codes {
+    pub async fn of(home: &Home, pass: Pass, deposits: &Deposits) -> (Self, Pass) {
+        let (home, deposits) = (home.clone(), deposits.clone());
+        blocking(move || {
+            let own = pass.offered.iter().map(|code| (home.identity.commitment(*code), *code));
+            let mut codes: Vec<_> = own.collect();
+            for (epoch, commitments) in windows(&home, &pass.windows) {
+                codes.extend(commitments.into_iter().zip((0..).map(|number| (epoch, number))));
+            }
+            codes.retain(|(_, code)| !deposits.is_funded(*code));
+            codes.sort_unstable();
+            (Self(codes), pass)
+        })
+        .await
+    }
+
     pub fn get(&self, commitment: Commitment) -> Option<Code> {
         self.0.binary_search_by_key(&commitment, |entry| entry.0).ok().map(|at| self.0[at].1)
     }
@@ -29,52 +44,30 @@ impl Codes {
 /// For each epoch, the commitments of its codes from number 0 on.
 type Cache = BTreeMap<Epoch, Vec<Commitment>>;
 
-impl Wallet {
-    pub(crate) async fn codes_for(&self, pass: Pass, deposits: &Deposits) -> (Codes, Pass) {
-        let (wallet, deposits) = (self.clone(), deposits.clone());
-        blocking(move || {
-            let own = pass.offered.iter().map(|code| (wallet.commitment(*code), *code));
-            let mut codes: Vec<_> = own.collect();
-            for (epoch, commitments) in wallet.windows(&pass.windows) {
-                codes.extend(commitments.into_iter().zip((0..).map(|number| (epoch, number))));
-            }
-            codes.retain(|(_, code)| !deposits.is_funded(*code));
-            codes.sort_unstable();
-            (Codes(codes), pass)
-        })
-        .await
+/// At least as many commitments of each epoch as `widths` asks for.
+fn windows(home: &Home, widths: &BTreeMap<Epoch, u32>) -> Cache {
+    if widths.is_empty() {
+        return Cache::new();
     }
-
-    pub(crate) fn commitment(&self, (opened, number): Code) -> Commitment {
-        let secret = &self.identity.secret;
-        secret.commitment(secret.deposit_ticket(opened, number))
+    let cached = home.files.load(Name::CodeCache).ok();
+    let cached = cached.and_then(|contents| postcard::from_bytes(&contents.body).ok());
+    let (mut cache, mut grew): (Cache, _) = (cached.unwrap_or_default(), false);
+    cache.retain(|epoch, _| widths.contains_key(epoch));
+    if let many @ 128.. = widths.len() - cache.len() {
+        home.options.say(format_args!("working out the deposit codes of {many} epochs"));
     }
-
-    /// At least as many commitments of each epoch as `widths` asks for.
-    fn windows(&self, widths: &BTreeMap<Epoch, u32>) -> Cache {
-        if widths.is_empty() {
-            return Cache::new();
-        }
-        let cached = self.files.load(Name::CodeCache).ok();
-        let cached = cached.and_then(|contents| postcard::from_bytes(&contents.body).ok());
-        let (mut cache, mut grew): (Cache, _) = (cached.unwrap_or_default(), false);
-        cache.retain(|epoch, _| widths.contains_key(epoch));
-        if let many @ 128.. = widths.len() - cache.len() {
-            self.options.say(format_args!("working out the deposit codes of {many} epochs"));
-        }
-        for (&epoch, &width) in widths {
-            let known = cache.entry(epoch).or_default();
-            let missing = known.len() as u32..width;
-            grew |= !missing.is_empty();
-            let commitment = |number| self.commitment((epoch, number));
-            known.par_extend(missing.into_par_iter().with_min_len(32).map(commitment));
-        }
-        if grew {
-            let newest: BTreeMap<_, _> = cache.iter().rev().take(limits::CACHED_EPOCHS).collect();
-            let bytes = postcard::to_stdvec(&newest).expect("its lengths are known");
-            // Without the file, the next pass only takes longer.
-            let _ = self.state.locked(|| self.files.write(Name::CodeCache, |_| bytes));
-        }
-        cache
+    for (&epoch, &width) in widths {
+        let known = cache.entry(epoch).or_default();
+        let missing = known.len() as u32..width;
+        grew |= !missing.is_empty();
+        let commitment = |number| home.identity.commitment((epoch, number));
+        known.par_extend(missing.into_par_iter().with_min_len(32).map(commitment));
     }
+    if grew {
+        let newest: BTreeMap<_, _> = cache.iter().rev().take(limits::CACHED_EPOCHS).collect();
+        let bytes = postcard::to_stdvec(&newest).expect("its lengths are known");
+        // Without the file, the next pass only takes longer.
+        let _ = home.state.locked(|| home.files.write(Name::CodeCache, |_| bytes));
+    }
+    cache
 }

@@ -1,7 +1,6 @@
-//! Keeping up with the ledger.
+//! Keeping up with the ledger: its heads, its tree, and the wallet's deposits in it.
 
-pub mod codes;
-pub mod fallback;
+mod codes;
 pub mod heads;
 
 use std::sync::Arc;
@@ -10,110 +9,159 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_credit::tree::{Frontier, Progress, Tracker};
-use quietmeter_meter::PriceTable;
-use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{CHECKPOINT_ROOTS, Commitment, Head, Height};
+use quietmeter_protocol::{Commitment, Head, Height, SignedHead};
 use tokio::time::sleep;
 
+use self::codes::Codes;
+use self::heads::{frontier, tiles};
 use crate::clock::now;
-use crate::core::deposits::{Deposits, Pass, Rescan};
-use crate::core::lanes::{Millis, elapsed};
-use crate::disk::identity::Mark;
+use crate::core::deposits::{Deposits, Mark, Pass};
+use crate::core::heads::{Checkpoint, Fallback, Heads, Standing, Window, to_hex};
+use crate::core::{after, elapsed};
+use crate::disk::identity::Identity;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::history::Event;
-use crate::ledger::codes::Codes;
-use crate::ledger::fallback::Fallback;
-use crate::ledger::heads::{Lag, Window, frontier, tiles};
+use crate::home::{Home, blocking};
 use crate::limits;
-use crate::prices::Prices;
-use crate::wallet::{Wallet, blocking};
 
-#[derive(Default)]
-pub(crate) struct Freshness {
-    /// When the last successful fetch of heads began, on the clock that counts the machine's sleep.
-    heads: Mutex<Option<Millis>>,
-    /// The gateways are behind the newest head that this wallet holds.
-    pub lag: Mutex<Option<Lag>>,
-    /// Only while they are.
-    pub fallback: Mutex<Option<Arc<Fallback>>>,
-    pub prices: Prices,
+/// A wallet's view of the ledger.
+pub(crate) struct Ledger {
+    home: Home,
+    heads: Mutex<Heads>,
     fetching_heads: tokio::sync::Mutex<()>,
     reading_backlog: tokio::sync::Mutex<()>,
-    /// Heads are being fetched on the fixed schedule.
-    pub scheduled: AtomicBool,
+    is_scheduled: AtomicBool,
 }
 
-impl Freshness {
-    pub fn forget(&self) {
-        *self.heads.lock() = None;
-        self.prices.forget();
+/// While this lives, its owner fetches heads on the schedule that all wallets share.
+pub(crate) struct Scheduled<'a>(&'a Ledger);
+
+impl Drop for Scheduled<'_> {
+    fn drop(&mut self) {
+        self.0.is_scheduled.store(false, Ordering::Relaxed);
     }
 }
 
-fn mark(head: &Head, tracker: &Tracker) -> Mark {
-    Mark { epoch: head.epoch, frontier: tracker.frontier().clone() }
-}
+impl Ledger {
+    pub fn new(home: Home) -> Self {
+        let (fetching_heads, reading_backlog, is_scheduled, heads) = Default::default();
+        Self { home, heads, fetching_heads, reading_backlog, is_scheduled }
+    }
 
-fn absorb(tracker: &mut Tracker, other: Tracker) -> Result<()> {
-    tracker.absorb(other).map_err(|cause| Error::Tree(cause.to_string()))
-}
+    pub fn schedule(&self) -> Scheduled<'_> {
+        self.is_scheduled.store(true, Ordering::Relaxed);
+        Scheduled(self)
+    }
 
-impl Wallet {
+    pub fn is_scheduled(&self) -> bool {
+        self.is_scheduled.load(Ordering::Relaxed)
+    }
+
     /// Short epochs need a shorter period, or proofs would name an epoch that is over.
-    pub(crate) fn head_period(&self) -> Duration {
-        let quarter = Duration::from_millis(self.identity.deployment.epoch_ms / 4);
+    pub fn period(&self) -> Duration {
+        let quarter = Duration::from_millis(self.home.identity.deployment.epoch_ms / 4);
         quarter.clamp(Duration::from_millis(50), limits::HEAD_PERIOD)
     }
 
-    /// The prices, with heads that are new enough to prove under.
-    pub(crate) async fn up_to_date(&self) -> Result<Arc<PriceTable>> {
-        let (heads_age, prices_age) = self.max_ages();
-        Ok(tokio::try_join!(biased; self.confirmed_head(heads_age), self.prices(prices_age))?.1)
+    /// Of heads to prove under. While the schedule works, no call brings on a fetch.
+    pub fn max_age(&self) -> Duration {
+        if self.is_scheduled() { 3 * self.period() } else { self.period().min(limits::HEAD_AGE) }
     }
 
-    /// Of heads and of prices. While the schedule works, no call brings on a fetch.
-    fn max_ages(&self) -> (Duration, Duration) {
-        match self.freshness.scheduled.load(Ordering::Relaxed) {
-            true => (3 * self.head_period(), 3 * limits::PRICE_AGE),
-            false => (self.head_period().min(limits::HEAD_AGE), limits::PRICE_AGE),
-        }
+    pub fn is_fresh(&self) -> bool {
+        self.heads.lock().is_fresh(self.max_age(), now())
     }
 
-    pub(crate) fn is_fresh(&self) -> bool {
-        self.freshness.heads.lock().is_some_and(|at| elapsed(at, now()) <= self.max_ages().0)
+    /// Has the next use fetch heads again.
+    pub fn forget(&self) {
+        self.heads.lock().followed = None;
     }
 
-    /// For when a gateway has refused a spend. If it calls the root stale, this waits for the
-    /// schedule: a fetch on the provider's word could be given a root that no other wallet has (R5).
-    pub(crate) async fn heed(&self, refusal: Code) {
-        let Freshness { heads, prices, scheduled, .. } = &self.freshness;
-        if !matches!(refusal, Code::StaleRoot | Code::PaymentRequired | Code::InvalidSpend) {
-            return;
-        }
-        if !scheduled.load(Ordering::Relaxed) {
-            return self.freshness.forget();
-        }
-        if refusal != Code::StaleRoot {
-            return prices.forget();
-        }
-        self.mention("a gateway calls a recent root stale: the call waits for the next one".into());
-        let refused = *heads.lock();
-        while *heads.lock() == refused && self.is_fresh() {
+    /// Waits for the schedule's next heads, unless it is failing.
+    pub async fn next_heads(&self) {
+        let last = self.heads.lock().followed;
+        while self.heads.lock().followed == last && self.is_fresh() {
             sleep(limits::POLL).await;
         }
+    }
+
+    /// The root that every proof must name just now, if it is not the wallet's newest.
+    pub fn fallback(&self) -> Option<Arc<Fallback>> {
+        self.heads.lock().fallback.clone()
+    }
+
+    /// Has heads that are under `max_age`, and one to pay under that was on offer at the latest fetch.
+    pub async fn confirm(&self, max_age: Duration) -> Result<()> {
+        self.refresh(max_age).await?;
+        loop {
+            let standing = self.heads.lock().standing();
+            match standing {
+                Standing::OnOffer => return Ok(()),
+                Standing::Stuck(lag) if self.fall_back_to(lag.shown).await? => return Ok(()),
+                Standing::Stuck(lag) => return Err((*lag).into()),
+                Standing::Lagging => sleep(limits::DEPOSIT_MOMENT).await,
+            }
+            self.refresh(limits::DEPOSIT_MOMENT).await?;
+        }
+    }
+
+    pub async fn holds_a_head_from_the_future(&self) -> bool {
+        matches!(self.confirm(Duration::ZERO).await, Err(Error::HeadAhead { .. }))
+            || self.fallback().is_some()
+    }
+
+    /// Returns whether the wallet can pay under `shown`, and if so does from now on.
+    async fn fall_back_to(&self, shown: Head) -> Result<bool> {
+        let deposits = &self.home.state.snapshot().await?.deposits;
+        let Some(start) = Fallback::start(deposits, &shown) else { return Ok(false) };
+        if self.fallback().is_some_and(|fallback| fallback.head == shown) {
+            return Ok(true);
+        }
+        let tracker = self.update(&Tracker::starting_at(start.clone()), &shown, &[]).await?;
+        let tree = tracker.frontier().clone();
+        if deposits.path(None, &tree).is_none() {
+            return Ok(false);
+        }
+        self.heads.lock().fallback = Some(Arc::new(Fallback { head: shown, tree }));
+        Ok(true)
+    }
+
+    /// The heads on offer, with the last one seen. Halts the wallet if they contradict each other.
+    /// The sealing key comes with them, so that its age shows no more than the root's.
+    async fn window(&self) -> Result<Window> {
+        let Home { identity, gateways, state, .. } = &self.home;
+        let Identity { deployment, id, .. } = &**identity;
+        let (before, asked) = (state.snapshot().await?, now());
+        before.check_not_halted()?;
+        let held = before.head.as_deref().and_then(|held| {
+            SignedHead::verify(&hex::decode(held).ok()?, id, &deployment.head_key).ok()
+        });
+        self.home.move_to_a_relay().await?;
+        let (shown, ()) =
+            tokio::try_join!(biased; heads::fetch(gateways, deployment), gateways.renew_key())?;
+        let joined = shown.and_then(|shown| self.heads.lock().join(shown, held, asked));
+        if let Err(fork) = &joined {
+            let evidence = Some((fork.0.clone(), fork.1.clone()));
+            let halt = |state: &mut State| {
+                state.fork = evidence;
+                Ok(())
+            };
+            state.change(halt).await?;
+        }
+        Ok(joined?)
     }
 
     /// Fetches heads unless they are under `max_age`, and follows the tree to the newest.
     /// Returns the number of deposits found. If that would mean reading many leaves, they are left
     /// for [`Self::read_backlog`], since a slow link might never get to the end of them.
-    pub(crate) async fn refresh(&self, max_age: Duration) -> Result<usize> {
-        let (asked, max_age) = (now(), max_age.as_millis() as Millis);
-        let fresh = || self.freshness.heads.lock().is_some_and(|at| at + max_age > asked);
+    pub async fn refresh(&self, max_age: Duration) -> Result<usize> {
+        let asked = now();
+        let fresh = || self.heads.lock().followed.is_some_and(|at| after(at, max_age) > asked);
         if fresh() {
             return Ok(0);
         }
-        let _turn = self.freshness.fetching_heads.lock().await;
+        let _turn = self.fetching_heads.lock().await;
         if fresh() {
             return Ok(0);
         }
@@ -122,10 +170,10 @@ impl Wallet {
             let may_wait = elapsed(began, now()) < limits::DEPOSIT_DELAY;
             let window = self.window().await?;
             // Read after the heads, so that it has every code that can be funded under them.
-            let before = self.snapshot().await?;
+            let before = self.home.state.snapshot().await?;
             let head = window.newest().head();
             // A repaired wallet has no head to put beside a lagging gateway's, only the tree it began at.
-            if may_wait && head.size < self.identity.created.frontier.size() {
+            if may_wait && head.size < self.home.identity.created.frontier.size() {
                 sleep(limits::DEPOSIT_MOMENT).await;
                 continue;
             }
@@ -138,8 +186,8 @@ impl Wallet {
             };
             found += deposits;
             if !more {
-                *self.freshness.heads.lock() = Some(began);
-                self.desk.notify();
+                self.heads.lock().followed = Some(began);
+                self.home.desk.notify();
                 return Ok(found);
             }
         }
@@ -148,13 +196,14 @@ impl Wallet {
     /// One pass to the newest head. Returns the number of deposits found and whether another pass
     /// is needed, or `None` if another process moved first.
     async fn advance(&self, before: &Deposits, window: &Window) -> Result<Option<(usize, bool)>> {
-        let (signed, head) = (heads::to_hex(window.newest()), *window.newest().head());
-        let pass = before.pass(&head, &self.identity.deployment, self.identity.created.epoch);
+        let (signed, head) = (to_hex(window.newest()), *window.newest().head());
+        let pass =
+            before.pass(&head, &self.home.identity.deployment, self.home.identity.created.epoch);
         let (reached, pass) = match pass.can_wait(&head) {
             true => (Some(pass.from.clone()), pass.put_off()),
             false => (None, pass),
         };
-        let (codes, pass) = self.codes_for(pass, before).await;
+        let (codes, pass) = Codes::of(&self.home, pass, before).await;
         let mut awaited = codes.commitments();
         // Paths that were given up with a contradicted tree.
         awaited.extend(before.paths.iter().map(|(commitment, _)| *commitment));
@@ -169,53 +218,52 @@ impl Wallet {
         let checkpoint = self.checkpoint(before, window, &tracker).await?;
         let reached = reached.unwrap_or_else(|| mark(&head, &tracker));
 
-        let before = before.clone();
-        self.change(move |state, wallet| {
-            let Deposits { tracker: present, head: known, unread, .. } = &state.deposits;
-            if (present, known, unread) != (&before.tracker, &before.head, &before.unread) {
-                return Ok(None);
-            }
-            if present.frontier().size() < head.size {
-                state.deposits.earlier = Some(present.frontier().clone());
-            }
-            state.head = Some(signed);
-            state.deposits.head = Some(head);
-            state.deposits.tracker = tracker;
-            state.deposits.checkpoint = checkpoint;
-            let found = wallet.take_in(state, &pass, reached, &codes);
-            Ok(Some((found, state.deposits.needs_rescan())))
-        })
-        .await
+        let (before, identity) = (before.clone(), self.home.identity.clone());
+        self.home
+            .state
+            .change(move |state| {
+                let Deposits { tracker: present, head: known, unread, .. } = &state.deposits;
+                if (present, known, unread) != (&before.tracker, &before.head, &before.unread) {
+                    return Ok(None);
+                }
+                state.head = Some(signed);
+                state.deposits.advance(head, tracker, checkpoint);
+                let found = take_in(&identity, state, &pass, reached, &codes);
+                Ok(Some((found, state.deposits.needs_rescan())))
+            })
+            .await
     }
 
     /// Looks at every leaf up to the newest head, and returns the number of deposits found.
-    pub(crate) async fn find_deposits(&self) -> Result<usize> {
+    pub async fn find_deposits(&self) -> Result<usize> {
         Ok(self.refresh(Duration::ZERO).await? + self.read_backlog().await?)
     }
 
     /// Reads the leaves that were passed over, as far as the head that is known now. It holds up no
     /// call. Returns the number of deposits found.
-    pub(crate) async fn read_backlog(&self) -> Result<usize> {
-        let _turn = self.freshness.reading_backlog.lock().await;
-        let state = self.snapshot().await?;
+    pub async fn read_backlog(&self) -> Result<usize> {
+        let _turn = self.reading_backlog.lock().await;
+        let state = self.home.state.snapshot().await?;
         let before = &state.deposits;
         let (Some(head), Some(_), false) = (before.head, &before.unread, before.needs_rescan())
         else {
             return Ok(0);
         };
-        let pass = before.pass(&head, &self.identity.deployment, self.identity.created.epoch);
-        let (codes, pass) = self.codes_for(pass, before).await;
+        let pass =
+            before.pass(&head, &self.home.identity.deployment, self.home.identity.created.epoch);
+        let (codes, pass) = Codes::of(&self.home, pass, before).await;
         let earlier = Tracker::starting_at(pass.from.frontier.clone());
         let mut read = self.update(&earlier, &head, &codes.commitments()).await?;
         let (reached, work) = (mark(&head, &read), Arc::new((pass, codes)));
         loop {
             // The wallet's own tree has moved on meanwhile, and the paths found must join it.
-            let _still = self.freshness.fetching_heads.lock().await;
-            let Some(head) = self.snapshot().await?.deposits.head else { return Ok(0) };
+            let _still = self.fetching_heads.lock().await;
+            let Some(head) = self.home.state.snapshot().await?.deposits.head else { return Ok(0) };
             read = self.update(&read, &head, &[]).await?;
             let (unread, read) = (before.unread.clone(), read.clone());
-            let (reached, work) = (reached.clone(), work.clone());
-            let join = move |state: &mut State, wallet: &Wallet| {
+            let (reached, work, identity) =
+                (reached.clone(), work.clone(), self.home.identity.clone());
+            let join = move |state: &mut State| {
                 if state.deposits.unread != unread {
                     return Ok(Some(0));
                 }
@@ -223,37 +271,16 @@ impl Wallet {
                     return Ok(None);
                 }
                 absorb(&mut state.deposits.tracker, read)?;
-                Ok(Some(wallet.take_in(state, &work.0, reached, &work.1)))
+                Ok(Some(take_in(&identity, state, &work.0, reached, &work.1)))
             };
-            if let Some(found) = self.change(join).await? {
-                self.desk.notify();
+            if let Some(found) = self.home.state.change(join).await? {
+                self.home.desk.notify();
                 return Ok(found);
             }
         }
     }
 
-    /// Credits the deposits that a pass has put in the tracker, and returns how many there were.
-    fn take_in(&self, state: &mut State, pass: &Pass, reached: Mark, codes: &Codes) -> usize {
-        let found: Vec<_> = (state.deposits.tracker.deposits())
-            .filter_map(|(_, leaf)| Some((codes.get(leaf.commitment)?, leaf)))
-            .filter(|(code, _)| !state.deposits.is_funded(*code))
-            .collect();
-        for &((opened, number), leaf) in &found {
-            let ticket = self.identity.secret.deposit_ticket(opened, number);
-            state.deposits.paths.push((leaf.commitment, ticket));
-            state.lanes.deposit(ticket, leaf.amount, now());
-            state.history.record(Event::Deposit, leaf.amount.nanos(), now());
-        }
-        let found: Vec<_> = found.iter().map(|(code, _)| *code).collect();
-        if state.deposits.passed(pass, reached, &found, &self.identity.deployment) {
-            state.lanes.fall_behind();
-        }
-        state.deposits.keep_paths(&state.lanes.unspent_deposits().collect::<Vec<_>>());
-        state.reconcile();
-        found.len()
-    }
-
-    pub(crate) async fn update(
+    async fn update(
         &self,
         tracker: &Tracker,
         head: &Head,
@@ -263,57 +290,69 @@ impl Wallet {
         let read = |gateway| async move {
             let mut update = tracker.update(head.size, head.root, awaited.iter().copied())?;
             loop {
-                let tiles = tiles(&self.gateways, &gateway, update.tiles()).await?;
+                let tiles = tiles(&self.home.gateways, &gateway, update.tiles()).await?;
                 match blocking(move || update.step(&tiles)).await? {
                     Progress::Done(tracker) => return Ok(tracker),
                     Progress::More(more) => update = more,
                 }
                 let left = head.size - update.position();
-                self.options.say(format_args!("searching for deposits: {left} to go"));
+                self.home.options.say(format_args!("searching for deposits: {left} to go"));
             }
         };
-        self.gateways.shuffled()?.first(read).await
+        self.home.gateways.shuffled()?.first(read).await
     }
 
-    /// A proof under the checkpoint shows that its deposit is in that tree. So the tree must be
-    /// recent and true, or a provider could pick one that holds few deposits. Without a checkpoint,
-    /// proofs are prepared under the newest root.
     async fn checkpoint(
         &self,
         before: &Deposits,
         window: &Window,
         tracker: &Tracker,
     ) -> Result<Option<(Height, Frontier)>> {
-        let head = window.newest().head();
-        if head.height.saturating_sub(head.checkpoint) >= CHECKPOINT_ROOTS {
-            return Ok(None);
-        }
-        let at_hand = [
-            before.checkpoint.clone(),
-            before.head.map(|known| (known.height, before.tracker.frontier().clone())),
-            Some((head.height, tracker.frontier().clone())),
-        ];
-        let known = at_hand.into_iter().flatten().find(|(height, _)| *height == head.checkpoint);
-        // Heights are the provider's word. A tree that this wallet saw moments ago is not.
-        let is_recent = |marked: &Head| {
-            self.freshness.scheduled.load(Ordering::Relaxed)
-                && self.is_fresh()
-                && marked.size >= before.tracker.frontier().size()
-        };
-        match window.at(head.checkpoint) {
-            Some(marked) if known.is_none() && is_recent(marked) => {
-                let tree = frontier(&self.gateways, marked).await?;
-                self.update(&Tracker::starting_at(tree.clone()), head, &[]).await?;
+        let is_recent = self.is_scheduled() && self.is_fresh();
+        match Checkpoint::of(window, tracker.frontier(), before, is_recent) {
+            Checkpoint::Known(height, tree) => Ok(Some((height, *tree))),
+            Checkpoint::Unchecked(marked) => {
+                let tree = frontier(&self.home.gateways, &marked).await?;
+                self.update(&Tracker::starting_at(tree.clone()), window.newest().head(), &[])
+                    .await?;
                 Ok(Some((marked.height, tree)))
             }
-            _ => Ok(known),
+            Checkpoint::None => Ok(None),
         }
     }
+}
 
-    /// Has the next command search for deposits that another copy of the wallet was given.
-    pub(crate) fn met_other_copy(&self, state: &mut State) {
-        self.options.say("another copy of this wallet has been spending: catching up");
-        state.deposits.ask_for(Rescan::Everything);
-        self.freshness.forget();
+fn mark(head: &Head, tracker: &Tracker) -> Mark {
+    Mark { epoch: head.epoch, frontier: tracker.frontier().clone() }
+}
+
+fn absorb(tracker: &mut Tracker, other: Tracker) -> Result<()> {
+    tracker.absorb(other).map_err(|cause| Error::Tree(cause.to_string()))
+}
+
+/// Credits the deposits that a pass has put in the tracker, and returns how many there were.
+fn take_in(
+    identity: &Identity,
+    state: &mut State,
+    pass: &Pass,
+    reached: Mark,
+    codes: &Codes,
+) -> usize {
+    let found: Vec<_> = (state.deposits.tracker.deposits())
+        .filter_map(|(_, leaf)| Some((codes.get(leaf.commitment)?, leaf)))
+        .filter(|(code, _)| !state.deposits.is_funded(*code))
+        .collect();
+    for &((opened, number), leaf) in &found {
+        let ticket = identity.secret.deposit_ticket(opened, number);
+        state.deposits.paths.push((leaf.commitment, ticket));
+        state.lanes.deposit(ticket, leaf.amount, now());
+        state.history.record(Event::Deposit, leaf.amount.nanos(), now());
     }
+    let found: Vec<_> = found.iter().map(|(code, _)| *code).collect();
+    if state.deposits.passed(pass, reached, &found, &identity.deployment) {
+        state.lanes.fall_behind();
+    }
+    state.deposits.keep_paths(&state.lanes.unspent_deposits().collect::<Vec<_>>());
+    state.reconcile();
+    found.len()
 }

@@ -1,6 +1,5 @@
 //! Requests to the deployment's gateways, direct or sealed, and the unpaid ones among them.
 
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,16 +21,18 @@ use crate::core::keyring::Keyring;
 use crate::disk::files::{Files, Name};
 use crate::disk::identity::Identity;
 use crate::error::Result;
+use crate::home::blocking;
 use crate::limits;
-use crate::net::round::{Miss, Round};
+use crate::net::round::{Miss, Round, persist};
 use crate::net::route::Route;
 use crate::net::sealed;
 use crate::net::way::{Hop, Way};
 use crate::net::{Body, Connection, Pulse, describe};
-use crate::wallet::{Options, blocking};
+use crate::unix::Version;
+use crate::wallet::Options;
 
 /// Tells one version of the files that hold the route from the next.
-type Stamp = [Option<(u64, i64, i64)>; 2];
+type Stamp = [Option<Version>; 2];
 
 pub(crate) struct Gateways {
     /// The wallet whose stored route is followed, if it exists yet.
@@ -146,10 +147,7 @@ impl Gateways {
     pub fn way(&self) -> Result<Arc<Way>> {
         let mut known = self.way.lock();
         if let Some(files) = &self.files {
-            let stamp = |name| {
-                let found = std::fs::metadata(files.path(name)).ok()?;
-                Some((found.ino(), found.ctime(), found.ctime_nsec()))
-            };
+            let stamp = |name| Version::at(&files.path(name));
             let stamp = Some([Name::Wallet, Name::Public].map(stamp));
             if stamp != known.0 {
                 let route = Identity::load(files)?.route_in_force(files);
@@ -360,14 +358,8 @@ impl Gateways {
             Err(Miss::Refused(refusal, pause))
         };
         let deadline = Instant::now() + limits::RETRY_TIME;
-        loop {
-            let mut round = self.shuffled()?.with_last(suspect);
-            let found = round.first(ask).await;
-            match round.pause().filter(|_| found.is_err() && Instant::now() < deadline) {
-                Some(pause) => sleep(pause).await,
-                None => return found,
-            }
-        }
+        let again = |asked: Option<Duration>| asked.filter(|_| Instant::now() < deadline);
+        persist(|| Ok(self.shuffled()?.with_last(suspect)), ask, again).await
     }
 }
 

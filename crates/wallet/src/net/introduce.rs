@@ -15,13 +15,14 @@ use crate::disk::files::Files;
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::error::{Error, Result};
+use crate::home::blocking;
 use crate::limits;
 use crate::net::gateways::Gateways;
 use crate::net::relays;
 use crate::net::round::Miss;
 use crate::net::route::{Route, Setup, Via};
 use crate::net::way::Hop;
-use crate::wallet::{Options, Wallet, blocking};
+use crate::wallet::{Options, Wallet};
 
 /// What a new wallet learns of its deployment, all of it checked.
 pub(crate) struct Introduction {

@@ -10,11 +10,11 @@ use tokio::time::timeout;
 
 use crate::disk::identity::Identity;
 use crate::error::{Error, Result};
+use crate::home::{Home, blocking};
 use crate::limits;
 use crate::net::Address;
 use crate::net::gateways::Gateways;
 use crate::net::route::{Route, Via, usable_urls};
-use crate::wallet::{Wallet, blocking};
 
 /// The lists that two hops show, oldest first. A deployment from before relays has none.
 pub(crate) async fn lists(gateways: &Gateways, deployment: &Deployment) -> Result<Vec<RelayList>> {
@@ -74,7 +74,7 @@ fn fingerprint(list: &RelayList) -> String {
     format!("{}-{}", list.number, hex::encode(&hash[..16]))
 }
 
-impl Wallet {
+impl Home {
     /// How calls travel now. It sends nothing.
     pub fn status(&self) -> Result<Status> {
         let way = self.gateways.way()?;
@@ -220,12 +220,12 @@ impl Wallet {
                 return Ok(());
             }
         }
-        let (wallet, is_news) = (self.clone(), route.urls() != former.urls());
+        let (home, is_news) = (self.clone(), route.urls() != former.urls());
         blocking(move || {
-            wallet.state.locked(|| match Identity::load(&wallet.files)? {
+            home.state.locked(|| match Identity::load(&home.files)? {
                 // The owner's own change of route wins.
                 stored if stored.route != former => Ok(()),
-                stored => Identity { route, ..stored }.save(&wallet.files),
+                stored => Identity { route, ..stored }.save(&home.files),
             })
         })
         .await?;

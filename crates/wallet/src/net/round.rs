@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quietmeter_credit::tree::TreeError;
 use quietmeter_protocol::api::ErrorDetail;
+use tokio::time::sleep;
 
 use crate::error::{Error, Result};
 use crate::net::way::Hop;
@@ -37,6 +38,26 @@ impl From<&str> for Miss {
 impl From<TreeError> for Miss {
     fn from(cause: TreeError) -> Self {
         Self::Tree(cause)
+    }
+}
+
+/// Tries round after round, for as long as `again` gives a pause. It is told the pause that the
+/// latest refusal asked for.
+pub(crate) async fn persist<T, F>(
+    round: impl Fn() -> Result<Round>,
+    attempt: impl Fn(Hop) -> F,
+    again: impl Fn(Option<Duration>) -> Option<Duration>,
+) -> Result<T>
+where
+    F: Future<Output = Result<T, Miss>>,
+{
+    loop {
+        let mut round = round()?;
+        let outcome = round.first(&attempt).await;
+        match outcome.is_err().then(|| again(round.pause)).flatten() {
+            Some(pause) => sleep(pause).await,
+            None => return outcome,
+        }
     }
 }
 
@@ -117,11 +138,6 @@ impl Round {
             }
         }
         gateway.failed();
-    }
-
-    /// The pause that the latest refusal asked for.
-    pub fn pause(&self) -> Option<Duration> {
-        self.pause
     }
 
     /// Each gateway that could not be used, with the cause.

@@ -1,7 +1,5 @@
 //! An answer as it arrives, and the refund ticket that comes with it.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, StatusCode};
@@ -9,6 +7,8 @@ use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED};
 use quietmeter_protocol::{Money, RefundTicket};
 use tokio::time::sleep;
 
+use crate::clock::now;
+use crate::core::after;
 use crate::core::lanes::Settled;
 use crate::disk::desk::Lease;
 use crate::error::{Error, Result};
@@ -18,6 +18,7 @@ use crate::net::gateways::{Found, ticket_in};
 use crate::pay::cut_off::CapWatch;
 use crate::pay::deliver::Sent;
 use crate::pay::events::TicketFilter;
+use crate::pay::settlement;
 use crate::rpc::{Ids, Restorer};
 use crate::wallet::Wallet;
 
@@ -147,7 +148,7 @@ impl Answer {
             self.offered(ticket).await;
         }
         if let Some(CapWatch { tokens, .. }) = self.cap.take_if(|cap| cap.is_cut_in(&self.start)) {
-            self.wallet.options.say(format_args!(
+            self.wallet.home.options.say(format_args!(
                 "the answer was cut off at {tokens} tokens, a cap that the provider set because the \
                  request named none or a higher one"
             ));
@@ -183,9 +184,10 @@ impl Answer {
     async fn finish(&mut self) -> Result<(Receipt, Settled)> {
         self.rest = None;
         if let Payment::Open(sent) = self.payment {
-            let deadline = Instant::now() + limits::SETTLE_TIME;
+            let deadline = after(now(), limits::SETTLE_TIME);
             if let Found::Settled(ticket) =
-                self.wallet.await_settlement(&sent.claim, deadline).await?
+                settlement::await_decision(&self.wallet.home.gateways, &sent.claim, deadline)
+                    .await?
             {
                 self.absorb(ticket).await?;
             }
@@ -201,7 +203,7 @@ impl Answer {
     async fn offered(&mut self, ticket: Option<RefundTicket>) {
         let Some(ticket) = ticket else { return };
         if let Err(cause) = self.absorb(ticket).await {
-            self.wallet.options.say(cause);
+            self.wallet.home.options.say(cause);
         }
     }
 
@@ -209,7 +211,8 @@ impl Answer {
         let Payment::Open(Sent { ticket: spent, claim }) = self.payment else { return Ok(()) };
         let estimated = self.headers.get(CHARGE_HEADER).is_some_and(|basis| basis == ESTIMATED)
             || self.filter.as_ref().is_some_and(|filter| filter.is_estimate);
-        let settled = self.wallet.absorb(spent, ticket, Some(claim.salt), estimated).await?;
+        let settled =
+            settlement::absorb(&self.wallet, spent, ticket, Some(claim.salt), estimated).await?;
         let charge = claim.reserve.saturating_sub(ticket.refund.amount);
         self.payment = Payment::Done(Box::new((
             Receipt { reserve: claim.reserve, charge, estimated, ticket },
@@ -223,19 +226,12 @@ impl Answer {
 /// A model may think for minutes, and a gateway that loses power closes no connection. So silence
 /// ends an answer once the store says that its call is over, or when no gateway would wait longer.
 async fn until_hopeless(wallet: &Wallet, payment: &Payment) {
-    let until_settled = async {
+    let until_over = async {
         let Payment::Open(Sent { claim, .. }) = payment else {
             return std::future::pending().await;
         };
-        let mut pause = limits::SILENCE;
-        loop {
-            sleep(pause).await;
-            let found = wallet.gateways.look_up(claim.nullifier, (claim.epoch, claim.epoch)).await;
-            if let Ok(Found::Settled(_)) = found {
-                return sleep(limits::SILENCE / 2).await;
-            }
-            pause = (2 * pause).min(6 * limits::SILENCE);
-        }
+        sleep(limits::SILENCE).await;
+        settlement::until_over(&wallet.home.gateways, claim, None).await
     };
-    let _ = tokio::time::timeout(limits::LONGEST_SILENCE, until_settled).await;
+    let _ = tokio::time::timeout(limits::LONGEST_SILENCE, until_over).await;
 }

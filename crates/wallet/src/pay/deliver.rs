@@ -1,25 +1,28 @@
-//! Gets one spend to a gateway. The same spend may be offered any number of times, and is charged
-//! at most once, so a doubt is always resolved with that spend and never with a new one.
+//! Gets one spend to a gateway. [`Delivery`] keeps count of what may have become of it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode};
+use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{Code, DETOUR_HEADER, ErrorDetail};
 use quietmeter_protocol::{Claim, Money, RefundTicket, Spend};
 use tokio::time::{sleep, timeout};
 
+use super::answer::{Reply, is_event_stream};
+use super::{jobs, settlement};
 use crate::clock::now;
-use crate::core::lanes::{Draft, Purpose, Settled, Step};
+use crate::core::delivery::{Delivery, Heard};
+use crate::core::lanes::{Draft, Lanes, Settled, Step};
+use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::limits;
 use crate::net::gateways::{Channel, Found, refusal_in, retry_after, stranger, ticket_in};
-use crate::net::round::Miss;
+use crate::net::round::{Miss, persist};
 use crate::net::sealed::Authentic;
 use crate::net::way::Hop;
 use crate::net::{Body, Pulse};
-use crate::pay::answer::{Reply, is_event_stream};
 use crate::request::Request;
 use crate::wallet::Wallet;
 
@@ -37,281 +40,236 @@ pub(crate) enum Outcome {
     Settled(Settled),
     /// The lanes changed first, and nothing was paid.
     Overtaken,
+    /// With how far the spend got, if one was made.
+    Failed(Error, Option<Delivery>),
 }
 
-enum Heard {
+/// What to do on hearing that an earlier spend of the ticket is running.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IfRunning {
+    Wait,
+    /// Leave it to the planner, which has other lanes.
+    StepAside,
+}
+
+/// What came back for one offer.
+enum Said {
     Answer(Reply),
     Spent(RefundTicket),
     Refusal(ErrorDetail, Duration),
-    /// The spend may or may not have arrived.
-    Silence(String),
 }
 
-impl Wallet {
-    /// Proves a step for `request`. `None` if the step is no longer possible.
-    pub(crate) async fn sign_step(
-        &self,
+/// A step that has been proved for a request.
+pub(crate) struct Signed<'a> {
+    wallet: &'a Wallet,
+    request: &'a Request,
+    draft: Draft,
+    pub spend: Spend,
+}
+
+/// Proves, saves and offers a step. The caller holds the lease of its lane.
+pub(crate) async fn spend(
+    wallet: &Wallet,
+    step: Step,
+    fee: Money,
+    request: &Request,
+    if_running: IfRunning,
+) -> Outcome {
+    let signed = match Signed::new(wallet, step, fee, request).await {
+        Ok(Some(signed)) => signed,
+        Ok(None) => return Outcome::Overtaken,
+        Err(cause) => return Outcome::Failed(cause, None),
+    };
+    let delivery = Mutex::new(Delivery::new(signed.draft.ticket, signed.spend.claim.salt, now()));
+    let courier = Courier { signed, if_running, delivery, offered_to: Mutex::default() };
+    match courier.run().await {
+        Ok(outcome) => outcome,
+        Err(cause) => courier.give_up(cause).await,
+    }
+}
+
+impl<'a> Signed<'a> {
+    /// `None` if the step is no longer possible.
+    pub async fn new(
+        wallet: &'a Wallet,
         step: Step,
         fee: Money,
-        request: &Request,
-    ) -> Result<Option<(Draft, Spend)>> {
-        let state = self.snapshot().await?;
-        let scene = self.scene(&state, fee);
+        request: &'a Request,
+    ) -> Result<Option<Self>> {
+        let state = wallet.home.state.snapshot().await?;
+        let scene = jobs::scene(wallet, &state, fee);
         let Some(draft) = state.lanes.draft(step, &scene, TicketId::random_lane(scene.epoch))
         else {
             return Ok(None);
         };
         if !draft.purpose.is_call() {
-            self.check_fee(fee, step, draft.purpose).await?;
+            let prices = wallet.prices.get(Duration::MAX).await?;
+            wallet.prices.consent.check_fee(&prices, fee, step, draft.purpose).await?;
         }
-        let spend = self.prove(&state, &draft, request.digest(&self.identity.id)).await?;
-        Ok(Some((draft, spend)))
+        let digest = request.digest(&wallet.home.identity.id);
+        let spend = wallet.proofs.prove(&state, wallet.ledger.fallback(), &draft, digest).await?;
+        Ok(Some(Self { wallet, request, draft, spend }))
     }
 
     /// Makes the spend durable (C11). If this returns false, the spend must not leave.
-    pub(crate) async fn begin(
-        &self,
-        draft: &Draft,
-        spend: &Spend,
-        request: &Request,
-    ) -> Result<bool> {
-        let (draft, claim) = (draft.clone(), spend.claim);
-        let (path, digest) = (request.path().to_owned(), request.digest(&self.identity.id));
-        self.change(move |state, _| {
+    pub async fn save(&self) -> Result<bool> {
+        let (home, draft, claim) = (&self.wallet.home, self.draft.clone(), self.spend.claim);
+        let (path, digest) =
+            (self.request.path().to_owned(), self.request.digest(&home.identity.id));
+        let begin = move |state: &mut State| {
             state.check_not_halted()?;
             Ok(state.lanes.begin(&draft, claim, (&path, digest), now()))
-        })
-        .await
-    }
-
-    /// The caller holds the lease of the step's lane.
-    pub(crate) async fn spend(&self, step: Step, fee: Money, request: &Request) -> Result<Outcome> {
-        let Some((draft, spend)) = self.sign_step(step, fee, request).await? else {
-            return Ok(Outcome::Overtaken);
         };
-        let mut delivery = Delivery { wallet: self, request, draft, spend, stage: Stage::Proved };
-        let outcome = delivery.run().await;
-        if let Err(cause) = &outcome {
-            delivery.give_up(cause).await?;
-        }
-        outcome
+        home.state.change(begin).await
+    }
+}
+
+struct Courier<'a> {
+    signed: Signed<'a>,
+    if_running: IfRunning,
+    delivery: Mutex<Delivery>,
+    /// The URL of each offer so far.
+    offered_to: Mutex<Vec<String>>,
+}
+
+impl Courier<'_> {
+    fn delivery(&self) -> Delivery {
+        *self.delivery.lock()
     }
 
-    /// Waits while the spend is in progress, until `deadline`.
-    pub(crate) async fn await_settlement(&self, claim: &Claim, deadline: Instant) -> Result<Found> {
-        let mut pause = limits::POLL;
-        loop {
-            // Another proof of the ticket may be the one running, filed in the epoch before.
-            let epochs = (claim.epoch.saturating_sub(1), claim.epoch);
-            match self.gateways.look_up(claim.nullifier, epochs).await {
-                Ok(Found::InProgress) | Err(_) if Instant::now() > deadline => {
-                    return Err(Error::Unsettled);
+    async fn run(&self) -> Result<Outcome> {
+        let Signed { wallet, spend, .. } = &self.signed;
+        let round = || wallet.home.gateways.for_spend(spend.claim.nullifier);
+        let attempt = |hop| async move {
+            self.try_at(&hop).await.map_or_else(|cause| Ok(Err(cause)), |it| it.map(Ok))
+        };
+        match persist(round, attempt, |asked| self.delivery().pause(asked, now())).await {
+            Ok(outcome) => outcome,
+            Err(cause) if self.delivery().is_unanswered() => {
+                wallet.home.options.say(cause);
+                Err(Error::Unsettled)
+            }
+            Err(cause) => Err(cause),
+        }
+    }
+
+    /// The inner error is this hop's alone, and the outer one ends the delivery.
+    async fn try_at(&self, hop: &Hop) -> Result<Result<Outcome, Miss>> {
+        let Signed { wallet, request, draft, spend } = &self.signed;
+        let (gateways, sent) =
+            (&wallet.home.gateways, Sent { ticket: draft.ticket, claim: spend.claim });
+        // The disk and the handshake take their time side by side.
+        let (saved, channel) = tokio::join!(self.save(), gateways.connect(hop, request.body.len()));
+        if !saved? {
+            return Ok(Ok(Outcome::Overtaken));
+        }
+        let ticket = match async { self.offer(hop, channel?).await }.await {
+            Err(miss) => return Ok(Err(miss)),
+            Ok(Said::Answer(reply)) => return Ok(Ok(Outcome::Answered(reply, sent))),
+            Ok(Said::Spent(ticket)) => ticket,
+            Ok(Said::Refusal(detail, _)) if detail.code == Code::InProgress => {
+                if self.if_running == IfRunning::StepAside && !self.delivery().is_unanswered() {
+                    return self.step_aside().await.map(Ok);
                 }
-                Ok(Found::InProgress) | Err(_) => sleep(pause).await,
-                found => return found,
-            }
-            pause = (2 * pause).min(limits::LOOK_AGAIN);
-        }
-    }
-}
-
-struct Delivery<'a> {
-    wallet: &'a Wallet,
-    request: &'a Request,
-    draft: Draft,
-    spend: Spend,
-    stage: Stage,
-}
-
-/// How far a spend has got. It only moves forward.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stage {
-    Proved,
-    Saved,
-    /// It has left, and every gateway that it reached has refused it.
-    Refused,
-    /// Some gateway may have accepted it without saying so.
-    InDoubt,
-}
-
-impl Delivery<'_> {
-    async fn run(&mut self) -> Result<Outcome> {
-        let (wallet, mut began) = (self.wallet, Instant::now());
-        let sent = Sent { ticket: self.draft.ticket, claim: self.spend.claim };
-        let mut offered_to = Vec::new();
-        loop {
-            let mut round = wallet.gateways.for_spend(sent.claim.nullifier)?;
-            while let Some(gateway) = &round.next() {
-                // The disk and the handshake take their time side by side.
-                let connect = wallet.gateways.connect(gateway, self.request.body.len());
-                let (saved, connection) = tokio::join!(self.save(), connect);
-                if !saved? {
-                    return Ok(Outcome::Overtaken);
+                self.delivery.lock().heard(Heard::InProgress, now());
+                match settlement::await_decision(gateways, &sent.claim, self.delivery().deadline())
+                    .await?
+                {
+                    Found::Settled(ticket) => ticket,
+                    _ => return Ok(Err(Miss::Refused(detail, None))),
                 }
-                let connection = match connection {
-                    Ok(connection) => connection,
-                    Err(miss) => {
-                        round.missed(gateway, miss);
-                        continue;
-                    }
-                };
-                self.stage = self.stage.max(Stage::Refused);
-                // A balancer or a relay would otherwise send each repeat to the gateway that let it down.
-                let detour =
-                    offered_to.iter().filter(|to| **to == gateway.address).count() % 2 == 1;
-                offered_to.push(gateway.address.clone());
-                let ticket = match self.offer(gateway, connection, detour).await {
-                    Heard::Answer(reply) => return Ok(Outcome::Answered(reply, sent)),
-                    Heard::Spent(ticket) => {
-                        self.stage = Stage::InDoubt;
-                        ticket
-                    }
-                    Heard::Silence(cause) => {
-                        round.missed(gateway, cause.into());
-                        if std::mem::replace(&mut self.stage, Stage::InDoubt) != Stage::InDoubt {
-                            began = Instant::now();
-                        }
-                        continue;
-                    }
-                    Heard::Refusal(detail, _) if detail.code == Code::InProgress => {
-                        if !self.in_doubt() && self.draft.purpose != Purpose::Call {
-                            return self.step_aside().await;
-                        }
-                        self.stage = Stage::InDoubt;
-                        match wallet
-                            .await_settlement(&sent.claim, began + limits::SETTLE_TIME)
-                            .await?
-                        {
-                            Found::Settled(ticket) => ticket,
-                            _ => continue,
-                        }
-                    }
-                    Heard::Refusal(detail, _) if !detail.retryable => {
-                        return Err(Error::Refused(detail));
-                    }
-                    Heard::Refusal(detail, asked) => {
-                        // A new root is at most moments away, whatever the gateway rounds that to.
-                        let pause = if detail.code == Code::RootUnknown {
-                            limits::DEPOSIT_MOMENT
-                        } else {
-                            asked
-                        };
-                        round.missed(gateway, Miss::Refused(detail, Some(pause)));
-                        continue;
-                    }
-                };
-                let settled =
-                    wallet.absorb(sent.ticket, ticket, Some(sent.claim.salt), false).await?;
-                return Ok(Outcome::Settled(settled));
             }
-            if self.in_doubt() && began.elapsed() > limits::SETTLE_TIME {
-                wallet.options.say(round.error());
-                return Err(Error::Unsettled);
+            Ok(Said::Refusal(detail, _)) if !detail.retryable => {
+                return Err(Error::Refused(detail));
             }
-            let pause = round.pause().unwrap_or(limits::LOOK_AGAIN);
-            if !self.in_doubt() && began.elapsed() + pause > limits::SPEND_RETRY_TIME {
-                return Err(round.error());
+            Ok(Said::Refusal(detail, asked)) => {
+                // A new root is at most moments away, whatever the gateway rounds that to.
+                let is_early = detail.code == Code::RootUnknown;
+                let pause = if is_early { limits::DEPOSIT_MOMENT } else { asked };
+                return Ok(Err(Miss::Refused(detail, Some(pause))));
             }
-            sleep(pause).await;
-        }
+        };
+        self.delivery.lock().heard(Heard::Spent, now());
+        let settled = settlement::absorb(wallet, sent.ticket, ticket, Some(sent.claim.salt), false);
+        Ok(Ok(Outcome::Settled(settled.await?)))
     }
 
-    fn in_doubt(&self) -> bool {
-        self.stage == Stage::InDoubt
-    }
-
-    async fn save(&mut self) -> Result<bool> {
-        if self.stage == Stage::Proved
-            && self.wallet.begin(&self.draft, &self.spend, self.request).await?
-        {
-            self.stage = Stage::Saved;
+    async fn save(&self) -> Result<bool> {
+        if !self.delivery().is_saved() && self.signed.save().await? {
+            self.delivery.lock().saved();
         }
-        Ok(self.stage != Stage::Proved)
+        Ok(self.delivery().is_saved())
     }
 
     /// An earlier spend of the ticket is running, so the planner should wait for that one.
     async fn step_aside(&self) -> Result<Outcome> {
-        let (ticket, salt) = (self.draft.ticket, self.spend.claim.salt);
-        let note = self.wallet.note(move |lanes| {
-            lanes.refused(ticket, salt, now());
+        let (delivery, ticket) = (self.delivery(), self.signed.draft.ticket);
+        let note = move |lanes: &mut Lanes| {
+            delivery.give_up(lanes, now());
             lanes.in_progress(ticket, now());
-        });
-        note.await.map(|()| Outcome::Overtaken)
+        };
+        self.signed.wallet.home.state.note(note).await.map(|()| Outcome::Overtaken)
     }
 
-    async fn give_up(&self, cause: &Error) -> Result<()> {
-        let (ticket, salt) = (self.draft.ticket, self.spend.claim.salt);
-        let stage = self.stage;
-        let unreachable =
+    async fn give_up(&self, cause: Error) -> Outcome {
+        let (wallet, delivery, ticket) =
+            (self.signed.wallet, self.delivery(), self.signed.draft.ticket);
+        let is_unreachable =
             cause.code() == Some(Code::ShardUnavailable) || matches!(cause, Error::Unsettled);
-        let note = self.wallet.note(move |lanes| {
-            match stage {
-                Stage::Saved => lanes.withdraw(ticket, salt),
-                Stage::Refused => lanes.refused(ticket, salt, now()),
-                Stage::Proved | Stage::InDoubt => {}
-            }
-            if unreachable {
+        let note = move |lanes: &mut Lanes| {
+            delivery.give_up(lanes, now());
+            if is_unreachable {
                 lanes.unreachable(ticket, now());
             }
-        });
-        note.await?;
+        };
+        let cause = wallet.home.state.note(note).await.err().unwrap_or(cause);
         if let Some(refusal) = cause.code() {
-            self.wallet.heed(refusal).await;
+            wallet.heed(refusal).await;
         }
-        Ok(())
+        Outcome::Failed(cause, Some(delivery))
     }
 
-    async fn offer(&self, gateway: &Hop, channel: Channel<'_>, detour: bool) -> Heard {
-        let mut request = self.request.to_http(Some(&self.spend));
-        if detour {
+    /// After a miss, the spend may or may not have arrived.
+    async fn offer(&self, hop: &Hop, channel: Channel<'_>) -> Result<Said, Miss> {
+        let Signed { wallet, request, spend, .. } = &self.signed;
+        let mut request = request.to_http(Some(spend));
+        if self.is_due_a_detour(hop) {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
         }
+        self.delivery.lock().leaves(hop.relay.is_some());
         // While this call runs, a proof can be prepared on another lane for the next.
-        self.wallet.desk.notify();
-        let (pulse, sector) = (channel.pulse(), self.spend.claim.nullifier.sector());
+        wallet.home.desk.notify();
+        let (pulse, sector) = (channel.pulse(), spend.claim.nullifier.sector());
         let reply = tokio::select! {
             biased;
             reply = channel.send(request, Some(sector)) => reply,
-            cause = self.watch(gateway, pulse) => Err(cause.to_owned()),
+            cause = self.until_hopeless(hop, pulse) => Err(cause.to_owned()),
         };
-        match reply {
-            Ok(reply) => self.understand(gateway, reply).await.unwrap_or_else(Heard::Silence),
-            Err(cause) => Heard::Silence(cause),
-        }
+        let said = async { self.understand(hop, reply?).await }.await;
+        Ok(said.inspect_err(|_| self.delivery.lock().heard(Heard::Silence, now()))?)
     }
 
-    /// A whole answer may take minutes, so silence alone proves nothing. This returns when the
-    /// store shows that no answer is coming, as when the gateway or relay is frozen or cut off.
-    async fn watch(&self, gateway: &Hop, pulse: Pulse) -> &'static str {
-        let upload = Duration::from_secs(self.request.body.len() as u64 / limits::SLOW_UPLOAD);
-        let Claim { nullifier, epoch, .. } = self.spend.claim;
-        sleep(upload).await;
+    /// A balancer or a relay would otherwise send each repeat to the gateway that let it down.
+    fn is_due_a_detour(&self, hop: &Hop) -> bool {
+        let (mut offered_to, url) = (self.offered_to.lock(), &hop.address.url);
+        offered_to.push(url.clone());
+        offered_to.iter().filter(|to| *to == url).count() % 2 == 0
+    }
+
+    /// Returns when no answer is coming, as when the gateway or relay is frozen or cut off.
+    async fn until_hopeless(&self, hop: &Hop, pulse: Pulse) -> &'static str {
+        let Signed { wallet, request, spend, .. } = &self.signed;
+        sleep(Duration::from_secs(request.body.len() as u64 / limits::SLOW_UPLOAD)).await;
         // A relay that answers no ping is suspect at once, and new calls go to another.
-        if timeout(limits::SILENCE, pulse.lost(gateway.hedge)).await.is_ok() {
-            gateway.failed();
+        if timeout(limits::SILENCE, pulse.lost(hop.hedge)).await.is_ok() {
+            hop.failed();
         }
-        let mut pause = limits::SILENCE;
-        loop {
-            match self
-                .wallet
-                .gateways
-                .look_up_besides(Some(gateway), nullifier, (epoch, epoch))
-                .await
-            {
-                Ok(Found::NotSpent) => return "it did not act on the spend",
-                Ok(Found::Settled(_)) => {
-                    sleep(limits::SILENCE / 2).await;
-                    return "it did not send the answer";
-                }
-                Ok(Found::InProgress) | Err(_) => pause = (2 * pause).min(6 * limits::SILENCE),
-            }
-            sleep(pause).await;
-        }
+        settlement::until_over(&wallet.home.gateways, &spend.claim, Some(hop)).await
     }
 
     /// Tells the backend's answers, which come with a refund ticket, from the gateway's own
     /// refusals and from the words of anything that is no gateway.
-    async fn understand(&self, from: &Hop, reply: Response<Body>) -> Result<Heard, String> {
+    async fn understand(&self, from: &Hop, reply: Response<Body>) -> Result<Said, String> {
         let (mut head, body) = reply.into_parts();
         let is_authentic = head.extensions.get::<Authentic>().is_some();
         let ticket = ticket_in(&head.headers);
@@ -322,24 +280,26 @@ impl Delivery<'_> {
             || ticket.is_some() && !may_be_a_replay
             || head.status.is_success() && (is_authentic || self.was_accepted_at(from).await)
         {
-            return Ok(Heard::Answer(Reply { head, start: Bytes::new(), rest: Some(body) }));
+            return Ok(Said::Answer(Reply { head, start: Bytes::new(), rest: Some(body) }));
         }
         let start = body.whole(&mut head, limits::DOCUMENT_BYTES).await?;
-        Ok(match (ticket_in(&head.headers), refusal_in(&start)) {
+        match (ticket_in(&head.headers), refusal_in(&start)) {
             (Some(ticket), Some(detail)) if detail.code == Code::AlreadySpent => {
-                Heard::Spent(ticket)
+                Ok(Said::Spent(ticket))
             }
-            (Some(_), _) => Heard::Answer(Reply { head, start, rest: None }),
-            (None, Some(detail)) => Heard::Refusal(detail, retry_after(&head.headers)),
-            (None, None) => Heard::Silence(stranger(head.status)),
-        })
+            (Some(_), _) => Ok(Said::Answer(Reply { head, start, rest: None })),
+            (None, Some(detail)) => Ok(Said::Refusal(detail, retry_after(&head.headers))),
+            (None, None) => Err(stranger(head.status)),
+        }
     }
 
     /// A 200 without a ticket is a captive portal's, unless a balancer took the ticket out. Then the
     /// store has the spend, which no earlier offer can have put there.
-    async fn was_accepted_at(&self, gateway: &Hop) -> bool {
-        let Claim { nullifier, epoch, .. } = self.spend.claim;
-        let found = self.wallet.gateways.look_up_besides(Some(gateway), nullifier, (epoch, epoch));
-        !self.in_doubt() && matches!(found.await, Ok(Found::InProgress | Found::Settled(_)))
+    async fn was_accepted_at(&self, hop: &Hop) -> bool {
+        let Claim { nullifier, epoch, .. } = self.signed.spend.claim;
+        let found =
+            self.signed.wallet.home.gateways.look_up_besides(Some(hop), nullifier, (epoch, epoch));
+        !self.delivery().is_unanswered()
+            && matches!(found.await, Ok(Found::InProgress | Found::Settled(_)))
     }
 }

@@ -6,6 +6,8 @@ pub mod call;
 pub mod cut_off;
 pub mod deliver;
 pub mod events;
+pub mod free;
 pub mod jobs;
 pub mod pacing;
 pub mod proofs;
+pub mod settlement;

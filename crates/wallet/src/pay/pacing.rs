@@ -64,6 +64,7 @@ impl Tally {
         if self.reported.elapsed() > Duration::from_secs(1) && self.looks + self.moves > 8 {
             let Self { looks, moves, .. } = self;
             wallet
+                .home
                 .options
                 .say(format_args!("working: {looks} tickets looked up, {moves} lanes moved"));
             self.reported = Instant::now();

@@ -8,12 +8,13 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Epoch, Height, Money, Spend};
 use tokio::sync::{OnceCell, Semaphore};
 
+use crate::core::heads::Fallback;
 use crate::core::lanes::{Draft, LaneId};
 use crate::disk::files::Name;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
+use crate::home::{Home, blocking};
 use crate::limits;
-use crate::wallet::{Wallet, blocking};
 
 /// All that a prepared proof has fixed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +39,7 @@ impl Key {
 type Slot = Arc<tokio::sync::Mutex<Option<Prepared>>>;
 
 pub(crate) struct Proofs {
+    home: Home,
     prover: OnceCell<Arc<Prover>>,
     /// Each proof uses every core. More at once would only delay them all.
     turns: Arc<Semaphore>,
@@ -46,14 +48,18 @@ pub(crate) struct Proofs {
     tiers: Mutex<Vec<Money>>,
 }
 
-impl Default for Proofs {
-    fn default() -> Self {
-        let turns = Arc::new(Semaphore::new(rayon::current_num_threads().max(2)));
-        Self { prover: OnceCell::new(), turns, ready: Mutex::default(), tiers: Mutex::default() }
-    }
-}
-
 impl Proofs {
+    pub fn new(home: Home) -> Self {
+        let turns = Arc::new(Semaphore::new(rayon::current_num_threads().max(2)));
+        Self {
+            home,
+            prover: OnceCell::new(),
+            turns,
+            ready: Mutex::default(),
+            tiers: Mutex::default(),
+        }
+    }
+
     pub fn expect(&self, tier: Money) {
         let mut tiers = self.tiers.lock();
         tiers.retain(|other| *other != tier);
@@ -84,25 +90,28 @@ impl Proofs {
         let at = ready.iter().position(|(key, _)| wanted.contains(key))?;
         Some(ready.swap_remove(at))
     }
-}
 
-impl Wallet {
     /// Loads the proving key, the first time. It was checked when it was fetched (P3).
-    pub(crate) async fn prover(&self) -> Result<Arc<Prover>> {
-        let wallet = self.clone();
+    pub async fn prover(&self) -> Result<Arc<Prover>> {
+        let home = self.home.clone();
         let load = move || {
-            let files = &wallet.files;
-            let key = ProvingKey::from_bytes(&wallet.identity.proving_key(files)?);
+            let files = &home.files;
+            let key = ProvingKey::from_bytes(&home.identity.proving_key(files)?);
             Ok(Arc::new(Prover::new(key.map_err(|cause| files.damaged(Name::ProvingKey, cause))?)))
         };
-        self.proofs.prover.get_or_try_init(|| blocking(load)).await.cloned()
+        self.prover.get_or_try_init(|| blocking(load)).await.cloned()
     }
 
     /// Under the newest root or, when made `ahead`, under the newest checkpoint (P2). A deposit that
     /// is younger than that has only the newest root, and a proof that lasts until there is a newer.
-    fn witness(&self, state: &State, draft: &Draft, ahead: bool) -> Result<(Height, Witness)> {
+    fn witness(
+        &self,
+        state: &State,
+        fallback: Option<Arc<Fallback>>,
+        draft: &Draft,
+        ahead: bool,
+    ) -> Result<(Height, Witness)> {
         let deposits = &state.deposits;
-        let fallback = self.fallback();
         let checkpoint = deposits.checkpoint.as_ref().filter(|_| ahead && fallback.is_none());
         let newest = match &fallback {
             Some(fallback) => Some((fallback.head.height, &fallback.tree)),
@@ -116,10 +125,10 @@ impl Wallet {
             .ok_or_else(|| match fallback {
                 // The fallback began after this step was planned, and the next plan will leave it out.
                 Some(_) => Error::NoProgress,
-                None => self.missing_path(),
+                None => self.home.files.damaged(Name::State, "it has no path to the deposit tree"),
             })?;
         let witness = Witness {
-            secret: self.identity.secret.clone(),
+            secret: self.home.identity.secret.clone(),
             ticket: draft.ticket,
             deposit_ticket,
             path,
@@ -128,14 +137,14 @@ impl Wallet {
             send: draft.send,
             reserve: draft.reserve,
             epoch: draft.epoch,
-            floor: self.floor(draft.born, draft.epoch),
+            floor: self.home.identity.floor(draft.born, draft.epoch),
         };
         Ok((height, witness))
     }
 
     async fn prepare(&self, witness: Witness) -> Result<Prepared> {
         let prover = self.prover().await?;
-        let turn = self.proofs.turns.clone().acquire_owned().await.expect("it is never closed");
+        let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         blocking(move || {
             let _turn = turn;
             prover.prepare(&witness).map_err(|cause| Error::Proof(cause.to_string()))
@@ -144,37 +153,43 @@ impl Wallet {
     }
 
     /// Has a proof of `draft` ready for whichever request comes.
-    pub(crate) async fn prepare_ahead(&self, state: &State, draft: &Draft) -> Result<Key> {
-        let (height, witness) = self.witness(state, draft, true)?;
+    pub async fn prepare_ahead(
+        &self,
+        state: &State,
+        fallback: Option<Arc<Fallback>>,
+        draft: &Draft,
+    ) -> Result<Key> {
+        let (height, witness) = self.witness(state, fallback, draft, true)?;
         let (key, slot) = (Key::new(draft, height), Slot::default());
-        if self.proofs.ready.lock().iter().any(|(other, _)| *other == key) {
+        if self.ready.lock().iter().any(|(other, _)| *other == key) {
             return Ok(key);
         }
         let mut filling = slot.lock().await;
-        self.proofs.ready.lock().push((key, slot.clone()));
+        self.ready.lock().push((key, slot.clone()));
         *filling = Some(self.prepare(witness).await?);
         Ok(key)
     }
 
     /// Each prepared proof is used once: two requests under one would reveal its randomness.
-    pub(crate) async fn prove(
+    pub async fn prove(
         &self,
         state: &State,
+        fallback: Option<Arc<Fallback>>,
         draft: &Draft,
         digest: Element,
     ) -> Result<Spend> {
-        let wanted: Vec<_> = match self.fallback() {
+        let wanted: Vec<_> = match &fallback {
             Some(fallback) => vec![Key::new(draft, fallback.head.height)],
             None => state.deposits.heights().map(|at| Key::new(draft, at)).collect(),
         };
-        let ready = match self.proofs.take(&wanted) {
+        let ready = match self.take(&wanted) {
             Some((key, slot)) => slot.lock().await.take().map(|prepared| (key.height, prepared)),
             None => None,
         };
         let (height, prepared) = match ready {
             Some(ready) => ready,
             None => {
-                let (height, witness) = self.witness(state, draft, false)?;
+                let (height, witness) = self.witness(state, fallback, draft, false)?;
                 (height, self.prepare(witness).await?)
             }
         };

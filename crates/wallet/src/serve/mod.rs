@@ -29,10 +29,11 @@ pub use self::guard::Access;
 use self::guard::Guard;
 use self::refusal::Refusal;
 use crate::error::{Error, Result};
+use crate::home::blocking;
 use crate::limits;
 use crate::pay::answer::Answer;
 use crate::request::Request;
-use crate::wallet::{Wallet, blocking};
+use crate::wallet::Wallet;
 
 type Body = UnsyncBoxBody<Bytes, Error>;
 
@@ -63,7 +64,7 @@ impl Proxy {
         let found = tokio::net::lookup_host(address).await.map_err(|cause| bad(&cause))?;
         let mut found: Vec<SocketAddr> = found.collect();
         let is_guarded =
-            access.remote && access.token.is_some() && wallet.options.max_day.is_some();
+            access.remote && access.token.is_some() && wallet.home.options.max_day.is_some();
         if !is_guarded && !found.iter().all(|address| address.ip().is_loopback()) {
             return Err(bad(
                 &"anyone who could reach it could spend the balance. Use 127.0.0.1, or \
@@ -180,7 +181,7 @@ impl Handler {
             }
         })?;
         let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
-        let target = as_sold(&*self.wallet.prices(Duration::MAX).await?, &head.method, target);
+        let target = as_sold(&*self.wallet.prices.get(Duration::MAX).await?, &head.method, target);
         let read = move || Request::new(head.method, &target, &head.headers, body.to_bytes());
         blocking(read).await
     }

@@ -64,7 +64,7 @@ impl Refusal {
             Error::Unreachable(_) | Error::Distrusted(_) | Error::NoProgress => {
                 (503, json!("gateway_unreachable"))
             }
-            Error::AnswerLost(_) | Error::Unsettled | Error::Interrupted(_) => {
+            Error::AnswerLost(_) | Error::InDoubt(_) | Error::Unsettled | Error::Interrupted(_) => {
                 (502, json!("answer_lost"))
             }
             Error::Fork(..)

@@ -1,10 +1,8 @@
-//! The wallet's money, and every rule about moving it. No clock, socket, disk or secret is here.
+//! The wallet's money, and every rule about moving it.
 //!
 //! A spend goes through [`Lanes::draft`], [`Lanes::begin`] and [`Lanes::settle`]. The caller saves
 //! the lanes after `begin` and before it sends anything (C11).
 
-#[cfg(test)]
-mod model;
 mod plan;
 mod spend;
 #[cfg(test)]
@@ -12,7 +10,6 @@ mod tests;
 mod upkeep;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Element, Epoch, Money, RefundTicket, Salt};
@@ -20,16 +17,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::plan::{Demand, Job, Plan};
 pub(crate) use self::spend::{Draft, Search, Settled, Step};
+pub(crate) use super::Millis;
+use super::elapsed;
 use crate::limits;
 
 pub(crate) type LaneId = u64;
-
-/// Milliseconds on the steady clock. They set the pace of things, and never decide whose money is whose.
-pub(crate) type Millis = u64;
-
-pub(crate) fn elapsed(since: Millis, now: Millis) -> Duration {
-    Duration::from_millis(now.saturating_sub(since))
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lanes {

@@ -67,6 +67,13 @@ pub(crate) struct Settled {
     pub hold: Option<Hold>,
 }
 
+impl Settled {
+    /// The charge, if the wallet's own call with this digest is what spent the ticket.
+    pub fn charge_for(&self, digest: Element) -> Option<Money> {
+        self.own.as_ref().filter(|(attempt, _)| attempt.is_for(digest)).map(|(_, charge)| *charge)
+    }
+}
+
 /// A signed refund ticket that does not settle the spend which it names.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Mismatch;

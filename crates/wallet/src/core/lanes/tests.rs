@@ -2,8 +2,8 @@ use quietmeter_protocol::Nullifier;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::model::{FEE, Goal, Message, World, money};
 use super::*;
+use crate::core::model::{FEE, Goal, Message, World, money};
 
 const DOLLAR: u64 = 1_000_000_000;
 const CENT: u64 = DOLLAR / 100;
@@ -297,7 +297,7 @@ fn begun(world: &mut World, step: Step, salt: u64) -> Message {
     let (nullifier, state) = (Nullifier(0.into()), salt.into());
     let claim = Claim { nullifier, salt, state, reserve: draft.reserve, epoch: 1, floor: 0 };
     assert!(world.lanes.begin(&draft, claim, ("", Element::default()), world.now));
-    Message { draft, claim }
+    Message { draft, claim, digest: Element::default() }
 }
 
 fn accepted(world: &mut World, message: &Message) -> Settled {

@@ -8,7 +8,9 @@ use quietmeter_protocol::{Claim, Element, Epoch, Money, Nullifier, Refund, Refun
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::*;
+use super::Millis;
+use super::delivery::{Call, Delivery, Heard, Move, Verdict};
+use super::lanes::*;
 
 pub const FEE: u64 = 1_000;
 
@@ -20,6 +22,7 @@ pub fn money(nanos: u64) -> Money {
 pub struct Message {
     pub draft: Draft,
     pub claim: Claim,
+    pub digest: Element,
 }
 
 pub struct Record {
@@ -35,6 +38,8 @@ pub struct Store {
     pub deposited: u64,
     pub charged: u64,
     pub fees: BTreeMap<String, u64>,
+    /// The digest of each call that was charged.
+    pub runs: Vec<Element>,
 }
 
 impl Store {
@@ -80,8 +85,14 @@ impl Store {
             let purpose = record.message.draft.purpose;
             if !purpose.is_call() {
                 *self.fees.entry(format!("{purpose:?}")).or_default() += 1;
+            } else if charge > 0 {
+                self.runs.push(record.message.digest);
             }
         }
+    }
+
+    pub fn runs_of(&self, digest: Element) -> usize {
+        self.runs.iter().filter(|run| **run == digest).count()
     }
 
     /// Each running spend, with its reserve and whether it is a paid call.
@@ -111,7 +122,7 @@ enum Phase {
     Planning,
     Looking(LaneId),
     Proving(Draft),
-    Sent(Message),
+    Sent(Message, Delivery),
 }
 
 /// With a goal, it plans until that is met. Without, it is one job of the task `parent`.
@@ -121,6 +132,8 @@ struct Task {
     goal: Option<Goal>,
     phase: Phase,
     leases: Vec<(LaneId, Busy)>,
+    /// If the goal is a call that the wallet sends itself.
+    call: Option<(Element, Call)>,
 }
 
 pub struct World {
@@ -136,6 +149,10 @@ pub struct World {
     pub paid: usize,
     pub short: usize,
     pub looks: usize,
+    /// Gateways refuse many spends, and replies are lost. The relay still has each in `network`.
+    pub has_hostile_relay: bool,
+    /// What the app was told of each call that got no answer.
+    pub verdicts: Vec<(Element, Verdict)>,
 }
 
 impl World {
@@ -152,6 +169,8 @@ impl World {
             paid: 0,
             short: 0,
             looks: 0,
+            has_hostile_relay: false,
+            verdicts: Vec::new(),
         }
     }
 
@@ -184,12 +203,17 @@ impl World {
 
     pub fn start(&mut self, goal: Goal) {
         let id = self.rng.random();
+        let call = match &goal {
+            Goal::Pay(Demand { digest, .. }, Purpose::Call) => Some((*digest, Call::new(*digest))),
+            _ => None,
+        };
         self.tasks.push(Task {
             id,
             parent: 0,
             goal: Some(goal),
             phase: Phase::Planning,
             leases: vec![],
+            call,
         });
     }
 
@@ -230,9 +254,9 @@ impl World {
                 self.look(lane, &scene, lose);
                 None
             }
-            Phase::Proving(draft) => self.send(&task, draft),
-            Phase::Sent(_) if lose => None,
-            Phase::Sent(message) => self.hear(message, &scene),
+            Phase::Proving(draft) => self.send(&mut task, draft, &scene),
+            Phase::Sent(..) if lose => None,
+            Phase::Sent(message, delivery) => self.hear(&mut task, message, delivery, &scene),
         };
         match phase {
             Some(Phase::Planning) if task.goal.is_none() => {}
@@ -292,6 +316,7 @@ impl World {
             goal: None,
             phase,
             leases: job.lanes(),
+            call: None,
         });
     }
 
@@ -313,7 +338,7 @@ impl World {
         }
     }
 
-    fn send(&mut self, task: &Task, draft: Draft) -> Option<Phase> {
+    fn send(&mut self, task: &mut Task, draft: Draft, scene: &Scene) -> Option<Phase> {
         let salt = self.rng.random();
         let floor = if draft.purpose.is_call() {
             draft.epoch - 1
@@ -330,31 +355,82 @@ impl World {
             floor,
         };
         let digest = match &task.goal {
-            Some(Goal::Pay(demand, _)) => demand.digest,
+            Some(Goal::Pay(demand, _)) if draft.purpose.is_call() => demand.digest,
             _ => Element::default(),
         };
         if !self.lanes.begin(&draft, claim, ("", digest), self.now) {
-            return Some(Phase::Planning);
+            return self.go_on(task, &draft, scene, Call::overtaken);
         }
-        let message = Message { draft, claim };
+        let mut delivery = Delivery::new(draft.ticket, salt, self.now);
+        delivery.saved();
+        delivery.leaves(self.has_hostile_relay);
+        let message = Message { draft, claim, digest };
         self.network.push(message.clone());
-        (message.draft.purpose != Purpose::Signed).then_some(Phase::Sent(message))
+        (message.draft.purpose != Purpose::Signed).then_some(Phase::Sent(message, delivery))
     }
 
-    fn hear(&mut self, message: Message, scene: &Scene) -> Option<Phase> {
+    fn hear(
+        &mut self,
+        task: &mut Task,
+        message: Message,
+        mut delivery: Delivery,
+        scene: &Scene,
+    ) -> Option<Phase> {
         let (ticket, salt) = (message.draft.ticket, message.claim.salt);
-        self.store.claim(&message, self.epoch);
-        if !self.store.records.contains_key(&ticket) {
-            self.lanes.refused(ticket, salt, self.now);
-            return Some(Phase::Planning);
+        let [is_refused, is_lost, is_for_good] =
+            [2, 4, 3].map(|odds| self.has_hostile_relay && self.rng.random_ratio(1, odds));
+        if !is_refused {
+            self.store.claim(&message, self.epoch);
         }
-        let Some(news) = self.store.ticket(ticket) else { return Some(Phase::Sent(message)) };
+        if is_lost {
+            delivery.heard(Heard::Silence, self.now);
+            return Some(Phase::Sent(message, delivery));
+        }
+        if is_refused || !self.store.records.contains_key(&ticket) {
+            delivery.give_up(&mut self.lanes, self.now);
+            return self.go_on(task, &message.draft, scene, |call| {
+                call.left_open(&delivery);
+                call.failed(!is_for_good)
+            });
+        }
+        let Some(news) = self.store.ticket(ticket) else {
+            return Some(Phase::Sent(message, delivery));
+        };
         let settled = self.lanes.settle(news, Some(salt), self.now).unwrap();
-        if news.1.refund.salt == salt && message.draft.purpose == Purpose::Call {
+        let is_answered = news.1.refund.salt == salt && !delivery.is_unanswered();
+        if is_answered && message.draft.purpose == Purpose::Call {
             self.paid += 1;
             return None;
         }
-        Some(settled.hold.map_or(Phase::Planning, |hold| self.draft(Step::Merge(hold), scene)))
+        match settled.hold {
+            Some(hold) => Some(self.draft(Step::Merge(hold), scene)),
+            None => self.go_on(task, &message.draft, scene, |call| call.decided(&settled)),
+        }
+    }
+
+    /// What follows a spend of `draft` that brought no answer.
+    fn go_on(
+        &mut self,
+        task: &mut Task,
+        draft: &Draft,
+        scene: &Scene,
+        next: impl FnOnce(&mut Call) -> Move,
+    ) -> Option<Phase> {
+        let Some((digest, call)) = &mut task.call else { return Some(Phase::Planning) };
+        let lane = draft.ticket.lane();
+        let step = match next(call) {
+            Move::AnyTicket => return Some(Phase::Planning),
+            Move::SameTicket => Step::Pay { lane, reserve: draft.reserve, purpose: Purpose::Call },
+            Move::Close => Step::Turn { lane, purpose: Purpose::Cancel },
+            Move::Report(verdict) => {
+                self.verdicts.push((*digest, verdict));
+                return None;
+            }
+        };
+        match self.draft(step, scene) {
+            Phase::Planning => self.go_on(task, draft, scene, Call::overtaken),
+            proving => Some(proving),
+        }
     }
 
     /// Every task takes a step, and then built-in calls end. So do paid calls, with `calls_end`.

@@ -1,0 +1,100 @@
+//! A relay that keeps the spends which gateways refuse, and delivers them later (C13).
+
+use quietmeter::local::Shape;
+use quietmeter_wallet::Error;
+
+use super::false_relay::is_sealed;
+use super::prices::reprice;
+use super::stand_in::StandIn;
+use super::*;
+
+/// The sealed requests that have gone through a stand-in relay.
+struct Hoard {
+    relay: StandIn,
+    gateway: String,
+    kept: Vec<http::Request<Bytes>>,
+}
+
+impl Hoard {
+    /// Becomes the only relay of the wallet `w`, and one with no cache.
+    async fn new(testbed: &Testbed) -> Result<Self> {
+        let gateway = testbed.gateways().remove(0);
+        let relay = StandIn::to(&gateway).await?;
+        Cli(testbed.scratch("w")).run(&["gateways", "--relay", &relay.url]).await?;
+        Ok(Self { relay, gateway, kept: Vec::new() })
+    }
+
+    fn count(&mut self) -> usize {
+        self.kept.extend(self.relay.take().into_iter().map(|seen| seen.request).filter(is_sealed));
+        self.kept.len()
+    }
+
+    async fn deliver_all(&mut self) -> Result<()> {
+        ensure!(self.count() > 0, "nothing was kept");
+        for mut request in self.kept.clone() {
+            *request.uri_mut() = format!("{}{}", self.gateway, request.uri()).parse()?;
+            ensure!(fetch::send(request).await?.status() == 200, "the gateway did not open it");
+        }
+        Ok(())
+    }
+}
+
+fn kill_stores(testbed: &mut Testbed) {
+    (0..3).for_each(|number| testbed.process(&format!("store-{number}")).kill());
+}
+
+async fn start_stores(testbed: &mut Testbed) -> Result<()> {
+    (0..3).try_for_each(|number| testbed.process(&format!("store-{number}")).start())?;
+    testbed.until_healthy().await
+}
+
+#[tokio::test]
+async fn a_call_that_is_refused_for_a_while_does_not_move_to_a_second_ticket() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    fund(&testbed, &wallet, "1").await?;
+    let has_two = async || Ok((wallet.balance().await?.lanes == 2).then_some(()));
+    eventually("the wallet has a second lane", has_two).await?;
+    let mut hoard = Hoard::new(&testbed).await?;
+    kill_stores(&mut testbed);
+    let caller = wallet.clone();
+    let call = tokio::spawn(async move { pay(&caller, "[sim mark=once]").await });
+    // One proof is offered in three rounds of two at most, so the seventh offer is of another.
+    eventually("the call is proved again", async || Ok((hoard.count() > 6).then_some(()))).await?;
+    start_stores(&mut testbed).await?;
+    let outcome = call.await?;
+    hoard.deliver_all().await?;
+    let runs = testbed.runs("once").await?;
+    assert!(runs == 1 || runs == 0 && outcome.is_err(), "{runs} runs after {outcome:?}");
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn a_call_that_was_reported_as_refused_cannot_run_later() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let mut hoard = Hoard::new(&testbed).await?;
+    wallet.price_list(false).await?;
+    reprice(&testbed, (r#"price = "$0.001""#, r#"price = "$0.009""#), 9_000_000).await?;
+    let refused = wallet.call(&Request::post("/echo", "[sim mark=refused]")?).await;
+    assert!(matches!(refused, Err(Error::PriceRise { .. })));
+    reprice(&testbed, ("$0.009", "$0.00099"), 990_000).await?;
+    hoard.deliver_all().await?;
+    assert_eq!((testbed.all_runs().await?, fees(&wallet).await?), (0, 1));
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn a_call_whose_ticket_cannot_be_closed_is_not_reported_as_refused() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let mut hoard = Hoard::new(&testbed).await?;
+    kill_stores(&mut testbed);
+    let doubt = pay(&wallet, "never").await.unwrap_err().downcast::<Error>()?;
+    assert!(matches!(doubt, Error::InDoubt(_)) && !doubt.is_transient(), "{doubt}");
+    start_stores(&mut testbed).await?;
+    assert_books_balance(&testbed, &wallet).await?;
+    hoard.deliver_all().await?;
+    assert_eq!(testbed.all_runs().await?, 0);
+    Ok(())
+}

@@ -1,0 +1,69 @@
+//! What every part of an open wallet stands on: its directory, its owner's choices and its way out.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::disk::desk::Desk;
+use crate::disk::files::Files;
+use crate::disk::identity::Identity;
+use crate::disk::state_file::StateFile;
+use crate::error::Result;
+use crate::limits;
+use crate::net::gateways::Gateways;
+use crate::wallet::Options;
+
+/// Clones share everything.
+#[derive(Clone)]
+pub(crate) struct Home {
+    pub identity: Arc<Identity>,
+    pub options: Arc<Options>,
+    pub files: Files,
+    pub state: Arc<StateFile>,
+    pub gateways: Arc<Gateways>,
+    pub desk: Arc<Desk>,
+    /// The notes that are given only once, and have been.
+    mentioned: Arc<Mutex<BTreeSet<String>>>,
+}
+
+impl Home {
+    /// It reads only the secret, so the other files may be damaged.
+    pub fn open(dir: &Path, options: Options) -> Result<Self> {
+        let identity = Identity::load(&Files::at(dir))?;
+        let files = Files::at(dir).of(identity.owner());
+        files.prepare()?;
+        Ok(Self {
+            gateways: Arc::new(Gateways::following(&files, &identity, &options)?),
+            state: Arc::new(StateFile::new(&files, &identity, &options)),
+            desk: Arc::new(Desk::new(files.clone())),
+            mentioned: Arc::default(),
+            identity: Arc::new(identity),
+            options: Arc::new(options),
+            files,
+        })
+    }
+
+    /// Says `note` the first time only.
+    pub fn mention(&self, note: String) {
+        let mut mentioned = self.mentioned.lock();
+        if mentioned.len() < limits::MENTIONS && mentioned.insert(note.clone()) {
+            self.options.say(note);
+        }
+    }
+}
+
+/// Runs slow or blocking work off the async threads. It finishes even if the caller is dropped.
+pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    joined(tokio::task::spawn_blocking(work)).await
+}
+
+pub(crate) async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and will drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

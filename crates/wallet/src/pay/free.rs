@@ -1,0 +1,61 @@
+//! Requests that have no price.
+
+use bytes::Bytes;
+use http::Response;
+use http::header::CONTENT_TYPE;
+use quietmeter_meter::QuoteError;
+use serde::de::IgnoredAny;
+
+use super::answer::{Answer, Reply, has_media_type};
+use crate::error::Result;
+use crate::home::Home;
+use crate::ledger::heads;
+use crate::limits;
+use crate::net::gateways::{refusal_in, stranger};
+use crate::net::round::Miss;
+use crate::net::way::Hop;
+use crate::request::{JSON, Request};
+use crate::wallet::Wallet;
+
+pub(crate) async fn call(wallet: &Wallet, request: &Request) -> Result<Answer> {
+    let ask = |hop: Hop| async move {
+        let reply =
+            wallet.home.gateways.exchange(&hop, request.to_http(None), limits::DOCUMENT_BYTES);
+        let reply = match hop.relay {
+            Some(_) => reply.await?,
+            None => unless_a_strangers(&wallet.home, &hop, reply).await?,
+        };
+        match refusal_in(reply.body()).filter(|refusal| refusal.retryable) {
+            Some(refusal) => Err(Miss::Refused(refusal, None)),
+            None => Ok(reply.into_parts()),
+        }
+    };
+    let (head, start) = wallet.home.gateways.shuffled()?.first(ask).await?;
+    Ok(Answer::new(wallet, Reply { head, start, rest: None }, None).await)
+}
+
+/// A free answer that is not sealed has nothing to show where it came from. So whatever gave it
+/// must also show signed heads, which a captive portal cannot.
+async fn unless_a_strangers(
+    home: &Home,
+    from: &Hop,
+    reply: impl Future<Output = Result<Response<Bytes>, Miss>>,
+) -> Result<Response<Bytes>, Miss> {
+    let heads = heads::shown_by(&home.gateways, from, &home.identity.deployment);
+    let (reply, _) = tokio::try_join!(reply, heads)?;
+    // Heads may have come from behind a balancer that answered the request itself.
+    let is_a_page = has_media_type(reply.headers(), "text/html") && !reply.status().is_success();
+    let is_json = || serde_json::from_slice::<IgnoredAny>(reply.body()).is_ok();
+    if is_a_page || reply.status().is_server_error() && !is_json() {
+        return Err(stranger(reply.status()).into());
+    }
+    Ok(reply)
+}
+
+/// A JSON-RPC client expects to hear of an unknown method in JSON-RPC.
+pub(crate) async fn refuse_unpriced(wallet: &Wallet, cause: QuoteError) -> Result<Answer> {
+    let Some(reply) = cause.rpc_reply() else { return Err(cause.into()) };
+    let (mut head, start) = Response::new(Bytes::copy_from_slice(reply)).into_parts();
+    head.headers.insert(CONTENT_TYPE, JSON);
+    Ok(Answer::new(wallet, Reply { head, start, rest: None }, None).await)
+}

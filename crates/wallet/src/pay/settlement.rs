@@ -1,0 +1,91 @@
+//! Learning how the store has decided a spend, and saving that.
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Claim, RefundTicket, Salt};
+use tokio::time::sleep;
+
+use crate::clock::now;
+use crate::core::Millis;
+use crate::core::deposits::Rescan;
+use crate::core::lanes::Settled;
+use crate::disk::state::State;
+use crate::error::{Error, Result};
+use crate::history::Event;
+use crate::limits;
+use crate::net::gateways::{Found, Gateways};
+use crate::net::way::Hop;
+use crate::wallet::Wallet;
+
+/// Waits while the spend is in progress, until `deadline`.
+pub(crate) async fn await_decision(
+    gateways: &Gateways,
+    claim: &Claim,
+    deadline: Millis,
+) -> Result<Found> {
+    let mut pause = limits::POLL;
+    loop {
+        // Another proof of the ticket may be the one running, filed in the epoch before.
+        let epochs = (claim.epoch.saturating_sub(1), claim.epoch);
+        match gateways.look_up(claim.nullifier, epochs).await {
+            Ok(Found::InProgress) | Err(_) if now() > deadline => return Err(Error::Unsettled),
+            Ok(Found::InProgress) | Err(_) => sleep(pause).await,
+            found => return found,
+        }
+        pause = (2 * pause).min(limits::LOOK_AGAIN);
+    }
+}
+
+/// A model may think for minutes, so silence alone proves nothing. This returns, and says why, once
+/// the store shows that no more is coming. It asks the `silent` hop only if no other answers.
+pub(crate) async fn until_over(
+    gateways: &Gateways,
+    claim: &Claim,
+    silent: Option<&Hop>,
+) -> &'static str {
+    let mut pause = limits::SILENCE;
+    loop {
+        match gateways.look_up_besides(silent, claim.nullifier, (claim.epoch, claim.epoch)).await {
+            Ok(Found::NotSpent) => return "it did not act on the spend",
+            Ok(Found::Settled(_)) => {
+                sleep(limits::SILENCE / 2).await;
+                return "it did not send the answer";
+            }
+            Ok(Found::InProgress) | Err(_) => pause = (2 * pause).min(6 * limits::SILENCE),
+        }
+        sleep(pause).await;
+    }
+}
+
+/// Checks a refund ticket, and saves it together with its entry in the history. `sent` is the salt
+/// of the spend that the caller has itself just sent, if any.
+pub(crate) async fn absorb(
+    wallet: &Wallet,
+    spent: TicketId,
+    ticket: RefundTicket,
+    sent: Option<Salt>,
+    estimated: bool,
+) -> Result<Settled> {
+    let (opened, own) = (wallet.home.identity.open(spent, &ticket)?, wallet.clone());
+    let settle = move |state: &mut State| {
+        let settled = state.lanes.settle((spent, ticket, opened), sent, now());
+        let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
+        if let Some((attempt, charge)) = &settled.own {
+            let event = match attempt.purpose {
+                purpose if purpose.is_call() => Event::Call { path: attempt.path.clone() },
+                purpose => Event::Fee { purpose },
+            };
+            state.history.record_charge(event, charge.nanos(), estimated, now());
+        }
+        if settled.fell_behind {
+            own.home.options.say("another copy of this wallet has been spending: catching up");
+            state.deposits.ask_for(Rescan::Everything);
+            own.forget();
+        }
+        if !state.lanes.contains(spent.lane()) {
+            own.home.desk.close(spent.lane());
+        }
+        state.reconcile();
+        Ok(settled)
+    };
+    wallet.home.state.change(settle).await
+}
