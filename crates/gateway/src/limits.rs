@@ -11,8 +11,9 @@ pub const BODY_BYTES: usize = 32 << 20;
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// A larger sealed request is opened off the I/O threads.
 pub const SMALL_SEALED_BYTES: usize = 512 << 10;
-/// The most sealed requests that a thread opens before it turns to its other calls.
-pub const OPENED_TOGETHER: usize = 64;
+/// So many sealed requests are opened without waiting for their round to end. They fill two rows
+/// of the arithmetic, and leave little to do at the end, when all wait.
+pub const OPENED_TOGETHER: usize = 16;
 /// The most of one reply that waits, sealed, for its relay to take it.
 pub const SEALED_PIECE_BYTES: usize = 64 << 10;
 /// What a relay or a backend is allowed on one HTTP/2 connection.
@@ -120,8 +121,16 @@ pub const SIGNED_WITHIN: Duration = Duration::from_millis(4);
 
 /// Proofs in one batch.
 pub const BATCH: usize = 128;
-/// What a busy gateway allows a batch, from the arrival of its first proof to its verdicts.
-pub const VERIFIED_WITHIN: Duration = Duration::from_micros(7500);
+/// A call's one budget: from its arrival until it is claimed, beyond the way to the store and back.
+/// The rest of its 25 ms is for the relay, and for the hops to the backend and back.
+pub const CLAIMED_WITHIN: Duration = Duration::from_millis(16);
+/// The least and the most of that budget that a round of calls takes, from this many calls a second on.
+pub const ROUND: Range<Duration> = Duration::from_millis(4)..Duration::from_millis(12);
+pub const CROWDED_RATE: u32 = 400;
+/// How long a round's proofs wait for those of a thread that is still opening requests.
+pub const OPENING_TIME: Duration = Duration::from_millis(4);
+/// What one batch should take.
+pub const VERIFYING_TIME: Duration = Duration::from_millis(7);
 /// Proofs that wait to be verified, for each verifier thread.
 pub const QUEUED_PROOFS: usize = 8 * BATCH;
 /// Once the oldest of them has waited this long, a new one is better off at another gateway.

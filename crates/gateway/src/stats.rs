@@ -50,6 +50,8 @@ pub struct Stats {
     pub dropped_connections: Counter,
     /// Those that take new requests.
     pub io_threads: Gauge,
+    /// The longest that a round of calls may last just now.
+    pub round_seconds: Gauge,
     pub proofs: Counter,
     pub batches: Counter,
     /// Replies that left without their refund ticket.
@@ -82,6 +84,7 @@ impl Stats {
             connections: gauge!("quietmeter_gateway_connections"),
             dropped_connections: counter!("quietmeter_gateway_dropped_connections_total"),
             io_threads: gauge!("quietmeter_gateway_io_threads"),
+            round_seconds: gauge!("quietmeter_gateway_round_seconds"),
             proofs: counter!("quietmeter_gateway_proofs_total"),
             batches: counter!("quietmeter_gateway_batches_total"),
             late_refunds: counter!("quietmeter_gateway_late_refunds_total"),

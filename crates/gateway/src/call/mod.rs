@@ -9,6 +9,7 @@ mod forward;
 mod gather;
 mod models;
 mod refunds;
+mod rounds;
 mod signer;
 mod stream;
 mod verify;
@@ -61,7 +62,7 @@ impl Context {
         Self {
             gateway: gateway.clone(),
             kept: Kept::new(&gateway.pools),
-            opener: Opener::start(runtime),
+            opener: Opener::start(gateway.clone(), runtime),
             signer,
         }
     }

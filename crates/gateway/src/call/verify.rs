@@ -19,8 +19,8 @@ use quietmeter_verifier::Verifier;
 use tokio::sync::oneshot;
 
 use super::batches::Batches;
+use super::rounds::{Round, Rounds};
 use crate::limits::{PROMPT_PROOFS, QUEUED_PROOFS, SECOND_QUEUE_SHARE};
-use crate::load::pace;
 use crate::load::source::Source;
 use crate::refusal::Refusal;
 use crate::stats::Stats;
@@ -32,7 +32,14 @@ pub struct Verifiers {
     allowance: usize,
 }
 
+/// Keeps a round's proofs from being verified before those of the requests that one thread holds.
+pub struct Held<'a> {
+    queue: &'a Mutex<Queue>,
+    round: Round,
+}
+
 struct Queue {
+    rounds: Rounds,
     batches: [Batches<Job>; 2],
     /// How many batches have been taken.
     taken: usize,
@@ -52,9 +59,14 @@ struct Job {
     verified: oneshot::Sender<Option<Claiming>>,
 }
 
+/// Some jobs, and the round of the first.
+type Batch = (Round, Vec<Job>);
+
 struct Claiming {
     outcome: Pending<ClaimOutcome>,
     since: Instant,
+    /// When its round began, for the one claim of each batch that shows whether the budget was kept.
+    began: Option<Instant>,
 }
 
 impl Verifiers {
@@ -64,8 +76,9 @@ impl Verifiers {
         store: &StoreClient,
         stats: &Arc<Stats>,
     ) -> io::Result<Self> {
-        let batches = [(); 2].map(|()| Batches::new(threads * QUEUED_PROOFS, Instant::now()));
-        let queue = Queue { batches, taken: 0, sleepers: Vec::new(), is_closed: false };
+        let batches = [(); 2].map(|()| Batches::new(threads * QUEUED_PROOFS));
+        let rounds = Rounds::new(Instant::now());
+        let queue = Queue { rounds, batches, taken: 0, sleepers: Vec::new(), is_closed: false };
         let (queue, allowance) = (Arc::new(Mutex::new(queue)), threads * PROMPT_PROOFS);
         let verifiers = Self { queue, stats: stats.clone(), allowance };
         let verifier = Arc::new(verifier);
@@ -74,13 +87,20 @@ impl Verifiers {
             let (store, stats) = (store.clone(), stats.clone());
             thread::Builder::new().name("verify".into()).spawn(move || {
                 while let Some((which, batch)) = next_batch(&queue) {
-                    let (proofs, started) = (batch.len(), Instant::now());
+                    let (proofs, started) = (batch.1.len(), Instant::now());
                     check(&verifier, &store, &stats, batch);
                     queue.lock().batches[which].verified(proofs, started.elapsed());
                 }
             })?;
         }
         Ok(verifiers)
+    }
+
+    /// The round that a sealed request which arrives now waits for.
+    pub fn hold_round(&self) -> Held<'_> {
+        let mut queue = self.queue.lock();
+        let batch = queue.batches[0].size();
+        Held { round: queue.rounds.hold(Instant::now(), batch), queue: &self.queue }
     }
 
     pub async fn verify(
@@ -102,9 +122,14 @@ impl Verifiers {
         source: &Arc<Source>,
     ) -> Result<Result<ClaimOutcome, Unavailable>, Refusal> {
         let claiming = self.submit(spend, root, digest, source, true).await?;
-        let Claiming { outcome, since } = claiming.expect("the job asked for a claim");
+        let Claiming { outcome, since, began } = claiming.expect("the job asked for a claim");
         let outcome = outcome.await;
         self.stats.claim.count(1, since.elapsed());
+        if let (Some(began), Ok(ClaimOutcome::Won(claimed))) = (began, &outcome) {
+            let rounds = &mut self.queue.lock().rounds;
+            rounds.claimed(began.elapsed().saturating_sub(claimed.round_trip()));
+            self.stats.round_seconds.set(rounds.length());
+        }
         Ok(outcome)
     }
 
@@ -128,7 +153,9 @@ impl Verifiers {
     fn push(&self, job: Job) -> Result<(), Refusal> {
         let (queued, source, mut queue) = (job.queued, job.source.clone(), self.queue.lock());
         let is_second = source.is_suspect() || source.proofs.load(Relaxed) >= self.allowance;
-        let is_due = queue.batches[usize::from(is_second)].push(job, queued, pace::is_busy());
+        let Queue { rounds, batches, .. } = &mut *queue;
+        let batches = &mut batches[usize::from(is_second)];
+        let is_due = batches.push(job, rounds.join(queued, batches.size()), queued);
         let is_due = is_due.ok_or_else(|| Refusal::overloaded("time for proofs"))?;
         source.proofs.fetch_add(usize::from(!is_second), Relaxed);
         if is_due {
@@ -138,19 +165,36 @@ impl Verifiers {
     }
 }
 
+impl Held<'_> {
+    pub fn ends(&self) -> Instant {
+        self.round.ends
+    }
+}
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        let mut queue = self.queue.lock();
+        queue.rounds.release(self.round);
+        if queue.due().is_some_and(|due| due <= Instant::now()) {
+            wake_one(queue);
+        }
+    }
+}
+
 impl Queue {
     fn due(&self) -> Option<Instant> {
-        self.batches.iter().filter_map(Batches::due).min()
+        self.batches.iter().filter_map(|batches| batches.due(&self.rounds)).min()
     }
 
     /// A batch that is due, and which queue it is from.
-    fn take(&mut self, now: Instant) -> Option<(usize, Vec<Job>)> {
+    fn take(&mut self, now: Instant) -> Option<(usize, Batch)> {
         let order = if self.taken.is_multiple_of(SECOND_QUEUE_SHARE) { [1, 0] } else { [0, 1] };
-        let is_due = |which: &usize| self.batches[*which].due().is_some_and(|due| due <= now);
+        let is_due =
+            |which: &usize| self.batches[*which].due(&self.rounds).is_some_and(|due| due <= now);
         let which = order.into_iter().find(is_due)?;
-        let batch = self.batches[which].take();
+        let batch = self.batches[which].take()?;
         if which == 0 {
-            batch.iter().for_each(|job| _ = job.source.proofs.fetch_sub(1, Relaxed));
+            batch.1.iter().for_each(|job| _ = job.source.proofs.fetch_sub(1, Relaxed));
         }
         self.taken += 1;
         Some((which, batch))
@@ -171,7 +215,7 @@ fn wake_one(queue: MutexGuard<Queue>) {
     sleeper.inspect(Thread::unpark);
 }
 
-fn next_batch(queue: &Mutex<Queue>) -> Option<(usize, Vec<Job>)> {
+fn next_batch(queue: &Mutex<Queue>) -> Option<(usize, Batch)> {
     let (me, mut queue) = (thread::current(), queue.lock());
     while !queue.is_closed {
         let now = Instant::now();
@@ -209,7 +253,7 @@ fn claim_all<'a>(
     store.claim_all(spends.map(|verified| verified.0))
 }
 
-fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, mut batch: Vec<Job>) {
+fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, (round, mut batch): Batch) {
     let started = Instant::now();
     stats.batches.increment(1);
     batch.iter().for_each(|job| stats.queue.count(1, started - job.queued));
@@ -219,7 +263,9 @@ fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, mut batch: Vec
     let mut holds = verdicts.iter().map(Option::is_some);
     let wanted = batch.iter().zip(&verdicts).filter(|(job, _)| job.wants_claim);
     let claims = claim_all(store, wanted.filter_map(|(_, verified)| verified.as_ref()));
-    let mut claims = claims.into_iter().map(|outcome| Claiming { outcome, since });
+    let mut began = Some(round.began);
+    let mut claims =
+        claims.into_iter().map(|outcome| Claiming { outcome, since, began: began.take() });
     batch.retain(|_| holds.next() == Some(true));
     for job in batch {
         _ = job.verified.send(if job.wants_claim { claims.next() } else { None });

@@ -65,11 +65,15 @@ async fn open(
     }
     let key = key_id(&sealed).and_then(|id| gateway.keys.with_id(id).ok_or(Error::Altered));
     let opened = match key {
-        Ok(key) if sealed.len() <= limits::SMALL_SEALED_BYTES => opener
+        Ok(key) if sealed.len() <= limits::SMALL_BODY_BYTES => opener
             .open(key, sealed)
             .await
             .ok_or_else(|| Refusal::overloaded("time"))?
             .map(|it| (it, memory)),
+        // Its body is hashed on another thread, and would miss a round that it had waited for.
+        Ok(key) if sealed.len() <= limits::SMALL_SEALED_BYTES => {
+            key.open(sealed).map(|it| (it, memory))
+        }
         Ok(key) => gateway.heavy.run(&holder, move || Ok((key.open(sealed)?, memory))).await,
         Err(error) => Err(error),
     };

@@ -31,6 +31,8 @@ pub struct Permit {
     terms: Terms,
     /// The seats that were sent the claim, and so should hear how it ends.
     involved: [bool; MAX_REPLICAS],
+    /// The round trip to the majority that was asked.
+    pub distance: Tick,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

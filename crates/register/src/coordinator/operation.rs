@@ -92,7 +92,7 @@ impl Operation {
 
     /// The winner owns ballot 0, below which there is nothing to ask about, so it skips phase 1.
     pub fn settle(wire: &mut Wire, job: Job, permit: Permit, charge: Money, slack: Tick) -> Self {
-        let Permit { slot, terms, involved } = permit;
+        let Permit { slot, terms, involved, .. } = permit;
         let accepted = Accepted { ballot: Ballot::default(), settlement: terms.won(charge) };
         let question = Question::Accept { terms, accepted };
         let mut operation = Self::new(wire, Purpose::Settle, slot, question);
@@ -307,8 +307,8 @@ impl Operation {
     fn carried(&mut self, wire: &mut Wire) -> Next {
         match self.question {
             Question::Claim(terms) => {
-                let permit = Permit { slot: self.slot, terms, involved: self.involved };
-                Next::Finish(Outcome::Won(permit))
+                let (slot, involved, distance) = (self.slot, self.involved, self.plan.distance);
+                Next::Finish(Outcome::Won(Permit { slot, terms, involved, distance }))
             }
             Question::LookUp(_) if self.evidence.terms.is_none() => Next::Finish(Outcome::NotFound),
             Question::LookUp(_) => {
