@@ -14,10 +14,10 @@ use quietmeter_mirror::{Following, Source};
 use quietmeter_protocol::api::{self, Code};
 use quietmeter_protocol::{Deployment, DeploymentId, ROOT_WINDOW, RelayList, SignedHead};
 use quietmeter_seal::{key_period, verify_prices};
-use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 
 use crate::gateways::{Gateways, Wish};
+use crate::generations::Generations;
 use crate::limits;
 use crate::link::Link;
 use crate::refusal::{JSON, NO_STORE, Page, Refusal};
@@ -31,6 +31,7 @@ pub struct Cache {
     gateways: Arc<Gateways>,
     view: Mutex<View>,
     served: RwLock<Served>,
+    generations: Generations,
     tree: OnceLock<Tree>,
     tiles: Tiles,
     /// The last thing that went wrong with each kind of fetch, so that it is logged once.
@@ -40,7 +41,6 @@ pub struct Cache {
 #[derive(Default)]
 struct Served {
     deployment: Option<Bytes>,
-    proving_key: Option<Bytes>,
     sealing_key: Option<Bytes>,
     ohttp_keys: Option<Bytes>,
     prices: Option<Bytes>,
@@ -60,20 +60,20 @@ struct Tree {
 enum Errand {
     Heads,
     Documents,
-    ProvingKey,
+    ProvingKeys,
 }
 
 impl Cache {
     pub fn start(gateways: Arc<Gateways>) -> Arc<Self> {
-        let (view, served, tree, troubles) = Default::default();
+        let (view, served, generations, tree, troubles) = Default::default();
         let tiles = Tiles { gateways: gateways.clone(), current: Arc::default() };
-        let cache = Arc::new(Self { gateways, view, served, tree, tiles, troubles });
+        let cache = Arc::new(Self { gateways, view, served, generations, tree, tiles, troubles });
         tokio::spawn(cache.clone().poll(Errand::Heads, limits::HEADS_GAP));
         tokio::spawn(cache.clone().poll(Errand::Documents, limits::DOCUMENTS_GAP));
         let fetching = cache.clone();
         tokio::spawn(async move {
-            while fetching.served.read().proving_key.is_none() {
-                fetching.clone().run(Errand::ProvingKey).await;
+            loop {
+                fetching.clone().run(Errand::ProvingKeys).await;
                 tokio::time::sleep(limits::HEADS_GAP).await;
             }
         });
@@ -82,12 +82,12 @@ impl Cache {
 
     /// The deployment, once all that wallets ask for is here.
     pub fn whole_for(&self) -> Option<DeploymentId> {
-        let served = self.served.read();
-        let has_documents = served.proving_key.is_some()
+        let (served, deployment) = (self.served.read(), self.gateways.deployment()?);
+        let has_documents = self.generations.is_whole(deployment)
             && served.prices.is_some()
             && (served.relays.is_some() || served.lists_no_relays);
         let is_whole = has_documents && self.tree.get().is_some_and(|it| it.tiles.is_complete());
-        self.gateways.deployment().filter(|_| is_whole).map(Deployment::id)
+        is_whole.then(|| deployment.id())
     }
 
     /// Whether some gateway has lately shown the heads and the key that are being served.
@@ -107,7 +107,8 @@ impl Cache {
         let (body, kind) = match path {
             api::HEADS_PATH => (heads(), BYTES),
             api::DEPLOYMENT_PATH => (served.deployment.clone(), JSON),
-            api::PROVING_KEY_PATH => (served.proving_key.clone(), BYTES),
+            api::NOTICES_PATH => (self.generations.notices(), JSON),
+            _ if let Some(key) = api::key_at(path) => (self.generations.key(key), BYTES),
             api::SEALING_KEYS_PATH => (served.sealing_key.clone(), BYTES),
             api::OHTTP_KEYS_PATH => (served.ohttp_keys.clone(), api::OHTTP_KEYS_TYPE),
             api::SIGNED_PRICES_PATH => (served.prices.clone(), BYTES),
@@ -133,13 +134,14 @@ impl Cache {
         let outcome = match errand {
             Errand::Heads => self.fetch_heads(&link, deployment).await,
             Errand::Documents => {
-                let (key, relays) = tokio::join!(
+                let (key, relays, notices) = tokio::join!(
                     self.fetch_key_and_prices(&link, deployment),
-                    self.fetch_relays(&link, deployment)
+                    self.fetch_relays(&link, deployment),
+                    self.generations.fetch_notices(&link, deployment)
                 );
-                key.and(relays)
+                key.and(relays).and(notices)
             }
-            Errand::ProvingKey => self.fetch_proving_key(&link, deployment).await,
+            Errand::ProvingKeys => self.fetch_proving_keys(&link, deployment).await,
         };
         if let Err(cause) = outcome {
             metrics::counter!("quietmeter_relay_failed_fetches_total").increment(1);
@@ -158,7 +160,13 @@ impl Cache {
         let heads = match known {
             Some(known) if known.bytes == bytes => known,
             known => {
-                check_heads(bytes, known, deployment).context("a gateway's heads are refused")?
+                let newest = check_heads(&bytes, known, deployment)
+                    .context("a gateway's heads are refused")?;
+                if !self.generations.explains(&newest) {
+                    self.generations.fetch_notices(link, deployment).await?;
+                    ensure!(self.generations.explains(&newest), "a gateway withholds a switch");
+                }
+                Heads { bytes, newest: *newest.head() }
             }
         };
         // The lock is held until they are handed on, so that two rounds cannot pass each other.
@@ -214,19 +222,17 @@ impl Cache {
         Ok(())
     }
 
-    async fn fetch_proving_key(&self, link: &Link, deployment: &Deployment) -> Result<()> {
-        self.served.write().deployment = Some(serde_json::to_vec(deployment)?.into());
-        let (path, limit) = (api::PROVING_KEY_PATH, limits::PROVING_KEY_BYTES);
-        let key = link.get(path, limit, limits::LARGE_FETCH_TIME).await?;
-        let key = key.filter(|key| Sha256::digest(key)[..] == deployment.proving_key_sha256);
-        self.served.write().proving_key =
-            Some(key.context("a gateway's proving key is not the deployment's")?);
-        Ok(())
+    async fn fetch_proving_keys(&self, link: &Link, deployment: &Deployment) -> Result<()> {
+        if self.served.read().deployment.is_none() {
+            self.served.write().deployment = Some(serde_json::to_vec(deployment)?.into());
+        }
+        self.generations.fetch_keys(link, deployment).await
     }
 }
 
 /// Checks the signatures of the heads that are not among the `known` ones, and the order of all.
-fn check_heads(bytes: Bytes, known: Option<Heads>, deployment: &Deployment) -> Result<Heads> {
+/// Returns the newest.
+fn check_heads(bytes: &[u8], known: Option<Heads>, deployment: &Deployment) -> Result<SignedHead> {
     let (id, known) = (deployment.id(), known.map(|known| known.bytes).unwrap_or_default());
     let records: Vec<_> = bytes.chunks(SignedHead::BYTES).collect();
     let is_new = |record: &[u8]| !known.chunks(SignedHead::BYTES).any(|old| old == record);
@@ -241,8 +247,7 @@ fn check_heads(bytes: Bytes, known: Option<Heads>, deployment: &Deployment) -> R
             last = Some(signed);
         }
     }
-    let newest = *last.context("there are none")?.head();
-    Ok(Heads { bytes, newest })
+    last.context("there are none")
 }
 
 #[derive(Clone)]

@@ -8,6 +8,7 @@ mod cache;
 mod call;
 mod front;
 mod gateways;
+mod generations;
 mod limits;
 mod link;
 mod refusal;

@@ -1,7 +1,8 @@
 //! One view for all (R5).
 
-use quietmeter_protocol::{SignedHead, api};
+use quietmeter_protocol::{Head, HeadKey, Keys, Notices, Setup, SignedHead, Statement, api};
 use quietmeter_testkit::until;
+use sha2::{Digest, Sha256};
 use tokio::sync::mpsc;
 
 use crate::rig::{Gateway, Provider, Rig};
@@ -52,12 +53,18 @@ async fn nothing_that_a_wallet_asks_for_reaches_a_gateway() {
         ("/v1/models", Err(404)),
         (api::PRICES_PATH, Err(404)),
         (api::PROVING_KEY_PATH, Ok(())),
+        ("/quietmeter/v1/generations/1/bridge-key", Err(503)),
     ] {
         assert_eq!(wallet.get(path).await.map(drop), outcome, "{path}");
     }
     more_rounds(&rig).await;
-    let scheduled =
-        [api::HEADS_PATH, api::SIGNED_PRICES_PATH, api::RELAYS_PATH, api::DEPLOYMENT_PATH];
+    let scheduled = [
+        api::HEADS_PATH,
+        api::SIGNED_PRICES_PATH,
+        api::RELAYS_PATH,
+        api::DEPLOYMENT_PATH,
+        api::NOTICES_PATH,
+    ];
     let asked = rig.provider.lock().asked.clone();
     assert!(asked.iter().all(|path| scheduled.contains(&path.as_str())), "{asked:?}");
 }
@@ -113,4 +120,45 @@ async fn gateways_that_lag_do_not_hold_back_a_rush_of_deposits() {
     rig.provider.lock().deposit(5000);
     let heads = rig.provider.lock().heads.clone();
     until("the new head", async || wallet.get(api::HEADS_PATH).await.unwrap() == heads).await;
+}
+
+#[tokio::test]
+async fn a_later_generations_head_is_shown_only_with_its_switch_and_its_keys_are_checked() {
+    let rig = Rig::start(1).await;
+    let wallet = rig.wallet(1).await;
+    let (deployment, head_key, heads) = {
+        let provider = rig.provider.lock();
+        (provider.deployment.clone(), provider.head_key.clone(), provider.heads.clone())
+    };
+    let (id, notice_key) = (deployment.id(), HeadKey::from_seed(&[9; 32]));
+    let spend =
+        Setup { verifying_key: Vec::new(), proving_key_sha256: Sha256::digest("key").into() };
+    let keys = Keys { refund_key: [9; 32], voucher_key: [9; 32], bridge: spend.clone(), spend };
+    let first = Notices::begin(&deployment, &head_key, notice_key.public(), [0; 32]).unwrap();
+    let announced = first.announce(&deployment, &notice_key, keys).unwrap();
+    let switch =
+        |epoch| announced.clone().switch(&deployment, &head_key, epoch).unwrap().to_bytes();
+    let publish =
+        |path: &str, page: &[u8]| rig.provider.lock().more.insert(path.into(), page.into());
+    let [spend, bridge] = [Statement::Spend, Statement::Bridge].map(|it| api::key_path(1, it));
+
+    let last = *SignedHead::verify(&heads, &id, &deployment.head_key).unwrap().head();
+    let later = head_key.sign_in(&id, Head { epoch: 2, ..last }, 1).to_bytes().to_vec();
+    publish(api::NOTICES_PATH, &announced.to_bytes());
+    publish(&spend, b"key");
+    publish(&bridge, b"another key");
+    rig.provider.lock().heads = later.clone();
+    until("the first key", async || wallet.get(&spend).await == Ok(b"key".into())).await;
+    more_rounds(&rig).await;
+    assert_eq!(wallet.get(api::HEADS_PATH).await, Ok(heads));
+    assert_eq!(wallet.get(&bridge).await, Err(503));
+
+    publish(api::NOTICES_PATH, &switch(2));
+    until("the new head", async || wallet.get(api::HEADS_PATH).await.unwrap() == later).await;
+    for other in [switch(2), announced.to_bytes(), switch(3)] {
+        assert_eq!(wallet.get(api::NOTICES_PATH).await, Ok(switch(2)));
+        publish(api::NOTICES_PATH, &other);
+        more_rounds(&rig).await;
+    }
+    assert_eq!(wallet.get(api::NOTICES_PATH).await, Ok(switch(2)));
 }

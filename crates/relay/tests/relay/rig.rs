@@ -1,5 +1,6 @@
 //! A relay in front of stand-in gateways, whose every call the test answers by hand.
 
+use std::collections::HashMap;
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -36,6 +37,8 @@ pub struct Provider {
     pub heads: Vec<u8>,
     pub key: OpeningKey,
     pub prices: Vec<u8>,
+    /// What is served at any further paths.
+    pub more: HashMap<String, Vec<u8>>,
     /// The path of every GET so far.
     pub asked: Vec<String>,
     height: u64,
@@ -56,9 +59,10 @@ impl Provider {
         };
         let secret = KeySecret::generate(1, &head_key, &deployment.id());
         let key = OpeningKey::new(&secret, &deployment.id(), &deployment.head_key).unwrap();
-        let (tree, heads, asked, height) = Default::default();
+        let (tree, heads, more, asked, height) = Default::default();
         let prices = key.sign_prices(b"{}");
-        let mut provider = Self { deployment, head_key, tree, heads, key, prices, asked, height };
+        let mut provider =
+            Self { deployment, head_key, tree, heads, key, prices, more, asked, height };
         provider.deposit(300);
         Arc::new(provider.into())
     }
@@ -85,6 +89,7 @@ impl Provider {
             api::SIGNED_PRICES_PATH => self.prices.clone(),
             api::RELAYS_PATH => RelayList { number: 1, ..RelayList::default() }
                 .sign(&self.head_key, &self.deployment.id()),
+            _ if let Some(page) = self.more.get(path) => page.clone(),
             _ => self.tree.tile(path.strip_prefix(api::TILES_PATH)?.parse().ok()?)?.into(),
         })
     }
