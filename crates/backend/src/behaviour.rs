@@ -39,6 +39,8 @@ pub struct Behaviour {
     pub mark: Option<String>,
     /// `stamp=on` makes each OpenAI chunk's `created` the Unix time of its making, in microseconds.
     pub stamps: bool,
+    /// `units=2.5`: what an image or audio reply says in its `Quietmeter-Units` header.
+    pub units: Option<String>,
 }
 
 impl Default for Behaviour {
@@ -55,6 +57,7 @@ impl Default for Behaviour {
             obeys_cap: true,
             mark: None,
             stamps: false,
+            units: None,
         }
     }
 }
@@ -95,6 +98,7 @@ impl Behaviour {
             ("usage", "off") => self.reports_usage = false,
             ("cap", "off") => self.obeys_cap = false,
             ("stamp", "on") => self.stamps = true,
+            ("units", report) => self.units = Some(report.into()),
             ("mark", name) if name.len() <= 128 => self.mark = Some(name.into()),
             _ => return None,
         }

@@ -6,6 +6,7 @@
 mod anthropic;
 mod behaviour;
 mod calls;
+mod media;
 mod openai;
 mod plain;
 mod responses;

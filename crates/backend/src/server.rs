@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::stream;
-use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use futures_util::{StreamExt, stream};
+use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::request::Parts;
 use http::{Method, Request, Response};
 use http_body_util::combinators::UnsyncBoxBody;
@@ -15,11 +15,13 @@ use hyper::body::{Frame, Incoming};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
+use quietmeter_protocol::api::UNITS_HEADER;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::calls::{Calls, Running};
+use crate::media::{self, Made};
 use crate::script::{Dialect, Part, Script};
 use crate::{Behaviour, Config, Failure, TIMING_HEADER, plain};
 
@@ -40,6 +42,7 @@ pub(crate) struct Server {
 /// What a counted call will send.
 enum Work {
     Model(Box<Script>),
+    Media(Made),
     Fixed(Bytes),
 }
 
@@ -104,7 +107,9 @@ impl Server {
             (&Method::POST, "/v1/messages/count_tokens") => count(Dialect::Anthropic, &body),
             (&Method::POST, "/v1/responses/input_tokens") => count(Dialect::Responses, &body),
             (&Method::POST, path)
-                if matches!(path, "/rpc" | "/echo") || Dialect::of(path).is_some() =>
+                if matches!(path, "/rpc" | "/echo")
+                    || Dialect::of(path).is_some()
+                    || media::Api::of(path).is_some() =>
             {
                 match self.start(path, body) {
                     Ok((work, behaviour, running)) => perform(work, behaviour, running).await?,
@@ -130,6 +135,10 @@ impl Server {
             Some(dialect) => {
                 let script = Script::read(dialect, &body, defaults)?;
                 (script.behaviour.clone(), Work::Model(script.into()))
+            }
+            None if let Some(api) = media::Api::of(path) => {
+                let (behaviour, made) = api.make(&body, defaults)?;
+                (behaviour, Work::Media(made))
             }
             None => (
                 defaults.directed(&String::from_utf8_lossy(&body))?,
@@ -160,6 +169,7 @@ async fn perform(work: Work, behaviour: Behaviour, running: Running) -> io::Resu
         (None | Some(Failure::Break(_)), Work::Model(script)) if script.streams => {
             return Ok(event_stream(script, running));
         }
+        (None, Work::Media(made)) => return Ok(paced(made, behaviour, running)),
         (Some(_), _) => return Err(io::ErrorKind::ConnectionAborted.into()),
         (None, Work::Model(script)) => {
             pause(behaviour.pace * script.tokens as u32 + behaviour.stall).await;
@@ -168,6 +178,23 @@ async fn perform(work: Work, behaviour: Behaviour, running: Running) -> io::Resu
         (None, Work::Fixed(body)) => body,
     };
     Ok(json(200, body))
+}
+
+fn paced(made: Made, Behaviour { pace, units, .. }: Behaviour, running: Running) -> Reply {
+    let length: usize = made.pieces.iter().map(Bytes::len).sum();
+    let frames = stream::iter(made.pieces).enumerate().then(move |(index, piece)| {
+        let _open_until_the_last_piece = &running;
+        async move {
+            pause(if index == 0 { Duration::ZERO } else { pace }).await;
+            Ok(Frame::data(piece))
+        }
+    });
+    let mut reply = reply(200, made.content_type, StreamBody::new(frames).boxed_unsync());
+    reply.headers_mut().insert(CONTENT_LENGTH, length.into());
+    if let Some(units) = units.or(made.units).and_then(|units| units.try_into().ok()) {
+        reply.headers_mut().insert(UNITS_HEADER, units);
+    }
+    reply
 }
 
 fn event_stream(script: Box<Script>, running: Running) -> Reply {

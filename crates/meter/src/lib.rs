@@ -7,6 +7,7 @@ mod content;
 pub mod dialect;
 mod events;
 mod features;
+pub mod form;
 mod guess;
 mod json;
 pub mod limits;
@@ -14,17 +15,21 @@ mod quote;
 mod rates;
 mod request;
 mod scan;
+mod settings;
 mod stream;
 mod table;
 mod tariff;
+mod units;
 mod usage;
+mod walk;
 
 pub use dialect::Api;
 pub use dialect::rpc::UnlistedCalls;
-pub use quote::{Kind, Quote, QuoteError};
+pub use quote::{BodyType, Kind, Quote, QuoteError};
 pub use stream::{Flow, StreamMeter};
-pub use table::{PriceTable, TableError};
+pub use table::{PriceTable, TableError, matches};
 pub use tariff::{Basis, Charge, HangUp, Tariff};
+pub use units::UnitMeter;
 pub use usage::Usage;
 
 /// A price file for the simulated backend: every API, and the model `sim`.

@@ -22,3 +22,9 @@ pub const TOOL_DEPTH: usize = 4;
 pub const LONG_CONTEXT_TIERS: usize = 3;
 /// A JSON-RPC id that an error of the gateway's own repeats.
 pub const RPC_ID_BYTES: usize = 256;
+/// Parts of a form. Each word of a list, such as a transcription's `keywords`, is one.
+pub const FORM_PARTS: usize = 512;
+/// A route's `max_units`, in millionths of which charges are worked out.
+pub const UNITS: u64 = 1_000_000_000_000;
+/// Headers in each of a route's two lists.
+pub const LISTED_HEADERS: usize = 32;

@@ -6,7 +6,7 @@ use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code};
 use crate::dialect::rpc;
 use crate::request::{self, Rule};
 use crate::table::Route;
-use crate::{Api, PriceTable, Tariff, UnlistedCalls, rates};
+use crate::{Api, PriceTable, Tariff, UnlistedCalls, rates, units};
 
 /// Codex CLI offers the backend's search tool unless it is told not to.
 const CODEX_ADVICE: &str = " (in Codex CLI, with -c web_search=disabled)";
@@ -28,6 +28,19 @@ pub enum QuoteError {
     Json(#[from] serde_json::Error),
     #[error("`{name}` must be {expected}")]
     Field { name: &'static str, expected: &'static str },
+    #[error("`{name}` must be {expected}")]
+    Setting { name: String, expected: &'static str },
+    #[error("the body is not a form that can be priced: {0}")]
+    Form(&'static str),
+    #[error("this route takes at most {limit} {unit}s in one request")]
+    Units { limit: u64, unit: &'static str },
+    #[error("the price table has no variant with this model and these settings")]
+    UnknownVariant,
+    #[error(
+        "`{asked}` has no price on this route, which counts {unit}s. Leave it out, or ask the \
+         provider to name it in the route's `allow`"
+    )]
+    Uncounted { asked: String, unit: &'static str },
     #[error("a key could be read as `{0}` but is spelled otherwise")]
     Spelling(&'static str),
     #[error(
@@ -73,11 +86,21 @@ pub enum Kind {
     Paid(Api),
 }
 
+/// What a backend must be told that a body is. In any other reading it is not what was priced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BodyType {
+    /// The price does not depend on the body, so it is whatever the caller says.
+    AsSent,
+    Json,
+    /// A form, with this `Content-Type`.
+    Form(Box<str>),
+}
+
 /// A priced request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Quote {
     pub kind: Kind,
-    /// The model, as the request names it, on a route that counts tokens.
+    /// The model, as the request names it, on a route whose price depends on the body.
     pub model: Option<Box<str>>,
     /// The least reserve, base fee included. Zero on a free route.
     pub price: Money,
@@ -91,6 +114,13 @@ pub struct Quote {
     pub added_cap: Option<u64>,
     /// The calls of a JSON-RPC batch that `edited_body` leaves out, for the gateway to answer.
     pub unlisted_calls: Option<UnlistedCalls>,
+    pub body_type: BodyType,
+    /// It uses state that one backend holds, so every gateway must send it to the same one.
+    pub is_stateful: bool,
+    /// The reply headers that the route lists, in lower case.
+    pub reply_headers: Vec<String>,
+    /// The JSON pointer at which the route's replies report their units.
+    pub units_at: Option<Box<str>>,
 }
 
 impl Quote {
@@ -105,6 +135,10 @@ impl Quote {
             edited_body: None,
             added_cap: None,
             unlisted_calls: None,
+            body_type: BodyType::AsSent,
+            is_stateful: false,
+            reply_headers: Vec::new(),
+            units_at: None,
         })
     }
 
@@ -115,7 +149,9 @@ impl Quote {
         let terms = self.tariff.terms();
         let tokens = terms.map(|terms| terms.rates.highest(terms.input_bound)).unwrap_or_default();
         let for_the_call = [("base_fee", base_fee), ("price", fixed.saturating_sub(base_fee))];
-        for_the_call.into_iter().chain(rates::NAMES.into_iter().zip(tokens.0)).collect()
+        let unit = self.tariff.unit_terms().map_or(Money::ZERO, |terms| terms.unit_price);
+        let for_tokens = rates::NAMES.into_iter().zip(tokens.0);
+        for_the_call.into_iter().chain(for_tokens).chain([("unit_price", unit)]).collect()
     }
 }
 
@@ -154,19 +190,34 @@ impl PriceTable {
         }
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         let route = self.route(method, path).ok_or(QuoteError::UnknownRoute)?;
+        if route.reads_body() && !is_allowed(route, query) {
+            return Err(QuoteError::Query);
+        }
+        let mut quote = self.quote_on(route, rule, body)?;
+        quote.reply_headers.clone_from(&route.reply_headers);
+        Ok(quote)
+    }
+
+    fn quote_on(&self, route: &Route, rule: Rule, body: &[u8]) -> Result<Quote, QuoteError> {
         let kind = Kind::Paid(route.api);
         let fixed = Tariff::fixed(self.base_fee(), route.price.unwrap_or_default());
         match (route.api, route.api.dialect()) {
             (Api::Free, _) if !body.is_empty() => Err(QuoteError::Body),
             (Api::Free, _) => Quote::new(Kind::Free, Tariff::fixed(Money::ZERO, Money::ZERO)),
             (Api::PerCall, _) => Quote::new(kind, fixed),
-            _ if !is_allowed(route, query) => Err(QuoteError::Query),
+            (api, None) if let Some(media) = api.media() => {
+                let units::Priced { terms, model, body_type } = units::price(route, media, body)?;
+                let quote = Quote::new(kind, fixed.and_then(|fixed| fixed.with_units(terms)))?;
+                let units_at = route.units.as_deref().map(Into::into);
+                Ok(Quote { model, body_type, units_at, ..quote })
+            }
             (_, None) => {
-                let rpc::Priced { calls, cost, unlisted } = rpc::price(route, body)?;
+                let rpc::Priced { calls, cost, is_stateful, unlisted } = rpc::price(route, body)?;
                 let quote =
                     Quote::new(kind, fixed.and_then(|fixed| fixed.with_calls(calls, cost)))?;
                 let (unlisted_calls, edited_body) = unlisted.unzip();
-                Ok(Quote { edited_body, unlisted_calls, ..quote })
+                let body_type = BodyType::Json;
+                Ok(Quote { edited_body, unlisted_calls, body_type, is_stateful, ..quote })
             }
             (_, Some(dialect)) => {
                 let request::Priced { model, terms, most, for_output, edited_body, added_cap } =
@@ -178,6 +229,7 @@ impl PriceTable {
                     output_price: for_output,
                     edited_body,
                     added_cap,
+                    body_type: BodyType::Json,
                     ..quote
                 })
             }

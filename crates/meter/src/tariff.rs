@@ -6,8 +6,9 @@ use crate::dialect::{Dialect, rpc};
 use crate::events::without_mark;
 use crate::rates::Schedule;
 use crate::table::{OnHangUp, Unreported};
+use crate::units::{self, UnitTerms};
 use crate::usage::{Carrier, Report};
-use crate::{Api, Flow, StreamMeter, Usage, guess};
+use crate::{Api, Flow, StreamMeter, UnitMeter, Usage, guess};
 
 /// Which rule gave a charge. A closed list, so it also serves as a metric label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,22 +25,45 @@ pub enum Basis {
     Overrun,
     /// The request reached no backend, so nothing is due.
     Undelivered,
+    /// The backend turned the provider away, or its reply cannot be read, so nothing is due.
+    Misconfigured,
+    /// The backend reported more units than were reserved for, which are all that is charged.
+    UnitsOver,
+    /// It reported no units, so those that the request fixes are charged.
+    UnitsMissing,
+    /// Its report is no number, which costs the same.
+    UnitsInvalid,
 }
 
 impl Basis {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 10] = [
         Self::Fixed,
         Self::Reported,
         Self::Estimated,
         Self::Failed,
         Self::Overrun,
         Self::Undelivered,
+        Self::Misconfigured,
+        Self::UnitsOver,
+        Self::UnitsMissing,
+        Self::UnitsInvalid,
     ];
 
     /// Its name in metrics.
     pub fn name(self) -> &'static str {
-        ["fixed", "reported", "estimated", "failed", "overrun", "undelivered"][self as usize]
+        match self {
+            Self::Fixed => "fixed",
+            Self::Reported => "reported",
+            Self::Estimated => "estimated",
+            Self::Failed => "failed",
+            Self::Overrun => "overrun",
+            Self::Undelivered => "undelivered",
+            Self::Misconfigured => "misconfigured",
+            Self::UnitsOver => "units_over",
+            Self::UnitsMissing => "units_missing",
+            Self::UnitsInvalid => "units_invalid",
+        }
     }
 }
 
@@ -53,7 +77,8 @@ pub struct Charge {
 impl Charge {
     /// Whether it rests on counts that the backend did not give. The caller should be told so.
     pub fn is_estimate(&self) -> bool {
-        matches!(self.basis, Basis::Estimated | Basis::Overrun)
+        use Basis::{Estimated, Overrun, UnitsInvalid, UnitsMissing};
+        matches!(self.basis, Estimated | Overrun | UnitsMissing | UnitsInvalid)
     }
 }
 
@@ -106,6 +131,7 @@ enum Metering {
     Nothing,
     Calls(rpc::Calls),
     Tokens(Terms),
+    Units(UnitTerms),
 }
 
 /// The prices of one call, as they stood when it was quoted.
@@ -133,6 +159,23 @@ impl Tariff {
     pub(crate) fn with_tokens(self, terms: Terms, most: Money) -> Option<Self> {
         let price = self.fixed.checked_add(most)?;
         Some(Self { price, metering: Metering::Tokens(terms), ..self })
+    }
+
+    pub(crate) fn with_units(self, terms: UnitTerms) -> Option<Self> {
+        let price = self.fixed.checked_add(terms.most.cost(terms.unit_price)?)?;
+        Some(Self { price, metering: Metering::Units(terms), ..self })
+    }
+
+    pub(crate) fn unit_terms(&self) -> Option<&UnitTerms> {
+        match &self.metering {
+            Metering::Units(terms) => Some(terms),
+            _ => None,
+        }
+    }
+
+    /// Whether the charge depends on the units that the reply reports.
+    pub fn counts_units(&self) -> bool {
+        self.unit_terms().is_some()
     }
 
     pub(crate) fn terms(&self) -> Option<&Terms> {
@@ -178,6 +221,11 @@ impl Tariff {
         Charge { amount: Money::ZERO, basis: Basis::Undelivered }
     }
 
+    /// The backend refused the provider's key, or packed its reply in a way that cannot be read.
+    pub fn misconfigured(&self) -> Charge {
+        Charge { amount: Money::ZERO, basis: Basis::Misconfigured }
+    }
+
     /// The backend failed before any output, or the caller left before it was called.
     pub fn failed(&self) -> Charge {
         Charge { amount: self.base_fee, basis: Basis::Failed }
@@ -185,15 +233,19 @@ impl Tariff {
 
     /// What to do if the caller leaves before a stream begins, or during a whole reply.
     pub fn on_hang_up(&self) -> HangUp {
-        match self.terms() {
-            Some(terms) if terms.on_hang_up == OnHangUp::ReadOn => HangUp::ReadOn,
+        match &self.metering {
+            Metering::Tokens(terms) if terms.on_hang_up == OnHangUp::ReadOn => HangUp::ReadOn,
+            Metering::Units(_) => HangUp::ReadOn,
             _ => HangUp::Cancel,
         }
     }
 
     /// The call was cancelled for a caller who had left, before the backend said anything.
     pub fn abandoned(&self) -> Charge {
-        self.estimate(Report::default(), 0)
+        match self.unit_terms() {
+            Some(terms) => terms.charge(self.fixed, units::Report::Missing),
+            None => self.estimate(Report::default(), 0),
+        }
     }
 
     /// The backend answered 2xx with this body. A route with one price ignores the body.
@@ -207,6 +259,11 @@ impl Tariff {
                     Charge { amount: self.price.saturating_sub(cost), basis: Basis::Fixed }
                 }
             },
+            Metering::Units(_) => {
+                let mut meter = UnitMeter::new(*self, None, None).expect("this counts units");
+                meter.feed(body);
+                meter.charge(None)
+            }
             Metering::Tokens(terms) if json.starts_with(b"{") => self.for_reply(terms, json),
             Metering::Tokens(_) => {
                 let mut meter = StreamMeter::new(*self).expect("this tariff counts tokens");

@@ -20,8 +20,7 @@ impl Field {
         let is_in = |list: &str| list.split(' ').any(|listed| listed == name);
         if is_in(IDENTIFYING) {
             Self::Identifying
-        } else if [OPENAI, ANTHROPIC, OTHER_VENDORS, VLLM, SGLANG, LLAMA_CPP].into_iter().any(is_in)
-        {
+        } else if HARMLESS.into_iter().any(is_in) {
             Self::Harmless
         } else {
             Self::Unknown
@@ -41,6 +40,19 @@ pub const MODEL_PATHS: [&str; 8] = [
     "/v1/messages/count_tokens",
 ];
 
+/// The same for images and audio, whose requests need not name a model, and may be forms.
+pub const MEDIA_PATHS: [&str; 6] = [
+    "/v1/images/generations",
+    "/v1/images/edits",
+    "/v1/images/variations",
+    "/v1/audio/speech",
+    "/v1/audio/transcriptions",
+    "/v1/audio/translations",
+];
+
+const HARMLESS: [&str; 8] =
+    [OPENAI, OPENAI_MEDIA, ANTHROPIC, OTHER_VENDORS, OTHER_MEDIA, VLLM, SGLANG, LLAMA_CPP];
+
 const IDENTIFYING: &str = "\
     cache_salt client_metadata diagnostics litellm_metadata litellm_session_id litellm_trace_id \
     metadata prompt_cache_key request_id rid safety_identifier session_id trace user user_id \
@@ -54,6 +66,17 @@ const OPENAI: &str = "\
     previous_response_id prompt prompt_cache_options prompt_cache_retention reasoning \
     reasoning_effort response_format seed service_tier stop store stream stream_options suffix \
     temperature text tool_choice tools top_logprobs top_p truncation verbosity web_search_options";
+
+const OPENAI_MEDIA: &str = "\
+    chunking_strategy complexity encrypted_edit_state file frame_count frame_duration_ms images \
+    input_fidelity keywords known_speaker_names known_speaker_references language languages markup \
+    mask output_compression partial_images previous_request_id quality size stream_format style \
+    svg timestamp_granularities voice";
+
+/// Servers that copy OpenAI's images and audio, such as Together, Kokoro and whisper.cpp.
+const OTHER_MEDIA: &str = "\
+    aspect_ratio beam_size guidance_scale height hotwords lang_code negative_prompt \
+    num_inference_steps sample_rate steps temperature_inc to_language vad_filter width";
 
 const ANTHROPIC: &str = "\
     anthropic_beta anthropic_version cache_control compaction container fallbacks inference_geo \
@@ -101,8 +124,8 @@ mod tests {
 
     #[test]
     fn no_name_is_listed_twice() {
-        let lists = [IDENTIFYING, OPENAI, ANTHROPIC, OTHER_VENDORS, VLLM, SGLANG, LLAMA_CPP];
-        let mut names: Vec<_> = lists.iter().flat_map(|list| list.split(' ')).collect();
+        let lists = HARMLESS.iter().chain([&IDENTIFYING]);
+        let mut names: Vec<_> = lists.flat_map(|list| list.split(' ')).collect();
         names.sort();
         assert_eq!(names.windows(2).find(|pair| pair[0] == pair[1] || pair[0].is_empty()), None);
     }

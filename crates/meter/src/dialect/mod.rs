@@ -5,6 +5,8 @@ pub(crate) mod chat;
 mod completions;
 mod embeddings;
 pub mod fields;
+pub mod headers;
+pub(crate) mod media;
 mod responses;
 pub(crate) mod rpc;
 
@@ -42,7 +44,11 @@ pub enum Api {
     OpenaiEmbeddings,
     OpenaiResponses,
     AnthropicMessages,
+    OpenaiImages,
+    OpenaiSpeech,
+    OpenaiTranscription,
     JsonRpc,
+    PerUnit,
     PerCall,
     Free,
 }
@@ -60,7 +66,22 @@ impl Api {
             Self::OpenaiEmbeddings => Some(&embeddings::DIALECT),
             Self::OpenaiResponses => Some(&responses::DIALECT),
             Self::AnthropicMessages => Some(&anthropic::DIALECT),
-            Self::JsonRpc | Self::PerCall | Self::Free => None,
+            _ => None,
+        }
+    }
+
+    /// Whether it is a vendor's API for models, billed by the token or by the unit.
+    pub fn is_for_models(self) -> bool {
+        self.counts_tokens() || (self.media().is_some() && self != Self::PerUnit)
+    }
+
+    pub(crate) fn media(self) -> Option<&'static media::Media> {
+        match self {
+            Self::OpenaiImages => Some(&media::IMAGES),
+            Self::OpenaiSpeech => Some(&media::SPEECH),
+            Self::OpenaiTranscription => Some(&media::TRANSCRIPTION),
+            Self::PerUnit => Some(&media::ANY),
+            _ => None,
         }
     }
 }

@@ -15,6 +15,16 @@ use crate::{QuoteError, limits};
 /// The errors of a call that was never run: the standard's first four, and two for a rate limit.
 const TURNED_AWAY: [&[u8]; 6] = [b"-32700", b"-32600", b"-32601", b"-32602", b"-32005", b"429"];
 
+/// Ethereum's filters, which live in the memory of the node that made them.
+pub(crate) const STATEFUL: [&str; 6] = [
+    "eth_getFilterChanges",
+    "eth_getFilterLogs",
+    "eth_newBlockFilter",
+    "eth_newFilter",
+    "eth_newPendingTransactionFilter",
+    "eth_uninstallFilter",
+];
+
 /// What metering needs to remember of a JSON-RPC request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Calls {
@@ -31,7 +41,7 @@ pub(crate) enum NotServed {
     Worth(Money),
 }
 
-/// The calls of a request whose methods the price table does not list. No backend sees them.
+/// The calls of a request whose methods the price table refuses or does not list. No backend sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct UnlistedCalls {
     is_batch: bool,
@@ -43,6 +53,7 @@ pub struct UnlistedCalls {
 pub(crate) struct Priced {
     pub calls: Calls,
     pub cost: Money,
+    pub is_stateful: bool,
     /// The calls that have no price, and the batch without them.
     pub unlisted: Option<(UnlistedCalls, Vec<u8>)>,
 }
@@ -64,12 +75,15 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
     let mut calls = Calls { is_batch, count: 0, has_notifications: false, cheapest: Money::MAX };
     let mut unlisted = UnlistedCalls { is_batch, errors: Vec::new() };
     let (mut cost, mut listed, mut answers) = (Money::ZERO, Vec::new(), 0);
+    let mut is_stateful = false;
     for text in batch.iter().map(|call| call.get()) {
         let call = Object::parse(text.as_bytes())?;
         let missing = QuoteError::Field { name: "method", expected: "given" };
         let id = call.members().find(|(key, _)| *key == "id").map(|(_, id)| id.get());
-        match named_or_any(&route.methods, &call.text("method")?.ok_or(missing)?) {
+        let method = call.text("method")?.ok_or(missing)?;
+        match named_or_any(&route.methods, &method).filter(|_| !route.refuses(&method)) {
             Some(price) => {
+                is_stateful |= route.holds_state(&method);
                 cost = cost.checked_add(*price).ok_or(QuoteError::TooDear)?;
                 calls.cheapest = calls.cheapest.min(*price);
                 calls.has_notifications |= id.is_none_or(|id| id == "null");
@@ -84,7 +98,7 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
         return Err(QuoteError::UnknownMethod(unlisted.answer(b"")));
     }
     let without = || (unlisted, format!("[{}]", listed.join(",")).into_bytes());
-    Ok(Priced { calls, cost, unlisted: (listed.len() < batch.len()).then(without) })
+    Ok(Priced { calls, cost, is_stateful, unlisted: (listed.len() < batch.len()).then(without) })
 }
 
 fn no_such_method(id: &str) -> String {

@@ -5,7 +5,7 @@ mod model;
 mod published;
 mod route;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
@@ -60,7 +60,8 @@ struct Table<A> {
 }
 
 impl PriceTable {
-    fn checked(table: Table<Money>, rule: Rule) -> Result<Self, TableError> {
+    fn checked(mut table: Table<Money>, rule: Rule) -> Result<Self, TableError> {
+        table.routes.iter_mut().for_each(Route::tidy);
         for (index, route) in table.routes.iter().enumerate() {
             route
                 .check(&table.routes[..index], !table.models.is_empty())
@@ -83,6 +84,12 @@ impl PriceTable {
         for route in &self.table.routes {
             let name = format!("{} {}", route.method, route.path);
             rates.extend(route.price.map(|price| (format!("{name}, each call"), price)));
+            let each = format!("{name}, each {}", route.api.media().map_or("", |it| it.unit));
+            rates.extend(route.unit_price.map(|price| (each.clone(), price)));
+            rates.extend(route.variants.iter().map(|variant| {
+                let when = variant.when.iter().map(|(field, value)| format!(", {field}={value}"));
+                (each.clone() + &when.collect::<String>(), variant.unit_price)
+            }));
             let methods = route.methods.iter();
             rates.extend(
                 methods.map(|(method, price)| (format!("{name}, method {method}"), *price)),
@@ -97,18 +104,25 @@ impl PriceTable {
 
     /// Whether the route of this request names `field` in its `allow`.
     pub fn allows(&self, method: &str, target: &str, field: &str) -> bool {
-        let path = target.split_once('?').map_or(target, |(path, _)| path);
-        self.route(method, path).is_some_and(|route| route.allows(field))
+        self.route(method, path_of(target)).is_some_and(|route| route.allows(field))
+    }
+
+    /// The request headers that this request's route lists, in lower case and sorted.
+    pub fn request_headers(&self, method: &str, target: &str) -> &[String] {
+        self.route(method, path_of(target)).map_or(&[], |route| &route.request_headers)
     }
 
     /// Whether a request may name this model.
     pub fn sells(&self, model: &str) -> bool {
-        self.model(model).is_ok()
+        self.model(model).is_ok() || self.model_names().any(|name| name == model)
     }
 
-    /// The models that have an entry of their own.
+    /// The models that have an entry or a variant of their own.
     pub fn model_names(&self) -> impl Iterator<Item = &str> {
-        self.table.models.keys().map(String::as_str).filter(|name| *name != ANY)
+        let variants = self.table.routes.iter().flat_map(|route| &route.variants);
+        let names = self.table.models.keys().chain(variants.filter_map(|it| it.when.get("model")));
+        let names = names.map(String::as_str).filter(|name| !matches!(*name, ANY | ""));
+        names.collect::<BTreeSet<_>>().into_iter()
     }
 
     pub(crate) fn rule(&self) -> Rule {
@@ -132,6 +146,15 @@ impl PriceTable {
             models.get(name).or_else(|| named_or_any(models, name).filter(|_| !is_dearer()));
         model.ok_or(QuoteError::UnknownModel)
     }
+}
+
+fn path_of(target: &str) -> &str {
+    target.split_once('?').map_or(target, |(path, _)| path)
+}
+
+/// Whether `name` is `pattern`, in which a final `*` stands for any ending.
+pub fn matches(pattern: &str, name: &str) -> bool {
+    pattern.strip_suffix('*').map_or(pattern == name, |start| name.starts_with(start))
 }
 
 /// A backend may read `GPT-4` or `gpt-4 ` as `gpt-4`, so a near miss never gets the `*` price.

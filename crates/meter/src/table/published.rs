@@ -64,6 +64,7 @@ impl PriceTable {
     pub fn to_json(&self) -> Vec<u8> {
         let mut table = self.table.clone();
         table.version = 1;
+        table.routes.retain(|route| route.api.media().is_none());
         for model in table.models.values_mut() {
             let [input, .., output] = model.schedule().highest(u64::MAX).dearest(true, true).0;
             if Some(input) > model.cache_write.max(model.cached_input).max(Some(model.input)) {

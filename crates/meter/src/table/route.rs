@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use quietmeter_protocol::Money;
-use quietmeter_protocol::api::OWN_PATHS;
+use quietmeter_protocol::api::{OWN_PATHS, RETURNED_HEADERS};
+use quietmeter_protocol::{FORWARDED_HEADERS, Money};
 use serde::{Deserialize, Serialize};
 
-use crate::Api;
-use crate::dialect::CAPS;
+use super::matches;
+use crate::dialect::{CAPS, headers, rpc};
+use crate::{Api, limits, walk};
 
 /// `A` is how amounts are spelled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,39 @@ pub(crate) struct Route<A = Money> {
     pub methods: BTreeMap<String, A>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_batch: Option<u32>,
+    /// JSON-RPC methods that `*` does not cover. A final `*` stands for any ending.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub refused_methods: Vec<String>,
+    /// Likewise those that one backend must answer. Without a list, Ethereum's filters.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stateful_methods: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unit_price: Option<A>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub variants: Vec<Variant<A>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_units: Option<u64>,
+    /// The JSON pointer at which a reply reports its units.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub units: Option<String>,
+    /// The JSON pointer to a number or a list that fixes a request's units.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_units: Option<String>,
+    /// The JSON pointer to a text whose characters are a request's units.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_text: Option<String>,
+    /// Headers to let through beyond those of every route: in lower case and sorted, once checked.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub request_headers: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reply_headers: Vec<String>,
+}
+
+/// Another price of a unit, for requests whose fields have these values. An absent field is empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Variant<A> {
+    pub when: BTreeMap<String, String>,
+    pub unit_price: A,
 }
 
 fn post() -> String {
@@ -44,6 +78,46 @@ impl Route {
     /// Whether the operator lets this field or type of tool through, though it has no rate.
     pub fn allows(&self, feature: &str) -> bool {
         self.allow.iter().any(|allowed| allowed == feature)
+    }
+
+    /// A backend may ignore the case of a method's name.
+    pub fn refuses(&self, method: &str) -> bool {
+        let matches = |it: &String| matches(&it.to_ascii_lowercase(), &method.to_ascii_lowercase());
+        self.refused_methods.iter().any(matches)
+    }
+
+    pub fn holds_state(&self, method: &str) -> bool {
+        match &self.stateful_methods {
+            Some(listed) => listed.iter().any(|pattern| matches(pattern, method)),
+            None => rpc::STATEFUL.contains(&method),
+        }
+    }
+
+    /// Whether a request's price depends on its body.
+    pub fn reads_body(&self) -> bool {
+        match self.api {
+            Api::Free | Api::PerCall => false,
+            Api::PerUnit => {
+                self.request_units.is_some()
+                    || self.request_text.is_some()
+                    || !self.variants.is_empty()
+            }
+            _ => true,
+        }
+    }
+
+    /// Gives each list of headers one spelling and order, which the request digest relies on.
+    pub(super) fn tidy(&mut self) {
+        let lists = [
+            (&mut self.request_headers, &FORWARDED_HEADERS[..]),
+            (&mut self.reply_headers, &RETURNED_HEADERS[..]),
+        ];
+        for (list, always) in lists {
+            list.iter_mut().for_each(|name| name.make_ascii_lowercase());
+            list.retain(|name| !always.contains(&name.as_str()));
+            list.sort();
+            list.dedup();
+        }
     }
 
     fn prefix(&self) -> Option<&str> {
@@ -89,15 +163,95 @@ impl Route {
             ),
             (self.api.counts_tokens() && !has_models, "its API needs an entry under [models]"),
             (
-                !self.api.counts_tokens() && (self.cap_field.is_some() || !self.allow.is_empty()),
-                "`cap_field` and `allow` are only for APIs that count tokens",
+                !self.api.counts_tokens() && self.cap_field.is_some(),
+                "`cap_field` is only for APIs that count tokens",
+            ),
+            (
+                !self.api.is_for_models() && !self.allow.is_empty(),
+                "`allow` is only for the APIs of models",
+            ),
+            (
+                !is_rpc && (!self.refused_methods.is_empty() || self.stateful_methods.is_some()),
+                "`refused_methods` and `stateful_methods` are only for json-rpc",
+            ),
+            (
+                (self.refused_methods.iter().chain(self.stateful_methods.iter().flatten()))
+                    .any(|pattern| pattern.strip_suffix('*').unwrap_or(pattern).contains('*')),
+                "a pattern of methods has one *, at its end",
+            ),
+            (
+                self.methods.keys().any(|method| method != "*" && self.refuses(method)),
+                "a method that has a price is also among `refused_methods`",
             ),
             (
                 self.cap_field.as_deref().is_some_and(|field| !CAPS.contains(&field)),
                 "`cap_field` names an output cap, such as max_completion_tokens or n_predict",
             ),
         ];
-        problems.into_iter().find(|(found, _)| *found).map_or(Ok(()), |(_, problem)| Err(problem))
+        let mut problems =
+            problems.into_iter().chain(self.unit_problems()).chain(self.header_problems());
+        problems.find(|(found, _)| *found).map_or(Ok(()), |(_, problem)| Err(problem))
+    }
+
+    fn unit_problems(&self) -> [(bool, &'static str); 7] {
+        let is_by_unit = self.api.media().is_some();
+        let is_priced = self.unit_price.is_some() || !self.variants.is_empty();
+        let in_request = self.request_units.iter().chain(&self.request_text);
+        let is_pointer = |text: &String| {
+            text.starts_with('/') && text.matches('/').count() <= walk::DEPTH && text.is_ascii()
+        };
+        let is_field = |name: &String| !name.is_empty() && !name.contains('/');
+        [
+            (
+                !is_by_unit && (is_priced || self.max_units.is_some() || self.units.is_some()),
+                "`unit_price`, `variants`, `max_units` and `units` are only for routes that sell \
+                 by the unit, such as `per-unit`",
+            ),
+            (is_by_unit && !is_priced, "it sells by the unit, and so needs a `unit_price`"),
+            (
+                is_by_unit && !self.max_units.is_some_and(|it| (1..=limits::UNITS).contains(&it)),
+                "it sells by the unit, and so needs `max_units`, from 1 to a million million",
+            ),
+            (
+                in_request.clone().count() > usize::from(self.api == Api::PerUnit),
+                "a per-unit route, and no other, may have `request_units` or else `request_text`",
+            ),
+            (
+                !in_request.chain(&self.units).all(is_pointer),
+                "`units`, `request_units` and `request_text` are JSON pointers, such as \
+                 /usage/seconds",
+            ),
+            (
+                self.variants.iter().any(|it| it.when.is_empty() || !it.when.keys().all(is_field)),
+                "a variant's `when` names one or more top-level fields",
+            ),
+            (
+                is_by_unit && self.reads_body() && self.method == "GET",
+                "a GET has no body in which to find its units or its variant",
+            ),
+        ]
+    }
+
+    fn header_problems(&self) -> [(bool, &'static str); 3] {
+        let lists = [&self.request_headers, &self.reply_headers];
+        let names = lists.into_iter().flatten();
+        let is_letter = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        [
+            (
+                lists.iter().any(|list| list.len() > limits::LISTED_HEADERS),
+                "a list of headers has at most 32 names",
+            ),
+            (
+                names.clone().any(|name| name.is_empty() || !name.bytes().all(is_letter)),
+                "a header's name has only letters, digits, - and _, and is no pattern",
+            ),
+            (
+                names.clone().any(|name| headers::is_reserved(name))
+                    || self.request_headers.iter().any(|name| name == "content-encoding"),
+                "a listed header cannot be one that frames, encodes, routes or pays for a message, \
+                 such as content-length, accept-encoding, host or authorization",
+            ),
+        ]
     }
 }
 

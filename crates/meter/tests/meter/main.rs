@@ -8,6 +8,7 @@ mod reserves;
 mod rpc;
 mod stops;
 mod streams;
+mod units;
 mod usage;
 
 use quietmeter_meter::{

@@ -59,8 +59,8 @@ fn a_reader_of_version_2_skips_what_it_does_not_know() {
     let table = sample_with(&newer_settings());
     let mut later = parsed(table.to_json_v2());
     later["currency"] = "dollar".into();
-    later["routes"][0]["reply_headers"] = json!(["etag"]);
-    later["routes"].as_array_mut().unwrap().push(json!({"path": "/render", "api": "per-unit"}));
+    later["routes"][0]["discounts"] = json!(["night"]);
+    later["routes"].as_array_mut().unwrap().push(json!({"path": "/render", "api": "by-auction"}));
     later["models"]["sim"]["video_input"] = 7.into();
     later["models"]["sim"]["on_hang_up"] = "ask".into();
     assert_eq!(PriceTable::from_json(later.to_string().as_bytes()).unwrap(), table);

@@ -39,10 +39,11 @@ fn a_file_saved_on_windows_or_with_bare_numbers_means_the_same() {
 
 #[test]
 fn a_wrong_setting_is_named() {
+    let rate_line = 1 + SAMPLE_PRICES.lines().position(|line| line.contains("\"$4\"")).unwrap();
     let route = |lines: &str| format!("{SAMPLE_PRICES}\n[[routes]]\n{lines}");
     for (text, cause) in [
         (SAMPLE_PRICES.replace("\"$4\"", "\"-4\""), "cannot be negative"),
-        (SAMPLE_PRICES.replace("\"$4\"", "\"4,50\""), "line 58"),
+        (SAMPLE_PRICES.replace("\"$4\"", "\"4,50\""), &*format!("line {rate_line}")),
         (SAMPLE_PRICES.replace("max_choices", "max_choice"), "no setting `models.sim.max_choice`"),
         (SAMPLE_PRICES.replace("200_000", "0"), "model sim"),
         (SAMPLE_PRICES.replace("\"$4\"", "1e-7"), "price of one token"),

@@ -73,7 +73,11 @@ impl Server {
         let others = format!(
             "\n[models.\"*\"]\ninput = \"$1\"\noutput = \"$4\"\ncontext_tokens = {context}\n{counts}"
         );
-        [SAMPLE_PRICES, &counts, if any_model { &others } else { "" }].concat()
+        match any_model {
+            true => [SAMPLE_PRICES, &counts, &others].concat(),
+            // The simulated backend reports the seconds of every transcription.
+            false => SAMPLE_PRICES.replace("# allow = ", "allow = ") + &counts,
+        }
     }
 }
 

@@ -1,0 +1,114 @@
+//! The settings of a request that is sold by the unit, from JSON or from a form alike.
+
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+
+use crate::form::{Form, Part};
+use crate::json::{Object, Text, alike};
+use crate::units::Units;
+use crate::{QuoteError, limits};
+
+pub(crate) enum Settings<'a> {
+    Json(Object<'a>),
+    Form(Form<'a>),
+}
+
+#[derive(Clone, Copy)]
+enum Setting<'a> {
+    Json(&'a str),
+    Field(&'a str),
+}
+
+fn wrong(pointer: &str, expected: &'static str) -> QuoteError {
+    QuoteError::Setting { name: pointer[1..].into(), expected }
+}
+
+const ONCE: &str = "given once, in just that spelling";
+
+impl<'a> Settings<'a> {
+    pub fn parse(body: &'a [u8]) -> Result<Self, QuoteError> {
+        match Form::is_one(body) {
+            true => Form::parse(body).map(Self::Form),
+            false => Object::parse(body).map(Self::Json),
+        }
+    }
+
+    /// A number above 0, or the length of a list. Some backends read 0 as their own default.
+    pub fn number(&self, pointer: &str) -> Result<Option<Units>, QuoteError> {
+        let read = |setting| {
+            let units = match setting {
+                Setting::Json(list) if list.starts_with('[') => {
+                    Some(Units::whole(serde_json::from_str::<Vec<IgnoredAny>>(list)?.len() as u64))
+                }
+                Setting::Json(text) | Setting::Field(text) => Units::read(text.as_bytes()),
+            };
+            units.filter(|units| *units > Units::ZERO).ok_or(wrong(pointer, "a number above 0"))
+        };
+        self.find(pointer)?.map(read).transpose()
+    }
+
+    /// The length of a text, in Unicode code points.
+    pub fn characters(&self, pointer: &str) -> Result<Option<Units>, QuoteError> {
+        let count = |text: &str| Units::whole(text.chars().count() as u64);
+        let read = |setting| match setting {
+            Setting::Field(text) => Ok(count(text)),
+            Setting::Json(json) => match serde_json::from_str(json) {
+                Ok(Text(text)) => Ok(count(&text)),
+                Err(_) => Err(wrong(pointer, "a string")),
+            },
+        };
+        self.find(pointer)?.map(read).transpose()
+    }
+
+    /// A short setting as a form would give it, so that `5` and `"5"` are the same.
+    pub fn text(&self, pointer: &str) -> Result<Option<String>, QuoteError> {
+        let read = |setting| match setting {
+            Setting::Json(text) | Setting::Field(text) if text.len() > limits::NAME_BYTES => {
+                Err(wrong(pointer, "at most 1 KiB long"))
+            }
+            Setting::Json(json) if json.starts_with('"') => Ok(serde_json::from_str(json)?),
+            Setting::Json(text) | Setting::Field(text) => Ok(text.to_owned()),
+        };
+        self.find(pointer)?.map(read).transpose()
+    }
+
+    /// Whether any spelling of `name` has a value other than null, `false` or 0.
+    pub fn is_on(&self, name: &str) -> bool {
+        let is_on = |key, value: &[u8]| {
+            alike(key, name) && !matches!(value, b"null" | b"false" | b"False" | b"0")
+        };
+        match self {
+            Self::Json(object) => object.members().any(|(key, it)| is_on(key, it.get().as_bytes())),
+            Self::Form(form) => form.parts.iter().any(|part| is_on(part.field(), part.content)),
+        }
+    }
+
+    fn find(&self, pointer: &str) -> Result<Option<Setting<'a>>, QuoteError> {
+        let mut names = pointer.split('/').skip(1);
+        let name = names.next().unwrap_or_default();
+        let object = match self {
+            Self::Json(object) => object,
+            Self::Form(form) => {
+                let is_plain = |part: &Part| part.name == &pointer[1..] && part.file_name.is_none();
+                let mut parts = form.parts.iter().filter(|part| alike(part.field(), name));
+                let text = match (parts.next(), parts.next()) {
+                    (None, _) => return Ok(None),
+                    (Some(part), None) if is_plain(part) => str::from_utf8(part.content),
+                    _ => return Err(wrong(pointer, ONCE)),
+                };
+                return text.map(Setting::Field).map(Some).map_err(|_| wrong(pointer, "UTF-8"));
+            }
+        };
+        let member = |object: &Object<'a>, name: &str| -> Result<Option<&'a str>, QuoteError> {
+            match object.members().find(|(key, _)| alike(key, name)) {
+                Some((key, _)) if key != name => Err(wrong(pointer, ONCE)),
+                found => Ok(found.map(|(_, it)| RawValue::get(it)).filter(|it| *it != "null")),
+            }
+        };
+        let inner = |outer: Option<&'a str>, name| match outer {
+            Some(json) => member(&Object::parse(json.as_bytes())?, name),
+            None => Ok(None),
+        };
+        Ok(names.try_fold(member(object, name)?, inner)?.map(Setting::Json))
+    }
+}
