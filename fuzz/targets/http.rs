@@ -56,7 +56,7 @@ fn request(bytes: &[u8]) -> Result<Option<(Head, usize)>, Fault> {
 }
 
 fn reply(bytes: &[u8]) -> Result<Option<(Head, usize)>, Fault> {
-    Ok(BackendHead::parse(bytes)?.map(|(head, length)| {
+    Ok(BackendHead::parse(bytes, &[])?.map(|(head, length)| {
         let mut written = head.headers.iter().flat_map(|(_, value)| value.iter());
         assert!(!written.any(|byte| b"\r\n".contains(byte)), "a line could be injected");
         let keep_alive = head.status < 200;
@@ -77,7 +77,7 @@ fn ours(mut pieces: std::slice::Chunks<u8>, parse: Parse) -> Vec<Message> {
         unread.drain(..length);
         let mut content = Vec::new();
         loop {
-            unread.drain(..head.body.decode(&unread, &mut content).ok()?);
+            unread.drain(..head.body.decode(&unread, &mut content, |_| ()).ok()?);
             if head.body.is_done() {
                 return Some(((head.line, content), head.keep_alive));
             }

@@ -1,12 +1,12 @@
 //! Runs the backend for a cleared call, passes its reply on, and settles by the published rules.
 //!
-//! A metered stream goes on in [`super::stream`].
+//! A model's stream goes on in [`super::stream`], and any other reply in [`super::plain`].
 
 use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
-use quietmeter_meter::{Api, Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
+use quietmeter_meter::{Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED};
 use tokio::time::{sleep_until, timeout_at};
@@ -37,6 +37,7 @@ pub struct Expected {
     pub kind: Kind,
     pub added_cap: Option<u64>,
     pub unlisted_calls: Option<Box<UnlistedCalls>>,
+    pub units_at: Option<Box<str>>,
 }
 
 /// Why a reply stopped short.
@@ -71,7 +72,7 @@ impl<C: Caller> Forward<'_, C> {
             && payment.tariff.is_stream(head.header("content-type").unwrap_or_default());
         match StreamMeter::new(payment.tariff) {
             Some(meter) if is_stream => self.metered_stream(answer, meter, payment).await,
-            _ => Box::pin(self.unmetered(answer, is_stream, expected, payment)).await,
+            _ => Box::pin(self.plain(answer, is_stream, expected, payment)).await,
         }
     }
 
@@ -79,12 +80,12 @@ impl<C: Caller> Forward<'_, C> {
     async fn ask<'p>(
         &mut self,
         pool: &Pool,
-        request: Box<Outgoing>,
+        mut request: Box<Outgoing>,
         payment: Payment<'p>,
     ) -> Option<(Answer, Payment<'p>)> {
         let (started, mut tried, tariff) = (Instant::now(), Tried::default(), payment.tariff);
         let sent = loop {
-            let Some(link) = self.kept.link(pool, &mut tried).await else {
+            let Some(link) = self.kept.link(pool, &request, &mut tried).await else {
                 let refusal = Refusal::new(Code::BackendFailed, "no backend could be reached");
                 self.refuse(refusal.worth_a_new_call(), tariff.undelivered(), payment).await;
                 return None;
@@ -101,9 +102,10 @@ impl<C: Caller> Forward<'_, C> {
             }
         };
         let has_body = request.head.method != "HEAD";
+        let wanted = std::mem::take(&mut request.reply_headers);
         drop(request);
         let answer = match sent {
-            Ok(sent) => self.attend(sent.answer(has_body), tariff.on_hang_up()).await,
+            Ok(sent) => self.attend(sent.answer(has_body, &wanted), tariff.on_hang_up()).await,
             Err(stop) => Err(stop),
         };
         match answer {
@@ -113,7 +115,15 @@ impl<C: Caller> Forward<'_, C> {
                 // The caller cannot fix this, and such replies often quote a part of the key.
                 let refusal =
                     Refusal::new(Code::BackendFailed, "the backend refused the gateway's key");
-                self.refuse(refusal, tariff.failed(), payment).await;
+                self.refuse(refusal, tariff.misconfigured(), payment).await;
+            }
+            Ok(answer)
+                if answer.is_unreadable && (tariff.counts_tokens() || tariff.counts_units()) =>
+            {
+                drop(answer);
+                let cause = "the backend's reply has an unknown Content-Encoding";
+                let refusal = Refusal::new(Code::BackendFailed, cause);
+                self.refuse(refusal, tariff.misconfigured(), payment).await;
             }
             Ok(answer) => {
                 self.gateway.stats.backend.count(1, started.elapsed());
@@ -159,7 +169,7 @@ impl<C: Caller> Forward<'_, C> {
     }
 
     /// Settles a call that stopped before the caller was sent anything.
-    async fn stopped(&mut self, stop: Stop, payment: Payment<'_>) {
+    pub(super) async fn stopped(&mut self, stop: Stop, payment: Payment<'_>) {
         let tariff = payment.tariff;
         let Stop::Backend(fault) = stop else { return drop(payment.settle(tariff.abandoned())) };
         let refusal =
@@ -174,57 +184,8 @@ impl<C: Caller> Forward<'_, C> {
         refusal.with(ticket).send(self.gateway, self.caller).await;
     }
 
-    /// Any reply but a metered stream. As much of it is read first as its charge depends on.
-    async fn unmetered(
-        &mut self,
-        mut answer: Answer,
-        is_stream: bool,
-        Expected { kind, unlisted_calls, .. }: Expected,
-        payment: Payment<'_>,
-    ) {
-        let (tariff, is_success) = (payment.tariff, answer.head.is_success());
-        let is_short = answer.length().is_some_and(|it| it <= limits::SHORT_REPLY_BYTES as u64);
-        let enough = match kind {
-            _ if !is_success || is_short || tariff.counts_tokens() => usize::MAX,
-            _ if unlisted_calls.is_some() && !is_stream => usize::MAX,
-            // An error that turns a whole batch away is short.
-            Kind::Paid(Api::JsonRpc) if !is_stream => limits::SHORT_REPLY_BYTES,
-            // A head alone is no answer.
-            _ => 1,
-        };
-        let (mut body, mut memory, mut decoder) =
-            (Vec::new(), self.holder.memory(), self.holder.memory());
-        decoder.set(answer.decoder_bytes());
-        let collected = answer.collect(&mut body, enough, &mut memory);
-        if let Err(stop) = self.attend(collected, tariff.on_hang_up()).await {
-            drop((answer, body, memory));
-            return self.stopped(stop, payment).await;
-        }
-        if !answer.is_done() {
-            let ticket = payment.settle_now(tariff.whole(&[])).await;
-            self.begin_open(&mut answer, ticket);
-            memory.set(body.len() + limits::READ_BYTES + answer.unread_limit());
-            return self.pass_on(answer, body, None).await;
-        }
-        let (mask, is_long) = (answer.mask().clone(), body.len() > limits::SHORT_REPLY_BYTES);
-        let head = self.kept.put(answer);
-        let meter = move || {
-            if !is_success {
-                mask.error(&mut body);
-                return (tariff.failed(), body);
-            }
-            mask.answer(&mut body);
-            (tariff.whole(&body), unlisted_calls.map(|calls| calls.answer(&body)).unwrap_or(body))
-        };
-        let (charge, body) =
-            if is_long { self.gateway.heavy.run(self.holder, meter).await } else { meter() };
-        // A batch of notifications has no reply, but its unknown methods may.
-        let status = if head.status == 204 && !body.is_empty() { 200 } else { head.status };
-        self.deliver(status, head.headers, &body, payment, charge).await;
-    }
-
     /// Sends a whole reply. A caller that takes trailers gets it without waiting for the store.
-    async fn deliver(
+    pub(super) async fn deliver(
         &mut self,
         status: u16,
         mut headers: Vec<Header>,
@@ -257,7 +218,9 @@ impl<C: Caller> Forward<'_, C> {
         mut held: Vec<u8>,
         deadline: Option<tokio::time::Instant>,
     ) {
+        let mut decoder = self.holder.memory();
         loop {
+            decoder.set(answer.decoder_bytes());
             let unsure = answer.mask().answer(&mut held);
             if answer.is_done() {
                 self.kept.put(answer);
@@ -273,21 +236,51 @@ impl<C: Caller> Forward<'_, C> {
                 next = self.attend(answer.next(), HangUp::Cancel) => next.ok(),
             };
             match next {
-                Some(data) if data.len() >= limits::READ_BYTES / 2 => {
-                    self.holder.turn_to_move(data.len()).await;
-                    held.extend(data);
-                }
-                Some(data) => held.extend(data),
+                Some(data) => self.append(&mut held, data).await,
                 None if deadline.is_some() => return self.caller.end(&held, None).await,
                 None => return,
             }
         }
     }
 
-    pub(super) fn begin_open(&mut self, answer: &mut Answer, ticket: Option<RefundTicket>) {
+    /// A long piece waits its turn, so that one fast download does not hold up the thread.
+    pub(super) async fn append(&mut self, held: &mut Vec<u8>, data: Vec<u8>) {
+        if data.len() >= limits::READ_BYTES / 2 {
+            self.holder.turn_to_move(data.len()).await;
+        }
+        held.extend(data);
+    }
+
+    /// A caller that cannot be sent it, or holds up too much by not reading, counts as having left.
+    pub(super) async fn send_or_leave(&mut self, piece: &[u8], unread_limit: usize) {
+        if self.reads_on_until.is_none() {
+            let while_behind = async {
+                let mut piling_up = self.holder.memory();
+                piling_up.set(unread_limit);
+                self.holder.must_stop().await
+            };
+            let is_sent = tokio::select! {
+                biased;
+                sent = self.caller.send(piece) => sent.is_ok(),
+                () = while_behind => false,
+            };
+            if !is_sent {
+                self.holder.has_let_go();
+                self.caller_has_left();
+            }
+        }
+    }
+
+    pub(super) fn begin_open(
+        &mut self,
+        answer: &mut Answer,
+        ticket: Option<RefundTicket>,
+        ending: Ending,
+    ) {
         let mut headers = std::mem::take(&mut answer.head.headers);
-        headers.extend(UNBUFFERED);
+        let has_own_caching = headers.iter().any(|(name, _)| *name == UNBUFFERED[0].0);
+        headers.extend_from_slice(&UNBUFFERED[has_own_caching.into()..]);
         let head = ReplyHead { status: answer.head.status, headers: &headers, ticket };
-        self.caller.begin(head, Ending::Plain);
+        self.caller.begin(head, ending);
     }
 }

@@ -8,6 +8,7 @@ mod batches;
 mod forward;
 mod gather;
 mod models;
+mod plain;
 mod refunds;
 mod rounds;
 mod signer;
@@ -17,9 +18,9 @@ mod verify;
 use std::sync::Arc;
 
 use quietmeter_ledger_client::Window;
-use quietmeter_meter::{Api, Kind, Quote, QuoteError, Tariff};
-use quietmeter_protocol::api::{BUILT_IN_PATH, Code, OHTTP_KEYS_PATH, OWN_PATHS};
-use quietmeter_protocol::{Element, Root, Spend, request_digest};
+use quietmeter_meter::{Api, BodyType, Kind, Quote, QuoteError, Tariff};
+use quietmeter_protocol::api::{BUILT_IN_PATH, Code, OHTTP_KEYS_PATH, OWN_PATHS, UNITS_HEADER};
+use quietmeter_protocol::{Element, Root, Spend, request_digest_with};
 use quietmeter_store_client::{ClaimOutcome, Claimed, Unavailable};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -32,6 +33,7 @@ use signer::Signer;
 pub use verify::Verifiers;
 
 use crate::front::{Caller, Opener, ReplyHead, Request};
+use crate::http::header;
 use crate::load::holder::{Holder, Paying};
 use crate::load::pace;
 use crate::refusal::{JSON, Refusal};
@@ -146,11 +148,21 @@ async fn clear<'a>(
         }
     };
     let Quote { kind, model, tariff, edited_body, added_cap, unlisted_calls, .. } = quote;
-    let Request { head, body, mut memory } = request;
+    let Quote { body_type, is_stateful, mut reply_headers, units_at, .. } = quote;
+    let Request { mut head, body, mut memory } = request;
     let body = edited_body.unwrap_or(body);
     memory.set(body.capacity());
-    let is_json = !matches!(kind, Kind::Free | Kind::Paid(Api::PerCall));
-    let request = Box::new(Outgoing { head, is_json, body, _memory: memory });
+    if let BodyType::Form(content_type) = &body_type {
+        head.forwarded[0] = content_type.as_bytes().into();
+    }
+    if tariff.counts_units() {
+        // Some servers send trailers only when they are asked to.
+        head.listed.push(header("te", "trailers"));
+        reply_headers.push(UNITS_HEADER.into());
+    }
+    let is_json = body_type == BodyType::Json;
+    let request =
+        Box::new(Outgoing { head, is_json, body, is_stateful, reply_headers, _memory: memory });
     let path = request.head.target.split('?').next().unwrap_or_default();
     if kind == Kind::Free && request.head.method == "GET" && path == models::PATH {
         Box::pin(models::answer(context, &request, caller)).await;
@@ -158,7 +170,8 @@ async fn clear<'a>(
     }
     let in_path = path.strip_prefix(models::PATH).and_then(|rest| rest.strip_prefix('/'));
     let pool = gateway.pools.choose(model.as_deref().or(in_path), path);
-    let expected = Expected { kind, added_cap, unlisted_calls: unlisted_calls.map(Box::new) };
+    let expected =
+        Expected { kind, added_cap, unlisted_calls: unlisted_calls.map(Box::new), units_at };
     Ok(Some(Cleared { request, pool, expected, tariff, claimed }))
 }
 
@@ -177,19 +190,23 @@ async fn quote(
         return Err(Refusal::overloaded("memory"));
     }
     let work = move || {
+        request.head.keep_listed(|method, target| prices.request_headers(method, target));
         let Request { head, body, .. } = &request;
         let (method, target) = (&head.method, &head.target);
         let mut quote = match reserve {
             Some(reserve) => prices.quote_paid(method, target, body, reserve),
             None => prices.quote(method, target, body),
         };
-        if let Ok(Quote { kind: Kind::Paid(Api::PerCall), model, .. }) = &mut quote
+        if let Ok(Quote {
+            kind: Kind::Paid(Api::PerCall | Api::PerUnit), model: model @ None, ..
+        }) = &mut quote
             && needs_model
         {
             *model = model_in(body);
         }
         let headers = head.forwarded.each_ref().map(Vec::as_slice);
-        let digest = request_digest(&id, method, target, headers, body);
+        let listed = head.listed.iter().map(|(name, value)| (&**name, &**value));
+        let digest = request_digest_with(&id, method, target, headers, body, listed);
         (request, quote, digest)
     };
     Ok(if length <= limits::SMALL_BODY_BYTES {

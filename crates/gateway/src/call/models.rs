@@ -61,9 +61,9 @@ async fn list_of(
 ) -> Option<(Value, Vec<Value>)> {
     let mut tried = Tried::default();
     let mut answer = loop {
-        let link = kept.link(pool, &mut tried).await?;
+        let link = kept.link(pool, request, &mut tried).await?;
         if let Some(sent) = link.send(request, &mut tried).await.ok()? {
-            break sent.answer(true).await.ok().filter(|answer| answer.head.is_success())?;
+            break sent.answer(true, &[]).await.ok().filter(|answer| answer.head.is_success())?;
         }
     };
     let mut body = Vec::new();

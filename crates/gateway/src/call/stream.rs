@@ -9,7 +9,7 @@ use quietmeter_protocol::api::{Code, ESTIMATE_COMMENT, REFUND_COMMENT};
 use super::forward::{Forward, Stop};
 use super::gather::Gather;
 use super::refunds::Payment;
-use crate::front::Caller;
+use crate::front::{Caller, Ending};
 use crate::http::header;
 use crate::limits;
 use crate::load::pace;
@@ -43,7 +43,7 @@ impl<C: Caller> Forward<'_, C> {
             answer.head.headers.retain(|(name, _)| name != "content-type");
             answer.head.headers.push(header("content-type", EVENT_STREAM));
         }
-        self.begin_open(&mut answer, None);
+        self.begin_open(&mut answer, None, Ending::Plain);
         let end = self.pass_events(&mut answer, &mut meter).await;
         if matches!(end, End::Broken(_)) {
             meter.broken();
@@ -98,7 +98,7 @@ impl<C: Caller> Forward<'_, C> {
             drop(data);
             count(meter.held_bytes() + events.len(), answer);
             answer.mask().answer(&mut events);
-            self.send_events(&events, answer.unread_limit()).await;
+            self.send_or_leave(&events, answer.unread_limit()).await;
             drop(events);
             count(meter.held_bytes(), answer);
             match flow {
@@ -122,26 +122,6 @@ impl<C: Caller> Forward<'_, C> {
                 Err(Stop::HungUp) if !had_left => Ok(Vec::new()),
                 next => next,
             };
-        }
-    }
-
-    /// A caller that cannot be sent them, or holds up too much by not reading, counts as having left.
-    async fn send_events(&mut self, events: &[u8], unread_limit: usize) {
-        if self.reads_on_until.is_none() {
-            let while_behind = async {
-                let mut piling_up = self.holder.memory();
-                piling_up.set(unread_limit);
-                self.holder.must_stop().await
-            };
-            let is_sent = tokio::select! {
-                biased;
-                sent = self.caller.send(events) => sent.is_ok(),
-                () = while_behind => false,
-            };
-            if !is_sent {
-                self.holder.has_let_go();
-                self.caller_has_left();
-            }
         }
     }
 

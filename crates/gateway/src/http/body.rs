@@ -34,8 +34,14 @@ impl Body {
         Ok(())
     }
 
-    /// Appends the content in `input` to `data`. Returns how much of `input` was used.
-    pub fn decode(&mut self, input: &[u8], data: &mut Vec<u8>) -> Result<usize, Fault> {
+    /// Appends the content in `input` to `data`, and shows each line of the trailers to `trailer`.
+    /// Returns how much of `input` was used.
+    pub fn decode(
+        &mut self,
+        input: &[u8],
+        data: &mut Vec<u8>,
+        mut trailer: impl FnMut(&[u8]),
+    ) -> Result<usize, Fault> {
         let mut rest = input;
         while !rest.is_empty() && !self.is_done() {
             let mut content = |most: u64| {
@@ -55,6 +61,10 @@ impl Body {
                     left => Self::ChunkData(left),
                 },
                 framing => match take_line(&mut rest)? {
+                    Some(line) if framing == Self::Trailers && line != b"\r\n" => {
+                        trailer(line);
+                        framing
+                    }
                     Some(line) => framing.after(line)?,
                     None => break,
                 },
@@ -67,7 +77,6 @@ impl Body {
         match (self, line) {
             (Self::ChunkEnd, b"\r\n") => Ok(Self::ChunkSize),
             (Self::Trailers, b"\r\n") => Ok(Self::Length(0)),
-            (Self::Trailers, _) => Ok(Self::Trailers),
             (Self::ChunkSize, [first, ..]) if first.is_ascii_hexdigit() => {
                 match httparse::parse_chunk_size(line) {
                     Ok(httparse::Status::Complete((_, 0))) => Ok(Self::Trailers),
@@ -106,7 +115,7 @@ mod tests {
         let (mut body, mut data, mut unread) = (Body::ChunkSize, Vec::new(), Vec::new());
         for piece in wire.chunks(step) {
             unread.extend_from_slice(piece);
-            unread.drain(..body.decode(&unread, &mut data)?);
+            unread.drain(..body.decode(&unread, &mut data, |_| ())?);
         }
         Ok((data, unread, body.is_done()))
     }

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use httparse::{EMPTY_HEADER, Status};
+use quietmeter_meter::dialect::headers::joined;
 use quietmeter_protocol::api::RETURNED_HEADERS;
 use quietmeter_protocol::{DecodeError, FORWARDED_HEADERS, Spend};
 
@@ -19,6 +20,10 @@ pub const fn header(name: &'static str, value: &'static str) -> Header {
     (Cow::Borrowed(name), Cow::Borrowed(value.as_bytes()))
 }
 
+/// What wallets and relays send with every request, and no route can list.
+const NEVER_LISTED: [&str; 6] =
+    ["authorization", "connection", "content-length", "host", "incremental", "te"];
+
 /// What a request asks for, however it travelled.
 pub struct RequestHead {
     pub method: String,
@@ -27,6 +32,10 @@ pub struct RequestHead {
     /// The value of each of [`FORWARDED_HEADERS`], or nothing.
     pub forwarded: [Vec<u8>; FORWARDED_HEADERS.len()],
     pub spend: Option<Result<Box<Spend>, DecodeError>>,
+    /// Until the route is known: the other headers, each as `name:value` and a line feed.
+    others: Vec<u8>,
+    /// From then on: those that the backend gets beside [`Self::forwarded`].
+    pub listed: Vec<Header>,
 }
 
 /// How an HTTP/1.1 request and its reply are delimited.
@@ -40,7 +49,7 @@ pub struct Framing {
 
 pub struct BackendHead {
     pub status: u16,
-    /// Those among [`RETURNED_HEADERS`].
+    /// Those among [`RETURNED_HEADERS`], and those that were asked for.
     pub headers: Vec<Header>,
     pub body: Body,
     pub keep_alive: bool,
@@ -60,8 +69,14 @@ impl RequestHead {
         let mut forwarded = <[Vec<u8>; FORWARDED_HEADERS.len()]>::default();
         for (value, name) in forwarded.iter_mut().zip(FORWARDED_HEADERS) {
             value.extend_from_slice(headers.only(name)?.unwrap_or_default());
-            if value.iter().any(|&byte| byte.is_ascii_control() && byte != b'\t') {
-                return Err(Fault::Malformed("a header holds a control character"));
+            check_value(value)?;
+        }
+        let mut others = Vec::new();
+        for httparse::Header { name, value } in headers.0 {
+            let mut usual = FORWARDED_HEADERS.iter().chain(&NEVER_LISTED);
+            if !name.contains([':', '\n']) && !usual.any(|it| it.eq_ignore_ascii_case(name)) {
+                check_value(value)?;
+                [name.as_bytes(), b":", value, b"\n"].iter().for_each(|it| others.extend(*it));
             }
         }
         // The digest does not cover this header, so the backend cannot be told how to read the body.
@@ -71,7 +86,23 @@ impl RequestHead {
         }
         let spend = headers.only("authorization")?.and_then(Spend::from_authorization);
         let spend = spend.map(|spend| spend.map(Box::new));
-        Ok(Self { method: method.into(), target: target.into(), forwarded, spend })
+        let (method, target) = (method.into(), target.into());
+        Ok(Self { method, target, forwarded, spend, others, listed: Vec::new() })
+    }
+
+    /// Keeps those of the other headers that `names` gives for this method and target, in its order.
+    pub fn keep_listed<'a>(&mut self, names: impl FnOnce(&str, &str) -> &'a [String]) {
+        let others = std::mem::take(&mut self.others);
+        if others.is_empty() {
+            return;
+        }
+        for name in names(&self.method, &self.target) {
+            let values = others.split(|&byte| byte == b'\n').filter_map(|line| {
+                let (start, value) = line.split_at_checked(name.len())?;
+                value.strip_prefix(b":").filter(|_| start.eq_ignore_ascii_case(name.as_bytes()))
+            });
+            self.listed.extend(joined(name, values).map(|it| (name.clone().into(), it.into())));
+        }
     }
 
     pub fn parse(bytes: &[u8]) -> Parsed<(Self, Framing)> {
@@ -98,7 +129,7 @@ impl RequestHead {
 }
 
 impl BackendHead {
-    pub fn parse(bytes: &[u8]) -> Parsed<Self> {
+    pub fn parse(bytes: &[u8], wanted: &[String]) -> Parsed<Self> {
         if bytes.is_empty() {
             return Ok(None);
         }
@@ -107,14 +138,15 @@ impl BackendHead {
         let Status::Complete(length) = reply.parse(bytes).map_err(fault)? else {
             return Ok(None);
         };
-        Ok(Some((Self::new(reply.code, reply.headers, reply.version == Some(1))?, length)))
+        Ok(Some((Self::new(reply.code, reply.headers, reply.version == Some(1), wanted)?, length)))
     }
 
-    /// `is_modern` is false for HTTP/1.0.
+    /// `is_modern` is false for HTTP/1.0. `wanted` names further headers to keep.
     pub fn new(
         status: Option<u16>,
         headers: &[httparse::Header],
         is_modern: bool,
+        wanted: &[String],
     ) -> Result<Self, Fault> {
         let (headers, status) = (Headers(headers), status.filter(|code| (100..600).contains(code)));
         let status = status.ok_or(Fault::Malformed("the status is not from 100 to 599"))?;
@@ -125,6 +157,10 @@ impl BackendHead {
         let mut returned = Vec::with_capacity(4);
         for name in RETURNED_HEADERS {
             returned.extend(headers.named(name).map(|value| (name.into(), value.to_vec().into())));
+        }
+        for name in wanted {
+            let copy = |value: &[u8]| (name.clone().into(), value.to_vec().into());
+            returned.extend(headers.named(name).map(copy));
         }
         Ok(Self {
             status,
@@ -140,6 +176,14 @@ impl BackendHead {
         self.headers.iter().find(|(it, _)| it == name).map(|(_, value)| &**value)
     }
 
+    /// Removes a header, and returns its values as one.
+    pub fn take(&mut self, name: &str) -> Option<Vec<u8>> {
+        let values = self.headers.extract_if(.., |(it, _)| it == name).map(|(_, value)| value);
+        let mut values: Vec<_> = values.collect();
+        values.dedup();
+        (!values.is_empty()).then(|| values.join(&b','))
+    }
+
     pub fn is_success(&self) -> bool {
         (200..300).contains(&self.status)
     }
@@ -148,6 +192,13 @@ impl BackendHead {
 /// Whether a request's headers say that its caller reads trailers.
 pub fn takes_trailers(headers: &[httparse::Header]) -> bool {
     Headers(headers).lists("te", "trailers")
+}
+
+fn check_value(value: &[u8]) -> Result<(), Fault> {
+    match value.iter().any(|&byte| byte.is_ascii_control() && byte != b'\t') {
+        true => Err(Fault::Malformed("a header holds a control character")),
+        false => Ok(()),
+    }
 }
 
 fn fault(error: httparse::Error) -> Fault {
@@ -237,7 +288,7 @@ mod tests {
     fn only_listed_reply_headers_are_kept() {
         let reply = b"HTTP/1.1 200 OK\r\nSet-Cookie: a\r\nOpenAI-Organization: b\r\n\
             Quietmeter-Refund: c\r\nContent-Type: Text/Event-Stream; charset=utf-8\r\n\r\n";
-        let (head, _) = BackendHead::parse(reply).unwrap().unwrap();
+        let (head, _) = BackendHead::parse(reply, &[]).unwrap().unwrap();
         assert_eq!(head.headers, [header("content-type", "Text/Event-Stream; charset=utf-8")]);
         assert!(head.body == Body::UntilClose && !head.keep_alive);
     }

@@ -6,6 +6,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
+use quietmeter_protocol::api::UNITS_HEADER;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -25,12 +26,14 @@ pub struct Wire {
     unread: Vec<u8>,
     /// What the present body has spent on framing, and not made up for with content.
     framing: usize,
+    /// The present body's trailer [`UNITS_HEADER`].
+    units: Option<Box<[u8]>>,
     alarm: Alarm,
 }
 
 impl Wire {
     pub fn new(socket: Socket) -> Self {
-        Self { socket, unread: Vec::new(), framing: 0, alarm: Alarm::new() }
+        Self { socket, unread: Vec::new(), framing: 0, units: None, alarm: Alarm::new() }
     }
 
     /// Has `runtime` watch the socket and keep its time from now on. An error changes nothing.
@@ -88,14 +91,19 @@ impl Wire {
                 return Err(Fault::TooLarge { what: "the head, in bytes,", limit });
             }
         }
-        self.framing = 0;
+        (self.framing, self.units) = (0, None);
         Ok(head)
     }
 
     /// Appends the part of `body` that has already arrived to `data`.
     pub fn take_body(&mut self, body: &mut Body, data: &mut Vec<u8>) -> Result<(), Fault> {
         let before = data.len();
-        let used = body.decode(&self.unread, data)?;
+        let used = body.decode(&self.unread, data, |line| {
+            let (name, value) = line.split_at(line.len().min(UNITS_HEADER.len()));
+            if name.eq_ignore_ascii_case(UNITS_HEADER.as_bytes()) {
+                self.units = value.strip_prefix(b":").map(Into::into).or(self.units.take());
+            }
+        })?;
         self.consume(used);
         self.framing = (self.framing + used).saturating_sub(9 * (data.len() - before));
         if self.framing > limits::FRAMING_BYTES {
@@ -103,6 +111,11 @@ impl Wire {
             return Err(Fault::TooLarge { what, limit: limits::FRAMING_BYTES });
         }
         Ok(())
+    }
+
+    /// What the last body's trailers said of the units that a call used.
+    pub fn take_units(&mut self) -> Option<Vec<u8>> {
+        self.units.take().map(Into::into)
     }
 
     /// Appends at least one more byte of `body` to `data`, unless the body ends first.

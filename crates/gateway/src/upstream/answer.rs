@@ -1,79 +1,38 @@
-//! A backend's reply as it arrives, unpacked if it is gzip or deflate.
+//! A backend's reply as it arrives, unpacked if it is packed.
 
-use std::io::{self, Write};
 use std::sync::Arc;
 
-use flate2::write::{MultiGzDecoder, ZlibDecoder};
 use tokio::time::Instant;
 
 use super::link::Sent;
 use super::mask::Mask;
+use super::unpack::Unpacker;
 use crate::http::{BackendHead, Body, Fault};
 use crate::limits::{self, READ_BYTES};
 use crate::load::holder::Memory;
 
-const BAD_ENCODING: Fault = Fault::Malformed("its content encoding is broken");
-
 /// A reply whose body is still to be read. Dropping it tells the backend to stop.
 pub(crate) struct Answer {
     pub head: BackendHead,
+    /// It has a `Content-Encoding` that the gateway does not know.
+    pub is_unreadable: bool,
     sent: Sent,
     /// Until the last byte has been unpacked.
     unpacker: Option<Box<Unpacker>>,
 }
 
-/// The gateway asks for no encoding, but some servers pack their replies all the same.
-struct Unpacker {
-    decoder: Decoder,
-    packed: Vec<u8>,
-}
-
-enum Decoder {
-    Gzip(MultiGzDecoder<Vec<u8>>),
-    Deflate(ZlibDecoder<Vec<u8>>),
-}
-
-impl Decoder {
-    fn of(coding: &[u8]) -> Option<Self> {
-        match &coding.to_ascii_lowercase()[..] {
-            b"gzip" | b"x-gzip" => Some(Self::Gzip(MultiGzDecoder::new(Vec::new()))),
-            b"deflate" => Some(Self::Deflate(ZlibDecoder::new(Vec::new()))),
-            _ => None,
-        }
-    }
-
-    fn input(&mut self) -> &mut dyn Write {
-        match self {
-            Self::Gzip(decoder) => decoder,
-            Self::Deflate(decoder) => decoder,
-        }
-    }
-
-    fn output(&mut self) -> &mut Vec<u8> {
-        match self {
-            Self::Gzip(decoder) => decoder.get_mut(),
-            Self::Deflate(decoder) => decoder.get_mut(),
-        }
-    }
-
-    fn finish(&mut self) -> io::Result<()> {
-        match self {
-            Self::Gzip(decoder) => decoder.try_finish(),
-            Self::Deflate(decoder) => decoder.try_finish(),
-        }
-    }
-}
-
 impl Answer {
     pub(super) fn new(mut head: BackendHead, sent: Sent) -> Self {
-        let decoder = head.header("content-encoding").and_then(Decoder::of);
-        let unpacker = decoder.filter(|_| !head.body.is_done()).map(|decoder| {
+        let coding = head.header("content-encoding").filter(|_| !head.body.is_done());
+        let unpacker = coding.and_then(Unpacker::of).map(Box::new);
+        let is_unreadable = unpacker.is_none()
+            && coding.is_some_and(|it| !it.is_empty() && !it.eq_ignore_ascii_case(b"identity"));
+        if unpacker.is_some() {
             head.headers.retain(|(name, _)| name != "content-encoding");
-            Unpacker { decoder, packed: Vec::new() }.into()
-        });
+        }
         let mask = &sent.server.0.backend.mask;
         head.headers.iter_mut().for_each(|(_, value)| _ = mask.answer(value.to_mut()));
-        Self { head, sent, unpacker }
+        Self { head, is_unreadable, sent, unpacker }
     }
 
     pub(super) fn into_parts(self) -> (BackendHead, Sent) {
@@ -99,7 +58,7 @@ impl Answer {
 
     /// What unpacking takes of the gateway's memory.
     pub fn decoder_bytes(&self) -> usize {
-        self.unpacker.as_ref().map_or(0, |_| limits::DECODER_BYTES)
+        self.unpacker.as_ref().map_or(0, |unpacker| unpacker.bytes())
     }
 
     /// How much can pile up in the gateway's memory while nobody reads it.
@@ -131,6 +90,16 @@ impl Answer {
         Ok(data)
     }
 
+    /// Whether the backend has yet to end a reply whose body is whole.
+    pub fn has_trailers_to_come(&self) -> bool {
+        self.sent.line.is_open()
+    }
+
+    /// After the body: the trailer in which the backend reports the units that the call used.
+    pub async fn units_trailer(&mut self) -> Result<Option<Vec<u8>>, Fault> {
+        self.sent.line.units_trailer().await
+    }
+
     /// Reads on into `body` until the reply is whole, or `body` has `enough`.
     pub async fn collect(
         &mut self,
@@ -139,7 +108,9 @@ impl Answer {
         memory: &mut Memory,
     ) -> Result<(), Fault> {
         const LIMIT: usize = limits::REPLY_BYTES;
+        let mut decoder = memory.holder().memory();
         while !self.is_done() && body.len() < enough {
+            decoder.set(self.decoder_bytes());
             // All at once if the length is known, so that no two replies wait on each other's half.
             let left = self.length().map(|left| left.min(LIMIT as u64 + 1) as usize);
             let ahead = left.unwrap_or(body.len().min(2 * READ_BYTES)).min(enough - body.len());
@@ -165,7 +136,7 @@ impl Answer {
             let (line, body) = (&mut self.sent.line, &mut self.head.body);
             match &mut self.unpacker {
                 None => line.read_body(body, data, deadline).await?,
-                Some(unpacker) if unpacker.packed.is_empty() => {
+                Some(unpacker) if unpacker.is_hungry() => {
                     line.read_body(body, &mut unpacker.packed, deadline).await?;
                 }
                 // No socket is read, so nothing else would let the thread's other calls run.
@@ -176,22 +147,12 @@ impl Answer {
         Ok(())
     }
 
-    /// Stops after about one read's worth, since a few bytes can stand for a great many.
     fn unpack(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {
-        let Some(Unpacker { decoder, packed }) = self.unpacker.as_deref_mut() else {
-            return Ok(());
-        };
-        let mut rest = &packed[..];
-        while !rest.is_empty() && decoder.output().len() < READ_BYTES / 2 {
-            let used = decoder.input().write(rest).ok().filter(|used| *used > 0);
-            rest = &rest[used.ok_or(BAD_ENCODING)?..];
+        if let Some(unpacker) = &mut self.unpacker
+            && unpacker.unpack(data, self.head.body.is_done())?
+        {
+            self.unpacker = None;
         }
-        *packed = rest.to_vec();
-        let is_over = packed.is_empty() && self.head.body.is_done();
-        if is_over { decoder.finish() } else { decoder.input().flush() }
-            .map_err(|_| BAD_ENCODING)?;
-        data.extend(std::mem::take(decoder.output()));
-        self.unpacker.take_if(|_| is_over);
         Ok(())
     }
 }

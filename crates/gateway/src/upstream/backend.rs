@@ -4,6 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use quietmeter_meter::dialect::headers::is_a_location;
 use quietmeter_mux::{Client, Fields};
 use quietmeter_protocol::FORWARDED_HEADERS;
 use rustls::pki_types::pem::PemObject;
@@ -13,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::mask::Mask;
-use crate::http::{RequestHead, Socket, Wire, push_header};
+use crate::http::{Header, RequestHead, Socket, Wire, push_header};
 use crate::limits;
 
 /// A server that paid calls go to. It has no `Debug`, because it holds the key.
@@ -90,6 +91,35 @@ impl Backend {
         &self.address
     }
 
+    /// What tells it from the other servers of a pool.
+    pub(super) fn place(&self) -> (&str, &str) {
+        (&self.address, &self.prefix)
+    }
+
+    /// Cuts each URL of this server's down to the path that a caller would ask for. The rest is of
+    /// no use to a caller, and is the provider's own business.
+    pub(super) fn shorten_own_urls(&self, headers: &mut [Header]) {
+        for (name, value) in headers {
+            if is_a_location(name) {
+                *value = self.as_callers_path(value).to_vec().into();
+            } else if name == "link" {
+                let links = value.split_inclusive(|&byte| byte == b'<');
+                *value = links.flat_map(|it| self.as_callers_path(it)).copied().collect();
+            }
+        }
+    }
+
+    fn as_callers_path<'a>(&self, url: &'a [u8]) -> &'a [u8] {
+        let after = |text: &'a [u8], start: &str| {
+            let (first, rest) = text.split_at_checked(start.len())?;
+            first.eq_ignore_ascii_case(start.as_bytes()).then_some(rest)
+        };
+        let host = after(url, "http://").or_else(|| after(url, "https://"));
+        let path = host.and_then(|host| after(host, &self.authority)).unwrap_or(url);
+        let path = path.strip_prefix(self.prefix.as_bytes()).unwrap_or(path);
+        if path.starts_with(b"/") { path } else { url }
+    }
+
     /// Gives each header of a request with a body of `length`. Nothing of the caller's is among them
     /// that the digest does not cover.
     fn headers(
@@ -114,6 +144,8 @@ impl Backend {
                 put(name, value);
             }
         }
+        let is_free = |name: &str| self.key_header.as_ref().is_none_or(|taken| taken != name);
+        head.listed.iter().filter(|(name, _)| is_free(name)).for_each(|(name, it)| put(name, it));
         if length > 0 || !matches!(&*head.method, "GET" | "HEAD") {
             put("content-length", length.to_string().as_bytes());
         }
@@ -125,6 +157,9 @@ impl Backend {
         _ = write!(out, "{} {}{} HTTP/1.1\r\n", head.method, self.prefix, head.target);
         push_header(&mut out, "host", &self.authority);
         self.headers(head, is_json, length, |name, value| push_header(&mut out, name, value));
+        if head.listed.iter().any(|(name, _)| name == "te") {
+            push_header(&mut out, "connection", "te");
+        }
         out.extend_from_slice(b"\r\n");
         out
     }

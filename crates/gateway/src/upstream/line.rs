@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::task::{Context, Poll, Waker, ready};
 
 use quietmeter_mux::{Client, Error, Fields, Stream};
+use quietmeter_protocol::api::UNITS_HEADER;
 use tokio::time::{Instant, timeout};
 
 use crate::http::{Alarm, BackendHead, Body, Fault, Wire, as_headers};
@@ -63,12 +64,12 @@ impl Shared {
 }
 
 impl Line {
-    /// Waits for the head of the reply to what has been sent.
-    pub async fn head(&mut self) -> Result<BackendHead, Fault> {
+    /// Waits for the head of the reply to what has been sent, and keeps its `wanted` headers too.
+    pub async fn head(&mut self, wanted: &[String]) -> Result<BackendHead, Fault> {
         let deadline = Instant::now() + limits::BACKEND_TIME;
         match self {
             Self::Own(wire) => loop {
-                match wire.take_head(BackendHead::parse)? {
+                match wire.take_head(|bytes| BackendHead::parse(bytes, wanted))? {
                     Some((head, _)) if head.status >= 200 => return Ok(head),
                     Some(_) => {}
                     None => wire.fill(deadline).await?,
@@ -81,7 +82,7 @@ impl Line {
                         .await
                         .map_err(|_| Fault::TimedOut)??,
                 };
-                BackendHead::new(head.status(), &as_headers(&head), true)
+                BackendHead::new(head.status(), &as_headers(&head), true, wanted)
             }
         }
     }
@@ -125,6 +126,24 @@ impl Line {
                 .await
             }
         }
+    }
+
+    /// Whether this is a stream that the backend has not ended.
+    pub fn is_open(&self) -> bool {
+        matches!(self, Self::Shared(shared) if !shared.stream.is_read())
+    }
+
+    /// After the body: its trailer [`UNITS_HEADER`], which in HTTP/2 may follow a declared length.
+    pub async fn units_trailer(&mut self) -> Result<Option<Vec<u8>>, Fault> {
+        let stream = match self {
+            Self::Own(wire) => return Ok(wire.take_units()),
+            Self::Shared(shared) => &mut shared.stream,
+        };
+        let mut extra = Vec::new();
+        let end = timeout(limits::BACKEND_TIME, stream.read(&mut extra));
+        end.await.map_err(|_| Fault::TimedOut)??;
+        let trailers = stream.trailers();
+        Ok(trailers.and_then(|it| it.text(UNITS_HEADER).map(|value| value.as_bytes().to_vec())))
     }
 
     /// How much of the reply can pile up in the gateway's memory while nobody reads it.

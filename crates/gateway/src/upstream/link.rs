@@ -35,6 +35,10 @@ pub(crate) struct Outgoing {
     /// The body was priced as JSON.
     pub is_json: bool,
     pub body: Vec<u8>,
+    /// Every gateway must send it to the same server.
+    pub is_stateful: bool,
+    /// The headers to keep of its reply, beyond those of every route.
+    pub reply_headers: Vec<String>,
     pub _memory: Memory,
 }
 
@@ -69,9 +73,9 @@ impl Kept {
     }
 
     /// A connection to the best server of `pool`, or `None` once all have been tried.
-    pub async fn link(&self, pool: &Pool, tried: &mut Tried) -> Option<Link> {
+    pub async fn link(&self, pool: &Pool, request: &Outgoing, tried: &mut Tried) -> Option<Link> {
         loop {
-            let (server, has_others) = pool.pick(&tried.servers)?;
+            let (server, has_others) = pool.pick(&tried.servers, request.is_stateful)?;
             let running = server.run();
             if let Some(way) = (!tried.kept_connection).then(|| self.take(server.number)).flatten()
             {
@@ -205,13 +209,16 @@ async fn was_too_late(wire: &Wire) -> bool {
 }
 
 impl Sent {
-    /// Waits for the head of the reply.
-    pub async fn answer(mut self, has_body: bool) -> Result<Answer, Fault> {
-        let head = self.line.head().await;
+    /// Waits for the head of the reply, and keeps its `wanted` headers too.
+    pub async fn answer(mut self, has_body: bool, wanted: &[String]) -> Result<Answer, Fault> {
+        let head = self.line.head(wanted).await;
         self.server.0.replied(head.as_ref().ok().map(|head| head.status));
         let mut head = head?;
         if !has_body {
             head.body = Body::Length(0);
+        }
+        if !wanted.is_empty() {
+            self.server.0.backend.shorten_own_urls(&mut head.headers);
         }
         Ok(Answer::new(head, self))
     }
@@ -233,10 +240,17 @@ mod tests {
         let pools = Pools::new(vec![BackendPool::new("a", vec![backend.unwrap()])]).unwrap();
         let holder = Budget::new(1 << 30, 9, 1).connection([127, 0, 0, 1].into(), 0);
         let head = RequestHead::new("POST", "/", &[]).unwrap();
-        let request = Outgoing { head, is_json: false, body: Vec::new(), _memory: holder.memory() };
+        let request = Outgoing {
+            head,
+            is_json: false,
+            body: Vec::new(),
+            is_stateful: false,
+            reply_headers: Vec::new(),
+            _memory: holder.memory(),
+        };
         for closes_first in [true, false] {
             let mut tried = Tried::default();
-            let link = Kept::new(&pools).link(&pools.all()[0], &mut tried).await.unwrap();
+            let link = Kept::new(&pools).link(&pools.all()[0], &request, &mut tried).await.unwrap();
             let open = Some(listener.accept().await.unwrap().0).filter(|_| !closes_first);
             let (delivery, _) = tokio::join!(link.send(&request, &mut tried), async {
                 open?.read(&mut [0; 999]).await.ok()

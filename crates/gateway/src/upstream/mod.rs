@@ -7,6 +7,7 @@ mod link;
 mod mask;
 mod pool;
 mod server;
+mod unpack;
 
 pub(crate) use answer::Answer;
 pub use backend::Backend;

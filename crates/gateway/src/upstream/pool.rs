@@ -54,8 +54,7 @@ pub(crate) struct Pool {
 }
 
 fn any_matches(patterns: &[String], name: &str) -> bool {
-    let matches = |it: &String| it.strip_suffix('*').map_or(it == name, |it| name.starts_with(it));
-    patterns.iter().any(matches)
+    patterns.iter().any(|pattern| quietmeter_meter::matches(pattern, name))
 }
 
 impl Pools {
@@ -111,14 +110,21 @@ impl Pools {
 impl Pool {
     /// The healthiest and then least loaded server that is not among `tried`, and whether there is
     /// another after it. One that is down is still tried last, since the call would fail anyway.
-    pub(super) fn pick(&self, tried: &[usize]) -> Option<(&Arc<Server>, bool)> {
+    ///
+    /// A call that uses a server's state goes by the servers' addresses in place of their loads and
+    /// failures. Every gateway sees those alike, and no caller can change them.
+    pub(super) fn pick(&self, tried: &[usize], is_stateful: bool) -> Option<(&Arc<Server>, bool)> {
         let (start, count) = match self.servers.len() {
             1 => (0, 1),
             count => (self.turn.fetch_add(1, Relaxed) % count, count),
         };
         let in_turn = self.servers[start..].iter().chain(&self.servers[..start]);
         let untried = in_turn.filter(|server| !tried.contains(&server.number));
-        Some((untried.min_by_key(|server| server.rank())?, tried.len() + 1 < count))
+        let best = match is_stateful {
+            true => untried.min_by_key(|server| (server.rank().0, server.backend.place())),
+            false => untried.min_by_key(|server| server.rank()),
+        };
+        Some((best?, tried.len() + 1 < count))
     }
 }
 

@@ -121,7 +121,7 @@ impl Server {
         let sent =
             Link::new(self.run(), connection).send_parts(&request, false, &[], &mut tried).await;
         let mut sent = sent.and_then(|sent| sent.ok_or(Fault::Closed)).map_err(io::Error::other)?;
-        match sent.line.head().await.map_err(io::Error::other)? {
+        match sent.line.head(&[]).await.map_err(io::Error::other)? {
             head if head.is_success() => Ok(()),
             head => Err(io::Error::other(format!("its health check answers {}", head.status))),
         }

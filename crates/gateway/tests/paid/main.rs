@@ -10,6 +10,7 @@ mod replies;
 mod rig;
 mod script;
 mod sealed;
+mod selling;
 mod serving;
 mod stopped;
 mod threads;

@@ -118,9 +118,9 @@ async fn a_backend_error_arrives_intact_and_costs_the_base_fee() {
         assert_eq!((reply.status, &reply.body), (status, &direct(&rig, &call).await.body));
         assert_eq!(rig.charge(&reply), BASE_FEE);
     }
-    for prompt in ["[sim fail=drop]", "[sim fail=401]"] {
+    for (prompt, charge) in [("[sim fail=drop]", BASE_FEE), ("[sim fail=401]", 0)] {
         let reply = rig.pay(Call::chat(prompt)).to(&gateway).await;
-        assert_eq!((reply.refusal(), rig.charge(&reply)), ("502 backend_failed".into(), BASE_FEE));
+        assert_eq!((reply.refusal(), rig.charge(&reply)), ("502 backend_failed".into(), charge));
     }
 }
 

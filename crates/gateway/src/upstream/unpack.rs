@@ -1,0 +1,78 @@
+//! Unpacks a reply. The gateway asks for no encoding, but some servers pack theirs all the same.
+
+use compression_codecs::core::util::{PartialBuffer, WriteBuffer};
+use compression_codecs::zstd::params::DParameter;
+use compression_codecs::{BrotliDecoder, DecodeV2, GzipDecoder, ZlibDecoder, ZstdDecoder};
+
+use crate::http::Fault;
+use crate::limits::{DECODER_BYTES, READ_BYTES};
+
+const BAD_ENCODING: Fault = Fault::Malformed("its content encoding is broken");
+/// How much of its output a decoder may keep: Brotli's limit, and twice what HTTP allows zstd.
+const WINDOW_BITS: u32 = 24;
+
+pub(super) struct Unpacker {
+    decoder: Box<dyn DecodeV2 + Send + Sync>,
+    /// What has arrived and is yet to be unpacked.
+    pub packed: Vec<u8>,
+    /// The decoder may have more to give without being fed.
+    is_full: bool,
+    /// It is at the end of a stream. In gzip and zstd another may follow.
+    has_ended: bool,
+    /// What it may keep of its output, and how much it has made.
+    window: usize,
+    unpacked: usize,
+}
+
+impl Unpacker {
+    pub fn of(coding: &[u8]) -> Option<Self> {
+        let zstd = || ZstdDecoder::new_with_params(&[DParameter::window_log_max(WINDOW_BITS)]);
+        let (decoder, window): (Box<dyn DecodeV2 + Send + Sync>, _) =
+            match &coding.to_ascii_lowercase()[..] {
+                b"gzip" | b"x-gzip" => (Box::new(GzipDecoder::new()), 0),
+                b"deflate" => (Box::new(ZlibDecoder::new()), 0),
+                b"br" => (Box::new(BrotliDecoder::new()), 1 << WINDOW_BITS),
+                b"zstd" => (Box::new(zstd()), 1 << WINDOW_BITS),
+                _ => return None,
+            };
+        let packed = Vec::new();
+        Some(Self { decoder, packed, is_full: false, has_ended: false, window, unpacked: 0 })
+    }
+
+    /// What it takes of the gateway's memory.
+    pub fn bytes(&self) -> usize {
+        DECODER_BYTES + self.unpacked.min(self.window)
+    }
+
+    /// Whether it has nothing to give until more arrives.
+    pub fn is_hungry(&self) -> bool {
+        self.packed.is_empty() && !self.is_full
+    }
+
+    /// Appends at most half a read's worth, since a few bytes can stand for a great many.
+    /// With `is_last`, nothing more will arrive. True once all has been unpacked.
+    pub fn unpack(&mut self, data: &mut Vec<u8>, is_last: bool) -> Result<bool, Fault> {
+        let mut room = [0; READ_BYTES / 2];
+        let mut output = WriteBuffer::new_initialized(&mut room);
+        let mut input = PartialBuffer::new(&self.packed[..]);
+        while !output.has_no_spare_space() && (self.is_full || !input.unwritten().is_empty()) {
+            if std::mem::take(&mut self.has_ended) {
+                self.decoder.reinit().map_err(|_| BAD_ENCODING)?;
+            }
+            let before = (input.written_len(), output.written_len(), self.is_full);
+            self.has_ended =
+                self.decoder.decode(&mut input, &mut output).map_err(|_| BAD_ENCODING)?;
+            self.is_full = output.has_no_spare_space() && !self.has_ended;
+            if before == (input.written_len(), output.written_len(), false) {
+                return Err(BAD_ENCODING);
+            }
+        }
+        data.extend_from_slice(output.written());
+        self.unpacked += output.written_len();
+        self.packed = input.unwritten().to_vec();
+        match is_last && self.is_hungry() {
+            true if !self.has_ended => Err(BAD_ENCODING),
+            is_over => Ok(is_over),
+        }
+    }
+}
