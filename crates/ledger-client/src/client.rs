@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use futures_util::future::{join_all, select_ok};
+use futures_util::stream::FuturesUnordered;
 use quietmeter_protocol::{DepositCode, Head};
 use quietmeter_seal::{KeyRing, RingRequest};
 use quietmeter_shardmap::{Command, Topology, Version};
@@ -15,8 +17,8 @@ use tokio::time::Instant;
 
 use crate::limits::{ATTEMPT, BATCH, FIRST_RETRY, LAST_RETRY, MEMBERSHIP_ATTEMPT, PATIENCE};
 use crate::members::{Connection, Members};
-use crate::message::{Answer, Failure, Request};
-use crate::{Chore, CodeState, Deposit, DepositRefusal, Phase, Receipt, Status, Totals};
+use crate::message::{Answer, FORMAT, Failure, Request};
+use crate::{Calendar, Chore, CodeState, Deposit, DepositRefusal, Phase, Receipt, Status, Totals};
 
 /// How long one node has to give a tile before the next is asked too.
 const HEAD_START: Duration = Duration::from_millis(300);
@@ -144,6 +146,26 @@ impl LedgerClient {
     /// Operator only.
     pub async fn status(&self) -> Result<Status, Error> {
         expect!(self.call(&Request::Status).await?, Answer::Status(status) => *status)
+    }
+
+    /// Operator only.
+    pub async fn calendar(&self) -> Result<Calendar, Error> {
+        expect!(self.call(&Request::Calendar).await?, Answer::Calendar(calendar) => calendar)
+    }
+
+    /// Whether some node answers, and all that do run version 0.2.0 or earlier.
+    pub async fn is_outdated(&self) -> bool {
+        let nodes = self.members.connections();
+        let ask = |node| Connection::call_since(node, FORMAT, &Request::Phase, ATTEMPT);
+        let mut answers: FuturesUnordered<_> = nodes.iter().map(ask).collect();
+        let mut is_outdated = false;
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(Some(_)) => return false,
+                answer => is_outdated |= answer.is_ok(),
+            }
+        }
+        is_outdated
     }
 
     /// Asks each node, once, what it is doing. This works without a majority.

@@ -3,16 +3,23 @@
 //! Any ledger node takes any request, and every request can be repeated safely. So a
 //! [`LedgerClient`] stays with one node until it fails, and then asks the next.
 
+mod calendar;
 mod client;
 mod deposit;
 pub mod limits;
 mod members;
 pub mod message;
 mod notices;
+mod payouts;
 mod status;
 mod watch;
 
+pub use calendar::Calendar;
 pub use client::{Error, LedgerClient, Peer};
 pub use deposit::{CodeState, Deposit, DepositRefusal, Receipt};
+pub use payouts::{
+    Fate, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Redemption, Verdict,
+    VoucherRefusal, verdict_as_json,
+};
 pub use status::{Chore, Phase, Status, Totals};
 pub use watch::Window;

@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::deposit::as_text;
 use crate::limits::MESSAGE_BYTES;
-use crate::{Chore, CodeState, Deposit, DepositRefusal, Peer, Phase, Receipt, Status, Totals};
+use crate::{
+    Calendar, Chore, CodeState, Deposit, DepositRefusal, PayoutAnswer, PayoutQuestion, Peer, Phase,
+    Receipt, Status, Totals,
+};
 
 /// One number for all that a build of the ledger can read: messages, log entries, state and files.
 /// A link agrees on the lower of its two ends' formats, and nothing newer is sent on it.
@@ -66,6 +69,8 @@ pub enum Request {
         generation: Generation,
         at_once: bool,
     },
+    Payouts(PayoutQuestion),
+    Calendar,
 }
 
 impl Request {
@@ -90,6 +95,7 @@ impl Request {
             | Self::BackupLeaves(_) => FIRST_FORMAT,
             Self::BackupPayments(_) | Self::SealingKeys(_) | Self::Members | Self::Record(_) => 2,
             Self::WatchNotices(_) | Self::OfferNotices(_) | Self::Switch { .. } => 2,
+            Self::Payouts(_) | Self::Calendar => 2,
         }
     }
 }
@@ -116,6 +122,8 @@ pub enum Answer {
     SealingKeys(Option<WrappedRing>),
     Members(Vec<Peer>),
     Notices(Chain),
+    Payouts(PayoutAnswer),
+    Calendar(Calendar),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

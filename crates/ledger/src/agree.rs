@@ -43,7 +43,8 @@ impl Mark {
         let state = &applied.state;
         let deposits = (&state.frontier, state.totals(), state.added.payments);
         let parts = (deposits, state.head(), state.time, state.map.version());
-        let bytes = postcard::to_stdvec(&parts).expect("these parts always encode");
+        let mut bytes = postcard::to_stdvec(&parts).expect("these parts always encode");
+        bytes.extend(state.added.payouts.tally.hash().into_iter().flatten());
         Self { index: applied.index(), hash: blake3::hash(&bytes).into() }
     }
 }

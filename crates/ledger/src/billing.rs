@@ -10,8 +10,8 @@ use hyper::body::{Body, Incoming};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use quietmeter_ledger_client::limits::{BATCH, PATIENCE};
 use quietmeter_ledger_client::message::Failure;
-use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal};
-use quietmeter_protocol::{DepositCode, Money};
+use quietmeter_ledger_client::{CodeState, DepositRefusal, Verdict, verdict_as_json};
+use quietmeter_protocol::{DepositCode, Voucher};
 use quietmeter_transport::{Certificate, CertificateError, Role};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -25,35 +25,26 @@ use crate::limits::{
     BILLING_REQUESTS, RETRY,
 };
 use crate::node::Node;
-use crate::payment::{Order, Payment};
+use crate::payment::{Deposits, Item, Order};
+use crate::payouts::serve as payouts;
 use crate::serve;
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Deposits {
-    deposits: Vec<Item>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Item {
-    code: String,
-    /// Named for its unit: an amount meant as dollars would otherwise use up the code for nothing.
-    nano_dollars: Money,
-    payment: Option<String>,
-}
-
-impl Item {
-    fn order(&self, code: DepositCode) -> Order {
-        let payment = self.payment.as_ref().map(|id| Payment::new(&code.commitment, id));
-        Order { deposit: Deposit { code, amount: self.nano_dollars }, payment }
-    }
-}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Check {
     code: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Presented {
+    voucher: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Replayed {
+    vouchers: Vec<Voucher>,
 }
 
 /// Why a whole request was turned down.
@@ -163,17 +154,35 @@ async fn route(
     let (head, body) = request.into_parts();
     match (head.method, head.uri.path()) {
         (Method::POST, "/v1/deposits") => {
-            let deposits = read(body).await?;
-            serve::learn_revocations(node).await?;
-            check_not_revoked(node, caller)?;
-            deposit(node, deposits).await
+            deposit(node, read_order(node, caller, body).await?).await
         }
         (Method::POST, "/v1/codes/check") => Ok(check(node, read(body).await?).await?.to_string()),
+        (Method::POST, "/v1/vouchers/check") => {
+            judge(node, read(body).await?, payouts::check).await
+        }
+        (Method::POST, "/v1/vouchers/redeem") => {
+            judge(node, read_order(node, caller, body).await?, payouts::redeem).await
+        }
+        (Method::POST, "/v1/vouchers/replay") => {
+            replay(node, read_order(node, caller, body).await?).await
+        }
         _ => {
-            let cause = "the routes are POST /v1/deposits and POST /v1/codes/check";
+            let cause = "the routes are POST /v1/deposits, /v1/codes/check, /v1/vouchers/check, \
+                         /v1/vouchers/redeem and /v1/vouchers/replay";
             Err(Rejection(StatusCode::NOT_FOUND, "unknown_route", cause.into()))
         }
     }
+}
+
+/// A request that moves money, from a caller whom no confirmed revocation names (K2).
+async fn read_order<T: DeserializeOwned>(
+    node: &Node,
+    caller: &Certificate,
+    body: Incoming,
+) -> Result<T, Rejection> {
+    let order = read(body).await?;
+    serve::learn_revocations(node).await?;
+    check_not_revoked(node, caller).map(|()| order)
 }
 
 async fn read<T: DeserializeOwned>(body: Incoming) -> Result<T, Rejection> {
@@ -198,6 +207,9 @@ fn parse<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
 async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
     if request.deposits.len() > BILLING_DEPOSITS {
         return Err(too_large(BILLING_DEPOSITS, "deposits"));
+    }
+    if request.deposits.iter().any(|item| item.index.is_some()) {
+        return Err(invalid("the ledger chooses each deposit's `index`: leave that field out"));
     }
     let (mut results, mut size) = (Vec::new(), 0);
     for items in request.deposits.chunks(BATCH) {
@@ -237,6 +249,27 @@ async fn check(node: &Node, request: Check) -> Result<Value, Rejection> {
         }
         CodeState::Unusable(cause) => refusal(cause),
     })
+}
+
+async fn judge(
+    node: &Node,
+    Presented { voucher }: Presented,
+    verdict_on: impl AsyncFnOnce(&Node, &Voucher) -> Result<Verdict, Failure>,
+) -> Result<String, Rejection> {
+    let result = match voucher.parse() {
+        Ok(voucher) => verdict_as_json(&voucher, verdict_on(node, &voucher).await?),
+        Err(cause) => refused("invalid_voucher", format!("not a voucher: {cause}")),
+    };
+    Ok(result.to_string())
+}
+
+async fn replay(node: &Node, Replayed { vouchers }: Replayed) -> Result<String, Rejection> {
+    if vouchers.len() > BATCH {
+        return Err(too_large(BATCH, "vouchers"));
+    }
+    let verdicts = vouchers.iter().zip(payouts::replay(node, &vouchers).await?);
+    let results = verdicts.map(|(voucher, verdict)| verdict_as_json(voucher, verdict));
+    Ok(json!({"results": Vec::from_iter(results)}).to_string())
 }
 
 fn code(text: &str) -> Result<DepositCode, Value> {

@@ -1,4 +1,4 @@
-//! Fetches the deposits that a state covers and this disk lacks: for a snapshot, a rejoin or a backup.
+//! Fetches the deposits and redemptions that a state covers and this disk lacks: for a snapshot, a rejoin or a backup.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use quietmeter_credit::tree::{Frontier, Leaf};
+use quietmeter_ledger_client::PayoutQuestion;
 use quietmeter_ledger_client::message::{Failure, Request};
 use tokio::sync::Mutex;
 
@@ -15,10 +16,11 @@ use crate::payment::{Payment, PaymentsHash};
 use crate::peers::{PeerRequest, refused, unavailable};
 use crate::state::{AppendLeaves, Leaves, State};
 
-/// One message of a copy, about the deposits at these positions.
+/// One message of a copy, about the deposits or redemptions at these positions.
 pub enum Part {
     Leaves(Range<u64>),
     Payments(Range<u64>),
+    Stubs(Range<u64>),
 }
 
 impl From<Part> for Request {
@@ -26,6 +28,7 @@ impl From<Part> for Request {
         match part {
             Part::Leaves(range) => Self::BackupLeaves(range),
             Part::Payments(range) => Self::BackupPayments(range),
+            Part::Stubs(range) => Self::Payouts(PayoutQuestion::Backup(range)),
         }
     }
 }
@@ -35,6 +38,7 @@ impl From<Part> for PeerRequest {
         match part {
             Part::Leaves(range) => Self::Leaves(range),
             Part::Payments(range) => Self::Payments(range),
+            Part::Stubs(range) => Self::Stubs(range),
         }
     }
 }
@@ -58,7 +62,7 @@ impl Hashed {
 
 /// Remembers how far it got, so that a broken connection costs one message and not the whole copy.
 #[derive(Default)]
-pub struct Copier(Mutex<Hashed>);
+pub struct Copier(Mutex<Hashed>, crate::payouts::copy::Copier);
 
 impl Copier {
     /// Hashes all that it fetches, and succeeds only if that leads to `target`.
@@ -68,6 +72,7 @@ impl Copier {
         target: &State,
         fetch: impl Fn(Part) -> F,
     ) -> Result<(), Failure> {
+        self.1.catch_up(disk, target.added.payouts.tally, &fetch).await?;
         let (mut copied, head, target) = (self.0.lock().await, target.head(), Hashed::of(target));
         let own = disk.read(Reading::get::<Applied>).await.map_err(unavailable)?;
         let own = own.map(|own| Hashed::of(&own.state)).unwrap_or_default();
@@ -131,17 +136,23 @@ fn append(
 
 /// The other end of a copy.
 pub async fn serve_part(disk: &Disk, part: Part) -> Result<Bytes, Failure> {
-    let (Part::Leaves(range) | Part::Payments(range)) = &part;
+    let (Part::Leaves(range) | Part::Payments(range) | Part::Stubs(range)) = &part;
     let end = range.end;
     if range.is_empty() || end - range.start > LEAVES_PER_MESSAGE {
         return Err(refused(format!("ask for 1 to {LEAVES_PER_MESSAGE} deposits at a time")));
     }
     let read = move |disk: &Reading| {
-        let size = disk.get::<Applied>()?.map_or(0, |applied| applied.state.frontier.size());
+        let size = disk.get::<Applied>()?.map_or(0, |Applied { state, .. }| match part {
+            Part::Stubs(_) => state.added.payouts.tally.count,
+            _ => state.frontier.size(),
+        });
         let bytes = || match part {
             Part::Leaves(range) => disk.tree()?.leaves(range),
             Part::Payments(range) => {
                 postcard::to_stdvec(&disk.tree()?.payments(range)?).map_err(io::Error::other)
+            }
+            Part::Stubs(range) => {
+                postcard::to_stdvec(&disk.stubs(range)?).map_err(io::Error::other)
             }
         };
         (end <= size).then(bytes).transpose()
@@ -171,7 +182,7 @@ mod tests {
             }
             let (size, root) = (state.frontier.size(), state.frontier.root());
             if published {
-                state.apply(&Change::Publish { after: 0, size, root }, &mut tree)?;
+                state.apply(&Change::Publish { after: 0, size, root }, &mut tree, disk)?;
             }
             tree.finish()?;
             disk.put(&applied).map(|()| applied)

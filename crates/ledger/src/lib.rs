@@ -8,6 +8,7 @@
 mod agree;
 mod backup;
 mod billing;
+mod calendar;
 mod clock;
 mod config;
 mod controller;
@@ -18,6 +19,7 @@ mod members;
 mod node;
 mod pace;
 mod payment;
+mod payouts;
 mod peers;
 mod raft;
 mod recover;

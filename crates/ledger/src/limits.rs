@@ -61,6 +61,9 @@ pub const READY_LASTS: Duration = Duration::from_secs(5);
 
 /// The ledger's time is written down this often, so a restart sets it back by no more than this.
 pub const TICK_MS: u64 = 60_000;
+/// An epoch's date is noted if it is further than this from the expected one. So many notes are kept.
+pub const DATE_SLACK_MS: u64 = 30_000;
+pub const DATES: usize = 1024;
 pub const CHECKPOINT_AGE: Duration = Duration::from_secs(30);
 pub const CONTROL_EVERY: Duration = Duration::from_millis(500);
 

@@ -129,6 +129,12 @@ fn report(node: &Node, replica: &Replica, ready: &watch::Sender<bool>) {
     gauge!("quietmeter_ledger_backup_age_seconds").set(age(state.added.backed_up));
     gauge!("quietmeter_ledger_audit_age_seconds").set(age(state.added.audited));
     gauge!("quietmeter_ledger_audit_failed").set(u8::from(state.added.audit_failed));
+    let payouts = &state.added.payouts;
+    let is_paused = payouts.daily_limit.and(payouts.pause).is_some();
+    gauge!("quietmeter_ledger_payouts_paused").set(u8::from(is_paused));
+    let dollars = |nanos: u128| nanos as f64 / 1e9;
+    gauge!("quietmeter_ledger_deposited_dollars").set(dollars(state.totals().deposited));
+    gauge!("quietmeter_ledger_redeemed_dollars").set(dollars(payouts.redeemed.values().sum()));
     gauge!("quietmeter_ledger_deposits").set(state.frontier.size() as f64);
     gauge!("quietmeter_ledger_deposits_waiting")
         .set((state.frontier.size() - state.head().size) as f64);

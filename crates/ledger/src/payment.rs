@@ -1,8 +1,34 @@
 //! Payment ids, by which a repeated deposit is told from a second payment to the same code.
 
 use quietmeter_ledger_client::Deposit;
-use quietmeter_protocol::Commitment;
+use quietmeter_protocol::{Commitment, DepositCode, Money};
 use serde::{Deserialize, Serialize};
+
+/// Deposits in JSON: a request of billing's, or its records for a restore.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Deposits {
+    pub deposits: Vec<Item>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Item {
+    pub code: String,
+    /// Named for its unit: an amount meant as dollars would otherwise use up the code for nothing.
+    nano_dollars: Money,
+    payment: Option<String>,
+    /// Only in records: where the lost ledger put it.
+    pub index: Option<u64>,
+}
+
+impl Item {
+    /// `code` is its own, parsed.
+    pub fn order(&self, code: DepositCode) -> Order {
+        let payment = self.payment.as_ref().map(|id| Payment::new(&code.commitment, id));
+        Order { deposit: Deposit { code, amount: self.nano_dollars }, payment }
+    }
+}
 
 /// What billing asks for: a deposit, and the payment that bought it if billing names one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -57,6 +57,8 @@ pub enum PeerRequest {
     SealingKeys(RingRequest),
     /// The hash of a node's state after this entry.
     Mark(u64),
+    /// As `Payments`, for redemptions.
+    Stubs(Range<u64>),
 }
 
 impl PeerRequest {
@@ -77,7 +79,7 @@ impl PeerRequest {
             | Self::ReadIndex
             | Self::Clock
             | Self::Heard => FIRST_FORMAT,
-            Self::Payments(_) | Self::SealingKeys(_) | Self::Mark(_) => 2,
+            Self::Payments(_) | Self::SealingKeys(_) | Self::Mark(_) | Self::Stubs(_) => 2,
         }
     }
 }

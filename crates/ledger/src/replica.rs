@@ -129,17 +129,18 @@ impl Replica {
         if !self.was_current_within(READY_LASTS) {
             self.current().await?;
         }
-        let is_deposit = matches!(change, Change::Deposit(_) | Change::PaidDeposit(_));
+        let moves_money =
+            matches!(change, Change::Deposit(_) | Change::PaidDeposit(_) | Change::Payouts(_));
         // Retries would push out of the log the entries by which a returning node can settle it.
-        if is_deposit && self.agreement.is_disputed() {
+        if moves_money && self.agreement.is_disputed() {
             return Err(unavailable(DISPUTED));
         }
-        let waiting = if is_deposit { &self.waiting_deposits } else { &self.waiting_changes };
+        let waiting = if moves_money { &self.waiting_deposits } else { &self.waiting_changes };
         let _place =
             waiting.try_acquire().map_err(|_| unavailable("too many writes are waiting"))?;
         match timeout(PEER_CALL, self.raft.client_write(change)).await {
             // The receipts are this node's own work, until a majority has done the same.
-            Ok(Ok(written)) if is_deposit => {
+            Ok(Ok(written)) if moves_money => {
                 self.agree(written.log_id.index).await.map(|()| written.data)
             }
             Ok(Ok(written)) => Ok(written.data),

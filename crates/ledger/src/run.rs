@@ -12,7 +12,9 @@ use crate::disk::{Applied, Disk, FILE_NAME, Reading, Trouble};
 use crate::node::Node;
 use crate::recover::{self, recover};
 use crate::replica::Replica;
-use crate::{Config, agree, billing, controller, pace, rejoin, scrub, sealing, serve, upgrade};
+use crate::{
+    Config, agree, billing, calendar, controller, pace, rejoin, scrub, sealing, serve, upgrade,
+};
 
 /// Runs a ledger node on threads of its own until `shutdown`, or until its disk cannot be used at
 /// all. `ready` is true while the node is caught up and in touch with a majority.
@@ -132,6 +134,7 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             pace::publish_roots(node, replica),
             pace::mark_checkpoints(replica),
             pace::keep_time(node, replica),
+            calendar::keep_dates(replica),
             agree::compare_states(replica),
             scrub::scrub(node, replica),
             controller::control(node, replica),

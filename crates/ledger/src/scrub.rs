@@ -14,6 +14,7 @@ use crate::disk::{Applied, Disk, Reading, Trouble, Writing, wrong};
 use crate::limits::{FILE_CHECK, FIRST_SCRUB, SCRUB_LEAVES, SCRUB_REST};
 use crate::node::Node;
 use crate::payment::PaymentsHash;
+use crate::payouts::{self, Tally};
 use crate::replica::Replica;
 use crate::state::Leaves;
 
@@ -26,6 +27,7 @@ pub async fn scrub(node: &Node, replica: &Replica) {
         wait = node.config.scrub_interval;
         let pass = async {
             check_deposits(&node.disk, || replica.applied()).await?;
+            check_redemptions(&node.disk, replica.applied().state.added.payouts.tally).await?;
             check_blocks(&node.disk).await
         };
         match pass.await {
@@ -52,6 +54,15 @@ async fn gently<T>(step: impl Future<Output = T>) -> T {
     let outcome = step.await;
     tokio::time::sleep(started.elapsed() * SCRUB_REST).await;
     outcome
+}
+
+async fn check_redemptions(disk: &Disk, target: Tally) -> io::Result<()> {
+    let mut checked = Tally::default();
+    while checked.count < target.count {
+        checked =
+            gently(disk.read(move |disk| payouts::copy::scrub(disk, checked, target))).await?;
+    }
+    Ok(())
 }
 
 /// Every byte is as it was written.

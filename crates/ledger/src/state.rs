@@ -1,12 +1,14 @@
 //! The replicated state and the rules that change it (C8, C10, S11). No clock, socket or disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::{fmt, io};
 
 use quietmeter_credit::tree::{CAPACITY, Frontier, Leaf};
 use quietmeter_ledger_client::message::{FIRST_FORMAT, Format};
-use quietmeter_ledger_client::{Chore, CodeState, DepositRefusal, Receipt, Totals};
+use quietmeter_ledger_client::{
+    Calendar, Chore, CodeState, DepositRefusal, Pause, Receipt, Totals, Verdict,
+};
 use quietmeter_protocol::{
     CHECKPOINT_ROOTS, Chain, Commitment, Deployment, DeploymentId, Epoch, Fork, Generation, Head,
     Height, Money, Notices, ROOT_WINDOW, Root, Schedule,
@@ -14,8 +16,9 @@ use quietmeter_protocol::{
 use quietmeter_shardmap::{Command, Refusal, Restoration, ShardMap, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::TICK_MS;
+use crate::limits::{DATES, TICK_MS};
 use crate::payment::{Payment, PaymentsHash};
+use crate::payouts::{self, AppendStubs, Now, Payouts};
 
 /// The deposits themselves, which are the only part of the state that grows.
 pub trait Leaves {
@@ -70,6 +73,9 @@ pub enum Change {
     Notices(Chain, Schedule),
     /// Begins this epoch now, if it is the next and a generation begins with it (K4).
     Hurry(Epoch),
+    Payouts(payouts::Entry),
+    /// An epoch began at this date, in milliseconds, by the leader's clock: see [`crate::calendar`].
+    Date(Epoch, u64),
 }
 
 impl Change {
@@ -96,7 +102,7 @@ impl Change {
             | Self::Map(_) => FIRST_FORMAT,
             Self::Upgrade(format) => *format,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
-            Self::Notices(..) | Self::Hurry(_) => 2,
+            Self::Notices(..) | Self::Hurry(_) | Self::Payouts(_) | Self::Date(..) => 2,
         }
     }
 }
@@ -114,6 +120,8 @@ impl fmt::Display for Change {
             Self::Record(_) => "record",
             Self::Notices(..) => "notices",
             Self::Hurry(_) => "hurry",
+            Self::Payouts(_) => "payouts",
+            Self::Date(..) => "date",
         })
     }
 }
@@ -129,6 +137,7 @@ pub enum Outcome {
     Done,
     Deposits(Vec<Result<Receipt, DepositRefusal>>),
     Map(Result<Version, Refusal>),
+    Payouts(Result<Vec<Verdict>, String>),
 }
 
 /// The state that the first format lacks. Each field keeps its default until an entry of its format
@@ -146,6 +155,9 @@ pub struct Added {
     pub schedule: Schedule,
     /// How much of [`State::time`] was skipped by switches that did not wait for their epoch.
     pub hurried: u64,
+    pub payouts: Payouts,
+    /// What [`State::calendar`] counts from.
+    pub dates: BTreeMap<Epoch, u64>,
 }
 
 /// Why the ledger does not take a chain of notices.
@@ -217,6 +229,7 @@ impl State {
         restoration: &Restoration,
         heads: &[Head],
     ) -> Result<Self, Refusal> {
+        self.added.payouts.pause(Pause::Restored);
         self.heads.clear();
         heads.iter().for_each(|head| self.admit(*head));
         if !restoration.knows_epoch {
@@ -235,6 +248,16 @@ impl State {
     /// That of the present epoch. A switch that is still to come does not count.
     pub fn generation(&self) -> Generation {
         self.added.schedule.of(self.head().epoch)
+    }
+
+    /// What the rules of payouts depend on.
+    pub fn now(&self) -> Now {
+        let time = self.time.saturating_sub(self.added.hurried);
+        Now { generation: self.generation(), time, is_unsure: self.map.awaits_nodes() }
+    }
+
+    pub fn calendar(&self) -> Calendar {
+        Calendar { epoch_ms: self.epoch_ms, starts: self.added.dates.clone() }
     }
 
     /// The ledger's chain, joined with one that gives `schedule`. A restored ledger takes a switch
@@ -306,6 +329,7 @@ impl State {
         &mut self,
         change: &Change,
         leaves: &mut impl AppendLeaves,
+        mut stubs: impl AppendStubs,
     ) -> io::Result<Outcome> {
         self.format = self.format.max(change.format());
         match change {
@@ -323,7 +347,21 @@ impl State {
                     self.reach(showing.epoch);
                 }
                 let map = Arc::make_mut(&mut self.map);
-                return Ok(Outcome::Map(map.apply(command).map(|()| map.version())));
+                let outcome = map.apply(command).map(|()| map.version());
+                if outcome.is_ok() && matches!(command, Command::Reopen { .. }) {
+                    self.added.payouts.pause(Pause::Reopened);
+                }
+                return Ok(Outcome::Map(outcome));
+            }
+            Change::Payouts(entry) => {
+                let now = self.now();
+                return self.added.payouts.apply(entry, now, &mut stubs).map(Outcome::Payouts);
+            }
+            Change::Date(epoch, began) => {
+                self.added.dates.insert(*epoch, *began);
+                if self.added.dates.len() > DATES {
+                    self.added.dates.pop_first();
+                }
             }
             Change::Publish { after, size, root } => self.publish(*after, *size, *root, leaves)?,
             Change::Checkpoint => {

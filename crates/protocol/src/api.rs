@@ -26,6 +26,9 @@ pub const REFUNDS_PATH: &str = "/quietmeter/v1/refunds/";
 pub const BUILT_IN_PATH: &str = "/quietmeter/v1/noop";
 /// `POST`, paid: as [`BUILT_IN_PATH`], for a proof of [`Statement::Bridge`].
 pub const BRIDGE_PATH: &str = "/quietmeter/v1/bridge";
+/// `POST`, paid: turns the whole reserve into a voucher, for a [`PayoutRequest`](crate::PayoutRequest).
+/// `GET`: a [`PayoutOffer`](crate::PayoutOffer), or [`Code::PayoutsClosed`].
+pub const PAYOUT_PATH: &str = "/quietmeter/v1/payout";
 /// `POST`: a sealed request, which stands for any of the others. At a relay, `/` and the spend's
 /// sector may follow.
 pub const SEALED_PATH: &str = "/quietmeter/v1/sealed";
@@ -116,11 +119,13 @@ pub enum Code {
     Overloaded,
     UnknownKey,
     GenerationEnded,
+    PayoutsClosed,
+    PaidOut,
 }
 
 impl Code {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 18] = [
         Self::PaymentRequired,
         Self::InvalidSpend,
         Self::InvalidRequest,
@@ -137,14 +142,17 @@ impl Code {
         Self::Overloaded,
         Self::UnknownKey,
         Self::GenerationEnded,
+        Self::PayoutsClosed,
+        Self::PaidOut,
     ];
 
     pub fn status(self) -> u16 {
         match self {
             Self::InvalidSpend | Self::InvalidRequest | Self::StaleRoot => 400,
             Self::PaymentRequired => 402,
+            Self::PayoutsClosed => 403,
             Self::UnknownRoute | Self::NotSpent => 404,
-            Self::InProgress | Self::AlreadySpent => 409,
+            Self::InProgress | Self::AlreadySpent | Self::PaidOut => 409,
             Self::GenerationEnded => 410,
             Self::TooLarge => 413,
             Self::RateLimited => 429,

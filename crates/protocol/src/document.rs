@@ -17,6 +17,7 @@ pub enum Document {
     Prices,
     Notice,
     Switch,
+    Voucher,
 }
 
 impl Document {
@@ -37,17 +38,21 @@ impl Document {
         deployment: &DeploymentId,
         key: &[u8; 32],
     ) -> Result<&'a [u8], DecodeError> {
-        let Some(([version, content @ ..], signature)) = document.split_last_chunk() else {
-            return Err(DecodeError::Length { expected: Self::length(0), found: document.len() });
-        };
-        if *version != VERSION {
-            return Err(DecodeError::Version(*version));
-        }
+        let (content, signature) = Self::parts(document)?;
         let (message, signature) =
             (self.message(deployment, content), Signature::from_bytes(signature));
         let checked =
             VerifyingKey::from_bytes(key).and_then(|key| key.verify_strict(&message, &signature));
         checked.map(|()| content).map_err(|_| DecodeError::Signature)
+    }
+
+    /// The content and the signature, unchecked.
+    pub(crate) fn parts(document: &[u8]) -> Result<(&[u8], &[u8; 64]), DecodeError> {
+        match document.split_last_chunk() {
+            Some(([VERSION, content @ ..], signature)) => Ok((content, signature)),
+            Some(([version, ..], _)) => Err(DecodeError::Version(*version)),
+            _ => Err(DecodeError::Length { expected: Self::length(0), found: document.len() }),
+        }
     }
 
     /// No tag begins with another, nor with that of heads.
@@ -58,6 +63,7 @@ impl Document {
             Self::Prices => b"quietmeter prices",
             Self::Notice => b"quietmeter notice",
             Self::Switch => b"quietmeter switch",
+            Self::Voucher => b"quietmeter voucher",
         };
         [tag, &deployment.0, &[VERSION], content].concat()
     }

@@ -18,6 +18,7 @@ mod refund;
 mod relays;
 mod sector;
 mod spend;
+mod voucher;
 mod wire;
 
 pub use deployment::{Deployment, DeploymentId};
@@ -34,6 +35,10 @@ pub use refund::{Refund, RefundTicket, SIGNATURE_BYTES};
 pub use relays::{Relay, RelayList};
 pub use sector::Sector;
 pub use spend::{Claim, PROOF_BYTES, Spend};
+pub use voucher::{
+    PAYOUT_UNIT, Payee, PayeeError, PayoutOffer, PayoutReply, PayoutRequest, Voucher, VoucherId,
+    VoucherKey,
+};
 pub use wire::DecodeError;
 
 /// A period of credit, counted by the ledger. The first is 1.

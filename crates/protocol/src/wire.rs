@@ -26,7 +26,7 @@ pub enum DecodeError {
     Signature,
 }
 
-pub(crate) struct Reader<'a>(&'a [u8]);
+pub(crate) struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
     /// Checks the leading version byte and the total length, so that no later read can run short.

@@ -85,6 +85,7 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
     let mut cluster = LocalCluster::launch(&directory, program)?;
     if let Some(started) = stop.run_until_cancelled(cluster.until_serving()).await {
         started?;
+        cluster.operator.open_payouts().await?;
         for relay in cluster.urls(NodeRole::Relay) {
             note(format_args!("wallets will call through the relay at {relay}"));
         }

@@ -7,6 +7,7 @@ mod checked;
 mod log;
 #[cfg(test)]
 pub mod simulated;
+mod stubs;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -262,6 +263,7 @@ impl Writing {
         };
         self.append(&[])?;
         self.tree()?.finish()?;
+        self.make_stubs()?;
         Ok(format)
     }
 }

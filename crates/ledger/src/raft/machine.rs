@@ -50,7 +50,7 @@ pub fn apply(
         applied.last = Some(log_id);
         let outcome = match payload {
             EntryPayload::Blank => Outcome::Done,
-            EntryPayload::Normal(change) => applied.state.apply(&change, &mut tree)?,
+            EntryPayload::Normal(change) => applied.state.apply(&change, &mut tree, disk)?,
             EntryPayload::Membership(members) => {
                 applied.membership = StoredMembership::new(Some(log_id), members);
                 Outcome::Done

@@ -11,29 +11,13 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use quietmeter_credit::tree::{Leaf, TILE_WIDTH, TileId};
-use quietmeter_protocol::{DeploymentId, DepositCode, Money};
-use serde::Deserialize;
+use quietmeter_protocol::{DeploymentId, DepositCode};
 
 use crate::disk::{Disk, Reading};
-use crate::payment::Payment;
+use crate::payment::{Deposits, Order, Payment};
 use crate::state::Leaves;
 
 const TILES_AT_ONCE: usize = 16;
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct List {
-    deposits: Vec<Item>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Item {
-    code: String,
-    nano_dollars: Money,
-    payment: Option<String>,
-    index: Option<u64>,
-}
 
 /// One deposit as billing remembers it. It prints as its code.
 pub struct Record {
@@ -56,12 +40,12 @@ pub fn parse(files: &[Vec<u8>], deployment: &DeploymentId) -> Result<Vec<Record>
     for file in files {
         let text = str::from_utf8(file).context("billing's records are not text in UTF-8")?;
         let text = text.trim_start_matches('\u{feff}');
-        for list in serde_json::Deserializer::from_str(text).into_iter::<List>() {
+        for list in serde_json::Deserializer::from_str(text).into_iter::<Deposits>() {
             for item in list.context("billing's records are malformed")?.deposits {
                 let bad = || format!("billing's records have a bad code, {:?}", item.code);
                 let code: DepositCode = item.code.parse().with_context(bad)?;
-                let leaf = Leaf { commitment: code.commitment, amount: item.nano_dollars };
-                let payment = item.payment.map(|id| Payment::new(&code.commitment, &id));
+                let Order { deposit, payment } = item.order(code);
+                let leaf = Leaf { commitment: code.commitment, amount: deposit.amount };
                 let record = Record { code, leaf, payment, index: item.index };
                 ensure!(code.is_for(deployment), "{record} is for another deployment");
                 records.push(record);

@@ -92,7 +92,8 @@ pub async fn restore<F: Future<Output = Option<Bytes>>>(
 
 /// The file's state, and the changes in its log that the state lacks: a node confirms an entry before
 /// it syncs the result. Changes of the map are left out. One that no majority took would give a view
-/// that never was, and the store nodes know the others.
+/// that never was, and the store nodes know the others. So are redemptions: one that no majority took
+/// may since have lapsed and been refunded, and billing replays the others.
 async fn read(config: &Config, disk: &Disk) -> Result<(State, Vec<Change>)> {
     let applied = disk.read(Reading::get::<Applied>).await?.context("it holds no ledger")?;
     ensure!(applied.state.deployment == config.deployment.id(), "it is another deployment's");
@@ -100,7 +101,7 @@ async fn read(config: &Config, disk: &Disk) -> Result<(State, Vec<Change>)> {
     let log = disk.read(move |disk| disk.entries(next..)).await?;
     let unbroken = log.into_iter().zip(next..).take_while(|(entry, at)| entry.log_id.index == *at);
     let changes = unbroken.filter_map(|(entry, _)| match entry.payload {
-        openraft::EntryPayload::Normal(Change::Map(_)) => None,
+        openraft::EntryPayload::Normal(Change::Map(_) | Change::Payouts(_)) => None,
         openraft::EntryPayload::Normal(change) => Some(change),
         _ => None,
     });
@@ -153,7 +154,8 @@ async fn rewrite<F: Future<Output = Option<Bytes>>>(
 async fn apply(disk: &Disk, mut state: State, changes: Vec<Change>) -> Result<(State, Outcome)> {
     let write = move |disk: &Writing| {
         let mut tree = disk.tree()?;
-        let last = changes.iter().try_fold(Outcome::Done, |_, it| state.apply(it, &mut tree))?;
+        let last =
+            changes.iter().try_fold(Outcome::Done, |_, it| state.apply(it, &mut tree, disk))?;
         tree.finish().map(|()| (state, last))
     };
     Ok(disk.write(write).await?)

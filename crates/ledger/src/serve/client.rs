@@ -24,13 +24,14 @@ use crate::node::Node;
 use crate::payment::Order;
 use crate::peers::{mismatch, refused, unavailable};
 use crate::state::{Change, Outcome, State};
-use crate::{rejoin, sealing};
+use crate::{payouts, rejoin, sealing};
 
 fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
         Request::SealingKeys(_) => role == Role::Gateway,
         Request::WatchNotices(_) => true,
+        Request::Payouts(question) => payouts::serve::is_allowed(role, question),
         Request::WatchMap(_) | Request::OfferNotices(_) => role != Role::Billing,
         Request::Deposit(_) | Request::CheckCode(_) | Request::Totals => {
             matches!(role, Role::Operator | Role::Billing)
@@ -53,6 +54,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         | Request::RemoveMember(_)
         | Request::Vouch
         | Request::Record(_)
+        | Request::Calendar
         | Request::Switch { .. }
         | Request::BackupState
         | Request::BackupLeaves(_)
@@ -90,6 +92,10 @@ pub async fn answer(
         }
         Request::WatchMap(known) => watch_map(&node, known).await,
         Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Answer::SealingKeys),
+        Request::Payouts(question) => payouts::serve::answer(&node, question).await,
+        Request::Calendar => {
+            Ok(Answer::Calendar(node.replica()?.current().await?.state.calendar()))
+        }
         Request::Tile(name) => tile(&node, &name).await.map(Answer::Tile),
         Request::Members => match node.replica()? {
             replica if replica.was_current_within(TOUCH_LASTS) => {

@@ -30,6 +30,9 @@ pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerRespon
         PeerRequest::Payments(range) => {
             PeerAnswer::Leaves(serve_part(&node.disk, Part::Payments(range)).await?)
         }
+        PeerRequest::Stubs(range) => {
+            PeerAnswer::Leaves(serve_part(&node.disk, Part::Stubs(range)).await?)
+        }
         PeerRequest::Append(request) => {
             match raft()?.append_entries(request).await.map_err(unavailable)? {
                 Ok(last) => PeerAnswer::Appended(last),

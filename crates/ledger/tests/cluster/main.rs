@@ -6,6 +6,7 @@ mod deposits;
 mod generations;
 mod harness;
 mod map;
+mod payouts;
 mod rejoin;
 mod restore;
 mod upgrade;

@@ -1,19 +1,28 @@
-//! Holding what was charged against what was deposited (promise 5).
+//! Holding what was charged and paid out against what was deposited (promise 5, W5).
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use quietmeter_ledger_client::{Calendar, PayoutStatus};
 use quietmeter_protocol::{Dollars, Epoch};
 use serde::Serialize;
 
 use super::Operator;
+
+/// The text shows so many of the last epochs, and the JSON all.
+const EPOCHS_SHOWN: usize = 31;
 
 /// Amounts are nano-dollars.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Audit {
     pub deposited: u128,
     pub charged: u128,
+    /// What has left wallets as vouchers, less those that lapsed. It is no part of `charged`.
+    pub paid_out: u128,
+    /// The part of `paid_out` that billing has redeemed.
+    pub redeemed: u128,
     pub open_claims: u64,
     pub deposits: u64,
     /// Settled spends.
@@ -25,39 +34,74 @@ pub struct Audit {
 pub struct EpochTotals {
     pub spends: u64,
     pub charged: u128,
+    /// The vouchers of this epoch, whether or not they lapsed.
+    pub paid_out: u128,
+    /// In RFC 3339, unless the ledger has noted no date. The current epoch's end is a forecast.
+    pub start: Option<String>,
+    pub end: Option<String>,
 }
 
 impl Operator {
+    /// Each figure is read before the one that must cover it. Otherwise a payout or a deposit in
+    /// between would fail a sound cluster.
     pub async fn audit(&self) -> Result<Audit> {
         // Watching would wait for ever on a ledger that is down, so first see that it is not.
         self.ledger.head().await?;
+        let (before, _) = self.books().await?;
         let map = self.ledger.watch_map().await;
         let store = quietmeter_store_client::audit(&self.credentials, map).await;
         let store = store.context("cannot add up the charges: see `quietmeter status`")?;
-        // Deposits are read last. Read first, they could miss one whose charges were counted.
+        let (after, calendar) = self.books().await?;
         let ledger = self.ledger.totals().await?;
-        let epochs = store.epochs.iter().map(|(epoch, totals)| {
-            (*epoch, EpochTotals { spends: totals.calls, charged: totals.charged })
+
+        let date = |epoch| {
+            let start = SystemTime::UNIX_EPOCH + Duration::from_millis(calendar.start_ms(epoch)?);
+            Some(humantime::format_rfc3339_seconds(start).to_string())
+        };
+        let epochs = store.epochs.iter().map(|(&epoch, totals)| {
+            let quietmeter_store_client::Totals { calls: spends, charged, paid_out } = *totals;
+            let (start, end) = (date(epoch), epoch.checked_add(1).and_then(date));
+            (epoch, EpochTotals { spends, charged, paid_out, start, end })
         });
         let epochs: BTreeMap<_, _> = epochs.collect();
+        // An ended generation's other payouts have lapsed, and their money may be charged again.
+        let ended: u128 = after.redeemed.range(..after.generation).map(|(_, sum)| sum).sum();
         Ok(Audit {
             deposited: ledger.deposited,
             charged: epochs.values().map(|totals| totals.charged).sum(),
+            paid_out: ended + epochs.range(after.since..).map(|(_, it)| it.paid_out).sum::<u128>(),
+            redeemed: ended + before.redeemed.get(&after.generation).unwrap_or(&0),
             open_claims: store.open_claims,
             deposits: ledger.deposits,
             spends: epochs.values().map(|totals| totals.spends).sum(),
             epochs,
         })
     }
+
+    /// A ledger of version 0.2.0 has redeemed nothing and noted no date, and cannot be asked.
+    async fn books(&self) -> Result<(PayoutStatus, Calendar)> {
+        match self.ledger.is_outdated().await {
+            true => Ok(Default::default()),
+            false => Ok((self.ledger.payouts().await?, self.ledger.calendar().await?)),
+        }
+    }
 }
 
 impl Audit {
     pub fn check(&self) -> Result<()> {
+        let spent = self.charged + self.paid_out;
         ensure!(
-            self.charged <= self.deposited,
-            "{} more was charged than deposited, so credit was minted or the ledger lost deposits: \
+            spent <= self.deposited,
+            "{} more was charged{} than deposited, so credit was minted or the ledger lost deposits: \
              see docs/runbook.md",
-            Dollars(self.charged - self.deposited)
+            Dollars(spent - self.deposited),
+            if self.paid_out > 0 { " and paid out" } else { "" }
+        );
+        ensure!(
+            self.redeemed <= self.paid_out,
+            "{} more was redeemed than paid out, so a voucher was forged or the store lost payouts: \
+             see docs/runbook.md",
+            Dollars(self.redeemed - self.paid_out)
         );
         Ok(())
     }
@@ -67,6 +111,21 @@ impl fmt::Display for Audit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "deposited    {} (deposits: {})", Dollars(self.deposited), self.deposits)?;
         writeln!(f, "charged      {} (spends: {})", Dollars(self.charged), self.spends)?;
-        write!(f, "open claims  {}", self.open_claims)
+        let [paid_out, redeemed] = [self.paid_out, self.redeemed].map(Dollars);
+        writeln!(f, "paid out     {paid_out} (redeemed: {redeemed})")?;
+        write!(f, "open claims  {}", self.open_claims)?;
+        let mut row = |cells: [&dyn fmt::Display; 5]| {
+            let [epoch, start, spends, charged, paid_out] = cells;
+            write!(f, "\n{epoch:>6}  {start:<20}  {spends:>12}  {charged:>20}  {paid_out:>14}")
+        };
+        if !self.epochs.is_empty() {
+            row([&"epoch", &"began", &"spends", &"charged", &"paid out"])?;
+        }
+        for (epoch, totals) in self.epochs.iter().rev().take(EPOCHS_SHOWN).rev() {
+            let [charged, paid_out] = [totals.charged, totals.paid_out].map(Dollars);
+            let start = totals.start.as_deref().unwrap_or("-");
+            row([epoch, &start, &totals.spends, &charged, &paid_out])?;
+        }
+        Ok(())
     }
 }

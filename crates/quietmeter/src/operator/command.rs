@@ -12,6 +12,7 @@ use quietmeter_shardmap::{Command as Change, Concern, Member};
 use quietmeter_transport::Role;
 use serde::Serialize;
 
+use super::payouts::{PayoutsCommand, Redeem};
 use super::status::PATIENCE;
 use super::{Operator, certificates};
 use crate::output::{note, print};
@@ -26,10 +27,10 @@ pub struct At {
 #[derive(Args)]
 pub struct Report {
     #[command(flatten)]
-    at: At,
+    pub(super) at: At,
     /// Print JSON, with amounts in nano-dollars
     #[arg(long)]
-    json: bool,
+    pub(super) json: bool,
 }
 
 #[derive(Args)]
@@ -58,9 +59,14 @@ pub enum Command {
         at: At,
         code: DepositCode,
     },
+    /// Redeem a voucher, once, so that billing can pay it
+    Redeem(Redeem),
+    /// Turn payouts on or off, or resume them after a restore
+    #[command(subcommand)]
+    Payouts(PayoutsCommand),
     /// Show nodes, shards, the newest root and what needs attention
     Status(Report),
-    /// Add up deposits and charges, and fail if more was charged than deposited
+    /// Add up deposits, charges and payouts, and fail if more went out than came in
     Audit(Report),
     /// Reopen shards that have lost too many disks. Without the flag, only say what that risks
     Reopen {
@@ -126,6 +132,8 @@ impl Command {
                 }
                 CodeState::Unusable(refusal) => bail!(refusal),
             },
+            Self::Redeem(redeem) => redeem.run().await,
+            Self::Payouts(command) => command.run().await,
             Self::Status(report) => report.print(&report.at.operator()?.status().await),
             Self::Reopen { at, accept_loss } => at.operator()?.reopen(accept_loss).await,
             Self::Audit(report) => {
@@ -215,13 +223,13 @@ impl NodeCommand {
 }
 
 impl At {
-    fn operator(&self) -> Result<Operator> {
+    pub(super) fn operator(&self) -> Result<Operator> {
         Operator::open(&self.cluster)
     }
 }
 
 impl Report {
-    fn print(&self, report: &(impl Display + Serialize)) -> Result<()> {
+    pub(super) fn print(&self, report: &(impl Display + Serialize)) -> Result<()> {
         if self.json { print(serde_json::to_string(report)?) } else { print(report) }
     }
 }

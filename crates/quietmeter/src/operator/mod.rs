@@ -5,6 +5,7 @@ mod certificates;
 mod command;
 mod gateways;
 mod page;
+mod payouts;
 mod reopen;
 mod revoke;
 mod status;

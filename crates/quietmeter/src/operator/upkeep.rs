@@ -24,6 +24,10 @@ pub fn concerns(pages: &[Page]) -> Vec<Concern> {
             let problem = "the last audit found more charged than deposited".into();
             concerns.push(degraded(problem, "Follow AuditFailed in docs/runbook.md."));
         }
+        if leader.figure("quietmeter_ledger_payouts_paused") == Some(1.0) {
+            let problem = "payouts are paused since a restore or a reopening".into();
+            concerns.push(note(problem, "Follow PayoutsPaused in docs/runbook.md."));
+        }
         for chore in ["backup", "audit"] {
             let age = leader.figure(&format!("quietmeter_ledger_{chore}_age_seconds"));
             concerns.extend(age.filter(|age| *age > OVERDUE).map(|age| {

@@ -1,0 +1,258 @@
+//! Payouts: the request for one, and the voucher that billing pays (W1, W2).
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::wire::{Reader, from_base64, to_base64};
+use crate::{DecodeError, DeploymentId, Document, Generation, HeadKey, Money, Nullifier};
+
+/// Every payout is a whole number of cents, so its amount does not show a wallet's exact charges.
+pub const PAYOUT_UNIT: Money = Money::from_nanos(10_000_000).expect("it is in range");
+
+/// The generation, the id and the amount, which come before the payee.
+const FIXED_BYTES: usize = 4 + 32 + 8;
+
+/// Whom a voucher is for: a reference that billing makes up for one payout.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Payee(String);
+
+/// Why a text is no [`Payee`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "a payee has 1 to {} bytes, with no control character and no space at either end",
+    Payee::MAX_BYTES
+)]
+pub struct PayeeError;
+
+impl Payee {
+    /// In UTF-8.
+    pub const MAX_BYTES: usize = 128;
+
+    /// The reference itself.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for Payee {
+    type Error = PayeeError;
+
+    fn try_from(text: String) -> Result<Self, PayeeError> {
+        let is_plain = text == as_pasted(&text) && !text.contains(char::is_control);
+        let fits = (1..=Self::MAX_BYTES).contains(&text.len());
+        (is_plain && fits).then_some(Self(text)).ok_or(PayeeError)
+    }
+}
+
+impl From<Payee> for String {
+    fn from(payee: Payee) -> Self {
+        payee.0
+    }
+}
+
+/// As a person types or pastes it.
+impl FromStr for Payee {
+    type Err = PayeeError;
+
+    fn from_str(text: &str) -> Result<Self, PayeeError> {
+        as_pasted(text).to_owned().try_into()
+    }
+}
+
+impl fmt::Display for Payee {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+fn as_pasted(text: &str) -> &str {
+    text.trim_matches(|it: char| it.is_whitespace() || it == '\u{feff}')
+}
+
+/// The body of a payout call. The proof's digest covers it, and so the payee.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PayoutRequest {
+    pub payee: Payee,
+}
+
+/// The answer to a payout call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayoutReply {
+    pub voucher: Voucher,
+}
+
+/// What a gateway says while it takes payouts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayoutOffer {
+    /// The largest single payout.
+    pub most: Money,
+}
+
+/// Names one payout, and hides its nullifier from whoever lacks the voucher key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoucherId(pub [u8; 32]);
+
+/// One generation's secret for naming and signing vouchers.
+#[derive(Clone)]
+pub struct VoucherKey {
+    generation: Generation,
+    seed: [u8; 32],
+}
+
+impl VoucherKey {
+    /// `seed` is that generation's [`voucher_seed`](crate::voucher_seed).
+    pub fn new(generation: Generation, seed: [u8; 32]) -> Self {
+        Self { generation, seed }
+    }
+
+    /// What the generation's notice gives as its `voucher_key`.
+    pub fn public(&self) -> [u8; 32] {
+        HeadKey::from_seed(&self.seed).public()
+    }
+
+    /// The same whatever the payee, so that a payout is paid once however many vouchers it gets.
+    pub fn id(&self, nullifier: Nullifier) -> VoucherId {
+        let keyed = Sha256::new_with_prefix(b"quietmeter voucher id").chain_update(self.seed);
+        VoucherId(keyed.chain_update(nullifier.0.as_bytes()).finalize().into())
+    }
+
+    /// Signing is deterministic, so every gateway gives the same voucher.
+    pub fn sign(
+        &self,
+        deployment: &DeploymentId,
+        nullifier: Nullifier,
+        amount: Money,
+        payee: Payee,
+    ) -> Voucher {
+        let (generation, id) = (self.generation, self.id(nullifier));
+        let (number, nanos) = (generation.to_le_bytes(), amount.nanos().to_le_bytes());
+        let content = [&number[..], &id.0, &nanos, payee.0.as_bytes()].concat();
+        let signed = Document::Voucher.sign(&HeadKey::from_seed(&self.seed), deployment, &content);
+        Voucher { generation, id, amount, payee, signed }
+    }
+}
+
+/// A gateway's word that a payout was decided. What it says is unchecked until [`Self::verify`].
+///
+/// Its text form ([`fmt::Display`], [`FromStr`], serde) is base64url.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Voucher {
+    generation: Generation,
+    id: VoucherId,
+    amount: Money,
+    payee: Payee,
+    signed: Vec<u8>,
+}
+
+impl Voucher {
+    /// The one whose key signed it. It lapses when that one ends.
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    /// The ledger redeems each once.
+    pub fn id(&self) -> VoucherId {
+        self.id
+    }
+
+    /// What billing pays.
+    pub fn amount(&self) -> Money {
+        self.amount
+    }
+
+    /// Whom billing pays.
+    pub fn payee(&self) -> &Payee {
+        &self.payee
+    }
+
+    /// `key` is the voucher key of its [generation](Self::generation).
+    pub fn verify(&self, deployment: &DeploymentId, key: &[u8; 32]) -> Result<(), DecodeError> {
+        Document::Voucher.verify(&self.signed, deployment, key).map(drop)
+    }
+}
+
+impl FromStr for Voucher {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        let signed = from_base64(as_pasted(text).as_bytes())?;
+        let (content, _) = Document::parts(&signed)?;
+        let Some((fixed, payee)) = content.split_at_checked(FIXED_BYTES) else {
+            let expected = Document::length(FIXED_BYTES + 1);
+            return Err(DecodeError::Length { expected, found: signed.len() });
+        };
+        let mut fixed = Reader(fixed);
+        let (generation, id, amount) =
+            (fixed.u32(), VoucherId(fixed.bytes()), fixed.money("amount")?);
+        let payee = String::from_utf8(payee.to_vec()).ok().and_then(|text| text.try_into().ok());
+        Ok(Self {
+            generation,
+            id,
+            amount,
+            payee: payee.ok_or(DecodeError::Range("payee"))?,
+            signed,
+        })
+    }
+}
+
+impl fmt::Display for Voucher {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&to_base64(&self.signed))
+    }
+}
+
+impl TryFrom<String> for Voucher {
+    type Error = DecodeError;
+
+    fn try_from(text: String) -> Result<Self, DecodeError> {
+        text.parse()
+    }
+}
+
+impl From<Voucher> for String {
+    fn from(voucher: Voucher) -> Self {
+        voucher.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Element;
+
+    #[test]
+    fn a_voucher_holds_only_as_it_was_signed() {
+        let (key, id) = (VoucherKey::new(2, [1; 32]), DeploymentId([2; 32]));
+        let sign = |payee: &str| {
+            key.sign(&id, Nullifier(Element::from(3)), PAYOUT_UNIT, payee.parse().unwrap())
+        };
+        let check = |text: &str, id| text.parse::<Voucher>()?.verify(&id, &key.public());
+        let voucher = sign("Zo\u{eb} 7");
+        assert_eq!(format!("\u{feff} {voucher}\r\n").parse(), Ok(voucher.clone()));
+        assert_eq!(check(&voucher.to_string(), id), Ok(()));
+        assert!(check(&voucher.to_string(), DeploymentId([3; 32])).is_err());
+        assert_eq!(sign("another").id(), voucher.id());
+        for at in 0..voucher.signed.len() {
+            let mut changed = voucher.signed.clone();
+            changed[at] ^= 1;
+            assert!(check(&to_base64(&changed), id).is_err());
+            assert!(check(&to_base64(&voucher.signed[..at]), id).is_err());
+        }
+    }
+
+    #[test]
+    fn a_payee_is_one_short_line() {
+        assert_eq!(" r-1\n".parse::<Payee>().unwrap().as_str(), "r-1");
+        assert!("x".repeat(Payee::MAX_BYTES).parse::<Payee>().is_ok());
+        for bad in ["", " ", "a\nb", "\u{1b}[2J", &"x".repeat(Payee::MAX_BYTES + 1)] {
+            assert_eq!(bad.parse::<Payee>(), Err(PayeeError), "{bad:?}");
+        }
+        assert!(serde_json::from_str::<Payee>("\" r-1\"").is_err());
+    }
+}

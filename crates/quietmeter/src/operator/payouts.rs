@@ -1,0 +1,168 @@
+//! `quietmeter redeem` and `quietmeter payouts` (W3, W4).
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use quietmeter_ledger_client::{Pause, PayoutSetting, PayoutStatus, Redemption, verdict_as_json};
+use quietmeter_protocol::{Dollars, Money, PAYOUT_UNIT, Voucher};
+use serde::Serialize;
+
+use super::Operator;
+use super::command::{At, Report};
+use crate::output::print;
+
+#[derive(Args)]
+pub struct Redeem {
+    #[command(flatten)]
+    report: Report,
+    /// From `wallet withdraw`
+    voucher: Voucher,
+    /// Only show whom it pays and how much, and whether it could be redeemed
+    #[arg(long)]
+    check: bool,
+}
+
+#[derive(Subcommand)]
+pub enum PayoutsCommand {
+    /// Show whether payouts are on, and what has been redeemed
+    Status(Report),
+    /// Let wallets withdraw and billing redeem, or change the daily limit
+    On {
+        #[command(flatten)]
+        at: At,
+        /// The most that is redeemed in any 24 hours, in dollars
+        #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
+        daily_limit: Money,
+    },
+    /// Stop new payouts and redemptions. Vouchers stay good
+    Off(At),
+    /// Tell a restored ledger of the vouchers that billing has redeemed
+    Replay {
+        #[command(flatten)]
+        at: At,
+        /// One voucher on each line
+        file: PathBuf,
+    },
+    /// End the pause that follows `restore` or `reopen`
+    Resume {
+        #[command(flatten)]
+        at: At,
+        /// After a restore: how many vouchers billing has ever redeemed
+        #[arg(long, value_name = "N")]
+        redemptions: Option<u64>,
+    },
+}
+
+impl Redeem {
+    pub async fn run(self) -> Result<()> {
+        let (Self { report, voucher, check }, ledger) = (&self, self.report.at.operator()?.ledger);
+        let verdict = match check {
+            true => ledger.check_voucher(voucher.clone()).await?,
+            false => ledger.redeem(voucher.clone()).await?,
+        };
+        if report.json {
+            print(verdict_as_json(voucher, verdict))?;
+            return Ok(verdict.map(drop)?);
+        }
+        let (amount, payee) = (voucher.amount(), voucher.payee());
+        print(match verdict? {
+            Redemption::Redeemable => format!("redeemable: {amount} for {payee}"),
+            Redemption::Redeemed => format!("redeemed: pay {amount} to {payee}"),
+            Redemption::AlreadyRedeemed => {
+                format!(
+                    "already redeemed: {amount} for {payee}; nothing changed, so pay it only once"
+                )
+            }
+        })
+    }
+}
+
+impl PayoutsCommand {
+    pub async fn run(self) -> Result<()> {
+        let (at, setting) = match self {
+            Self::Status(report) => {
+                return report
+                    .print(&Standing::from(report.at.operator()?.ledger.payouts().await?));
+            }
+            Self::Replay { at, file } => return at.operator()?.replay(&file).await,
+            Self::On { at, daily_limit } => {
+                ensure!(daily_limit >= PAYOUT_UNIT, "the smallest payout is {PAYOUT_UNIT}");
+                (at, PayoutSetting::On { daily_limit })
+            }
+            Self::Off(at) => (at, PayoutSetting::Off),
+            Self::Resume { at, redemptions } => (at, PayoutSetting::Resume { redemptions }),
+        };
+        print(Standing::from(at.operator()?.ledger.set_payouts(setting).await?))
+    }
+}
+
+impl Operator {
+    /// For a cluster on one machine: turns payouts on with a generous limit, unless they are on.
+    pub async fn open_payouts(&self) -> Result<()> {
+        if self.ledger.payouts().await?.daily_limit.is_none() {
+            self.ledger.set_payouts(PayoutSetting::On { daily_limit: "1000000".parse()? }).await?;
+        }
+        Ok(())
+    }
+
+    async fn replay(&self, file: &Path) -> Result<()> {
+        let place = |line| format!("line {line} of {}", file.display());
+        let text = std::fs::read_to_string(file);
+        let text = text.with_context(|| format!("cannot read {} as UTF-8", file.display()))?;
+        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+        let (lines, texts): (Vec<usize>, Vec<_>) =
+            lines.filter(|(_, text)| !text.trim().is_empty()).unzip();
+        let parse = |(line, text): (&usize, &str)| {
+            text.parse().with_context(|| format!("nothing changed: {} is no voucher", place(*line)))
+        };
+        let vouchers = lines.iter().zip(texts).map(parse).collect::<Result<Vec<Voucher>>>()?;
+        let mut new = 0;
+        for (line, verdict) in lines.iter().zip(self.ledger.replay(&vouchers).await?) {
+            let replayed = verdict.with_context(|| format!("{} was not taken", place(*line)))?;
+            new += usize::from(replayed == Redemption::Redeemed);
+        }
+        print(format!("replayed {} vouchers, of which the ledger lacked {new}", vouchers.len()))
+    }
+}
+
+/// Amounts are nano-dollars.
+#[derive(Serialize)]
+struct Standing {
+    /// `None` while payouts are off.
+    daily_limit: Option<Money>,
+    paused: Option<&'static str>,
+    redeemed_in_24_hours: u128,
+    redeemed: u128,
+    redemptions: u64,
+}
+
+impl From<PayoutStatus> for Standing {
+    fn from(status: PayoutStatus) -> Self {
+        Self {
+            daily_limit: status.daily_limit,
+            paused: status.pause.map(|pause| match pause {
+                Pause::Reopened => "reopen",
+                Pause::Restored => "restore",
+            }),
+            redeemed_in_24_hours: status.recent,
+            redeemed: status.redeemed.values().sum(),
+            redemptions: status.redemptions,
+        }
+    }
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.daily_limit {
+            Some(limit) => writeln!(f, "payouts are on, up to {limit} a day")?,
+            None => writeln!(f, "payouts are off")?,
+        }
+        if let Some(cause) = self.paused {
+            writeln!(f, "they are paused since a {cause}, until `quietmeter payouts resume`")?;
+        }
+        let [all, recent] = [self.redeemed, self.redeemed_in_24_hours].map(Dollars);
+        write!(f, "redeemed {all} (redemptions: {}), {recent} in 24 hours", self.redemptions)
+    }
+}
