@@ -88,6 +88,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         witness.reserve = "0.02".parse()?;
         let prepared = times.time("prepare, other reserve", || prover.prepare(&witness))?;
         accept(&mut witness, prepared.finish(digest));
+
+        let proved = times.time("prove, next ticket", || prover.prove(&witness, digest))?;
+        accept(&mut witness, proved);
+        times.time("precompute", || prover.precompute());
+        let proved = times.time("prove, precomputed", || prover.prove(&witness, digest))?;
+        accept(&mut witness, proved);
     }
 
     println!(

@@ -29,7 +29,7 @@ pub mod x25519;
 
 pub use engine::Engine;
 pub use miller::{FixedPair, Prepared};
-pub use msm::FixedBases;
+pub use msm::{FixedBases, ShiftedBases};
 pub use pairing::{Gt, MillerValue, WORTH_A_ROW};
 pub use point::Base;
 pub use randomizer::Randomizer;

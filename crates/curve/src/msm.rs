@@ -8,13 +8,16 @@ use group::{Curve, Group};
 use rayon::prelude::*;
 
 use crate::Engine;
-use crate::digits::{Digits, HALF_BITS, Radix, Signed};
+use crate::digits::{Digit, HALF_BITS, Radix, Signed, WHOLE_BITS};
 use crate::engine::dispatch;
 use crate::field::{Field, invert_all};
-use crate::point::Base;
+use crate::point::{Base, shifted};
 use crate::portable::Portable;
 use crate::randomizer::LAMBDA;
 use crate::runs::{PIECES, Runs, Term, sum_runs};
+
+/// Bases whose multiples one task works out.
+const SHIFTED_TOGETHER: usize = 64;
 
 /// Points that are multiplied by new scalars again and again, such as those of a proving key.
 pub struct FixedBases<G> {
@@ -45,9 +48,7 @@ impl<G: Base> FixedBases<G> {
             (2 * pair..).zip(Signed::new(&scalars[position]).halves())
         });
         let used: Vec<_> = halves.filter(|(_, half)| !half.is_zero()).collect();
-        let additions = |radix: &Radix| radix.places() * (used.len() + 3 * radix.slots());
-        let radices = Radix::BITS.map(|bits| Radix { bits, span: HALF_BITS });
-        let radix = radices.min_by_key(additions).expect("not empty");
+        let radix = cheapest(HALF_BITS, |radix| radix.places() * (used.len() + 3 * radix.slots()));
 
         let recode = radix.recoder();
         let terms: Vec<_> =
@@ -57,30 +58,80 @@ impl<G: Base> FixedBases<G> {
             .into_par_iter()
             .with_max_len(1)
             .map(|place| {
-                let buckets = sort_into_buckets(&terms, place, radix);
-                self.weigh_buckets(&self.sum(&self.points, &buckets), radix)
+                let digits =
+                    || terms.iter().filter_map(|(point, digits)| Some((*point, digits.at(place)?)));
+                weighed(self.engine, &self.points, &sort_into_buckets(digits, radix), radix)
             })
             .collect();
         places.iter().rfold(G::Curve::identity(), |sum, place| doubled(sum, radix.bits) + place)
     }
+}
 
-    /// Slot `row * width + column` has the weight `row * width + column + 1`. Summing the rows and
-    /// the columns first leaves few additions that must wait for one another.
-    fn weigh_buckets(&self, buckets: &[G], radix: Radix) -> G::Curve {
-        let column_bits = radix.bits / 2;
-        let (slots, width) = (radix.slots(), 1 << column_bits);
-        let mut lines = Runs::default();
-        (0..width).for_each(|column| lines.push_points(buckets, (column..slots).step_by(width)));
-        (width..slots).step_by(width).for_each(|row| lines.push_points(buckets, row..row + width));
-        let sums = self.sum(buckets, &lines);
-        let (columns, rows) = sums.split_at(width);
-        doubled(weighted(rows), column_bits) + weighted(columns)
-    }
+/// Some of a list of bases, each stored times every power of one radix. All places of all scalars
+/// then share one set of buckets, which can be larger, and so there are about a quarter fewer additions.
+pub struct ShiftedBases<G> {
+    engine: Engine,
+    radix: Radix,
+    positions: Vec<usize>,
+    /// By position, then place.
+    points: Vec<G>,
+}
 
-    fn sum(&self, points: &[G], runs: &Runs) -> Vec<G> {
-        let sum = |runs| dispatch!(self.engine, T => sum_runs::<G, T>(points, runs));
-        runs.slices().par_chunks(PIECES).flat_map_iter(sum).collect()
+impl<G: Base> FixedBases<G> {
+    /// Takes 255 doublings and room for about 20 points for each base that is `wanted`.
+    pub fn shifted(&self, wanted: impl Fn(usize) -> bool) -> ShiftedBases<G> {
+        let bases = self.positions.iter().copied().zip(self.points.iter().copied().step_by(2));
+        let (positions, bases): (Vec<_>, Vec<_>) = bases.filter(|(at, _)| wanted(*at)).unzip();
+        let radix = cheapest(WHOLE_BITS, |radix| radix.places() * bases.len() + 3 * radix.slots());
+        let mut points = vec![G::identity(); bases.len() * radix.places()];
+        let rows = points.par_chunks_mut(SHIFTED_TOGETHER * radix.places());
+        rows.zip(bases.par_chunks(SHIFTED_TOGETHER)).for_each(|(rows, bases)| {
+            let made =
+                dispatch!(self.engine, T => shifted::<G, T>(bases, radix.bits, radix.places()));
+            rows.copy_from_slice(&made);
+        });
+        ShiftedBases { engine: self.engine, radix, positions, points }
     }
+}
+
+impl<G: Base> ShiftedBases<G> {
+    /// The part of the sum that these bases make. It sets their scalars to zero, so that
+    /// [`FixedBases::vartime_sum`] then gives the rest.
+    pub fn vartime_take(&self, scalars: &mut [Scalar]) -> G::Curve {
+        let (radix, recode) = (self.radix, self.radix.recoder());
+        let signed = |&position: &usize| Signed::new(&scalars[position]);
+        let terms: Vec<_> = self.positions.par_iter().map(signed).map(recode).collect();
+        self.positions.iter().for_each(|&position| scalars[position] = Scalar::default());
+        let digits = || {
+            terms.iter().enumerate().flat_map(move |(base, digits)| {
+                let term = move |place| Some((base * radix.places() + place, digits.at(place)?));
+                (0..radix.places()).filter_map(term)
+            })
+        };
+        weighed(self.engine, &self.points, &sort_into_buckets(digits, radix), radix)
+    }
+}
+
+fn cheapest(span: usize, additions: impl Fn(&Radix) -> usize) -> Radix {
+    Radix::BITS.map(|bits| Radix { bits, span }).min_by_key(additions).expect("not empty")
+}
+
+/// Slot `row * width + column` has the weight `row * width + column + 1`. Summing the rows and
+/// the columns first leaves few additions that must wait for one another.
+fn weighed<G: Base>(engine: Engine, points: &[G], buckets: &Runs, radix: Radix) -> G::Curve {
+    let (buckets, column_bits) = (sums(engine, points, buckets), radix.bits / 2);
+    let (slots, width) = (radix.slots(), 1 << column_bits);
+    let mut lines = Runs::default();
+    (0..width).for_each(|column| lines.push_points(&buckets, (column..slots).step_by(width)));
+    (width..slots).step_by(width).for_each(|row| lines.push_points(&buckets, row..row + width));
+    let sums = sums(engine, &buckets, &lines);
+    let (columns, rows) = sums.split_at(width);
+    doubled(weighted(rows), column_bits) + weighted(columns)
+}
+
+fn sums<G: Base>(engine: Engine, points: &[G], runs: &Runs) -> Vec<G> {
+    let sum = |runs| dispatch!(engine, T => sum_runs::<G, T>(points, runs));
+    runs.slices().par_chunks(PIECES).flat_map_iter(sum).collect()
 }
 
 /// `z²` is a sixth root of one, so it negates `y` and multiplies `x` by a constant.
@@ -97,9 +148,11 @@ fn times_z_squared<G: Base>() -> impl Fn(G) -> G + Sync {
     }
 }
 
-/// A counting sort of the points by their scalars' digits in one place.
-fn sort_into_buckets(terms: &[(usize, Digits)], place: usize, radix: Radix) -> Runs {
-    let digits = || terms.iter().filter_map(|(point, digits)| Some((*point, digits.at(place)?)));
+/// A counting sort of the points by their digits.
+fn sort_into_buckets<I: Iterator<Item = (usize, Digit)>>(
+    digits: impl Fn() -> I,
+    radix: Radix,
+) -> Runs {
     let mut ends = vec![0; radix.slots()];
     digits().for_each(|(_, digit)| ends[digit.slot] += 1);
     let mut total = 0;
@@ -107,10 +160,10 @@ fn sort_into_buckets(terms: &[(usize, Digits)], place: usize, radix: Radix) -> R
         (*end, total) = (total, total + *end);
     }
     let mut terms = vec![Term::default(); total];
-    for (point, digit) in digits() {
+    digits().for_each(|(point, digit)| {
         terms[ends[digit.slot]] = Term::new(point, digit.negative);
         ends[digit.slot] += 1;
-    }
+    });
     Runs { terms, ends }
 }
 

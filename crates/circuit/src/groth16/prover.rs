@@ -80,6 +80,13 @@ impl Prover {
         }
     }
 
+    /// Spends about ten proofs' time and 50 MB on making later proofs cheaper. It goes by what has
+    /// changed from one proof to the next so far, so call it after several. Proofs can go on meanwhile.
+    pub fn precompute(&self) {
+        [&self.c, &self.a, &self.c_per_digest].into_iter().for_each(RunningSum::precompute);
+        self.b.precompute();
+    }
+
     /// A proof for a request that is already known. It costs a little less than [`Self::prepare`].
     pub fn prove(
         &self,

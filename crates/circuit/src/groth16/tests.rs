@@ -47,6 +47,20 @@ fn proofs_verify_on_every_engine_whether_prepared_or_not() {
 }
 
 #[test]
+fn proofs_verify_after_precomputing_whatever_had_changed_before() {
+    let (prover, later) = (Prover::new(KEYS.0.clone()), later_spend());
+    prover.precompute();
+    for _ in 0..2 {
+        prover.prepare(&later).unwrap();
+    }
+    prover.precompute();
+    for witness in [later, first_spend(), later_spend()] {
+        assert!(verifies(&witness, prover.prove(&witness, digest()).unwrap()));
+        assert!(verifies(&witness, prover.prepare(&witness).unwrap().finish(digest())));
+    }
+}
+
+#[test]
 fn a_proof_holds_for_no_other_public_input() {
     let (prover, witness) = (Prover::new(KEYS.0.clone()), later_spend());
     let direct = prover.prove(&witness, digest()).unwrap();
