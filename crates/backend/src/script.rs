@@ -251,8 +251,8 @@ mod tests {
                 Usage { input: 4, cached_input: 2, output: 5, ..Usage::default() }
             );
             let tariff = prices.quote("POST", path, &body).unwrap().tariff;
-            let charge =
-                Charge { amount: tariff.for_usage(expected.usage), basis: Basis::Reported };
+            let (amount, tokens) = (tariff.for_usage(expected.usage), expected.usage.into());
+            let charge = Charge { amount, basis: Basis::Reported, tokens };
             let script = Script::read(Dialect::of(path).unwrap(), &body, &defaults).unwrap();
 
             let whole: Value = serde_json::from_str(&script.whole()).unwrap();

@@ -6,7 +6,8 @@ use quietmeter_credit::poseidon::Native;
 use quietmeter_credit::tree::{Frontier, Leaf, MemoryTree};
 use quietmeter_credit::{Scalar, State, TicketId, hash, public_inputs, to_element};
 use quietmeter_protocol::{
-    Commitment, Deployment, DepositCode, Head, HeadKey, Refund, Spend, request_digest,
+    Commitment, Deployment, DepositCode, Head, HeadKey, Refund, Spend, VoucherKey, request_digest,
+    voucher_seed,
 };
 use quietmeter_verifier::{Verifier, VerifyingKey};
 use serde_json::{Value, json};
@@ -67,6 +68,20 @@ fn wallet(deployment: &Deployment) -> Value {
         "epoch": refund.epoch,
         "refund_key_seed": hex::encode([7; 32]),
         "refund_ticket": REFUND_KEY.sign(&deployment.id(), &refund),
+    })
+}
+
+/// A payout of the wallet's ticket, under the seed of its refund key.
+fn voucher(deployment: &Deployment) -> Value {
+    let nullifier = secret().nullifier(secret().deposit_ticket(10, 2).next().unwrap());
+    let (key, amount, payee) = (VoucherKey::new(0, voucher_seed(&[7; 32])), 20_000_000, "réf 1");
+    json!({
+        "generation": 0,
+        "amount": amount,
+        "payee": payee,
+        "voucher_key": hex::encode(key.public()),
+        "id": hex::encode(key.id(nullifier).0),
+        "voucher": key.sign(&deployment.id(), nullifier, money(amount), payee.parse().unwrap()),
     })
 }
 
@@ -145,6 +160,7 @@ fn the_frozen_vectors_still_hold() {
         "deployment": deployment,
         "deployment_id": deployment.id(),
         "wallet": wallet(&deployment),
+        "voucher": voucher(&deployment),
         "tree": tree(&deployment),
         "spend": spend(&deployment, &KEYS, &later_spend(), request, &frozen["spend"]),
         "bridge": bridge(&deployment, &frozen["bridge"]),

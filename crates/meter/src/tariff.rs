@@ -72,9 +72,29 @@ impl Basis {
 pub struct Charge {
     pub amount: Money,
     pub basis: Basis,
+    /// Zero unless the backend counted them all.
+    pub tokens: Tokens,
+}
+
+/// A call's tokens, whatever their rates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tokens {
+    pub input: u64,
+    pub output: u64,
+}
+
+impl From<Usage> for Tokens {
+    fn from(usage: Usage) -> Self {
+        Self { input: usage.prompt(), output: usage.output.saturating_add(usage.audio_output) }
+    }
 }
 
 impl Charge {
+    /// One that rests on no count of tokens.
+    pub fn new(amount: Money, basis: Basis) -> Self {
+        Self { amount, basis, tokens: Tokens::default() }
+    }
+
     /// Whether it rests on counts that the backend did not give. The caller should be told so.
     pub fn is_estimate(&self) -> bool {
         use Basis::{Estimated, Overrun, UnitsInvalid, UnitsMissing};
@@ -218,17 +238,17 @@ impl Tariff {
 
     /// The provider could not get the request to a backend.
     pub fn undelivered(&self) -> Charge {
-        Charge { amount: Money::ZERO, basis: Basis::Undelivered }
+        Charge::new(Money::ZERO, Basis::Undelivered)
     }
 
     /// The backend refused the provider's key, or packed its reply in a way that cannot be read.
     pub fn misconfigured(&self) -> Charge {
-        Charge { amount: Money::ZERO, basis: Basis::Misconfigured }
+        Charge::new(Money::ZERO, Basis::Misconfigured)
     }
 
     /// The backend failed before any output, or the caller left before it was called.
     pub fn failed(&self) -> Charge {
-        Charge { amount: self.base_fee, basis: Basis::Failed }
+        Charge::new(self.base_fee, Basis::Failed)
     }
 
     /// What to do if the caller leaves before a stream begins, or during a whole reply.
@@ -256,7 +276,7 @@ impl Tariff {
             Metering::Calls(calls) => match calls.not_served(json) {
                 rpc::NotServed::All => self.failed(),
                 rpc::NotServed::Worth(cost) => {
-                    Charge { amount: self.price.saturating_sub(cost), basis: Basis::Fixed }
+                    Charge::new(self.price.saturating_sub(cost), Basis::Fixed)
                 }
             },
             Metering::Units(_) => {
@@ -295,18 +315,19 @@ impl Tariff {
     pub(crate) fn reported(&self, report: Report) -> Option<Charge> {
         let output = report.output.or((self.terms()?.output_bound == 0).then_some(0))?;
         let input = report.input.or_else(|| report.total?.checked_sub(output))?;
-        Some(Charge { amount: self.for_report(report, input, output), basis: Basis::Reported })
+        let (amount, usage) = (self.for_report(report, input, output), report.usage(input, output));
+        Some(Charge { amount, basis: Basis::Reported, tokens: usage.into() })
     }
 
     /// Fills in what the report lacks, in the caller's favour. `uncounted` output came after the
     /// last count, if any.
     pub(crate) fn estimate(&self, report: Report, uncounted: u64) -> Charge {
         let amount = match self.terms() {
-            None => return Charge { amount: self.price, basis: Basis::Fixed },
+            None => return Charge::new(self.price, Basis::Fixed),
             Some(terms) if terms.unreported == Unreported::FullPrice => self.price,
             Some(_) => self.range(report, uncounted).0.min(self.price),
         };
-        Charge { amount, basis: Basis::Estimated }
+        Charge::new(amount, Basis::Estimated)
     }
 
     /// The least and the most that such a call costs, over every use of a cache that `report`

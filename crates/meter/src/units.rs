@@ -144,7 +144,7 @@ impl UnitTerms {
             Report::Invalid => (asked, Basis::UnitsInvalid),
         };
         let amount = units.cost(self.unit_price).and_then(|cost| fixed.checked_add(cost));
-        Charge { amount: amount.expect("it is at most the quote"), basis }
+        Charge::new(amount.expect("it is at most the quote"), basis)
     }
 }
 

@@ -104,7 +104,11 @@ def head_key(seed: bytes) -> bytes:
 
 
 def sign_head(seed: bytes, deployment_id: bytes, head: bytes) -> bytes:
-    message = b"quietmeter head" + deployment_id + head
+    return sign(seed, b"quietmeter head" + deployment_id + head)
+
+
+def sign(seed: bytes, message: bytes) -> bytes:
+    """Ed25519, as in RFC 8032."""
     secret, prefix = _expand(seed)
     k = number(hashlib.sha512(prefix + message).digest())
     nonce = encode(ED25519.times(k))

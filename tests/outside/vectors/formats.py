@@ -29,7 +29,7 @@ def _counted(items: Sequence[int], length: int) -> bytes:
     return little(len(items), 8) + b"".join(little(item, length) for item in items)
 
 
-def _base64url(data: bytes) -> str:
+def base64url(data: bytes) -> str:
     return base64.urlsafe_b64encode(data).decode().rstrip("=")
 
 
@@ -45,7 +45,7 @@ class Refund:
         return _fields((self.nullifier, self.salt, self.state, self.amount, self.epoch), (32, 8, 32, 8, 4))
 
     def ticket(self, signature: bytes) -> str:
-        return _base64url(VERSION + self.encode() + signature)
+        return base64url(VERSION + self.encode() + signature)
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,7 @@ import edwards
 import formats
 import poseidon
 import tree
+import vouchers
 from credit import Ticket
 
 REPOSITORY = Path(__file__).resolve().parents[3]
@@ -83,6 +84,16 @@ class Wallet(unittest.TestCase):
         for field, value in vars(self.refund).items():
             changed = replace(self.refund, **{field: value + 1})
             self.assertFalse(edwards.verify_refund(key, changed, signature), field)
+
+
+class Voucher(unittest.TestCase):
+    def test_voucher(self):
+        expected, seed = VECTORS["voucher"], vouchers.seed_of(Wallet.seed)
+        self.assertEqual(edwards.head_key(seed).hex(), expected["voucher_key"])
+        identifier = vouchers.voucher_id(seed, Wallet.refund.nullifier)
+        self.assertEqual(identifier.hex(), expected["id"])
+        content = vouchers.content(expected["generation"], identifier, expected["amount"], expected["payee"])
+        self.assertEqual(vouchers.sign(seed, DEPLOYMENT_ID, content), expected["voucher"])
 
 
 class Tree(unittest.TestCase):

@@ -12,7 +12,7 @@ mod units;
 mod usage;
 
 use quietmeter_meter::{
-    Basis, Charge, PriceTable, Quote, QuoteError, SAMPLE_PRICES, StreamMeter, Tariff,
+    Basis, Charge, PriceTable, Quote, QuoteError, SAMPLE_PRICES, StreamMeter, Tariff, Tokens,
 };
 use serde_json::{Value, json};
 
@@ -60,7 +60,9 @@ fn tariff(path: &str, request: &str) -> Tariff {
 
 fn cost(basis: Basis, input: u64, cached: u64, written: u64, output: u64) -> Charge {
     let nanos = BASE_FEE + input * 1000 + cached * 100 + written * 1250 + output * 4000;
-    Charge { amount: nanos.try_into().unwrap(), basis }
+    let counted = (basis == Basis::Reported).then_some((input + cached + written, output));
+    let (input, output) = counted.unwrap_or_default();
+    Charge { amount: nanos.try_into().unwrap(), basis, tokens: Tokens { input, output } }
 }
 
 /// An event with this data.

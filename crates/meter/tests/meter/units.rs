@@ -34,7 +34,7 @@ fn charge(quote: &Quote, header: Option<&str>, body: &str, trailer: Option<&str>
     let (pointer, header) = (quote.units_at.as_deref(), header.map(str::as_bytes));
     let mut meter = UnitMeter::new(quote.tariff, pointer, header).unwrap();
     body.as_bytes().chunks(1).for_each(|byte| meter.feed(byte));
-    let Charge { amount, basis } = meter.charge(trailer.map(str::as_bytes));
+    let Charge { amount, basis, .. } = meter.charge(trailer.map(str::as_bytes));
     (amount.nanos() - BASE_FEE, basis)
 }
 

@@ -8,8 +8,8 @@ const REQUEST: &str = r#"{"model":"sim","stream":true,"max_tokens":1000}"#;
 #[track_caller]
 fn bills(settings: &str, path: &str, usage: &str, nanos: u64) {
     let tariff = tariff_under(settings, path, REQUEST);
-    let wanted = Charge { amount: nanos.try_into().unwrap(), basis: Basis::Reported };
-    assert_eq!(tariff.whole(format!(r#"{{"usage":{usage}}}"#).as_bytes()), wanted, "{usage}");
+    let wanted = tariff.whole(format!(r#"{{"usage":{usage}}}"#).as_bytes());
+    assert_eq!((wanted.amount.nanos(), wanted.basis), (nanos, Basis::Reported), "{usage}");
     let event = match path {
         MESSAGES => format!(r#"{{"type":"message_delta","usage":{usage}}}"#),
         RESPONSES => format!(r#"{{"response":{{"usage":{usage}}},"type":"response.completed"}}"#),
