@@ -1,0 +1,80 @@
+# Selling by the unit, listed headers, and state in JSON-RPC
+
+## The problem
+
+With a price for each call, one second of audio cost what 750 did, and ten images what one did. A job API lost its `Location`, speech with a
+`Content-Length` was held until its last byte (1,852 ms against 25), and with two Ethereum nodes half of a filter's polls missed.
+
+## Finding the units without holding the reply
+
+| Option | Why not |
+|---|---|
+| Read the reply whole, as for a chat | Nothing would flow, and ten images are tens of megabytes for each open call |
+| Pass it on and keep a copy | The same memory. It also needs one reader for JSON, one for JSON lines and one for events |
+| **Follow the JSON as it passes, keeping only the current pointer** | Chosen. One reader of 170 lines serves all three, in a few hundred bytes. A property test holds it against `serde_json` |
+
+A reply that flows cannot carry its ticket in the head, so the ticket is a trailer. Wallets already took those. A caller that takes none still gets JSON whole,
+since half a document is of no use to it and its ticket is.
+
+A short reply that broke off used to cost the base fee, because it was held. To keep that, such a reply is now settled at its end. That opened a trick:
+read slowly until the backend gives up, and keep nine images of ten for the base fee. Reading the backend ahead of the caller would close it, at the cost of the memory above. So
+the gateway adds up how long the caller has held it back, and past 5 s a break is no longer the backend's fault.
+
+In HTTP/2 a trailer can follow a declared length. The gateway took such a body as finished at its last byte, and would have missed the report.
+
+## What a request fixes
+
+I first planned one setting, which would count a number's value or a string's characters. Then `"n": "9"` is one character to us and nine images to a lenient
+backend. So there are two settings, and each refuses the other's type.
+
+| A bound for a transcription | Why not |
+|---|---|
+| The file's bytes, at the lowest bit rate | It is no bound. FLAC holds an hour of silence in a few kilobytes, and the provider would bear the difference |
+| The length in the file's header | A parser for each format on the unpaid path, and a header can lie |
+| **`max_units`** | Chosen. The sample's hour holds $0.36 for the length of one call |
+
+OpenAI's `text`, `srt` and `vtt` replies have no duration, so by the rule for a missing report they would be free to anyone who knew. The gateway could ask for
+`verbose_json` and write the subtitles itself, but not every model has that format, and the answer would no longer be the backend's. They are refused unless the operator allows them.
+
+One `unit_price` would sell a large image of the dearest model for the price of a small one, hence `variants`. The table of models was no place for them: it has no sizes or qualities, and 0.2.0 reads it.
+
+A form's boundary is in a header, which quotes never saw. Passing the header in would let it disagree with the body. The boundary is read from the body's first line, and the gateway writes the header to match.
+
+## Headers
+
+| How the digest knows which headers count | Why not |
+|---|---|
+| The wallet names them in a header of its own | It would survive a change of the list. But whoever sends a spend from `sign` would have to add that header |
+| All headers | Every client and balancer adds some |
+| **Those that the route lists, if present, after the body** | Chosen. A request without any keeps its digest, so 0.2.0 still pays. Shortening a list fails calls for up to a minute |
+
+curl adds `Accept: */*`. Listing `accept` would then have broken every script that signs a request and sends it with curl, so that value counts as absent.
+
+A fixed list of harmless headers would be the safest rule for the wallet, and would make the feature useless for an API with a header of its own. Headers follow the rule for fields: what is known
+to identify is dropped whatever the provider says, and an unknown name that the route lists is sent. The wallet names each on stderr.
+
+For `Location` I considered turning any URL whose path has a price into that path. A CDN's URL with the same path would then go to the wrong server. The gateway shortens its backend's URLs, the wallet those of its gateways, and the rest are dropped.
+
+A 303 was a failure, at the base fee. With `Location` passing, every job of such an API would have been nearly free, so it is a success on routes that list that header.
+
+## State in JSON-RPC
+
+| Option | Why not |
+|---|---|
+| A cookie or a session header | It names the caller |
+| Hash the filter's id | The node picks the id after the gateway has picked the node |
+| Write the node's number into each id | It would spread the load. But the gateway must know where each method keeps its ids, and rewrite both directions |
+| Ask every node | A paid call would run more than once |
+| **The first server that is up, by address** | Chosen. Gateways agree without a word between them |
+
+Calls that fail in a row do not move it, as they move other calls, since any user could then make everyone's filters vanish. Ethereum's filter methods are the default, because an operator
+who does not know of the setting is the one who would be bitten.
+
+## Two wrong bills
+
+A 401 cost the base fee, though no caller can send the backend a key. It now costs nothing, as a call that reaches no backend does. A 403 is harder: vendors use it for a key without
+permission, and some for a prompt that moderation refuses. Telling them apart means reading each vendor's messages. The rules err in the caller's favour, so it is free too. A caller who can provoke a 403
+gets calls that do no work for no fee, and each still costs it a proof. They are counted as `misconfigured`.
+
+A Brotli or zstd reply that nobody asked for had no readable usage, so it counted as failed. It was still passed on, unmetered and unsearched for the key: an app that could unpack it had its answer for the base fee,
+and any other paid that for nothing. Refusing it for free would have been less code, but would have left the provider unable to sell. Both are now unpacked, by the library that also does gzip. An encoding that is still unknown costs nothing.
