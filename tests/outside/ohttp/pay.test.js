@@ -2,45 +2,23 @@
 /* global fetch, Request, TextDecoder */
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { env } from "node:process";
-import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { before, test } from "node:test";
 
 import { KEM_MLKEM768_X25519 } from "@panva/hpke-noble";
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256 } from "hpke";
 import { ChunkedOHTTPClient, KeyConfig } from "ohttp-ts";
 
+import { balanceIs, cluster, DEPOSIT, fund, patience, run, serve, wallet } from "../cluster.js";
+
 const CHAT = "/v1/chat/completions";
-const DEPOSIT = 20e9;
 const [BASE_FEE, INPUT, OUTPUT] = [1000, 1000, 4000];
-const patience = { timeout: 300_000 };
 
-const directory = mkdtempSync(`${tmpdir()}/quietmeter-`);
-const [cluster, wallet] = [["--cluster", `${directory}/cluster`], ["wallet", "--dir", `${directory}/wallet`]];
-const servers = [];
 let relay, client;
-
-const run = (...words) => execFileSync(env.QUIETMETER, words, { encoding: "utf8" }).trim();
-
-/** Starts a server, and returns the URLs that it prints when it is ready. */
-async function serve(...words) {
-  const server = spawn(env.QUIETMETER, words, { stdio: ["ignore", "pipe", "inherit"] });
-  servers.unshift(server);
-  for await (const line of createInterface(server.stdout)) return line.split(" ").slice(1);
-  assert.fail(`${words[0]} did not start`);
-}
 
 before(async () => {
   const gateways = await serve("dev", "--dir", cluster[1]);
   [relay] = await serve("relay", "--listen", "127.0.0.1:0", ...gateways);
-  run(...wallet, "init", ...gateways);
-  run("deposit", ...cluster, run(...wallet, "deposit-code"), "20");
-  await balanceIs(DEPOSIT);
+  await fund(gateways);
 
   const suite = new CipherSuite(KEM_MLKEM768_X25519, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
   const keys = await fetch(`${relay}/.well-known/ohttp-gateway`);
@@ -48,21 +26,6 @@ before(async () => {
   const configs = KeyConfig.parseMultiple(new Uint8Array(await keys.arrayBuffer()));
   client = new ChunkedOHTTPClient(suite, KeyConfig.select(suite, configs));
 }, patience);
-
-after(async () => {
-  for (const server of servers.filter((server) => server.kill())) await once(server, "exit");
-  rmSync(directory, { recursive: true });
-});
-
-async function balanceIs(expected) {
-  const deadline = Date.now() + patience.timeout / 2;
-  for (;;) {
-    const found = JSON.parse(run(...wallet, "balance", "--json"));
-    if (found.balance === expected && !found.pending) return;
-    assert.ok(Date.now() < deadline, `${JSON.stringify(found)} where ${expected} is expected`);
-    await sleep(100);
-  }
-}
 
 function chat(content, more = {}) {
   const body = JSON.stringify({ model: "sim", max_tokens: 900, messages: [{ role: "user", content }], ...more });

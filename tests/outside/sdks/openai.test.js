@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import test from "node:test";
 
-import OpenAI from "openai";
+import OpenAI, { toFile } from "openai";
 
 import { oneToSixteen, saw, schema, user } from "./common.test.js";
 
@@ -94,4 +94,15 @@ test("parallel calls", async () => {
   const call = (n) => streamedChat({ model: "sim", messages: user(`[sim delay=500ms tokens=${n}]`) });
   const messages = await Promise.all(oneToSixteen.map(call));
   assert.deepEqual(messages.map(({ content }) => content.length / 4), oneToSixteen);
+});
+
+test("images, speech and a transcription of it", async () => {
+  const { data } = await client.images.generate({ model: "sim", prompt: "A cat", n: 4, user: "ann" });
+  saw("/v1/images/generations", 0, 0, 0, data.length);
+  const speech = await client.audio.speech.create({ model: "sim", voice: "alloy", input: "Ten words." });
+  saw("/v1/audio/speech", 0, 0, 0, 10);
+  const file = await toFile(speech, "ann.wav");
+  const { usage } = await client.audio.transcriptions.create({ model: "sim", file });
+  saw("/v1/audio/transcriptions", 0, 0, 0, usage.seconds);
+  assert.deepEqual([data.length, usage.seconds], [4, 0.5]);
 });

@@ -16,18 +16,26 @@ DEADLINE_SECONDS = 300
 # The sample table has one input rate, which would hide a cached token billed as a fresh one.
 CACHED_RATE = ('input = "$1"\n', 'input = "$1"\ncached_input = "$0.25"\n')
 BASE_FEE, INPUT, CACHED_INPUT, OUTPUT = 1000, 1000, 250, 4000
+UNIT_PRICES = {
+    "/v1/images/generations": 40_000_000,
+    "/v1/images/edits": 40_000_000,
+    "/v1/audio/speech": 15_000,
+    "/v1/audio/transcriptions": 100_000,
+}
 
 
 class Usage(NamedTuple):
-    """The token counts that an SDK showed for one call. A failed call has none."""
+    """The token counts that an SDK showed for one call, or its units. A failed call has none."""
 
     path: str
     input: int = 0
     cached: int = 0
     output: int = 0
+    units: float = 0
 
     def cost(self) -> int:
-        return BASE_FEE + self.input * INPUT + self.cached * CACHED_INPUT + self.output * OUTPUT
+        tokens = self.input * INPUT + self.cached * CACHED_INPUT + self.output * OUTPUT
+        return BASE_FEE + tokens + round(self.units * UNIT_PRICES.get(self.path, 0))
 
 
 class Stack(ExitStack):

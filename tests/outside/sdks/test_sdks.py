@@ -1,11 +1,14 @@
 """Each test notes the usage that its SDK showed, and is then held against the books."""
 
 import asyncio
+import base64
+import io
 import json
 import os
 import subprocess
 import tempfile
 import unittest
+import wave
 
 import anthropic
 import openai
@@ -189,6 +192,61 @@ class Anthropic(Billed):
             client, lambda text: client.messages.create(model="sim", max_tokens=99, messages=user(text))
         )
         self.assertEqual([len(self.content(reply)[0].text) for reply in replies], list(range(4, 68, 4)))
+
+
+class Media(Billed):
+    def setUp(self):
+        super().setUp()
+        self.client = self.enterContext(openai.OpenAI(max_retries=0))
+
+    def saw(self, path, units):
+        self.seen.append(Usage(f"/v1/{path}", units=units))
+
+    def test_images_cost_what_is_made(self):
+        images = self.client.images
+        for count in [1, 10]:
+            made = images.generate(model="sim", prompt="A cat", n=count, size="256x256", user="ann").data
+            self.assertEqual(len(made), count)
+            self.saw("images/generations", count)
+        events = images.generate(prompt="A cat", n=2, stream=True, partial_images=1)
+        self.assertEqual([event.type for event in events], ["image_generation.completed"] * 2)
+        self.saw("images/generations", 2)
+        png = ("ann.png", base64.b64decode(made[0].b64_json))
+        self.assertEqual(len(images.edit(image=[png, png], prompt="Two cats", n=3, user="ann").data), 3)
+        self.saw("images/edits", 3)
+        with self.assertRaisesRegex(openai.BadRequestError, "at most 10 images"):
+            images.generate(prompt="Cats", n=11)
+
+    def test_speech_costs_its_characters(self):
+        for text in ["Héllo 😀", "word " * 800]:
+            speech = self.client.audio.speech.create(model="sim", voice="alloy", input=text)
+            with wave.open(io.BytesIO(speech.content)) as sound:
+                self.assertEqual(sound.getnframes(), 800 * len(text))
+            self.saw("audio/speech", len(text))
+
+    def transcribe(self, seconds, **more):
+        with wave.open(file := io.BytesIO(), "wb") as sound:
+            sound.setparams((1, 1, 8000, 0, "NONE", ""))
+            sound.writeframes(bytes(int(8000 * seconds)))
+        return self.client.audio.transcriptions.create(model="sim", file=("a.wav", file.getvalue()), **more)
+
+    def test_a_transcription_costs_its_seconds(self):
+        for seconds in [1, 2.5, 750]:
+            self.assertEqual(self.transcribe(seconds).usage.seconds, seconds)
+            self.saw("audio/transcriptions", seconds)
+        verbose = self.transcribe(3, response_format="verbose_json", timestamp_granularities=["word"])
+        self.saw("audio/transcriptions", verbose.duration)
+        self.assertEqual(self.transcribe(4, response_format="text"), "silence\n")
+        self.saw("audio/transcriptions", 4)
+        self.assertEqual([event.text for event in self.transcribe(5, stream=True)], ["silence"])
+        self.saw("audio/transcriptions", 5)
+
+    def test_a_bad_report_costs_at_most_what_was_asked_for(self):
+        for directive, charged in [("units=9000", 3600), ("units=many", 1), ("usage=off", 0)]:
+            self.transcribe(1, prompt=f"[sim {directive}]")
+            self.saw("audio/transcriptions", charged)
+        self.client.images.generate(prompt="[sim units=9]", n=2)
+        self.saw("images/generations", 2)
 
 
 class Node(Billed):
