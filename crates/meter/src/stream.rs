@@ -156,9 +156,9 @@ impl StreamMeter {
         self.splitter.pending()
     }
 
-    /// Whether the first token has passed.
-    pub fn is_past_first_token(&self) -> bool {
-        self.tally.events > 0
+    /// How many events have carried output.
+    pub fn events(&self) -> u64 {
+        self.tally.events
     }
 
     /// Whether the backend has sent its whole answer.

@@ -12,7 +12,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::frame::{self, Code};
-use crate::limits::{LINGER, READ_BYTES, ROOM_POLL, UNFLUSHED_BYTES};
+use crate::limits::{LINGER, READ_BYTES, ROOM_POLL};
+use crate::splice::{self, Shared};
 use crate::state::{COUNTED, Connection, Phase};
 use crate::{Error, Fields, Settings, Stream, hpack};
 
@@ -54,26 +55,24 @@ pub async fn serve(
     stop: impl Future<Output = ()>,
     accept: impl FnMut(Fields, Stream),
 ) {
-    serve_within(socket, unread, settings, stop, accept, ()).await
+    let connection = Arc::new(Mutex::new(Connection::new(settings, false)));
+    Driver::new(socket, connection, accept, ()).serve(unread, stop).await
 }
 
-/// As [`serve`], within what `room` allows.
+/// As [`serve`], within what `room` allows. What is [spliced](Stream::splice_to) to its streams is
+/// written by the task that brought it.
 pub async fn serve_within(
-    socket: impl AsyncRead + AsyncWrite + Unpin,
+    socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     unread: Vec<u8>,
     settings: Settings,
     stop: impl Future<Output = ()>,
     accept: impl FnMut(Fields, Stream),
     room: impl Room,
 ) {
+    let socket = Arc::new(Mutex::new(socket));
     let connection = Arc::new(Mutex::new(Connection::new(settings, false)));
-    let mut running = pin!(Driver::new(socket, connection.clone(), accept, room).run(unread));
-    tokio::select! {
-        biased;
-        () = &mut running => return,
-        () = stop => connection.lock().drain(),
-    }
-    running.await
+    connection.lock().outlet = Some(socket.clone());
+    Driver::new(Shared(socket), connection, accept, room).serve(unread, stop).await
 }
 
 /// Begins a connection. Run the future until it ends, which it does when the connection is lost, or
@@ -194,6 +193,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         }
     }
 
+    async fn serve(self, unread: Vec<u8>, stop: impl Future<Output = ()>) {
+        let connection = self.connection.clone();
+        let mut running = pin!(self.run(unread));
+        tokio::select! {
+            biased;
+            () = &mut running => return,
+            () = stop => connection.lock().drain(),
+        }
+        running.await
+    }
+
     async fn run(mut self, unread: Vec<u8>) {
         let end = match self.receive(&{ unread }) {
             Ok(()) => poll_fn(|cx| self.poll(cx)).await,
@@ -235,8 +245,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
             self.count_tick()?;
         }
         while self.poll_write(cx).map_err(|_| None)?.is_ready() && self.take_frames(cx)? {}
-        let unflushed = if self.is_flushed { 0 } else { UNFLUSHED_BYTES };
-        let own = self.partial.capacity() + self.writing.0.capacity() + unflushed;
+        let own = self.partial.capacity() + self.writing.0.capacity();
         let held = own + self.connection.lock().held();
         if !self.room.may_hold(cx, held) {
             return Err(None);
@@ -265,16 +274,20 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         })
     }
 
-    fn receive(&mut self, bytes: &[u8]) -> Result<(), End> {
-        if bytes.is_empty() {
-            return Ok(());
+    fn receive(&mut self, mut bytes: &[u8]) -> Result<(), End> {
+        // No more is copied than can belong to a frame that has begun.
+        while !self.partial.is_empty() && !bytes.is_empty() {
+            let mut joined = std::mem::take(&mut self.partial);
+            let more = frame::lacking(&joined).min(bytes.len());
+            joined.extend_from_slice(bytes.split_off(..more).expect("it has so many"));
+            self.receive_frames(&joined)?;
         }
-        let (mut joined, mut begun) = (std::mem::take(&mut self.partial), Vec::new());
-        let mut rest = bytes;
-        if !joined.is_empty() {
-            joined.extend_from_slice(bytes);
-            rest = &joined;
-        }
+        if bytes.is_empty() { Ok(()) } else { self.receive_frames(bytes) }
+    }
+
+    /// `rest` starts with a frame.
+    fn receive_frames(&mut self, mut rest: &[u8]) -> Result<(), End> {
+        let mut begun = Vec::new();
         let mut connection = self.connection.lock();
         let (was_shut, received) =
             (connection.window <= 0, connection.receive(&mut rest, &mut begun));
@@ -282,7 +295,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         if was_shut && connection.window > 0 {
             connection.unblock();
         }
+        let spliced = std::mem::take(&mut connection.spliced);
         drop(connection);
+        splice::write_all(spliced);
         self.partial = rest.into();
         for (id, head) in begun {
             (self.accept)(head, Stream { connection: self.connection.clone(), id });
@@ -313,7 +328,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
             return Err(Some(Code::NoError));
         }
         let mut is_due = std::mem::take(&mut connection.is_urgent);
-        if connection.out.is_empty() {
+        if std::mem::take(&mut connection.needs_flush) {
+            is_due = true;
+        } else if connection.out.is_empty() {
             is_due = false;
         } else if !is_due {
             if !std::mem::replace(&mut self.is_gathering, true) {
@@ -330,6 +347,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         } else {
             connection.driver = Some(cx.waker().clone());
         }
+        connection.is_writing = is_due;
         Ok(is_due)
     }
 

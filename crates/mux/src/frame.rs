@@ -41,6 +41,15 @@ pub enum Code {
     Excess = 11,
 }
 
+/// How many more bytes the start of a frame needs, or its header if that is not whole.
+pub fn lacking(start: &[u8]) -> usize {
+    HEADER_BYTES + start.first_chunk().map_or(0, length) - start.len()
+}
+
+fn length(&[high, middle, low, ..]: &[u8; HEADER_BYTES]) -> usize {
+    u32::from_be_bytes([0, high, middle, low]) as usize
+}
+
 pub struct Frame<'a> {
     pub kind: u8,
     pub flags: u8,
@@ -51,12 +60,12 @@ pub struct Frame<'a> {
 impl<'a> Frame<'a> {
     /// Takes the first frame off `bytes`, if all of it is there.
     pub fn take(bytes: &mut &'a [u8]) -> Result<Option<Self>, Code> {
-        let Some((&[high, middle, low, kind, flags, id @ ..], rest)) =
+        let Some((header @ &[_, _, _, kind, flags, id @ ..], rest)) =
             bytes.split_first_chunk::<HEADER_BYTES>()
         else {
             return Ok(None);
         };
-        let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+        let length = length(header);
         if length > crate::limits::FRAME_BYTES {
             return Err(Code::FrameSize);
         }

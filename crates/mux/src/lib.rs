@@ -10,6 +10,7 @@
 //! | `state`, `receive` | A connection's rules, with no socket or clock |
 //! | `driver` | Moves the bytes and keeps the time |
 //! | `stream` | What a request's task holds |
+//! | `splice` | A relay's short cut from one connection to another |
 
 mod driver;
 mod fields;
@@ -17,6 +18,7 @@ mod frame;
 mod hpack;
 mod limits;
 mod receive;
+mod splice;
 mod state;
 mod stream;
 

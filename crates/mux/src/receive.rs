@@ -92,6 +92,18 @@ impl Connection {
             self.reset(frame.stream, Code::FlowControl);
         } else if stream.has_received_end || !stream.has_head {
             self.reset(frame.stream, Code::Protocol);
+        } else if let Some(splice) = &stream.splice
+            // Its task then holds no earlier bytes that these could overtake.
+            && stream.is_reading
+            && stream.data.is_empty()
+            && !frame.has(frame::END_STREAM)
+            && splice.offer(content)
+        {
+            let (connection, used) = (splice.connection.clone(), stream.give_back(window));
+            self.spliced.push(connection);
+            if let Some(used) = used {
+                self.put_number(frame::WINDOW_UPDATE, frame.stream, used);
+            }
         } else {
             let before = stream.data.capacity();
             stream.data.extend_from_slice(content);

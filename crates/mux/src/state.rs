@@ -1,15 +1,18 @@
 //! A connection's state, and what its own end does to it. No socket or clock is involved.
 
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
 
 use crate::frame::{self, Code, Frame, LAST_ID};
 use crate::hpack::Decoder;
 use crate::limits::{
     BULK_QUEUE_BYTES, FIELDS_BYTES, FIRST_STREAMS, FIRST_WINDOW, FRAME_BYTES, QUEUE_BYTES,
-    RECALLED_BYTES, WIDEST_WINDOW, WINDOW_CHANGES, WORTH_WRITING,
+    RECALLED_BYTES, UNFLUSHED_BYTES, WIDEST_WINDOW, WINDOW_CHANGES, WORTH_WRITING,
 };
+use crate::splice::{Outlet, Splice};
 use crate::{Error, Fields, Settings};
 
 /// The payload of the ping that follows a warning. Its answer shows that the peer has read both.
@@ -41,6 +44,13 @@ pub struct Connection {
     /// Whether any of them must not wait for more.
     pub is_urgent: bool,
     pub driver: Option<Waker>,
+    /// Whether the driver has taken frames that have yet to leave.
+    pub is_writing: bool,
+    pub outlet: Option<Outlet>,
+    /// Whether bytes that were written to `outlet` may have stopped short of the kernel.
+    pub needs_flush: bool,
+    /// The connections that data has been spliced to, and that have yet to write it.
+    pub spliced: Vec<Arc<Mutex<Connection>>>,
     /// Streams that wait for room in `out` or in `window`.
     blocked: Vec<u32>,
     /// What the peer still takes on the whole connection.
@@ -88,6 +98,7 @@ pub struct Open {
     /// Whether its task waits for data, and not only for the stream to be reset.
     pub is_reading: bool,
     pub task: Option<Waker>,
+    pub splice: Option<Splice>,
 }
 
 impl Open {
@@ -100,6 +111,12 @@ impl Open {
     pub fn fail(&mut self, error: Error) {
         self.error.get_or_insert(error);
         self.wake();
+    }
+
+    /// Once `data` is empty: how much of `window` to open again, if that is worth a frame.
+    pub fn give_back(&mut self, window: u32) -> Option<u32> {
+        let is_due = self.used >= window / 2 && !self.has_received_end && self.error.is_none();
+        is_due.then(|| std::mem::take(&mut self.used))
     }
 
     pub fn wait<T>(&mut self, task: &Waker) -> Poll<T> {
@@ -129,6 +146,10 @@ impl Connection {
             out: ours.into(),
             is_urgent: true,
             driver: None,
+            is_writing: false,
+            outlet: None,
+            needs_flush: false,
+            spliced: Vec::new(),
             blocked: Vec::new(),
             window: FIRST_WINDOW,
             first_window: FIRST_WINDOW,
@@ -172,7 +193,9 @@ impl Connection {
     pub fn held(&self) -> usize {
         let unfinished = self.unfinished.as_ref().map_or(0, |(.., block)| block.capacity());
         let table = self.streams.capacity() * size_of::<(u32, Open)>();
-        self.unread + self.out.capacity() + unfinished + table
+        // The driver of a stalled connection does not see its queue fill.
+        let stalled = if self.is_writing { QUEUE_BYTES + UNFLUSHED_BYTES } else { 0 };
+        self.unread + self.out.capacity() + stalled + unfinished + table
     }
 
     pub fn wake_driver(&mut self) {
@@ -289,7 +312,6 @@ impl Connection {
         data: &mut Vec<u8>,
         task: &Waker,
     ) -> Poll<Result<bool, Error>> {
-        let half_window = self.settings.window / 2;
         let stream = self.streams.get_mut(&id).expect("its handle is reading");
         let mut arrived = std::mem::take(&mut stream.data);
         self.unread -= arrived.capacity();
@@ -305,8 +327,7 @@ impl Connection {
             None => stream.wait(task),
         };
         stream.is_reading = outcome.is_pending();
-        if stream.used >= half_window && !stream.has_received_end && stream.error.is_none() {
-            let used = std::mem::take(&mut stream.used);
+        if let Some(used) = stream.give_back(self.settings.window) {
             self.put_number(frame::WINDOW_UPDATE, id, used);
         }
         outcome
@@ -354,7 +375,7 @@ impl Connection {
         if let Some(code) = code {
             self.go_away(if self.is_client { 0 } else { self.newest }, code);
         }
-        self.phase = Phase::Closed;
+        (self.phase, self.outlet) = (Phase::Closed, None);
         self.greeter.take().into_iter().for_each(Waker::wake);
         self.streams.values_mut().for_each(|stream| stream.fail(Error::Lost));
     }

@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
 
+use crate::splice::Splice;
 use crate::state::Connection;
 use crate::{Error, Fields, hpack};
 
@@ -79,6 +80,15 @@ impl Stream {
     /// Appends all that has arrived to `data`. True if that was the last of it.
     pub fn poll_read(&mut self, cx: &Context, data: &mut Vec<u8>) -> Poll<Result<bool, Error>> {
         self.connection.lock().poll_read(self.id, data, cx.waker())
+    }
+
+    /// From now on, data that arrives while a read is waiting is sent on `other`, if it fits there at
+    /// once. Reads get the rest and the end, and what one gets must be sent before the next.
+    ///
+    /// Splice only from a client's stream to a server's, or two connections could wait for each other.
+    pub fn splice_to(&mut self, other: &Self) {
+        let splice = Splice { connection: other.connection.clone(), id: other.id };
+        self.connection.lock().stream(self.id).splice = Some(splice);
     }
 
     /// Whether the peer's body has been read to its end.

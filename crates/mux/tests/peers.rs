@@ -1,6 +1,7 @@
 //! Both ends against the `h2` crate, against each other, and against peers that break the rules.
 
 use std::future::pending;
+use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,9 +11,9 @@ use http::HeaderMap;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use quietmeter_mux::{Client, Error, Fields, Settings, Stream, connect, serve};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
-use tokio::sync::{mpsc, oneshot};
+use quietmeter_mux::{Client, Error, Fields, Room, Settings, Stream, connect, serve, serve_within};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter, DuplexStream, duplex};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -388,4 +389,111 @@ fn a_peer_that_floods_or_overruns_is_cut_off() {
             [(1, 1), (3, 1), (5, 3)].map(|(id, code)| frame(3, 0, id, &[0, 0, 0, code])).concat();
         assert!(answers.windows(resets.len()).any(|bytes| bytes == resets));
     });
+}
+
+#[test]
+fn open_streams_make_no_room_for_unread_answers_to_pings() {
+    paused(async {
+        let ((mut socket, server), began) = (server(1 << 12), Instant::now());
+        let heads = (0..SETTINGS.streams).flat_map(|id| frame(1, 4, 2 * id + 1, &[0x83]));
+        // Their answers would fit in what is allowed for the streams' heads and data.
+        let pings = frame(6, 0, 0, &[0; 8]).repeat(15_000);
+        _ = socket.write_all(&[HELLO, &Vec::from_iter(heads), &pings].concat()).await;
+        server.task.await.unwrap();
+        assert!(began.elapsed() < SETTINGS.silence);
+    });
+}
+
+/// Shows what its connection holds, and stops it from reading while that is over a limit.
+struct Gauge(watch::Sender<usize>, usize);
+
+impl Room for Gauge {
+    fn may_hold(&mut self, _: &Context, bytes: usize) -> bool {
+        self.0.send(bytes).is_ok()
+    }
+
+    fn may_read_on(&mut self) -> bool {
+        *self.0.borrow() <= self.1
+    }
+}
+
+/// A client, and the server's end of each of its requests. The server's socket needs flushing, as TLS does.
+fn pair_within(
+    pipe_bytes: usize,
+    room: impl Room + Send + 'static,
+) -> (Client, mpsc::UnboundedReceiver<Stream>) {
+    let ((near, far), (begun, requests)) = (duplex(pipe_bytes), mpsc::unbounded_channel());
+    let accept = move |_, stream| drop(begun.send(stream));
+    tokio::spawn(serve_within(BufWriter::new(far), Vec::new(), SETTINGS, pending(), accept, room));
+    (client(near), requests)
+}
+
+#[test]
+fn a_server_is_told_what_is_unread_and_can_stop_more_from_coming() {
+    paused(async {
+        let (gauge, held) = watch::channel(0);
+        let (client, mut requests) = pair_within(4096, Gauge(gauge, 200_000));
+        for _ in 0..20 {
+            let mut upload = client.request(POST, false).unwrap();
+            tokio::spawn(
+                async move { (upload.send(&body(50_000), true).await, upload.closed().await) },
+            );
+            sleep(SETTINGS.gather).await;
+        }
+        sleep(SETTINGS.silence / 2).await;
+        assert!((200_000..350_000).contains(&*held.borrow()), "{held:?}");
+        for _ in 0..20 {
+            assert_eq!(read_all(&mut requests.recv().await.unwrap()).await, Ok(body(50_000)));
+        }
+        sleep(SETTINGS.silence / 2).await;
+        assert!(*held.borrow() < 10_000, "{held:?}");
+    });
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 48, ..Default::default() })]
+
+    #[test]
+    fn spliced_data_arrives_whole_and_in_order_and_small_pieces_need_no_task(
+        pieces in vec((1..30_000usize, 0..3u64), 1..60),
+        pipe in 100..40_000usize,
+        reader_pause in 0..200u64,
+    ) {
+        paused(async {
+            let ((link, mut gateway), (wallet, mut requests)) = (pair(), pair_within(pipe, ()));
+            let (mut reply, mut inner) = (wallet.request(POST, true).unwrap(), link.request(POST, true).unwrap());
+            let (mut outer, mut source) = (requests.recv().await.unwrap(), gateway.next().await);
+            let pieces = [pieces, vec![(1, 500); 200]].concat();
+            let whole = body(pieces.iter().map(|(bytes, _)| bytes).sum());
+            let sending = async {
+                let mut rest = &whole[..];
+                source.send_fields(OK, false).unwrap();
+                for (bytes, pause) in &pieces {
+                    source.send(rest.split_off(..*bytes).unwrap(), false).await.unwrap();
+                    sleep(Duration::from_millis(*pause)).await;
+                }
+                source.send(&[], true).await.unwrap();
+            };
+            let passing = async {
+                outer.send_fields(OK, false).unwrap();
+                inner.splice_to(&outer);
+                let (mut piece, mut single_bytes) = (Vec::new(), 0);
+                while inner.read(&mut piece).await.unwrap() {
+                    single_bytes += usize::from(piece.len() == 1);
+                    outer.send(&std::mem::take(&mut piece), false).await.unwrap();
+                }
+                outer.send(&[], true).await.unwrap();
+                single_bytes
+            };
+            let reading = async {
+                let mut all = Vec::new();
+                while reply.read(&mut all).await.unwrap() {
+                    sleep(Duration::from_millis(reader_pause)).await;
+                }
+                all
+            };
+            let ((), single_bytes, all) = tokio::join!(sending, passing, reading);
+            assert!(all == whole && single_bytes < 20, "{single_bytes}");
+        });
+    }
 }

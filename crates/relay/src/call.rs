@@ -224,6 +224,7 @@ async fn pass_back(
     exchange.begin(head.status()?, &headers);
     drop(headers);
     drop(head);
+    exchange.splice(&mut stream);
     let mut paying = getting_on(holder);
     loop {
         let mut piece = Vec::new();

@@ -45,10 +45,10 @@ pub const PAGE_BYTES: usize = 16 << 10;
 #[cfg(target_os = "linux")]
 pub const UNSENT_BYTES: u32 = 64 << 10;
 
-/// The relay is strained once no thread has paused for this long,
+/// The relay is strained once a thread has used this much CPU time while none has paused.
 pub const STRAINED_AFTER: Duration = Duration::from_millis(100);
-/// and the one that asks has done so many things since it did. A stall of the machine does none.
-pub const STRAINING_WORK: u32 = 256;
+/// That is looked for only after so many reads and connections without a pause.
+pub const STRAINING_WORK: u32 = 32;
 /// An address that causes so many reads and connections in one such spell then waits for this long.
 pub const FLOODING_WORK: u32 = 128;
 pub const FLOOD_PAUSE: Duration = Duration::from_secs(1);

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::limits;
 use crate::refusal::Refusal;
-use crate::strain::{self, Strain};
+use crate::strain::{self, Spell, Strain};
 
 pub type Holder = quietmeter_budget::Holder<Address>;
 pub type Memory = quietmeter_budget::Memory<Address>;
@@ -48,8 +48,7 @@ impl quietmeter_budget::Source for Address {}
 /// What an address has caused while the relay was strained.
 #[derive(Default)]
 struct Flood {
-    /// When that spell began.
-    spell: Option<Instant>,
+    spell: Option<Spell>,
     work: u32,
     waits_until: Option<Instant>,
 }
@@ -256,10 +255,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_address_that_strains_the_relay_waits_and_others_do_not() {
-        let (shares, strain) = (Shares::with([900; 3], 2), Strain::new());
+        let (shares, strain) = (Shares::with([900; 3], 2), strain::tests::counted());
         let [flood, other] = [1, 2].map(|last| shares.admit([192, 0, 2, last].into()).unwrap());
-        assert!((0..1000).all(|_| flood.pause(&strain).is_none()));
-        tokio::time::advance(limits::STRAINED_AFTER).await;
+        assert!((0..200).all(|_| flood.pause(&strain).is_none()));
         let until = (0..1000).find_map(|_| flood.pause(&strain)).unwrap();
         assert!(other.pause(&strain).is_none());
         strain.pause();

@@ -5,25 +5,31 @@
 use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
-use tokio::time::Instant;
 
 use crate::limits;
 
 thread_local! {
     /// What this thread has done since it last paused.
     static WORK: Cell<u32> = const { Cell::new(0) };
+    /// The last spell that this thread has noticed, and its CPU time then.
+    static NOTICED: Cell<Option<(Spell, Duration)>> = const { Cell::new(None) };
 }
 
+/// Names a stretch of time in which no thread pauses.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Spell(usize);
+
 pub struct Strain {
-    started: Instant,
     pausing: AtomicUsize,
-    /// When a pause last ended, in microseconds from `started`.
-    resumed: AtomicU64,
+    pauses: AtomicUsize,
+    /// The CPU time of the thread that asks. By the wall clock, a stall of the machine would look like work.
+    worked: fn() -> Duration,
 }
 
 /// Counts a connection, a read or a piece of a reply.
@@ -33,7 +39,11 @@ pub fn count_work() {
 
 impl Strain {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { started: Instant::now(), pausing: 0.into(), resumed: 0.into() })
+        Self::by(|| clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is never negative"))
+    }
+
+    fn by(worked: fn() -> Duration) -> Arc<Self> {
+        Arc::new(Self { pausing: 0.into(), pauses: 0.into(), worked })
     }
 
     /// The threads that it follows.
@@ -49,19 +59,21 @@ impl Strain {
         self.pausing.fetch_add(1, Relaxed);
     }
 
-    pub fn resume(&self) {
+    fn resume(&self) {
         WORK.set(0);
-        self.resumed.store(self.started.elapsed().as_micros() as u64, Relaxed);
+        self.pauses.fetch_add(1, Relaxed);
         self.pausing.fetch_sub(1, Relaxed);
     }
 
-    /// Since when no thread has paused, if that is at least so long ago.
-    pub fn spell(&self, at_least: Duration) -> Option<Instant> {
+    /// The present spell, if this thread has worked for so long in it.
+    pub fn spell(&self, at_least: Duration) -> Option<Spell> {
         if WORK.get() < limits::STRAINING_WORK || self.pausing.load(Relaxed) > 0 {
             return None;
         }
-        let since = self.started + Duration::from_micros(self.resumed.load(Relaxed));
-        (since.elapsed() >= at_least).then_some(since)
+        let (spell, worked) = (Spell(self.pauses.load(Relaxed)), (self.worked)());
+        let noticed = NOTICED.get().filter(|(it, _)| *it == spell).unwrap_or((spell, worked));
+        NOTICED.set(Some(noticed));
+        (worked - noticed.1 >= at_least).then_some(spell)
     }
 
     /// Whether a new call would only make the running ones late.
@@ -71,20 +83,31 @@ impl Strain {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn work_without_a_pause_swamps_it_and_a_stall_does_not() {
-        let strain = Strain::new();
-        tokio::time::advance(10 * limits::SWAMPED_AFTER).await;
-        assert!(!strain.is_swamped());
-        (0..limits::STRAINING_WORK).for_each(|_| count_work());
-        assert!(strain.is_swamped());
+    /// One for which each piece of work takes a millisecond.
+    pub fn counted() -> Arc<Strain> {
+        Strain::by(|| Duration::from_millis(WORK.get().into()))
+    }
+
+    #[test]
+    fn work_without_a_pause_swamps_it_until_any_thread_pauses() {
+        let strain = counted();
+        let until_swamped = || (0..999).position(|_| (count_work(), strain.is_swamped()).1);
+        assert_eq!(until_swamped(), Some(31 + 250));
+        std::thread::scope(|threads| _ = threads.spawn(|| (strain.pause(), strain.resume())));
+        assert_eq!(until_swamped(), Some(250));
         strain.pause();
-        assert!(!strain.is_swamped());
-        strain.resume();
+        assert_eq!(until_swamped(), None);
+    }
+
+    #[test]
+    fn a_stall_is_no_work() {
+        let strain = Strain::new();
         (0..limits::STRAINING_WORK).for_each(|_| count_work());
+        assert!(!strain.is_swamped());
+        std::thread::sleep(limits::SWAMPED_AFTER);
         assert!(!strain.is_swamped());
     }
 }

@@ -1,75 +1,206 @@
-//! When a busy thread lets a quick stream's events pile up, to pass several on at once.
+//! When a busy thread lets a stream's events pile up, to pass several on at once.
 //!
-//! Nearly all that an event costs is its read, its write and their packets, and five events cost
-//! about as much of those as one. No clock or socket is involved here.
+//! Nearly all that an event costs, here and at the relay, is waking its task and writing it, and four
+//! events cost about as much of those as one. So the first to arrive wakes no task. It books one for
+//! a later tick of the thread's clock, on which all that are booked run together and share a write.
 
-use std::time::{Duration, Instant};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 
 use crate::limits::GATHERED_BYTES;
 
-/// The pauses of one stream. Make it once the first token has been passed on.
+/// The time from one tick to the next.
+const GATHER_TICK: Duration = Duration::from_millis(4);
+
+thread_local! {
+    static CLOCK: Arc<Clock> = Clock::start();
+}
+
+/// The waits of one stream. Make it in the stream's task, once the first token has been passed on.
 pub struct Gather {
     began: Instant,
-    /// When the last pause ended.
-    listening_since: Instant,
+    booking: Arc<Booking>,
+}
+
+/// Stands in for the waker of a stream's task.
+struct Booking {
+    task: Waker,
+    clock: Arc<Clock>,
+    /// On which of the coming ticks the task is to run.
+    ticks: AtomicU32,
 }
 
 impl Gather {
-    pub fn new(now: Instant) -> Self {
-        Self { began: now, listening_since: now }
+    pub async fn new() -> Self {
+        let task = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
+        let booking = Booking { task, clock: CLOCK.with(Arc::clone), ticks: 0.into() };
+        Self { began: Instant::now(), booking: booking.into() }
     }
 
-    /// How long to leave the backend unread, now that so many bytes have been passed on.
-    pub fn pause(&mut self, bytes: usize, now: Instant, longest: Duration) -> Duration {
-        // A short answer must not take many times as long as it would have.
-        let pause = longest.min((now - self.began) / 2);
-        // A slow stream would pay for a timer and gather nothing, and a bulky one would be throttled.
-        let is_quick = now.saturating_duration_since(self.listening_since) < pause;
-        let pause = if is_quick && bytes < GATHERED_BYTES { pause } else { Duration::ZERO };
-        self.listening_since = now + pause;
-        pause
+    /// What the next event should wake, if it may wait. It will for up to `longest`. `events` counts
+    /// all so far, and `bytes` those of the last read.
+    pub fn waker(&self, events: u64, bytes: usize, longest: Duration) -> Option<Waker> {
+        let ticks = ticks(self.began.elapsed(), events, bytes, longest);
+        self.booking.ticks.store(ticks, Relaxed);
+        (ticks > 0).then(|| self.booking.clone().into())
+    }
+}
+
+/// Runs `read`, which wakes `waker` in place of its task.
+pub async fn waking<T>(waker: Option<Waker>, read: impl Future<Output = T>) -> T {
+    let mut read = pin!(read);
+    poll_fn(|cx| read.as_mut().poll(&mut Context::from_waker(waker.as_ref().unwrap_or(cx.waker()))))
+        .await
+}
+
+/// For how many ticks the next event may wait.
+fn ticks(age: Duration, events: u64, bytes: usize, longest: Duration) -> u32 {
+    // A short answer must not take many times as long as it would have.
+    let wait = longest.min(age / 2);
+    let ticks = wait.div_duration_f32(GATHER_TICK) as u32;
+    match bytes {
+        // It would be throttled.
+        GATHERED_BYTES.. => 0,
+        _ if age < wait.saturating_mul(events.saturating_sub(1) as u32) => ticks,
+        // A slow stream would gather nothing, and only joins the others' write.
+        _ => ticks.min(1),
+    }
+}
+
+impl Wake for Booking {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.clock.book(self.task.clone(), self.ticks.load(Relaxed));
+    }
+}
+
+struct Clock {
+    started: Instant,
+    /// The number of a tick, and the tasks that run on it and on each of the following.
+    booked: Mutex<(u64, VecDeque<Vec<Waker>>)>,
+    is_needed: Notify,
+}
+
+impl Clock {
+    fn start() -> Arc<Self> {
+        // All threads tick together, since they share the connections to relays.
+        let phase = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % GATHER_TICK.as_nanos();
+        let started = Instant::now() - Duration::from_nanos(phase as u64);
+        let clock = Arc::new(Self { started, booked: Mutex::default(), is_needed: Notify::new() });
+        tokio::spawn(clock.clone().run());
+        clock
+    }
+
+    fn book(&self, task: Waker, ticks: u32) {
+        let now = self.started.elapsed().as_micros() as u64 / GATHER_TICK.as_micros() as u64;
+        let (first, booked) = &mut *self.booked.lock();
+        if booked.is_empty() {
+            *first = now + 1;
+            self.is_needed.notify_one();
+        }
+        let at = (now + u64::from(ticks)).saturating_sub(*first) as usize;
+        if booked.len() <= at {
+            booked.resize_with(at + 1, Vec::new);
+        }
+        booked[at].push(task);
+    }
+
+    async fn run(self: Arc<Self>) {
+        loop {
+            let (tick, is_booked) = {
+                let (first, booked) = &*self.booked.lock();
+                (*first, !booked.is_empty())
+            };
+            if !is_booked {
+                self.is_needed.notified().await;
+                continue;
+            }
+            let since = Duration::from_micros(tick * GATHER_TICK.as_micros() as u64);
+            sleep_until(self.started + since).await;
+            let due = {
+                let (first, booked) = &mut *self.booked.lock();
+                *first += 1;
+                booked.pop_front()
+            };
+            due.into_iter().flatten().for_each(Waker::wake);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::sync::mpsc;
+
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
+    const LONGEST: Duration = Duration::from_millis(48);
 
-    /// When each of a hundred events is passed on, counted from the first token.
-    fn pass_on(gap: Duration, bytes: usize, longest: Duration) -> Vec<Duration> {
-        let began = Instant::now();
-        let (mut gather, mut sent, mut reads_from) = (Gather::new(began), Vec::new(), began);
-        while sent.len() < 100 {
-            let now = reads_from.max(began + gap * (sent.len() as u32 + 1));
-            let (before, arrived) = (sent.len(), (now - began).as_nanos() / gap.as_nanos());
-            sent.resize((arrived as usize).min(100), now - began);
-            reads_from = now + gather.pause(bytes * (sent.len() - before), now, longest);
+    /// How many reads pass on events with these gaps, and how long each event waits.
+    async fn pass_on(
+        gaps: Vec<Duration>,
+        bytes: usize,
+        longest: Duration,
+    ) -> (usize, Vec<Duration>) {
+        let (backend, mut arrivals) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            for gap in gaps {
+                tokio::time::sleep(gap).await;
+                backend.send(Instant::now()).unwrap();
+            }
+        });
+        let (gather, mut reads, mut waits) = (Gather::new().await, 0, Vec::new());
+        loop {
+            let (mut events, later) =
+                (Vec::new(), gather.waker(waits.len() as u64 + 1, bytes, longest));
+            if waking(later, arrivals.recv_many(&mut events, 99)).await == 0 {
+                return (reads, waits);
+            }
+            reads += 1;
+            waits.extend(events.iter().map(Instant::elapsed));
         }
-        sent
     }
 
-    fn on_arrival(gap: Duration) -> Vec<Duration> {
-        (1..=100).map(|event| gap * event).collect()
-    }
-
-    #[test]
-    fn a_quick_stream_takes_few_writes_and_no_event_is_far_behind() {
-        let mut sent = pass_on(10 * MS, 200, 50 * MS);
-        for (sent, arrived) in sent.iter().zip(on_arrival(10 * MS)) {
-            assert!(*sent - arrived <= (50 * MS).min(arrived / 2));
+    #[tokio::test(start_paused = true)]
+    async fn a_quick_stream_takes_few_writes_and_no_event_is_far_behind() {
+        for (gap, most_reads) in [(10, 26), (30, 54)] {
+            let (reads, waits) = pass_on(vec![gap * MS; 100], 200, LONGEST).await;
+            assert!(reads <= most_reads, "{reads}");
+            for (wait, event) in waits.into_iter().zip(1..) {
+                assert!(wait <= LONGEST.min(event * gap * MS / 2) + MS);
+            }
         }
-        sent.dedup();
-        assert!(sent.len() < 27, "{}", sent.len());
     }
 
-    #[test]
-    fn slow_streams_bulky_streams_and_quiet_threads_never_wait() {
-        for (gap, bytes, longest) in
-            [(60 * MS, 200, 50 * MS), (MS, GATHERED_BYTES, 50 * MS), (MS, 200, Duration::ZERO)]
-        {
-            assert_eq!(pass_on(gap, bytes, longest), on_arrival(gap));
+    #[tokio::test(start_paused = true)]
+    async fn no_event_of_an_uneven_stream_is_far_behind() {
+        let gaps = (0..500).map(|event| event * event % 7 * (event % 23) * MS).collect();
+        let (_, waits) = pass_on(gaps, 200, LONGEST).await;
+        assert!(waits.len() == 500 && waits.iter().all(|wait| *wait <= LONGEST + MS));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_streams_wait_a_tick_and_bulky_streams_and_quiet_threads_not_at_all() {
+        for (gap, bytes, longest, most) in [
+            (60 * MS, 200, LONGEST, GATHER_TICK + MS),
+            (MS, GATHERED_BYTES, LONGEST, Duration::ZERO),
+            (MS, 200, Duration::ZERO, Duration::ZERO),
+        ] {
+            let (reads, waits) = pass_on(vec![gap; 100], bytes, longest).await;
+            assert!(reads == 100 && waits.iter().all(|wait| *wait <= most));
         }
     }
 }

@@ -1,13 +1,12 @@
 //! A model's event stream, metered as it passes, and read on if its caller leaves too early to tell.
 
 use std::io::Write;
-use std::time::{Duration, Instant};
 
 use quietmeter_meter::{Flow, HangUp, StreamMeter};
 use quietmeter_protocol::api::{Code, ESTIMATE_COMMENT, REFUND_COMMENT};
 
 use super::forward::{Forward, Stop};
-use super::gather::Gather;
+use super::gather::{self, Gather};
 use super::refunds::Payment;
 use crate::front::{Caller, Ending};
 use crate::http::header;
@@ -110,26 +109,18 @@ impl<C: Caller> Forward<'_, C> {
                 Flow::More if answer.is_done() => return End::Last(meter.finish()),
                 Flow::More => {}
             }
-            if meter.is_past_first_token() && self.reads_on_until.is_none() {
-                let now = Instant::now();
-                let gather = gather.get_or_insert(Gather::new(now));
-                self.pause(gather.pause(bytes, now, pace::gather_time())).await;
+            if gather.is_none() && meter.events() > 0 {
+                gather = Some(Gather::new().await);
             }
             // The meter is asked only once the caller has left, which keeps it off an event's path.
             let had_left = self.reads_on_until.is_some();
             let on_hang_up = if had_left { meter.on_hang_up() } else { HangUp::Cancel };
-            next = match self.attend(answer.next(), on_hang_up).await {
+            let gather = gather.as_ref().filter(|_| !had_left);
+            let later = gather.and_then(|it| it.waker(meter.events(), bytes, pace::gather_time()));
+            next = match self.attend(gather::waking(later, answer.next()), on_hang_up).await {
                 Err(Stop::HungUp) if !had_left => Ok(Vec::new()),
                 next => next,
             };
-        }
-    }
-
-    /// Ends early if the caller leaves. What the backend has sent by then is still read and metered.
-    async fn pause(&mut self, time: Duration) {
-        // Timers count whole milliseconds, so a shorter pause would be stretched.
-        if time >= Duration::from_millis(1) {
-            _ = tokio::time::timeout(time, self.caller.hung_up()).await;
         }
     }
 }

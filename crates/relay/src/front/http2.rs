@@ -83,6 +83,10 @@ impl Exchange for Multiplexed {
         let _ = self.stream.send_fields(fields, false);
     }
 
+    fn splice(&self, reply: &mut Stream) {
+        reply.splice_to(&self.stream);
+    }
+
     async fn send(
         &mut self,
         piece: impl AsRef<[u8]> + Send + 'static,

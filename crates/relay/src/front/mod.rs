@@ -41,6 +41,9 @@ pub trait Exchange: Send {
 
     fn begin(&mut self, status: u16, headers: &[Header]);
 
+    /// Lets pieces of `reply` go to the caller by a short cut, if this version of HTTP has one.
+    fn splice(&self, _reply: &mut quietmeter_mux::Stream) {}
+
     /// Waits while the caller is behind.
     fn send(
         &mut self,
