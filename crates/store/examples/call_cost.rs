@@ -111,15 +111,19 @@ async fn press(gateway: StoreClient, options: Options) -> Vec<Took> {
     took
 }
 
-/// Nanoseconds on a processor so far, by thread name.
-fn cpu_by_thread() -> BTreeMap<String, u64> {
+/// Nanoseconds on a processor so far, and how often it went to sleep, by thread name.
+fn cpu_by_thread() -> BTreeMap<String, [u64; 2]> {
     let mut totals = BTreeMap::new();
     for thread in fs::read_dir("/proc/self/task").unwrap().flatten() {
         let read = |file| fs::read_to_string(thread.path().join(file)).unwrap_or_default();
         let nanos = read("schedstat").split(' ').next().and_then(|field| field.parse().ok());
-        *totals.entry(read("comm").trim().to_owned()).or_default() += nanos.unwrap_or(0);
+        let status = read("status");
+        let sleeps = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
+        let total: &mut [u64; 2] = totals.entry(read("comm").trim().to_owned()).or_default();
+        total[0] += nanos.unwrap_or(0);
+        total[1] += sleeps.and_then(|count| count.trim().parse().ok()).unwrap_or(0);
     }
-    totals.retain(|name, _| name.starts_with("store") || name.starts_with("disk"));
+    totals.retain(|name, _| name.as_str() == "store" || name == "store-client" || name.starts_with("disk"));
     totals
 }
 
@@ -204,11 +208,14 @@ async fn main() {
     }
     print!(" {:.2} packets a call;", (packets() - packets_before) as f64 / served.len() as f64);
     let mut total = 0.0;
-    for (name, nanos) in after {
-        let spent = nanos.saturating_sub(before.get(&name).copied().unwrap_or(0));
-        let micros = spent as f64 / 1e3 / served.len() as f64;
-        total += micros;
-        print!(" {name} {micros:.1}");
+    for (name, after) in after {
+        let before = before.get(&name).copied().unwrap_or_default();
+        let [nanos, sleeps] =
+            [0, 1].map(|at| after[at].saturating_sub(before[at]) as f64 / served.len() as f64);
+        total += nanos / 1e3;
+        if nanos >= 50.0 {
+            print!(" {name} {:.1} µs in {sleeps:.2} wake-ups,", nanos / 1e3);
+        }
     }
-    println!(" = {total:.1} µs a call");
+    println!(" together {total:.1} µs a call");
 }
