@@ -16,10 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::limits::{
-    CALLS_PER_POLL, CROWD, FIRST_CONTACT, FULL_RATE, LONGEST_POLL_GAP, SETTLE_SLACK,
-    SHORTEST_POLL_GAP,
-};
+use crate::limits::{CROWD, FIRST_CONTACT, FULL_RATE, POLL_GAP, SETTLE_SLACK, URGENT_POLL_GAP};
 use crate::{ClaimOutcome, Claimed, Clock, Config, Haste, LookUp, Mesh, MeshEvent};
 
 pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
@@ -50,6 +47,7 @@ enum Waiter {
     },
     Settle {
         nullifier: Nullifier,
+        haste: Haste,
         responder: Responder<Refund>,
     },
     Audit(Responder<ShardAudit>),
@@ -63,6 +61,8 @@ pub struct Driver {
     layout: Layout,
     last_job: Job,
     waiters: FxHashMap<Job, Waiter>,
+    /// How many of those are settlements that hold up no reply's first byte.
+    can_wait: usize,
     effects: Vec<Effect>,
     draining: Vec<oneshot::Sender<()>>,
     commands: mpsc::WeakUnboundedSender<Vec<Command>>,
@@ -90,6 +90,7 @@ impl Driver {
             layout: map.layout(),
             last_job: 0,
             waiters: FxHashMap::default(),
+            can_wait: 0,
             effects: Vec::new(),
             draining: Vec::new(),
             commands,
@@ -133,8 +134,8 @@ impl Driver {
     }
 
     fn poll_gap(&self) -> Duration {
-        let to_gather = Duration::from_secs_f64(CALLS_PER_POLL / self.load.rate().max(1.0));
-        self.if_busy(to_gather.clamp(SHORTEST_POLL_GAP, LONGEST_POLL_GAP))
+        let is_urgent = self.waiters.len() > self.can_wait;
+        if is_urgent { self.load.scale(URGENT_POLL_GAP) } else { self.if_busy(POLL_GAP) }
     }
 
     fn on_map(&mut self, map: Arc<ShardMap>) {
@@ -221,7 +222,8 @@ impl Driver {
                     Haste::Unhurried => self.if_busy(SETTLE_SLACK),
                 };
                 self.coordinator.settle(tick, job, permit, charge, slack.as_millis() as Tick);
-                Waiter::Settle { nullifier, responder }
+                self.can_wait += usize::from(haste == Haste::Unhurried);
+                Waiter::Settle { nullifier, haste, responder }
             }
             Command::Audit(shard, responder) => {
                 self.coordinator.audit(tick, job, shard);
@@ -262,7 +264,8 @@ impl Driver {
                 };
                 let _ = responder.send(result);
             }
-            Waiter::Settle { nullifier, responder } => {
+            Waiter::Settle { nullifier, haste, responder } => {
+                self.can_wait -= usize::from(haste == Haste::Unhurried);
                 // Only a shard that has lost its records can decide a payout for a call's permit.
                 let refund =
                     decided(nullifier, outcome).and_then(|it| it.or(Err(Unavailable::NoMajority)));

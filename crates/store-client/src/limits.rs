@@ -12,15 +12,15 @@ pub const AUDITS: usize = 32;
 /// Tries for one shard. A change of view or a node's start can spoil one.
 pub const AUDIT_TRIES: usize = 4;
 
-/// Claims a second at which the two waits below reach their full length.
+/// Claims a second at which the waits below reach their full length.
 pub const FULL_RATE: u32 = 1000;
-/// They also have it at any rate while this many calls are running, as with long streams.
+/// Those that hold up no reply's first byte also have it while this many calls are running, as with
+/// long streams.
 pub const CROWD: usize = 64;
-/// How long a busy client leaves answers unread, to take them in together: long enough for this
-/// many calls to share a wake-up, within bounds.
-pub const CALLS_PER_POLL: f64 = 3.0;
-pub const SHORTEST_POLL_GAP: Duration = Duration::from_millis(1);
-pub const LONGEST_POLL_GAP: Duration = Duration::from_millis(2);
+/// How long a busy client leaves answers unread, to take them in together, while a first byte waits
+/// for one of them, and while none does.
+pub const URGENT_POLL_GAP: Duration = Duration::from_millis(1);
+pub const POLL_GAP: Duration = Duration::from_millis(2);
 /// How long a busy client's settlement waits to leave with a claim for the same node.
 pub const SETTLE_SLACK: Duration = Duration::from_millis(25);
 

@@ -123,7 +123,9 @@ fn cpu_by_thread() -> BTreeMap<String, [u64; 2]> {
         total[0] += nanos.unwrap_or(0);
         total[1] += sleeps.and_then(|count| count.trim().parse().ok()).unwrap_or(0);
     }
-    totals.retain(|name, _| name.as_str() == "store" || name == "store-client" || name.starts_with("disk"));
+    totals.retain(|name, _| {
+        name.as_str() == "store" || name == "store-client" || name.starts_with("disk")
+    });
     totals
 }
 

@@ -11,7 +11,7 @@ use quietmeter_register::Barrier;
 use quietmeter_transport::Load;
 use tokio::time::Instant;
 
-use crate::limits::{BUSIEST_CYCLE, CROWD, CYCLE, FULL_RATE, GROUP, QUICK_SYNC, SYNC_LAG};
+use crate::limits::{CROWD, CYCLE, FULL_RATE, GROUP, QUICK_SYNC, SHORTEST_CYCLE, SYNC_LAG};
 
 pub struct Commits {
     load: Load,
@@ -20,7 +20,8 @@ pub struct Commits {
     running: Option<Running>,
     next_cycle: Instant,
     last_sync: Duration,
-    open_records: usize,
+    /// A claim has come since the last sync, amid many undecided calls.
+    is_crowded: bool,
 }
 
 struct Running {
@@ -37,12 +38,18 @@ impl Commits {
             running: None,
             next_cycle: Instant::now(),
             last_sync: Duration::ZERO,
-            open_records: 0,
+            is_crowded: false,
         }
     }
 
-    pub fn note_load(&mut self, now: Instant, requests: u32, open_records: usize) {
-        self.open_records = open_records;
+    pub fn note_load(
+        &mut self,
+        now: Instant,
+        requests: u32,
+        has_claims: bool,
+        open_records: usize,
+    ) {
+        self.is_crowded |= has_claims && open_records >= CROWD;
         self.load.count(now.into_std(), requests);
     }
 
@@ -61,7 +68,7 @@ impl Commits {
     pub fn begin_if_due(&mut self, now: Instant, disk: &mut Disk) -> bool {
         let is_due = self.running.is_none() && now >= self.next_cycle;
         let Some(barrier) = self.wanted.take_if(|_| is_due) else { return false };
-        self.next_cycle = now + self.cycle();
+        (self.next_cycle, self.is_crowded) = (now + self.cycle(), false);
         let through = if self.can_wait_for_disk() { disk.commit_here() } else { disk.commit() };
         self.running = Some(Running { through, barrier, begun: now });
         true
@@ -69,12 +76,13 @@ impl Commits {
 
     /// Whether the thread would only rest during the sync.
     fn can_wait_for_disk(&self) -> bool {
-        self.last_sync < QUICK_SYNC && self.time_to_fill() > BUSIEST_CYCLE
+        self.last_sync < QUICK_SYNC && self.time_to_fill() > SHORTEST_CYCLE
     }
 
+    /// At a low rate a sync for settlements alone starts no rest, which the next claim would sit out.
     fn cycle(&self) -> Duration {
-        let longest = if self.open_records >= CROWD { CYCLE } else { self.load.scale(CYCLE) };
-        longest.min(self.time_to_fill().max(BUSIEST_CYCLE))
+        let by_rate = self.load.scale(CYCLE).min(self.time_to_fill().max(SHORTEST_CYCLE));
+        if self.is_crowded { by_rate.max(SHORTEST_CYCLE) } else { by_rate }
     }
 
     fn time_to_fill(&self) -> Duration {
@@ -97,5 +105,30 @@ impl Commits {
 
     pub fn is_late(&self, now: Instant) -> bool {
         self.running.as_ref().is_some_and(|running| now >= running.begun + SYNC_LAG)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After five seconds at `rate` requests a second, with many calls undecided.
+    fn cycle_ms(rate: u32, has_claims: bool) -> u128 {
+        let (mut commits, mut now) = (Commits::new(), Instant::now());
+        for _ in 0..5 * rate {
+            now += Duration::from_secs(1) / rate;
+            commits.note_load(now, 1, has_claims, CROWD);
+        }
+        commits.cycle().as_millis()
+    }
+
+    #[test]
+    fn the_cycle_is_longest_where_every_sync_would_serve_only_a_few() {
+        assert_eq!([100, 7000, 100_000].map(|rate| cycle_ms(rate, true)), [3, 8, 3]);
+    }
+
+    #[test]
+    fn a_trickle_of_settlements_makes_no_claim_wait() {
+        assert_eq!(cycle_ms(100, false), 0);
     }
 }

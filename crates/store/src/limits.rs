@@ -4,15 +4,15 @@ use std::time::Duration;
 
 /// How often a busy node reads its sockets and syncs its log. A sync costs as much CPU as dozens of
 /// requests.
-pub const CYCLE: Duration = Duration::from_millis(6);
+pub const CYCLE: Duration = Duration::from_millis(8);
 /// Requests a second at which the cycle reaches that length. An idle node syncs at once.
-pub const FULL_RATE: u32 = 1500;
-/// It also has that length while this many calls are undecided. Long calls come at a low rate, yet
-/// they are not one caller's, one after another.
+pub const FULL_RATE: u32 = 2000;
+/// While this many calls are undecided, a sync for claims starts a cycle of at least the shortest
+/// length. Long calls come at a low rate, yet they are not one caller's, one after another.
 pub const CROWD: usize = 32;
 /// Once this many requests share a sync, more gain little, so the cycle shortens again, down to a limit.
 pub const GROUP: f64 = 80.0;
-pub const BUSIEST_CYCLE: Duration = Duration::from_millis(3);
+pub const SHORTEST_CYCLE: Duration = Duration::from_millis(3);
 /// After a sync that took longer, the serving thread leaves the next one to the disk's own thread.
 pub const QUICK_SYNC: Duration = Duration::from_millis(4);
 

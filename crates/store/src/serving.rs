@@ -7,7 +7,7 @@ use std::time::Duration;
 use quietmeter_disk::{Disk, Fatal, Room};
 use quietmeter_protocol::Epoch;
 use quietmeter_register::{
-    BATCHES_SINCE, Fetched, Node, Output, PROTOCOL_VERSION, PeerMessage, Tick,
+    BATCHES_SINCE, Fetched, Node, Output, PROTOCOL_VERSION, PeerMessage, Question, Request, Tick,
 };
 use quietmeter_shardmap::{NodeId, ShardMap};
 use quietmeter_store_client::{Clock, Mesh, MeshEvent};
@@ -225,11 +225,13 @@ impl Serving {
         self.metrics.overloaded.set(u8::from(overloaded));
 
         let tick = self.clock.tick_at(now);
-        let mut requests = 0;
+        let (mut requests, mut has_claims) = (0, false);
         while let Some(heard) = self.callers.next_heard() {
             match heard {
                 Heard::Request(caller, request) => {
                     requests += 1;
+                    has_claims |=
+                        matches!(request, Request::Ask { question: Question::Claim(_), .. });
                     self.searches.submit(tick, &mut self.node, &self.callers, caller, request);
                 }
                 Heard::Peer(node, message) => self.from_peers.push_back((node, message)),
@@ -237,7 +239,7 @@ impl Serving {
             }
         }
         self.metrics.requests.increment(requests.into());
-        self.commits.note_load(now, requests, self.node.open_records());
+        self.commits.note_load(now, requests, has_claims, self.node.open_records());
     }
 
     fn hear_peer(&mut self, tick: Tick, node: NodeId, message: PeerMessage) {

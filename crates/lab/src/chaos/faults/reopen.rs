@@ -1,8 +1,11 @@
 //! Loses a majority of a shard's disks, and reopens it as the runbook says (S16).
 
+use std::collections::HashSet;
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::super::history::{Event, Recorder};
 use super::super::kinds::Kind;
@@ -11,6 +14,9 @@ use super::super::watch::Watch;
 use super::super::{disk, until_at_rest};
 use super::{Faults, record, run};
 use crate::eventually;
+
+/// How long gateways cannot reach the survivors before the loss. Too short for those to be benched.
+const UNSEEN: Duration = Duration::from_secs(1);
 
 impl Faults {
     /// Free faults, and one loss after two thirds of the time. More losses would leave few spends
@@ -54,8 +60,14 @@ impl Faults {
         let lost = seated.sample(&mut self.random, shard.majority());
         let lost: Vec<_> = lost.map(|node| node.spec.name.clone()).collect();
         record(history, Kind::Reopen, &lost);
+        // Gateways might ask a survivor about every spend, and then nothing would be forgotten.
+        let survivors =
+            seated.iter().map(|node| node.spec.name.clone()).filter(|it| !lost.contains(it));
+        self.network.closed.send_modify(|closed| closed.extend(survivors));
+        sleep(UNSEEN).await;
         lost.iter().for_each(|name| self.kill(name));
         let lost_at = history.now();
+        self.network.closed.send_modify(HashSet::clear);
         self.wait(0.0, 3.0).await;
         for name in &lost {
             disk::empty(&self.cluster.process(name).data_dir)?;
