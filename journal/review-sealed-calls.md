@@ -67,7 +67,7 @@ The [threat model](../docs/threat-model.md) has each of these. They follow from 
 | A provider can time a wallet's round trip to its relay | A random pause before a retry was considered. But a bad chunk makes the wallet reset its stream at once, which tells the same |
 | A stolen key has no date, so a relay can go on offering it | A date would have to survive ledger outages, and a stolen head key signs new ones anyway |
 | A node that is cut off keeps its keys | It cannot know that the others have moved on, and calls must outlast the ledger |
-| A relay can deliver a refused spend later, so that a call runs twice on two tickets | It costs what a cut reply and the app's retry do. A spend names no time that could bound it |
+| A relay could deliver a refused spend later, so that a call ran twice on two tickets | It did not stay: see [One call, one ticket](wallet-core.md#one-call-one-ticket) |
 | A relay's old heads date a deposit code back by up to 30 epochs | Epochs have no dates to check them against |
 | One address can still make a relay hold about 3 GB for a minute, and many addresses more | Its limits count connections and requests, and it has no budget of bytes for replies as a gateway does |
 | Requests and answers stay in freed memory until it is used again | Wiping would cost every call |
