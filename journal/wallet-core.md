@@ -26,7 +26,8 @@ only the provider has had them, and it can run and charge what it likes anyway.
 A call that was refunded in full is still sent again. Only a gateway's death or a backend's failure does that: a caller who hangs up is charged.
 
 `core::delivery` holds the rule, and the model runs it behind a relay that keeps every spend, has half of the offers refused, loses a quarter of the
-replies, and delivers anything again at any time. PLANTED
+replies, and delivers anything again at any time. With the old belief planted, that a refusal through a relay is final, it fails at seed 11. So do
+the three tests in `held_back.rs` on real processes, one of them with two runs of one call.
 
 ## What is in the core
 
