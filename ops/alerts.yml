@@ -145,7 +145,7 @@ groups:
           runbook: docs/runbook.md#paidcallscut
       - alert: ChargesEstimated
         expr: >-
-          sum(rate(quietmeter_gateway_calls_total{basis=~"failed|estimated|overrun"}[15m]))
+          sum(rate(quietmeter_gateway_calls_total{basis=~"failed|estimated|overrun|misconfigured|units_.*"}[15m]))
           > 0.1 * sum(rate(quietmeter_gateway_calls_total[15m]))
         for: 15m
         labels: {severity: warning}

@@ -7,6 +7,7 @@ use quietmeter_meter::{Api, Kind, PriceTable, SAMPLE_PRICES};
 use serde_json::Value;
 
 const OUTPUT_NANOS: u128 = 4000;
+const IMAGE_NANOS: u64 = 40_000_000;
 const CONTEXT_TOKENS: f64 = 200_000.0;
 static PRICES: LazyLock<PriceTable> =
     LazyLock::new(|| PriceTable::from_toml(SAMPLE_PRICES).unwrap());
@@ -29,6 +30,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         Kind::Paid(Api::JsonRpc) => {
             // The request stands in for a reply, since it too is a list of objects.
             quote.unlisted_calls.iter().for_each(|unlisted| drop(unlisted.answer(body)));
+            return assert!(quote.tariff.whole(body).amount <= quote.price);
+        }
+        Kind::Paid(Api::OpenaiImages | Api::OpenaiSpeech | Api::OpenaiTranscription) => {
+            let asked = serde_json::from_slice::<Value>(body).unwrap_or_default();
+            if let (Some(images), true) = (asked["n"].as_u64(), target.contains("/images/")) {
+                assert!(images * IMAGE_NANOS <= quote.price.nanos());
+            }
+            // The request stands in for a reply here too.
             return assert!(quote.tariff.whole(body).amount <= quote.price);
         }
         _ => return,

@@ -193,9 +193,13 @@ impl PriceTable {
         if route.reads_body() && !is_allowed(route, query) {
             return Err(QuoteError::Query);
         }
-        let mut quote = self.quote_on(route, rule, body)?;
-        quote.reply_headers.clone_from(&route.reply_headers);
-        Ok(quote)
+        if route.reply_headers.is_empty() {
+            return self.quote_on(route, rule, body);
+        }
+        Ok(Quote {
+            reply_headers: route.reply_headers.clone(),
+            ..self.quote_on(route, rule, body)?
+        })
     }
 
     fn quote_on(&self, route: &Route, rule: Rule, body: &[u8]) -> Result<Quote, QuoteError> {

@@ -59,11 +59,11 @@ impl<C: Caller> Forward<'_, C> {
         let takes_trailers = self.caller.takes_trailers();
         let enough = match (shape, kind) {
             (None, _) => usize::MAX,
-            (_, Kind::Free | Kind::Paid(Api::JsonRpc)) if is_short => usize::MAX,
+            (_, Kind::Paid(Api::JsonRpc)) if is_short => usize::MAX,
             _ if unlisted_calls.is_some() && !is_stream => usize::MAX,
             // An error that turns a whole batch away is short.
             (_, Kind::Paid(Api::JsonRpc)) if !is_stream => limits::SHORT_REPLY_BYTES,
-            // The ticket can then go in the head, where this caller looks for it.
+            // Its length and its ticket can then go in the head, where this caller looks for them.
             (Some(it), _) if it.is_json && !takes_trailers && (is_short || it.known.is_none()) => {
                 usize::MAX
             }

@@ -20,9 +20,12 @@ pub const fn header(name: &'static str, value: &'static str) -> Header {
     (Cow::Borrowed(name), Cow::Borrowed(value.as_bytes()))
 }
 
-/// What wallets and relays send with every request, and no route can list.
-const NEVER_LISTED: [&str; 6] =
-    ["authorization", "connection", "content-length", "host", "incremental", "te"];
+/// The headers that are read on every route.
+const READ: [&str; 4] =
+    [FORWARDED_HEADERS[0], FORWARDED_HEADERS[1], FORWARDED_HEADERS[2], "authorization"];
+/// What else wallets and relays send with every request. No route can list these.
+const NEVER_LISTED: [&str; 5] = ["connection", "content-length", "host", "incremental", "te"];
+const TWICE: Fault = Fault::Malformed("a header that takes one value appears twice");
 
 /// What a request asks for, however it travelled.
 pub struct RequestHead {
@@ -65,26 +68,25 @@ impl RequestHead {
         if !target.starts_with('/') || !is_visible(target) {
             return Err(Fault::Malformed("the target is not an ASCII path"));
         }
-        let headers = Headers(headers);
-        let mut forwarded = <[Vec<u8>; FORWARDED_HEADERS.len()]>::default();
-        for (value, name) in forwarded.iter_mut().zip(FORWARDED_HEADERS) {
-            value.extend_from_slice(headers.only(name)?.unwrap_or_default());
-            check_value(value)?;
-        }
-        let mut others = Vec::new();
-        for httparse::Header { name, value } in headers.0 {
-            let mut usual = FORWARDED_HEADERS.iter().chain(&NEVER_LISTED);
-            if !name.contains([':', '\n']) && !usual.any(|it| it.eq_ignore_ascii_case(name)) {
+        let (mut read, mut others) = ([None; READ.len()], Vec::new());
+        for &httparse::Header { name, value } in headers {
+            let is = |it: &&str| it.eq_ignore_ascii_case(name);
+            if let Some(index) = READ.iter().position(is) {
+                // Of two values, the digest could cover one and the backend get the other.
+                read[index].replace(value).map_or(Ok(()), |_| Err(TWICE))?;
+            } else if is(&"content-encoding") && !value.eq_ignore_ascii_case(b"identity") {
+                // The digest does not cover it, so the backend cannot be told how to read the body.
+                let problem = "a body with a Content-Encoding is not taken; unpack it";
+                return Err(Fault::Malformed(problem));
+            } else if !NEVER_LISTED.iter().any(is) && !name.contains([':', '\n']) {
                 check_value(value)?;
                 [name.as_bytes(), b":", value, b"\n"].iter().for_each(|it| others.extend(*it));
             }
         }
-        // The digest does not cover this header, so the backend cannot be told how to read the body.
-        if headers.named("content-encoding").any(|coding| !coding.eq_ignore_ascii_case(b"identity"))
-        {
-            return Err(Fault::Malformed("a body with a Content-Encoding is not taken; unpack it"));
-        }
-        let spend = headers.only("authorization")?.and_then(Spend::from_authorization);
+        let [forwarded @ .., authorization] = read;
+        forwarded.into_iter().flatten().try_for_each(check_value)?;
+        let forwarded = forwarded.map(|value| value.unwrap_or_default().to_vec());
+        let spend = authorization.and_then(Spend::from_authorization);
         let spend = spend.map(|spend| spend.map(Box::new));
         let (method, target) = (method.into(), target.into());
         Ok(Self { method, target, forwarded, spend, others, listed: Vec::new() })
@@ -219,12 +221,11 @@ impl<'a> Headers<'a> {
         named.map(|header| header.value)
     }
 
-    /// Of two values, the digest could cover one and the backend get the other.
     fn only(self, name: &str) -> Result<Option<&'a [u8]>, Fault> {
         let mut values = self.named(name);
         match (values.next(), values.next()) {
             (first, None) => Ok(first),
-            _ => Err(Fault::Malformed("a header that takes one value appears twice")),
+            _ => Err(TWICE),
         }
     }
 
