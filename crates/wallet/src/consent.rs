@@ -8,7 +8,7 @@ use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use crate::core::lanes::{Purpose, Step};
+use crate::core::lanes::{Draft, Purpose, Step};
 use crate::disk::files::{Files, Name};
 use crate::error::{Error, Result};
 use crate::home::{Home, blocking};
@@ -175,16 +175,18 @@ impl Consent {
     }
 
     /// The same for a built-in call. Credit would expire without a renewal, and cannot be renewed
-    /// under an abandoned spend or in half a merge. So those go on for longer.
+    /// under an abandoned spend or in half a merge, or in a generation that has ended. So those go on for longer.
     pub async fn check_fee(
         &self,
         table: &Arc<PriceTable>,
         fee: Money,
         step: Step,
-        purpose: Purpose,
+        draft: &Draft,
     ) -> Result<()> {
         let keeps_credit_alive =
-            matches!(purpose, Purpose::Renew | Purpose::Cancel) || matches!(step, Step::Merge(_));
+            matches!(draft.purpose, Purpose::Renew | Purpose::Cancel | Purpose::Cross)
+                || matches!(step, Step::Merge(_))
+                || draft.named < draft.epoch;
         if keeps_credit_alive && fee.nanos() <= limits::RENEWAL_FEE {
             return Ok(());
         }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use quietmeter_meter::QuoteError;
 use quietmeter_protocol::api::{Code, ErrorDetail};
-use quietmeter_protocol::{DeploymentId, Dollars, Epoch, Money};
+use quietmeter_protocol::{DeploymentId, Dollars, Epoch, Generation, Money};
 
 use crate::limits;
 
@@ -103,6 +103,17 @@ pub enum Error {
          provider can account for them, `quietmeter wallet repair` goes on"
     )]
     Fork(String, String),
+    #[error(
+        "the provider's notices of its keys contradict each other, which can single out this wallet, \
+         so it has stopped spending: {0}. If the provider can account for that, `quietmeter wallet \
+         repair` goes on"
+    )]
+    RivalNotices(String),
+    #[error(
+        "the provider has changed to refund key {0}, and does not show the notice of that yet. Try \
+         again later"
+    )]
+    NoNotice(Generation),
     #[error(
         "the provider once showed this wallet a signed head of {held}, and now stays at {shown}. \
          Spends under a head that others lack could be linked, so none is made until the provider \
@@ -243,8 +254,9 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Unreachable(_) | Self::QueueFull | Self::NoProgress => true,
-            Self::Distrusted(_) | Self::HeadAhead { .. } => true,
-            Self::Refused(detail) => detail.retryable,
+            Self::Distrusted(_) | Self::HeadAhead { .. } | Self::NoNotice(_) => true,
+            // The next call finds the switch, and crosses first.
+            Self::Refused(detail) => detail.retryable || detail.code == Code::GenerationEnded,
             _ => false,
         }
     }

@@ -11,6 +11,7 @@ use crate::disk::files::Files;
 use crate::disk::identity::Identity;
 use crate::disk::state_file::StateFile;
 use crate::error::Result;
+use crate::generations::notices::Known;
 use crate::limits;
 use crate::net::gateways::Gateways;
 use crate::wallet::Options;
@@ -24,6 +25,7 @@ pub(crate) struct Home {
     pub state: Arc<StateFile>,
     pub gateways: Arc<Gateways>,
     pub desk: Arc<Desk>,
+    pub known: Arc<Known>,
     /// The notes that are given only once, and have been.
     mentioned: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -38,6 +40,7 @@ impl Home {
             gateways: Arc::new(Gateways::following(&files, &identity, &options)?),
             state: Arc::new(StateFile::new(&files, &identity, &options)),
             desk: Arc::new(Desk::new(files.clone())),
+            known: Arc::default(),
             mentioned: Arc::default(),
             identity: Arc::new(identity),
             options: Arc::new(options),

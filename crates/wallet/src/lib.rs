@@ -26,6 +26,7 @@ mod consent;
 mod core;
 mod disk;
 mod error;
+mod generations;
 mod history;
 mod home;
 mod ledger;

@@ -29,6 +29,8 @@ pub const QUEUE_TIME: Duration = Duration::from_secs(540);
 pub const QUEUE: usize = 1024;
 /// How often the owner is told that calls are waiting.
 pub const QUEUE_NEWS: Duration = Duration::from_secs(10);
+/// How often the owner is told how much has yet to move to a new refund key.
+pub const CROSSING_NEWS: Duration = Duration::from_secs(1);
 /// How often a waiting call looks for changes made by other processes.
 pub const POLL: Duration = Duration::from_millis(50);
 /// How long a call goes on trying while gateways refuse it as unavailable.

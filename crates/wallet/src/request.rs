@@ -11,7 +11,7 @@ use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method};
 use quietmeter_meter::dialect::fields::{Field, MODEL_PATHS};
 use quietmeter_meter::{PriceTable, Quote, QuoteError};
-use quietmeter_protocol::api::BUILT_IN_PATH;
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
 use quietmeter_protocol::{DeploymentId, Element, FORWARDED_HEADERS, Spend, request_digest};
 use serde_json::value::RawValue;
 
@@ -58,9 +58,9 @@ impl Request {
         Ok(Self { method, target: target.to_owned(), headers, body, digest: Arc::default() })
     }
 
-    pub(crate) fn built_in() -> Self {
-        Self::new(Method::POST, BUILT_IN_PATH, &HeaderMap::new(), Bytes::new())
-            .expect("it is valid")
+    pub(crate) fn built_in(is_gate: bool) -> Self {
+        let path = if is_gate { BRIDGE_PATH } else { BUILT_IN_PATH };
+        Self::new(Method::POST, path, &HeaderMap::new(), Bytes::new()).expect("it is valid")
     }
 
     pub(crate) fn path(&self) -> &str {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use http::Method;
 use quietmeter_meter::{Api, Kind, PriceTable};
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{DeploymentId, DepositCode, Epoch, Money, Provider, Spend};
+use quietmeter_protocol::{DeploymentId, DepositCode, Epoch, Money, Provider, Spend, Statement};
 use serde::Serialize;
 use tokio::time::sleep;
 
@@ -21,6 +21,7 @@ use crate::core::lanes::{Plan, Purpose};
 use crate::disk::identity::Identity;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
+use crate::generations::crossing::Crossing;
 use crate::history::Entry;
 use crate::home::Home;
 use crate::ledger::Ledger;
@@ -59,7 +60,7 @@ pub struct Balance {
     pub balance: u64,
     /// The reserves of open spends.
     pub pending: u64,
-    /// Credit that went unused for longer than its lifetime.
+    /// Credit that went unused for longer than its lifetime, or is too small to move to a new refund key.
     pub expired: u64,
     /// The reserves of spends whose refunds were not collected before their lanes expired. Each was
     /// either charged or has expired, and the provider no longer knows which.
@@ -89,6 +90,7 @@ pub struct Inner {
     pub(crate) ledger: Ledger,
     pub(crate) prices: Prices,
     pub(crate) proofs: Proofs,
+    pub(crate) crossing: Crossing,
 }
 
 impl Deref for Wallet {
@@ -118,7 +120,12 @@ impl Wallet {
         crate::setup::create(dir, &setup, &options).await?;
         let wallet = Self::open_with(dir, options)?;
         // Rises are measured from these, or failing that from the first that a later command sees.
-        let _ = wallet.prices.get(Duration::ZERO).await;
+        let (_, notices) =
+            tokio::join!(wallet.prices.get(Duration::ZERO), wallet.home.fetch_notices());
+        // The first call would otherwise wait for the key of a later generation.
+        if let Ok(newest @ 1..) = notices.map(|it| it.schedule().newest()) {
+            let _ = wallet.proofs.provers.keep(newest, Statement::Spend).await;
+        }
         Ok(wallet)
     }
 
@@ -145,7 +152,13 @@ impl Wallet {
             Identity::load(files)?.check_public(files, &home.options)
         })?;
         let (ledger, prices) = (Ledger::new(home.clone()), Prices::new(home.clone()));
-        Ok(Self(Arc::new(Inner { ledger, prices, proofs: Proofs::new(home.clone()), home })))
+        Ok(Self(Arc::new(Inner {
+            ledger,
+            prices,
+            proofs: Proofs::new(home.clone()),
+            crossing: Crossing::default(),
+            home,
+        })))
     }
 
     /// The id to compare with other users' (P3).
@@ -319,8 +332,8 @@ impl Wallet {
         Ok(done.into_iter().filter(|purpose| *purpose == Purpose::Cancel).count())
     }
 
-    /// Collects lost refunds, takes back abandoned spends and renews ageing lanes. Call it now and
-    /// then, or have [`Self::keep_warm`] do so. Returns the number of base fees paid.
+    /// Collects lost refunds, takes back abandoned spends, renews ageing lanes and moves credit to a
+    /// new refund key. Call it now and then, or have [`Self::keep_warm`] do so. Returns the number of base fees paid.
     pub async fn upkeep(&self) -> Result<usize> {
         self.up_to_date().await?;
         if self.may_overlook_a_deposit(&*self.home.state.snapshot().await?) {
@@ -375,6 +388,8 @@ impl Wallet {
         match (refusal, self.ledger.is_scheduled()) {
             (Code::StaleRoot | Code::PaymentRequired | Code::InvalidSpend, false) => self.forget(),
             (Code::PaymentRequired | Code::InvalidSpend, true) => self.prices.forget(),
+            (Code::GenerationEnded, false) => self.ledger.forget(),
+            (Code::GenerationEnded, true) => self.ledger.next_heads().await,
             (Code::StaleRoot, true) => {
                 let note = "a gateway calls a recent root stale: the call waits for the next one";
                 self.home.mention(note.into());

@@ -58,10 +58,6 @@ impl Tracker {
         Ok(())
     }
 
-    pub fn forget(&mut self, commitment: Commitment) {
-        self.deposits.retain(|tracked| tracked.leaf.commitment != commitment);
-    }
-
     /// A deposit's path in the tree of `at`: this tracker's own frontier or an earlier one, such as
     /// the checkpoint's. `None` if the deposit is not in that tree, or the tree is not one of those.
     pub fn path(&self, commitment: Commitment, at: &Frontier) -> Option<Path> {

@@ -68,7 +68,7 @@ fn token_in(file: &Path) -> anyhow::Result<String> {
 }
 
 async fn listen(wallet: Wallet, address: &str, access: &Access) -> anyhow::Result<(Proxy, String)> {
-    wallet.proofs.prover().await?;
+    wallet.proofs.provers.current().await?;
     let proxy = Proxy::bind_with(wallet, address, access).await?;
     let url = format!("http://{}", proxy.address());
     Ok((proxy, url))

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
 use quietmeter_credit::tree::{Frontier, Path, Tracker};
-use quietmeter_protocol::{Commitment, Deployment, Epoch, Head, Height};
+use quietmeter_protocol::{Commitment, Deployment, Epoch, Head, Height, Money};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
+use super::lanes::Draft;
 use crate::limits;
 
 /// The epoch of a deposit code, and its number within that epoch.
@@ -37,7 +38,8 @@ pub(crate) struct Deposits {
     /// Kept for good, so that no deposit is counted twice and no code offered again (C10).
     funded: Vec<Code>,
     pub tracker: Tracker,
-    /// The deposits that `tracker` follows, and the tickets that they fund.
+    /// The deposits that `tracker` follows, and the tickets that they fund. Each is kept for good,
+    /// since each is a gate at every switch (K7).
     pub paths: Vec<(Commitment, TicketId)>,
     /// The newest head, which `tracker` stands at.
     pub head: Option<Head>,
@@ -222,12 +224,28 @@ impl Deposits {
         foreign || pass.rescan.is_some() && !found.is_empty()
     }
 
-    /// Keeps paths for the `unspent` deposits, and for the oldest, which serves every other ticket.
-    pub fn keep_paths(&mut self, unspent: &[TicketId]) {
-        let others = self.paths.iter().skip(1).filter(|(_, ticket)| !unspent.contains(ticket));
-        for (commitment, _) in others.copied().collect::<Vec<_>>() {
-            self.tracker.forget(commitment);
-            self.paths.retain(|(other, _)| *other != commitment);
+    /// The funded codes that have no path. Releases up to 0.2.0 kept only those that they needed.
+    pub fn dropped(&self, ticket_of: impl Fn(Code) -> TicketId) -> Vec<TicketId> {
+        let kept: BTreeSet<_> = self.paths.iter().map(|(_, ticket)| *ticket).collect();
+        self.funded.iter().map(|code| ticket_of(*code)).filter(|it| !kept.contains(it)).collect()
+    }
+
+    /// The ticket and the amount of each deposit that has a path.
+    pub fn leaves(&self) -> Vec<(TicketId, Money)> {
+        let tickets: BTreeMap<_, _> = self.paths.iter().copied().collect();
+        let leaves = self.tracker.deposits();
+        leaves
+            .filter_map(|(_, leaf)| Some((*tickets.get(&leaf.commitment)?, leaf.amount)))
+            .collect()
+    }
+
+    /// The ticket of the deposit whose leaf a spend must be proved under, if not any will do (C12, K6).
+    pub fn leaf_for(&self, draft: &Draft) -> Option<TicketId> {
+        let has_the_gate = |funded: &TicketId| funded.gate(draft.born) == Some(draft.ticket);
+        let mut funded = self.paths.iter().map(|(_, ticket)| *ticket);
+        match draft.is_gate {
+            true => funded.find(has_the_gate),
+            false => draft.is_deposit.then_some(draft.ticket),
         }
     }
 

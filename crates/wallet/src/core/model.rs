@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 
 use quietmeter_credit::{State, TicketId};
-use quietmeter_protocol::{Claim, Element, Epoch, Money, Nullifier, Refund, RefundTicket};
+use quietmeter_protocol::{
+    Claim, Element, Epoch, Generation, Money, Nullifier, Refund, RefundTicket, Schedule,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -40,6 +42,7 @@ pub struct Store {
     pub fees: BTreeMap<String, u64>,
     /// The digest of each call that was charged.
     pub runs: Vec<Element>,
+    pub schedule: Schedule,
 }
 
 impl Store {
@@ -49,26 +52,52 @@ impl Store {
         record
     }
 
-    /// Checks C1 to C5 from the store's own knowledge. Returns whether this message won the ticket.
+    /// A refund ticket that is read must be signed with the key of `generation`.
+    fn read(&self, id: TicketId, shown: RefundTicket, generation: Generation) -> State {
+        assert_eq!(self.schedule.of(shown.refund.epoch), generation, "another generation's key");
+        self.settled(id, shown).state
+    }
+
+    /// K5 and K6: the credit of a gate.
+    fn passed(&self, draft: &Draft, floor: Epoch) -> u64 {
+        let generation = self.schedule.of(floor);
+        assert_eq!(self.schedule.first_epoch(generation), Some(floor), "K6");
+        let mut leaves = self.deposits.iter();
+        let (_, leaf) = leaves.find(|(it, _)| it.gate(floor) == Some(draft.ticket)).expect("K5");
+        let transfer = draft.incoming.expect("K6");
+        let state = self.read(transfer.from, transfer.ticket, generation - 1);
+        assert!(state.to == Some(draft.ticket) && state.sent.nanos() <= *leaf, "K6");
+        state.sent.nanos()
+    }
+
+    /// Checks C1 to C5, K3, K5 and K6 from the store's own knowledge. Returns whether this message won the ticket.
     pub fn claim(&mut self, message: &Message, epoch: Epoch) -> bool {
         let (draft, claim) = (&message.draft, message.claim);
+        let generation = self.schedule.of(claim.floor);
+        // A gateway that has yet to hear of a switch serves the epoch before it.
+        let is_served = !draft.purpose.is_call() || generation == self.schedule.of(claim.epoch);
+        assert!(is_served, "an ended generation buys nothing");
         if self.records.contains_key(&draft.ticket) || claim.epoch + 1 < epoch {
             return false;
         }
+        assert_eq!(draft.named, self.schedule.as_proved(&claim).epoch, "K3");
         let mut total = if draft.is_deposit { self.deposits[&draft.ticket] } else { 0 };
         let mut born = draft.ticket.opened();
         if let Some(previous) = draft.ticket.previous() {
             let carried = draft.carried.expect("C2");
-            total +=
-                self.settled(previous, carried).state.left.nanos() + carried.refund.amount.nanos();
+            total += self.read(previous, carried, generation).left.nanos()
+                + carried.refund.amount.nanos();
             born = carried.refund.epoch;
         }
-        if let Some(transfer) = draft.incoming {
-            let state = self.settled(transfer.from, transfer.ticket).state;
+        if draft.is_gate {
+            assert!(!draft.purpose.is_call(), "K6");
+            total = self.passed(draft, claim.floor);
+        } else if let Some(transfer) = draft.incoming {
+            let state = self.read(transfer.from, transfer.ticket, generation);
             assert_eq!(state.to, Some(draft.ticket), "C3");
             total += state.sent.nanos();
         }
-        assert!((claim.floor..=claim.epoch).contains(&born), "C5");
+        assert!((claim.floor..=draft.named).contains(&born), "C5");
         let sent = draft.send.map_or(Money::ZERO, |(_, amount)| amount);
         let left = money(total.checked_sub(claim.reserve.nanos() + sent.nanos()).expect("C4"));
         let state = State { left, sent, to: draft.send.map(|(to, _)| to) };
@@ -79,7 +108,9 @@ impl Store {
     pub fn settle(&mut self, id: TicketId, charge: u64) {
         let record = self.records.get_mut(&id).unwrap();
         if record.ticket.is_none() {
-            let refund = Refund::after(&record.message.claim, money(charge)).unwrap();
+            let refund =
+                Refund::after(&self.schedule.as_proved(&record.message.claim), money(charge))
+                    .unwrap();
             record.ticket = Some(RefundTicket { refund, signature: [0; 64] });
             self.charged += charge;
             let purpose = record.message.draft.purpose;
@@ -93,6 +124,10 @@ impl Store {
 
     pub fn runs_of(&self, digest: Element) -> usize {
         self.runs.iter().filter(|run| **run == digest).count()
+    }
+
+    pub fn forget_before(&mut self, horizon: Epoch) {
+        self.records.retain(|_, record| record.message.claim.epoch >= horizon);
     }
 
     /// Each running spend, with its reserve and whether it is a paid call.
@@ -153,6 +188,8 @@ pub struct World {
     pub has_hostile_relay: bool,
     /// What the app was told of each call that got no answer.
     pub verdicts: Vec<(Element, Verdict)>,
+    /// The generation in which this process has caught up in order to cross.
+    may_cross_in: Option<Generation>,
 }
 
 impl World {
@@ -171,11 +208,22 @@ impl World {
             looks: 0,
             has_hostile_relay: false,
             verdicts: Vec::new(),
+            may_cross_in: None,
         }
     }
 
+    /// Begins the next epoch, and with it the next generation.
+    pub fn switch(&mut self) {
+        self.epoch += 1;
+        self.store.schedule = self.store.schedule.clone().then(self.epoch).unwrap();
+    }
+
     pub fn deposit(&mut self, amount: u64) {
-        let ticket = TicketId::first(self.epoch, self.rng.random());
+        self.fund_a_code_of(self.epoch, amount);
+    }
+
+    pub fn fund_a_code_of(&mut self, opened: Epoch, amount: u64) {
+        let ticket = TicketId::first(opened, self.rng.random());
         self.store.deposits.insert(ticket, amount);
         self.store.deposited += amount;
         self.lanes.deposit(ticket, money(amount), self.now);
@@ -198,6 +246,7 @@ impl World {
     /// Loses all that is not in the lanes, and passes those through their stored form.
     pub fn kill(&mut self) {
         self.tasks.clear();
+        self.may_cross_in = None;
         self.lanes = serde_json::from_value(serde_json::to_value(&self.lanes).unwrap()).unwrap();
     }
 
@@ -230,7 +279,17 @@ impl World {
 
     pub fn scene(&self) -> Scene {
         let busy = self.tasks.iter().flat_map(|task| task.leases.clone()).collect();
-        Scene { epoch: self.epoch, lifetime: self.lifetime, fee: money(FEE), now: self.now, busy }
+        let Store { schedule, deposits, .. } = &self.store;
+        Scene {
+            epoch: self.epoch,
+            lifetime: self.lifetime,
+            fee: money(FEE),
+            now: self.now,
+            busy,
+            schedule: schedule.clone(),
+            leaves: deposits.iter().map(|(ticket, amount)| (*ticket, money(*amount))).collect(),
+            may_cross: self.may_cross_in == Some(schedule.of(self.epoch)),
+        }
     }
 
     pub fn totals(&self) -> Totals {
@@ -305,9 +364,14 @@ impl World {
 
     fn spawn(&mut self, parent: u64, job: Job, scene: &Scene) {
         assert!(job.lanes().iter().all(|(lane, _)| !self.scene().busy.contains_key(lane)));
-        let phase = match job.first_step() {
-            Ok(step) => self.draft(step, scene),
-            Err(lane) => Phase::Looking(lane),
+        let phase = match job.start() {
+            Start::Spend(step) => self.draft(step, scene),
+            Start::Look(lane) => Phase::Looking(lane),
+            Start::CatchUp => {
+                self.lanes.catch_up_to_cross(scene);
+                self.may_cross_in = Some(scene.generation());
+                return;
+            }
         };
         assert!(!matches!(phase, Phase::Planning), "{job:?} could not be drafted");
         self.tasks.push(Task {
@@ -321,14 +385,17 @@ impl World {
     }
 
     fn look(&mut self, lane: LaneId, scene: &Scene, lose: bool) {
-        let (ticket, search) = self.lanes.look_up(lane, scene).unwrap();
+        let (ticket, generation, search) = self.lanes.look_up(lane, scene).unwrap();
         let epochs = match search {
             Search::Between(first, last) => first..=last,
             Search::Since(born) => born..=scene.epoch,
         };
         self.looks += 1;
         let record = self.store.records.get(&ticket);
-        match record.filter(|record| epochs.contains(&record.message.claim.epoch)) {
+        let is_found = |Claim { epoch, floor, .. }| {
+            epochs.contains(&epoch) && self.store.schedule.of(floor) == generation
+        };
+        match record.filter(|record| is_found(record.message.claim)) {
             _ if lose => self.lanes.unreachable(ticket, self.now),
             None => drop(self.lanes.not_spent(ticket, search, scene)),
             Some(Record { ticket: None, .. }) => self.lanes.in_progress(ticket, self.now),
@@ -345,6 +412,8 @@ impl World {
         } else {
             draft.epoch.saturating_sub(self.lifetime)
         };
+        let first = self.store.schedule.first_epoch(draft.generation).unwrap();
+        let floor = floor.max(first);
         let nullifier = Nullifier(draft.ticket.lane().into());
         let claim = Claim {
             nullifier,
@@ -417,7 +486,7 @@ impl World {
         next: impl FnOnce(&mut Call) -> Move,
     ) -> Option<Phase> {
         let Some((digest, call)) = &mut task.call else { return Some(Phase::Planning) };
-        let lane = draft.ticket.lane();
+        let lane = lane_of(draft.ticket);
         let step = match next(call) {
             Move::AnyTicket => return Some(Phase::Planning),
             Move::SameTicket => Step::Pay { lane, reserve: draft.reserve, purpose: Purpose::Call },

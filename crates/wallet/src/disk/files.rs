@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use quietmeter_files::{Draft, make_private_dir, resolve, restrict};
+use quietmeter_protocol::{Generation, Statement};
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
@@ -21,6 +22,10 @@ pub(crate) enum Name {
     /// A second copy of `State`.
     Spare,
     ProvingKey,
+    /// The proving key of a generation after 0.
+    Key(Generation, Statement),
+    /// The chain that announces those generations.
+    Notices,
     History,
     /// The prices that the owner has accepted.
     Prices,
@@ -29,24 +34,28 @@ pub(crate) enum Name {
 }
 
 impl Name {
-    pub const ALL: [Self; 8] = [
+    /// All but the later generations' keys.
+    pub const ALL: [Self; 9] = [
         Self::Wallet,
         Self::Public,
         Self::State,
         Self::Spare,
         Self::ProvingKey,
+        Self::Notices,
         Self::History,
         Self::Prices,
         Self::CodeCache,
     ];
 
-    /// What the file holds. For all but the spare, that is its name.
+    /// What the file holds. For all but the spare and later keys, that is its name.
     pub fn kind(self) -> &'static str {
         match self {
             Self::Wallet => "wallet",
             Self::Public => "wallet.public",
             Self::State | Self::Spare => "state",
-            Self::ProvingKey => "proving-key",
+            Self::ProvingKey | Self::Key(_, Statement::Spend) => "proving-key",
+            Self::Key(_, Statement::Bridge) => "bridge-key",
+            Self::Notices => "notices",
             Self::History => "history",
             Self::Prices => "prices",
             Self::CodeCache => "code-cache",
@@ -92,6 +101,7 @@ impl Files {
     pub fn path(&self, name: Name) -> PathBuf {
         match name {
             Name::Spare => self.beside(Name::State, "spare"),
+            Name::Key(generation, _) => self.dir.join(format!("{}-{generation}", name.kind())),
             _ => self.dir.join(name.kind()),
         }
     }

@@ -1,7 +1,7 @@
 //! A wallet's secret, the one deployment that it is for, and the way there.
 
 use quietmeter_credit::{RefundPublicKey, State, TicketId, WalletSecret};
-use quietmeter_protocol::{Commitment, Deployment, DeploymentId, Epoch, RefundTicket};
+use quietmeter_protocol::{Commitment, Deployment, DeploymentId, Epoch, RefundTicket, Schedule};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -100,9 +100,12 @@ impl Identity {
     }
 
     /// The highest floor on the deployment's menu that a ticket born in `born` can use (P2).
-    pub fn floor(&self, born: Epoch, epoch: Epoch) -> Epoch {
+    /// None is below its generation's first epoch (K3), which makes that the floor of a gate.
+    pub fn floor(&self, schedule: &Schedule, born: Epoch, epoch: Epoch) -> Epoch {
         let floors: Vec<_> = self.deployment.floors(epoch).collect();
-        floors.iter().copied().find(|floor| *floor <= born).unwrap_or(floors[floors.len() - 1])
+        let floor =
+            floors.iter().find(|floor| **floor <= born).unwrap_or(&floors[floors.len() - 1]);
+        schedule.first_epoch(schedule.of(born)).expect("it has begun").max(*floor)
     }
 
     pub fn commitment(&self, (opened, number): Code) -> Commitment {
@@ -175,12 +178,17 @@ impl Identity {
     }
 
     /// The state in the refund ticket of `spent`, once the ticket is known to be that (C11).
-    pub fn open(&self, spent: TicketId, ticket: &RefundTicket) -> Result<State> {
+    pub fn open(
+        &self,
+        spent: TicketId,
+        ticket: &RefundTicket,
+        key: &RefundPublicKey,
+    ) -> Result<State> {
         let refund = &ticket.refund;
         if refund.nullifier != self.secret.nullifier(spent) {
             return Err(Error::BadTicket("it is for another spend"));
         }
-        self.refund_key.verify(ticket).map_err(|_| Error::BadTicket("its signature is wrong"))?;
+        key.verify(ticket).map_err(|_| Error::BadTicket("its signature is wrong"))?;
         let state = self.secret.open(spent, refund.salt, refund.state);
         state.ok_or(Error::BadTicket("its state is not this wallet's"))
     }

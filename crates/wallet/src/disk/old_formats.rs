@@ -7,7 +7,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{DepositCode, Money};
 use tempfile::TempDir;
 
-use crate::core::lanes::{Purpose, Step};
+use crate::core::lanes::{Purpose, Step, lane_of};
 use crate::pay::jobs::scene;
 use crate::{Error, Event, Wallet};
 
@@ -39,8 +39,13 @@ async fn a_wallet_in_format_1_opens_with_all_that_it_needs_to_spend() {
         let step = Step::Turn { lane, purpose: Purpose::Renew };
         state.lanes.draft(step, &scene, TicketId::first(1, 0)).unwrap()
     };
-    let [used, top_up] = [0, 1].map(|at| draft(deposits.paths[at].1.lane()));
-    let opened = wallet.home.identity.open(used.ticket.previous().unwrap(), &used.carried.unwrap());
+    let [used, top_up] = [0, 1].map(|at| draft(lane_of(deposits.paths[at].1)));
+    let identity = &wallet.home.identity;
+    let opened = identity.open(
+        used.ticket.previous().unwrap(),
+        &used.carried.unwrap(),
+        &identity.refund_key,
+    );
     assert_eq!(opened.unwrap().left.nanos(), 993_989_000);
     let (_, path) = deposits.path(Some(top_up.ticket), deposits.tracker.frontier()).unwrap();
     assert_eq!(path.root(), deposits.head.unwrap().root);

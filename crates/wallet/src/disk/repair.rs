@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use quietmeter_protocol::{Notices, Schedule, Statement};
+
 use crate::core::deposits::Rescan;
 use crate::disk::envelope;
 use crate::disk::files::{Files, Name, failed};
@@ -26,8 +28,13 @@ pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> 
 
     let (files, identity) = (&home.files, &home.identity);
     if let Err(Error::Damaged { .. }) = identity.proving_key(files) {
-        let key = checked_proving_key(&home.gateways, &identity.deployment, &home.options);
-        let key = key.await?;
+        let key = checked_proving_key(
+            &home.gateways,
+            &identity.deployment,
+            (&Notices::default(), 0, Statement::Spend),
+            &home.options,
+        )
+        .await?;
         home.state.locked(|| files.write(Name::ProvingKey, |_| key))?;
         done.push("fetched the proving key again".into());
     }
@@ -36,12 +43,23 @@ pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> 
         let start = move |state: &mut State| state.history.start_again(&files);
         done.push(format!("started a new history{}", and_kept(home.state.change(start).await?)));
     }
-    if home.state.snapshot().await?.fork.is_some()
+    let halted = home.state.snapshot().await?;
+    if halted.rival_notices.is_some() {
+        let (kept, path) = (files.keep(Name::Notices)?, files.path(Name::Notices));
+        kept.as_ref()
+            .map(|_| fs::remove_file(&path).map_err(failed("remove", &path)))
+            .transpose()?;
+        done.push(format!("forgot the notices seen so far{}", and_kept(kept)));
+    }
+    if halted.check_not_halted().is_err()
         || Ledger::new(home.clone()).holds_a_head_from_the_future().await
     {
         let created = identity.created.clone();
         let forget = move |state: &mut State| {
             (state.fork, state.head) = (None, None);
+            if state.rival_notices.take().is_some() {
+                state.schedule = Schedule::default();
+            }
             state.deposits.start_over(&created);
             Ok(())
         };
@@ -125,8 +143,7 @@ fn held_by_another(files: &Files, present: &Result<State>) -> Option<u64> {
     let Err(Error::Foreign(_)) = present else { return None };
     let anyones = Files::at(files.dir());
     let saved = Saved::parse(&anyones, Name::State, &anyones.load(Name::State).ok()?).ok()?;
-    let totals = saved.state.lanes.totals(0, 0);
-    Some(totals.balance + totals.pending).filter(|held| *held > 0)
+    Some(saved.state.lanes.held()).filter(|held| *held > 0)
 }
 
 fn repair_secret(files: &Files, options: &Options) -> Result<Option<String>> {

@@ -1,5 +1,6 @@
 //! All that changes in a wallet. It is saved as one, so that a copy taken at any moment is consistent.
 
+use quietmeter_protocol::{Generation, Schedule};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::now;
@@ -19,6 +20,12 @@ pub(crate) struct State {
     pub head: Option<String>,
     /// Two signed heads that one honest ledger cannot have made (P3).
     pub fork: Option<(String, String)>,
+    /// The switches of the refund key, at least up to `head`.
+    #[serde(default)]
+    pub schedule: Schedule,
+    /// How the provider's notices have contradicted each other (K1).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rival_notices: Option<String>,
 }
 
 impl State {
@@ -29,10 +36,18 @@ impl State {
             history: History::default(),
             head: None,
             fork: None,
+            schedule: Schedule::default(),
+            rival_notices: None,
         }
     }
 
+    /// That of the newest head.
+    pub fn generation(&self) -> Generation {
+        self.schedule.of(self.deposits.epoch())
+    }
+
     pub fn check_not_halted(&self) -> Result<()> {
+        self.rival_notices.clone().map_or(Ok(()), |cause| Err(Error::RivalNotices(cause)))?;
         self.fork.clone().map_or(Ok(()), |(one, other)| Err(Error::Fork(one, other)))
     }
 
@@ -43,8 +58,7 @@ impl State {
     /// Enters in the history what another copy has spent, once all of that is known.
     pub fn reconcile(&mut self) {
         if !self.is_behind() {
-            let totals = self.lanes.totals(0, 0);
-            self.history.reconcile(totals.balance + totals.pending, now());
+            self.history.reconcile(self.lanes.held(), now());
         }
     }
 

@@ -138,8 +138,12 @@ impl Ledger {
             SignedHead::verify(&hex::decode(held).ok()?, id, &deployment.head_key).ok()
         });
         self.home.move_to_a_relay().await?;
-        let (shown, ()) =
-            tokio::try_join!(biased; heads::fetch(gateways, deployment), gateways.renew_key())?;
+        let (shown, (), ()) = tokio::try_join!(
+            biased;
+            heads::fetch(gateways, deployment),
+            gateways.renew_key(),
+            self.home.pin_first_notice()
+        )?;
         let joined = shown.and_then(|shown| self.heads.lock().join(shown, held, asked));
         if let Err(fork) = &joined {
             let evidence = Some((fork.0.clone(), fork.1.clone()));
@@ -181,7 +185,7 @@ impl Ledger {
             if before.deposits.head.is_some_and(|known| known != *head && known.may_follow(head)) {
                 continue;
             }
-            let Some((deposits, more)) = self.advance(&before.deposits, &window).await? else {
+            let Some((deposits, more)) = self.advance(&before, &window).await? else {
                 continue;
             };
             found += deposits;
@@ -195,7 +199,9 @@ impl Ledger {
 
     /// One pass to the newest head. Returns the number of deposits found and whether another pass
     /// is needed, or `None` if another process moved first.
-    async fn advance(&self, before: &Deposits, window: &Window) -> Result<Option<(usize, bool)>> {
+    async fn advance(&self, before: &State, window: &Window) -> Result<Option<(usize, bool)>> {
+        let schedule = self.home.schedule_at(window.newest(), &before.schedule).await?;
+        let before = &before.deposits;
         let (signed, head) = (to_hex(window.newest()), *window.newest().head());
         let pass =
             before.pass(&head, &self.home.identity.deployment, self.home.identity.created.epoch);
@@ -226,7 +232,7 @@ impl Ledger {
                 if (present, known, unread) != (&before.tracker, &before.head, &before.unread) {
                     return Ok(None);
                 }
-                state.head = Some(signed);
+                (state.head, state.schedule) = (Some(signed), schedule);
                 state.deposits.advance(head, tracker, checkpoint);
                 let found = take_in(&identity, state, &pass, reached, &codes);
                 Ok(Some((found, state.deposits.needs_rescan())))
@@ -253,25 +259,55 @@ impl Ledger {
             before.pass(&head, &self.home.identity.deployment, self.home.identity.created.epoch);
         let (codes, pass) = Codes::of(&self.home, pass, before).await;
         let earlier = Tracker::starting_at(pass.from.frontier.clone());
-        let mut read = self.update(&earlier, &head, &codes.commitments()).await?;
+        let read = self.update(&earlier, &head, &codes.commitments()).await?;
         let (reached, work) = (mark(&head, &read), Arc::new((pass, codes)));
+        let (unread, identity) = (before.unread.clone(), self.home.identity.clone());
+        let credit = move |state: &mut State, read| {
+            if state.deposits.unread != unread {
+                return Ok(0);
+            }
+            absorb(&mut state.deposits.tracker, read)?;
+            Ok(take_in(&identity, state, &work.0, reached.clone(), &work.1))
+        };
+        self.join(read, credit).await
+    }
+
+    /// Scans for the deposits whose paths an earlier release let go. Asking for a path would name it.
+    pub async fn find_dropped_paths(&self) -> Result<()> {
+        let Identity { secret, created, .. } = &*self.home.identity;
+        let deposits = &self.home.state.snapshot().await?.deposits;
+        let dropped = deposits.dropped(|(opened, number)| secret.deposit_ticket(opened, number));
+        let Some(head) = deposits.head.filter(|_| !dropped.is_empty()) else { return Ok(()) };
+        let awaited: Vec<_> = dropped.iter().map(|ticket| secret.commitment(*ticket)).collect();
+        let read =
+            self.update(&Tracker::starting_at(created.frontier.clone()), &head, &awaited).await?;
+        let keep = move |state: &mut State, read: Tracker| {
+            let is_found = |wanted| read.deposits().any(|(_, leaf)| leaf.commitment == wanted);
+            for path in awaited.iter().copied().zip(dropped.iter().copied()) {
+                if is_found(path.0) && !state.deposits.paths.contains(&path) {
+                    state.deposits.paths.push(path);
+                }
+            }
+            absorb(&mut state.deposits.tracker, read).map(|()| 0)
+        };
+        self.join(read, keep).await.map(drop)
+    }
+
+    /// The wallet's own tree has moved on during a long scan. This brings `read` to the same tree, and
+    /// then has `take` save what it found.
+    async fn join(
+        &self,
+        mut read: Tracker,
+        take: impl Fn(&mut State, Tracker) -> Result<usize> + Clone + Send + 'static,
+    ) -> Result<usize> {
         loop {
-            // The wallet's own tree has moved on meanwhile, and the paths found must join it.
             let _still = self.fetching_heads.lock().await;
             let Some(head) = self.home.state.snapshot().await?.deposits.head else { return Ok(0) };
             read = self.update(&read, &head, &[]).await?;
-            let (unread, read) = (before.unread.clone(), read.clone());
-            let (reached, work, identity) =
-                (reached.clone(), work.clone(), self.home.identity.clone());
+            let (read, take) = (read.clone(), take.clone());
             let join = move |state: &mut State| {
-                if state.deposits.unread != unread {
-                    return Ok(Some(0));
-                }
-                if state.deposits.tracker.frontier() != read.frontier() {
-                    return Ok(None);
-                }
-                absorb(&mut state.deposits.tracker, read)?;
-                Ok(Some(take_in(&identity, state, &work.0, reached, &work.1)))
+                let is_level = state.deposits.tracker.frontier() == read.frontier();
+                is_level.then(|| take(state, read)).transpose()
             };
             if let Some(found) = self.home.state.change(join).await? {
                 self.home.desk.notify();
@@ -352,7 +388,6 @@ fn take_in(
     if state.deposits.passed(pass, reached, &found, &identity.deployment) {
         state.lanes.fall_behind();
     }
-    state.deposits.keep_paths(&state.lanes.unspent_deposits().collect::<Vec<_>>());
     state.reconcile();
     found.len()
 }

@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use quietmeter_protocol::api::{
     Code, ErrorBody, ErrorDetail, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH,
 };
-use quietmeter_protocol::{Deployment, DeploymentId, Epoch, Nullifier, RefundTicket, Sector};
+use quietmeter_protocol::{
+    Deployment, DeploymentId, Epoch, Generation, Nullifier, RefundTicket, Sector,
+};
 use quietmeter_seal::{SealingKey, key_period};
 use tokio::time::{sleep, timeout};
 
@@ -80,6 +82,14 @@ impl Channel<'_> {
             unanswered.cause
         })
     }
+}
+
+/// What a look-up asks about.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sought {
+    pub nullifier: Nullifier,
+    /// `None` until the first switch, since a gateway of 0.2.0 knows of none.
+    pub generation: Option<Generation>,
 }
 
 /// What the store knows about a nullifier.
@@ -331,18 +341,20 @@ impl Gateways {
     }
 
     /// Asks one gateway at a time about a spend filed in a range of epochs. An error is never "not spent".
-    pub async fn look_up(&self, nullifier: Nullifier, epochs: (Epoch, Epoch)) -> Result<Found> {
-        self.look_up_besides(None, nullifier, epochs).await
+    pub async fn look_up(&self, sought: Sought, epochs: (Epoch, Epoch)) -> Result<Found> {
+        self.look_up_besides(None, sought, epochs).await
     }
 
     /// The same, but asks `suspect` only if no other gateway answers.
     pub async fn look_up_besides(
         &self,
         suspect: Option<&Hop>,
-        nullifier: Nullifier,
+        Sought { nullifier, generation }: Sought,
         (first, last): (Epoch, Epoch),
     ) -> Result<Found> {
-        let target = &format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", nullifier.0);
+        let generation = generation.map_or(String::new(), |it| format!("&generation={it}"));
+        let target =
+            &format!("{REFUNDS_PATH}{}?epoch={last}&from={first}{generation}", nullifier.0);
         let ask = |gateway| async move {
             let reply = self.exchange(&gateway, get(target)?, limits::REFUSAL_BYTES).await?;
             if let Some(ticket) = ticket_in(reply.headers()) {

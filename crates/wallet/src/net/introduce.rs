@@ -6,10 +6,9 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use quietmeter_circuit::ProvingKey;
 use quietmeter_credit::RefundPublicKey;
-use quietmeter_protocol::api::{DEPLOYMENT_PATH, PROVING_KEY_PATH};
-use quietmeter_protocol::{Deployment, DeploymentId};
+use quietmeter_protocol::api::{DEPLOYMENT_PATH, key_path};
+use quietmeter_protocol::{Deployment, DeploymentId, Generation, Notices, Statement};
 use quietmeter_verifier::VerifyingKey;
-use sha2::{Digest, Sha256};
 
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
@@ -37,7 +36,13 @@ impl Introduction {
     pub async fn get(setup: &Setup, options: &Options) -> Result<Self> {
         let (deployment, route) = meet(Route::new(setup, None)?, setup.deployment, options).await?;
         let gateways = Gateways::new(&route, Some(&deployment), options)?;
-        let proving_key = checked_proving_key(&gateways, &deployment, options).await?;
+        let proving_key = checked_proving_key(
+            &gateways,
+            &deployment,
+            (&Notices::default(), 0, Statement::Spend),
+            options,
+        )
+        .await?;
         Ok(Self { deployment, route, gateways, proving_key })
     }
 }
@@ -126,27 +131,42 @@ async fn agreed_deployment(
     Ok(deployment)
 }
 
+/// Fetches the key of a statement that `notices` announce, and checks it (P3).
 pub(crate) async fn checked_proving_key(
     gateways: &Gateways,
     deployment: &Deployment,
+    (notices, generation, statement): (&Notices, Generation, Statement),
     options: &Options,
 ) -> Result<Bytes> {
-    options.say("fetching the proving key");
+    let which = match statement {
+        Statement::Spend if generation == 0 => "the proving key".into(),
+        Statement::Spend => format!("the proving key of generation {generation}"),
+        Statement::Bridge => format!("the proving key of the bridge to generation {generation}"),
+    };
+    options.say(format_args!("fetching {which}"));
+    let path = &key_path(generation, statement);
     let fetch = |gateway| async move {
-        Ok((gateways.fetch(&gateway, PROVING_KEY_PATH, ProvingKey::BYTES).await?, gateway))
+        Ok((gateways.fetch(&gateway, path, ProvingKey::BYTES).await?, gateway))
     };
     let (key, gateway) = gateways.shuffled()?.first(fetch).await?;
-    if Sha256::digest(&key)[..] != deployment.proving_key_sha256 {
+    let setup = notices.setup(deployment, generation, statement).expect("it is announced");
+    if !setup.made(&key) {
         let url = &gateway.address.url;
         return Err(Error::ProvingKey(format!("{url} sent one that the deployment does not name")));
     }
-    options.say("checking that the proving key cannot leak the secret");
-    let deployment = deployment.clone();
+    options.say(format_args!("checking that {which} cannot leak the secret"));
+    let signer = generation - Generation::from(statement == Statement::Bridge);
+    let refund_key = notices.refund_key(deployment, signer).expect("it is announced");
     blocking(move || {
         let check = || {
-            let verifying_key = VerifyingKey::from_bytes(&deployment.verifying_key)?;
-            let refund_key = RefundPublicKey::from_bytes(&deployment.refund_key)?;
-            anyhow::Ok(ProvingKey::from_bytes(&key)?.check(&verifying_key, &refund_key)?)
+            let verifying_key = VerifyingKey::from_bytes(&setup.verifying_key)?;
+            let (key, signer) =
+                (ProvingKey::from_bytes(&key)?, RefundPublicKey::from_bytes(&refund_key)?);
+            let verdict = match statement {
+                Statement::Spend => key.check(&verifying_key, &signer),
+                Statement::Bridge => key.check_bridge(&verifying_key, &signer),
+            };
+            verdict.map_err(anyhow::Error::from)
         };
         check().map_err(|cause| Error::ProvingKey(cause.to_string()))?;
         Ok(key)

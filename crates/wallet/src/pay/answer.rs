@@ -186,8 +186,7 @@ impl Answer {
         if let Payment::Open(sent) = self.payment {
             let deadline = after(now(), limits::SETTLE_TIME);
             if let Found::Settled(ticket) =
-                settlement::await_decision(&self.wallet.home.gateways, &sent.claim, deadline)
-                    .await?
+                settlement::await_decision(&self.wallet.home.gateways, &sent, deadline).await?
             {
                 self.absorb(ticket).await?;
             }
@@ -208,11 +207,19 @@ impl Answer {
     }
 
     async fn absorb(&mut self, ticket: RefundTicket) -> Result<()> {
-        let Payment::Open(Sent { ticket: spent, claim }) = self.payment else { return Ok(()) };
+        let Payment::Open(Sent { ticket: spent, claim, generation }) = self.payment else {
+            return Ok(());
+        };
         let estimated = self.headers.get(CHARGE_HEADER).is_some_and(|basis| basis == ESTIMATED)
             || self.filter.as_ref().is_some_and(|filter| filter.is_estimate);
-        let settled =
-            settlement::absorb(&self.wallet, spent, ticket, Some(claim.salt), estimated).await?;
+        let settled = settlement::absorb(
+            &self.wallet,
+            (spent, generation),
+            ticket,
+            Some(claim.salt),
+            estimated,
+        )
+        .await?;
         let charge = claim.reserve.saturating_sub(ticket.refund.amount);
         self.payment = Payment::Done(Box::new((
             Receipt { reserve: claim.reserve, charge, estimated, ticket },
@@ -227,11 +234,11 @@ impl Answer {
 /// ends an answer once the store says that its call is over, or when no gateway would wait longer.
 async fn until_hopeless(wallet: &Wallet, payment: &Payment) {
     let until_over = async {
-        let Payment::Open(Sent { claim, .. }) = payment else {
+        let Payment::Open(sent) = payment else {
             return std::future::pending().await;
         };
         sleep(limits::SILENCE).await;
-        settlement::until_over(&wallet.home.gateways, claim, None).await
+        settlement::until_over(&wallet.home.gateways, sent, None).await
     };
     let _ = tokio::time::timeout(limits::LONGEST_SILENCE, until_over).await;
 }

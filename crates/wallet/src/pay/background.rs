@@ -11,6 +11,7 @@ use super::{call, jobs};
 use crate::clock::wall;
 use crate::core::lanes::{Demand, Millis, Plan, Purpose, Step};
 use crate::error::Result;
+use crate::generations::crossing;
 use crate::limits;
 use crate::wallet::Wallet;
 
@@ -20,17 +21,18 @@ fn into_period(now: Millis, period: Duration) -> Duration {
 }
 
 /// The wait for a random moment in the first quarter of the clock's next period.
-fn until_next_fetch(now: Millis, period: Duration) -> Duration {
+pub(crate) fn until_next_fetch(now: Millis, period: Duration) -> Duration {
     period - into_period(now, period) + period.mul_f64(rand::random::<f64>() / 4.0)
 }
 
 pub(crate) async fn run(wallet: &Wallet) -> Infallible {
     let _scheduled = wallet.ledger.schedule();
     tokio::select! {
-        never = follow_schedule(wallet, ) => never,
-        never = keep_up(wallet, ) => never,
-        never = keep_reading(wallet, ) => never,
-        never = keep_proofs_ready(wallet, ) => never,
+        never = follow_schedule(wallet) => never,
+        never = keep_up(wallet) => never,
+        never = keep_reading(wallet) => never,
+        never = keep_proofs_ready(wallet) => never,
+        never = crossing::look_ahead(wallet) => never,
     }
 }
 
@@ -86,7 +88,7 @@ async fn keep_proofs_ready(wallet: &Wallet) -> Infallible {
 
 /// Prepares the proof that the next call would need, for each reserve that was used lately.
 async fn prepare_expected(wallet: &Wallet) -> Result<()> {
-    wallet.proofs.prover().await?;
+    wallet.proofs.provers.current().await?;
     let mut wanted = Vec::new();
     for tier in wallet.proofs.expected() {
         // Calls that are waiting now need the cores more.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use quietmeter_meter::{PriceTable, Quote};
+use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Element, Money, Spend};
 use tokio::time::{sleep, timeout};
 
@@ -23,7 +24,7 @@ use crate::wallet::Wallet;
 
 /// The prices. The proving key is loaded while they and the heads are on their way.
 pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
-    Ok(tokio::try_join!(biased; wallet.proofs.prover(), wallet.up_to_date())?.1)
+    Ok(tokio::try_join!(biased; wallet.proofs.provers.current(), wallet.up_to_date())?.1)
 }
 
 /// Makes the moves of a [`Call`] until it has an answer or a verdict.
@@ -78,14 +79,24 @@ pub(crate) async fn pay(wallet: &Wallet, request: &Request) -> Result<Answer> {
 
 /// Spends the ticket of `lane` on a built-in call, unless some other spend of it gets there first.
 async fn close(wallet: &Wallet, lane: LaneId) -> Outcome {
-    let cancel = async {
+    let cancel = || async {
         let (step, fee) =
             (Step::Turn { lane, purpose: Purpose::Cancel }, wallet.up_to_date().await?.base_fee());
         jobs::built_in(wallet, step, fee, IfRunning::Wait).await
     };
-    match cancel.await {
-        Ok(settled) => settled.map_or(Outcome::Overtaken, Outcome::Settled),
-        Err(cause) => Outcome::Failed(cause, None),
+    let mut patience = Patience::default();
+    loop {
+        let cause = match cancel().await {
+            Ok(settled) => return settled.map_or(Outcome::Overtaken, Outcome::Settled),
+            // An ended generation's calls are rationed, and every wallet makes them at once.
+            Err(cause) if cause.code() == Some(Code::RateLimited) => {
+                patience.endure(cause).await.err()
+            }
+            Err(cause) => Some(cause),
+        };
+        if let Some(cause) = cause {
+            return Outcome::Failed(cause, None);
+        }
     }
 }
 

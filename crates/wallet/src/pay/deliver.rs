@@ -7,7 +7,7 @@ use http::{HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{Code, DETOUR_HEADER, ErrorDetail};
-use quietmeter_protocol::{Claim, Money, RefundTicket, Spend};
+use quietmeter_protocol::{Claim, Generation, Money, RefundTicket, Spend};
 use tokio::time::{sleep, timeout};
 
 use super::answer::{Reply, is_event_stream};
@@ -18,7 +18,7 @@ use crate::core::lanes::{Draft, Lanes, Settled, Step};
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::limits;
-use crate::net::gateways::{Channel, Found, refusal_in, retry_after, stranger, ticket_in};
+use crate::net::gateways::{Channel, Found, Sought, refusal_in, retry_after, stranger, ticket_in};
 use crate::net::round::{Miss, persist};
 use crate::net::sealed::Authentic;
 use crate::net::way::Hop;
@@ -31,6 +31,14 @@ use crate::wallet::Wallet;
 pub(crate) struct Sent {
     pub ticket: TicketId,
     pub claim: Claim,
+    /// As a look-up names it.
+    pub generation: Option<Generation>,
+}
+
+impl Sent {
+    pub fn sought(&self) -> Sought {
+        Sought { nullifier: self.claim.nullifier, generation: self.generation }
+    }
 }
 
 pub(crate) enum Outcome {
@@ -64,6 +72,7 @@ pub(crate) struct Signed<'a> {
     wallet: &'a Wallet,
     request: &'a Request,
     draft: Draft,
+    sent: Sent,
     pub spend: Spend,
 }
 
@@ -104,11 +113,13 @@ impl<'a> Signed<'a> {
         };
         if !draft.purpose.is_call() {
             let prices = wallet.prices.get(Duration::MAX).await?;
-            wallet.prices.consent.check_fee(&prices, fee, step, draft.purpose).await?;
+            wallet.prices.consent.check_fee(&prices, fee, step, &draft).await?;
         }
         let digest = request.digest(&wallet.home.identity.id);
         let spend = wallet.proofs.prove(&state, wallet.ledger.fallback(), &draft, digest).await?;
-        Ok(Some(Self { wallet, request, draft, spend }))
+        let generation = scene.name_of(draft.generation);
+        let sent = Sent { ticket: draft.ticket, claim: spend.claim, generation };
+        Ok(Some(Self { wallet, request, draft, sent, spend }))
     }
 
     /// Makes the spend durable (C11). If this returns false, the spend must not leave.
@@ -155,9 +166,8 @@ impl Courier<'_> {
 
     /// The inner error is this hop's alone, and the outer one ends the delivery.
     async fn try_at(&self, hop: &Hop) -> Result<Result<Outcome, Miss>> {
-        let Signed { wallet, request, draft, spend } = &self.signed;
-        let (gateways, sent) =
-            (&wallet.home.gateways, Sent { ticket: draft.ticket, claim: spend.claim });
+        let Signed { wallet, request, sent, .. } = self.signed;
+        let gateways = &wallet.home.gateways;
         // The disk and the handshake take their time side by side.
         let (saved, channel) = tokio::join!(self.save(), gateways.connect(hop, request.body.len()));
         if !saved? {
@@ -172,7 +182,7 @@ impl Courier<'_> {
                     return self.step_aside().await.map(Ok);
                 }
                 self.delivery.lock().heard(Heard::InProgress, now());
-                match settlement::await_decision(gateways, &sent.claim, self.delivery().deadline())
+                match settlement::await_decision(gateways, &sent, self.delivery().deadline())
                     .await?
                 {
                     Found::Settled(ticket) => ticket,
@@ -190,7 +200,13 @@ impl Courier<'_> {
             }
         };
         self.delivery.lock().heard(Heard::Spent, now());
-        let settled = settlement::absorb(wallet, sent.ticket, ticket, Some(sent.claim.salt), false);
+        let settled = settlement::absorb(
+            wallet,
+            (sent.ticket, sent.generation),
+            ticket,
+            Some(sent.claim.salt),
+            false,
+        );
         Ok(Ok(Outcome::Settled(settled.await?)))
     }
 
@@ -258,13 +274,13 @@ impl Courier<'_> {
 
     /// Returns when no answer is coming, as when the gateway or relay is frozen or cut off.
     async fn until_hopeless(&self, hop: &Hop, pulse: Pulse) -> &'static str {
-        let Signed { wallet, request, spend, .. } = &self.signed;
+        let Signed { wallet, request, sent, .. } = &self.signed;
         sleep(Duration::from_secs(request.body.len() as u64 / limits::SLOW_UPLOAD)).await;
         // A relay that answers no ping is suspect at once, and new calls go to another.
         if timeout(limits::SILENCE, pulse.lost(hop.hedge)).await.is_ok() {
             hop.failed();
         }
-        settlement::until_over(&wallet.home.gateways, &spend.claim, Some(hop)).await
+        settlement::until_over(&wallet.home.gateways, sent, Some(hop)).await
     }
 
     /// Tells the backend's answers, which come with a refund ticket, from the gateway's own
@@ -296,9 +312,8 @@ impl Courier<'_> {
     /// A 200 without a ticket is a captive portal's, unless a balancer took the ticket out. Then the
     /// store has the spend, which no earlier offer can have put there.
     async fn was_accepted_at(&self, hop: &Hop) -> bool {
-        let Claim { nullifier, epoch, .. } = self.signed.spend.claim;
-        let found =
-            self.signed.wallet.home.gateways.look_up_besides(Some(hop), nullifier, (epoch, epoch));
+        let (Signed { wallet, sent, .. }, epoch) = (&self.signed, self.signed.draft.epoch);
+        let found = wallet.home.gateways.look_up_besides(Some(hop), sent.sought(), (epoch, epoch));
         !self.delivery().is_unanswered()
             && matches!(found.await, Ok(Found::InProgress | Found::Settled(_)))
     }

@@ -11,14 +11,17 @@ use super::deliver::{IfRunning, Outcome, spend};
 use super::pacing::{Patience, Tally};
 use super::settlement::absorb;
 use crate::clock::now;
-use crate::core::lanes::{Busy, Job, LaneId, Lanes, Plan, Purpose, Scene, Search, Settled, Step};
+use crate::core::lanes::{
+    Busy, Job, LaneId, Lanes, Plan, Purpose, Scene, Search, Settled, Start, Step, lane_of,
+};
 use crate::disk::desk::Lease;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
+use crate::generations::crossing;
 use crate::history::Event;
 use crate::home::joined;
 use crate::limits;
-use crate::net::gateways::Found;
+use crate::net::gateways::{Found, Sought};
 use crate::request::Request;
 use crate::wallet::Wallet;
 
@@ -36,9 +39,19 @@ pub(crate) fn scene(wallet: &Wallet, state: &State, fee: Money) -> Scene {
     let fallback = wallet.ledger.fallback();
     let too_new = fallback.map_or(Vec::new(), |it| it.lacks(&state.lanes, &state.deposits));
     for deposit in too_new {
-        busy.entry(deposit.lane()).or_insert(Busy::Elsewhere);
+        busy.entry(lane_of(deposit)).or_insert(Busy::Elsewhere);
     }
-    Scene { epoch: state.deposits.epoch(), lifetime, fee, now: now(), busy }
+    let generation = state.generation();
+    Scene {
+        epoch: state.deposits.epoch(),
+        lifetime,
+        fee,
+        now: now(),
+        busy,
+        schedule: state.schedule.clone(),
+        leaves: if generation == 0 { Vec::new() } else { state.deposits.leaves() },
+        may_cross: wallet.crossing.is_ready_in(generation),
+    }
 }
 
 pub(crate) async fn next(
@@ -150,13 +163,15 @@ pub(crate) async fn run(
         }))
     };
     let paid: Result<Vec<_>> = join_all(jobs.into_iter().map(start)).await.into_iter().collect();
+    crossing::report(wallet, fee).await?;
     Ok(paid?.concat())
 }
 
 async fn run_one(wallet: &Wallet, job: Job, fee: Money) -> Result<Vec<Purpose>> {
-    let mut step = match job.first_step() {
-        Ok(step) => step,
-        Err(lane) => return look(wallet, lane, fee).await.map(|()| Vec::new()),
+    let mut step = match job.start() {
+        Start::Spend(step) => step,
+        Start::Look(lane) => return look(wallet, lane, fee).await.map(|()| Vec::new()),
+        Start::CatchUp => return crossing::catch_up(wallet, fee).await.map(|()| Vec::new()),
     };
     let mut paid = Vec::new();
     loop {
@@ -183,7 +198,8 @@ pub(crate) async fn built_in(
     if let Some(cap) = wallet.home.options.max_call.filter(|cap| fee > *cap) {
         return Err(Error::CallCap { price: fee, cap, is_mostly_output: false });
     }
-    match spend(wallet, step, fee, &Request::built_in(), if_running).await {
+    let request = Request::built_in(wallet.home.state.snapshot().await?.lanes.spends_a_gate(step));
+    match spend(wallet, step, fee, &request, if_running).await {
         Outcome::Answered(reply, sent) => {
             Answer::new(wallet, reply, Some(sent)).await.settled().await.map(Some)
         }
@@ -197,29 +213,37 @@ pub(crate) async fn built_in(
 async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
     let state = wallet.home.state.snapshot().await?;
     let scene = scene(wallet, &state, fee);
-    let Some((ticket, search)) = state.lanes.look_up(lane, &scene) else { return Ok(()) };
+    let Some((ticket, generation, search)) = state.lanes.look_up(lane, &scene) else {
+        return Ok(());
+    };
     if state.lanes.is_behind() {
         sleep(limits::CATCH_UP_PACE.mul_f64(2.0 * rand::random::<f64>())).await;
     }
     let epochs = match search {
         Search::Between(first, last) => (first, last),
-        Search::Since(born) => (wallet.home.identity.floor(born, scene.epoch), scene.epoch),
+        Search::Since(born) => {
+            (wallet.home.identity.floor(&scene.schedule, born, scene.epoch), scene.epoch)
+        }
     };
     let nullifier = wallet.home.identity.secret.nullifier(ticket);
+    let generation = scene.name_of(generation);
+    let sought = Sought { nullifier, generation };
     let found = async {
         // Wide searches are rationed, and a spend that was just found is mostly soon followed.
         if let Search::Since(born) = search
             && epochs.1 - epochs.0 > 1
             && state.lanes.was_just_found(lane, scene.now)
             && let near = (born, (born + 1).min(scene.epoch).max(born))
-            && let found @ Found::Settled(_) = wallet.home.gateways.look_up(nullifier, near).await?
+            && let found @ Found::Settled(_) = wallet.home.gateways.look_up(sought, near).await?
         {
             return Ok(found);
         }
-        wallet.home.gateways.look_up(nullifier, epochs).await
+        wallet.home.gateways.look_up(sought, epochs).await
     };
     match found.await {
-        Ok(Found::Settled(refund)) => absorb(wallet, ticket, refund, None, false).await.map(drop),
+        Ok(Found::Settled(refund)) => {
+            absorb(wallet, (ticket, generation), refund, None, false).await.map(drop)
+        }
         Ok(Found::InProgress) => {
             wallet.home.state.note(move |lanes| lanes.in_progress(ticket, now())).await?;
             Err(Error::InProgress)

@@ -25,7 +25,7 @@ impl Patience {
         let (first, since) =
             (self.failing_since.is_none(), *self.failing_since.get_or_insert_with(Instant::now));
         // The wait for the next scheduled heads may have taken all the time, and they deserve a try.
-        let has_new_root = cause.code() == Some(Code::StaleRoot)
+        let has_new_root = matches!(cause.code(), Some(Code::StaleRoot | Code::GenerationEnded))
             && !std::mem::replace(&mut self.has_met_stale_root, true);
         if !cause.is_worth_retrying() || (since.elapsed() > limits::RETRY_TIME && !has_new_root) {
             return Err(cause);

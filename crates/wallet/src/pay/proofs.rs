@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quietmeter_circuit::{Prepared, Prover, ProvingKey, Witness};
+use quietmeter_circuit::{Prepared, Witness};
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Element, Epoch, Height, Money, Spend};
-use tokio::sync::{OnceCell, Semaphore};
+use quietmeter_protocol::{Claim, Element, Epoch, Height, Money, Spend, Statement};
+use tokio::sync::Semaphore;
 
 use crate::core::heads::Fallback;
-use crate::core::lanes::{Draft, LaneId};
+use crate::core::lanes::{Draft, LaneId, lane_of};
 use crate::disk::files::Name;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
+use crate::generations::provers::Provers;
 use crate::home::{Home, blocking};
 use crate::limits;
 
@@ -40,7 +41,7 @@ type Slot = Arc<tokio::sync::Mutex<Option<Prepared>>>;
 
 pub(crate) struct Proofs {
     home: Home,
-    prover: OnceCell<Arc<Prover>>,
+    pub provers: Provers,
     /// Each proof uses every core. More at once would only delay them all.
     turns: Arc<Semaphore>,
     ready: Mutex<Vec<(Key, Slot)>>,
@@ -52,8 +53,8 @@ impl Proofs {
     pub fn new(home: Home) -> Self {
         let turns = Arc::new(Semaphore::new(rayon::current_num_threads().max(2)));
         Self {
+            provers: Provers::new(home.clone()),
             home,
-            prover: OnceCell::new(),
             turns,
             ready: Mutex::default(),
             tiers: Mutex::default(),
@@ -76,30 +77,19 @@ impl Proofs {
         ready
             .iter()
             .filter(|(key, _)| key.reserve == tier)
-            .map(|(key, _)| key.ticket.lane())
+            .map(|(key, _)| lane_of(key.ticket))
             .collect()
     }
 
     /// Drops the proofs that are neither `wanted` nor about to be taken by a call on their lane.
     pub fn keep(&self, wanted: &[Key], in_use: impl Fn(LaneId) -> bool) {
-        self.ready.lock().retain(|(key, _)| wanted.contains(key) || in_use(key.ticket.lane()));
+        self.ready.lock().retain(|(key, _)| wanted.contains(key) || in_use(lane_of(key.ticket)));
     }
 
     fn take(&self, wanted: &[Key]) -> Option<(Key, Slot)> {
         let mut ready = self.ready.lock();
         let at = ready.iter().position(|(key, _)| wanted.contains(key))?;
         Some(ready.swap_remove(at))
-    }
-
-    /// Loads the proving key, the first time. It was checked when it was fetched (P3).
-    pub async fn prover(&self) -> Result<Arc<Prover>> {
-        let home = self.home.clone();
-        let load = move || {
-            let files = &home.files;
-            let key = ProvingKey::from_bytes(&home.identity.proving_key(files)?);
-            Ok(Arc::new(Prover::new(key.map_err(|cause| files.damaged(Name::ProvingKey, cause))?)))
-        };
-        self.prover.get_or_try_init(|| blocking(load)).await.cloned()
     }
 
     /// Under the newest root or, when made `ahead`, under the newest checkpoint (P2). A deposit that
@@ -117,7 +107,7 @@ impl Proofs {
             Some(fallback) => Some((fallback.head.height, &fallback.tree)),
             None => deposits.head.map(|head| (head.height, deposits.tracker.frontier())),
         };
-        let own = draft.is_deposit.then_some(draft.ticket);
+        let own = deposits.leaf_for(draft);
         let (height, (deposit_ticket, path)) = (checkpoint.map(|(height, tree)| (*height, tree)))
             .into_iter()
             .chain(newest)
@@ -136,14 +126,15 @@ impl Proofs {
             transferred: draft.incoming.map(|transfer| (transfer.from, transfer.ticket)),
             send: draft.send,
             reserve: draft.reserve,
-            epoch: draft.epoch,
-            floor: self.home.identity.floor(draft.born, draft.epoch),
+            epoch: draft.named,
+            floor: self.home.identity.floor(&state.schedule, draft.born, draft.epoch),
         };
         Ok((height, witness))
     }
 
-    async fn prepare(&self, witness: Witness) -> Result<Prepared> {
-        let prover = self.prover().await?;
+    async fn prepare(&self, draft: &Draft, witness: Witness) -> Result<Prepared> {
+        let statement = if draft.is_gate { Statement::Bridge } else { Statement::Spend };
+        let prover = self.provers.get(draft.generation, statement).await?;
         let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         blocking(move || {
             let _turn = turn;
@@ -166,7 +157,7 @@ impl Proofs {
         }
         let mut filling = slot.lock().await;
         self.ready.lock().push((key, slot.clone()));
-        *filling = Some(self.prepare(witness).await?);
+        *filling = Some(self.prepare(draft, witness).await?);
         Ok(key)
     }
 
@@ -190,10 +181,11 @@ impl Proofs {
             Some(ready) => ready,
             None => {
                 let (height, witness) = self.witness(state, fallback, draft, false)?;
-                (height, self.prepare(witness).await?)
+                (height, self.prepare(draft, witness).await?)
             }
         };
         let (claim, proof) = prepared.finish(digest);
-        Ok(Spend { height, claim, proof })
+        // It is filed under today's epoch, even if its proof names an earlier one (K3).
+        Ok(Spend { height, claim: Claim { epoch: draft.epoch, ..claim }, proof })
     }
 }

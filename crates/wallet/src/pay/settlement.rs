@@ -1,13 +1,14 @@
 //! Learning how the store has decided a spend, and saving that.
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Claim, RefundTicket, Salt};
+use quietmeter_protocol::{Generation, RefundTicket, Salt};
 use tokio::time::sleep;
 
+use super::deliver::Sent;
 use crate::clock::now;
 use crate::core::Millis;
 use crate::core::deposits::Rescan;
-use crate::core::lanes::Settled;
+use crate::core::lanes::{Settled, lane_of};
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::history::Event;
@@ -19,14 +20,14 @@ use crate::wallet::Wallet;
 /// Waits while the spend is in progress, until `deadline`.
 pub(crate) async fn await_decision(
     gateways: &Gateways,
-    claim: &Claim,
+    sent: &Sent,
     deadline: Millis,
 ) -> Result<Found> {
     let mut pause = limits::POLL;
     loop {
         // Another proof of the ticket may be the one running, filed in the epoch before.
-        let epochs = (claim.epoch.saturating_sub(1), claim.epoch);
-        match gateways.look_up(claim.nullifier, epochs).await {
+        let epochs = (sent.claim.epoch.saturating_sub(1), sent.claim.epoch);
+        match gateways.look_up(sent.sought(), epochs).await {
             Ok(Found::InProgress) | Err(_) if now() > deadline => return Err(Error::Unsettled),
             Ok(Found::InProgress) | Err(_) => sleep(pause).await,
             found => return found,
@@ -39,12 +40,15 @@ pub(crate) async fn await_decision(
 /// the store shows that no more is coming. It asks the `silent` hop only if no other answers.
 pub(crate) async fn until_over(
     gateways: &Gateways,
-    claim: &Claim,
+    sent: &Sent,
     silent: Option<&Hop>,
 ) -> &'static str {
     let mut pause = limits::SILENCE;
     loop {
-        match gateways.look_up_besides(silent, claim.nullifier, (claim.epoch, claim.epoch)).await {
+        match gateways
+            .look_up_besides(silent, sent.sought(), (sent.claim.epoch, sent.claim.epoch))
+            .await
+        {
             Ok(Found::NotSpent) => return "it did not act on the spend",
             Ok(Found::Settled(_)) => {
                 sleep(limits::SILENCE / 2).await;
@@ -60,12 +64,13 @@ pub(crate) async fn until_over(
 /// of the spend that the caller has itself just sent, if any.
 pub(crate) async fn absorb(
     wallet: &Wallet,
-    spent: TicketId,
+    (spent, generation): (TicketId, Option<Generation>),
     ticket: RefundTicket,
     sent: Option<Salt>,
     estimated: bool,
 ) -> Result<Settled> {
-    let (opened, own) = (wallet.home.identity.open(spent, &ticket)?, wallet.clone());
+    let key = wallet.home.refund_key(generation.unwrap_or(0)).await?;
+    let (opened, own) = (wallet.home.identity.open(spent, &ticket, &key)?, wallet.clone());
     let settle = move |state: &mut State| {
         let settled = state.lanes.settle((spent, ticket, opened), sent, now());
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
@@ -81,8 +86,8 @@ pub(crate) async fn absorb(
             state.deposits.ask_for(Rescan::Everything);
             own.forget();
         }
-        if !state.lanes.contains(spent.lane()) {
-            own.home.desk.close(spent.lane());
+        if !state.lanes.contains(lane_of(spent)) {
+            own.home.desk.close(lane_of(spent));
         }
         state.reconcile();
         Ok(settled)

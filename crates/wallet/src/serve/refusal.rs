@@ -68,6 +68,8 @@ impl Refusal {
                 (502, json!("answer_lost"))
             }
             Error::Fork(..)
+            | Error::RivalNotices(_)
+            | Error::NoNotice(_)
             | Error::KeyBreaks
             | Error::HeadAhead { .. }
             | Error::Tree(_)

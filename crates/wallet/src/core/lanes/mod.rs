@@ -3,29 +3,48 @@
 //! A spend goes through [`Lanes::draft`], [`Lanes::begin`] and [`Lanes::settle`]. The caller saves
 //! the lanes after `begin` and before it sends anything (C11).
 
+mod crossing;
+#[cfg(test)]
+mod crossing_tests;
 mod plan;
 mod spend;
 #[cfg(test)]
 mod tests;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Claim, Element, Epoch, Money, RefundTicket, Salt};
-use serde::{Deserialize, Serialize};
+use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, RefundTicket, Salt, Schedule};
+use serde::{Deserialize, Deserializer, Serialize};
 
-pub(crate) use self::plan::{Demand, Job, Plan};
+pub(crate) use self::crossing::Remainder;
+pub(crate) use self::plan::{Demand, Job, Plan, Start};
 pub(crate) use self::spend::{Draft, Search, Settled, Step};
 pub(crate) use super::Millis;
 use super::elapsed;
 use crate::limits;
 
-pub(crate) type LaneId = u64;
+/// A ticket's `opened` and `lane` together. A gate has the `lane` of its deposit (K5).
+pub(crate) type LaneId = u128;
+
+pub(crate) fn lane_of(ticket: TicketId) -> LaneId {
+    LaneId::from(ticket.opened()) << u64::BITS | LaneId::from(ticket.lane())
+}
+
+/// Releases up to 0.2.0 filed each lane under its `lane` alone.
+fn by_ticket<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<LaneId, Lane>, D::Error> {
+    let stored = BTreeMap::<String, Lane>::deserialize(from)?;
+    Ok(stored.into_values().map(|lane| (lane.id(), lane)).collect())
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lanes {
+    #[serde(deserialize_with = "by_ticket")]
     lanes: BTreeMap<LaneId, Lane>,
+    /// The gates that have been sent money, by any copy of the wallet. More would be lost.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    used_gates: BTreeSet<TicketId>,
     /// Transfers met while catching up, whose targets have not been reached yet.
     ahead: Vec<(TicketId, Transfer)>,
     /// A spend of another copy has been met since the lanes were last marked unchecked.
@@ -67,6 +86,9 @@ struct Lane {
     /// Its value has been counted as out of reach.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     untraceable: bool,
+    /// Its generation has ended, and the fees for crossing would take all of it. It counts as expired.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    left_behind: bool,
     /// When the lane was opened, or last paid for a call.
     used_at: Millis,
     /// When the shard of `ticket` could not be reached.
@@ -87,6 +109,12 @@ pub(crate) struct Attempt {
     /// The request's path, for the history.
     pub path: String,
     digest: Element,
+    /// The epoch in its proof, if its generation had ended before the one that it is filed under (K3).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    named: Option<Epoch>,
+    /// The gate that it sends to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    gate: Option<TicketId>,
     /// If this attempt is the one accepted, the lane's next ticket is held for that source.
     then_hold: Option<TicketId>,
     at: Millis,
@@ -111,6 +139,11 @@ enum Earlier {
 }
 
 impl Attempt {
+    /// The epoch that its refund ticket must name.
+    fn epoch_named(&self) -> Epoch {
+        self.named.unwrap_or(self.claim.epoch)
+    }
+
     /// Whether the wallet itself sent it, with the request that has this digest.
     pub fn is_for(&self, digest: Element) -> bool {
         (self.purpose, self.digest) == (Purpose::Call, digest)
@@ -128,6 +161,8 @@ pub enum Purpose {
     Merge,
     Renew,
     Cancel,
+    /// Sends to a gate, or spends one, after the provider has changed its refund key.
+    Cross,
 }
 
 impl Purpose {
@@ -161,6 +196,23 @@ pub(crate) struct Scene {
     pub fee: Money,
     pub now: Millis,
     pub busy: BTreeMap<LaneId, Busy>,
+    pub schedule: Schedule,
+    /// The ticket and the amount of each deposit whose path is known. Only crossing reads them.
+    pub leaves: Vec<(TicketId, Money)>,
+    /// This process has done [`Job::CatchUp`] in this generation.
+    pub may_cross: bool,
+}
+
+impl Scene {
+    /// The current one.
+    pub fn generation(&self) -> Generation {
+        self.schedule.of(self.epoch)
+    }
+
+    /// How a look-up names `generation`: not at all, until there has been a switch.
+    pub fn name_of(&self, generation: Generation) -> Option<Generation> {
+        (self.generation() > 0).then_some(generation)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -191,13 +243,14 @@ impl Lane {
             look: None,
             unchecked: false,
             untraceable: false,
+            left_behind: false,
             used_at,
             failed_at: None,
         }
     }
 
     fn id(&self) -> LaneId {
-        self.ticket.lane()
+        lane_of(self.ticket)
     }
 
     fn value(&self) -> u64 {
@@ -205,7 +258,7 @@ impl Lane {
     }
 
     fn is_deposit(&self) -> bool {
-        self.carried.is_none() && self.incoming.is_none()
+        self.carried.is_none() && self.own != Money::ZERO
     }
 
     fn live_attempts(&self) -> impl Iterator<Item = &Attempt> {
@@ -331,6 +384,11 @@ impl Lanes {
         }
     }
 
+    /// All that has not been spent or written off, in nano-dollars.
+    pub fn held(&self) -> u64 {
+        self.lanes.values().map(Lane::value).sum()
+    }
+
     pub fn totals(&self, epoch: Epoch, lifetime: Epoch) -> Totals {
         let Self { written_off: expired, unresolved, out_of_reach, .. } = *self;
         let mut totals = Totals { expired, unresolved, out_of_reach, ..Totals::default() };
@@ -338,6 +396,10 @@ impl Lanes {
             if lane.is_expired(epoch, lifetime) {
                 totals.expired += lane.loss().expired;
                 totals.unresolved += lane.loss().unresolved;
+                continue;
+            }
+            if lane.left_behind {
+                totals.expired += lane.value();
                 continue;
             }
             totals.balance += lane.value() - lane.pending();
@@ -395,7 +457,7 @@ impl Lanes {
 
     fn source_of(&self, held: &Lane) -> Option<&Lane> {
         let source = held.held_for?;
-        self.lanes.get(&source.lane()).filter(|lane| lane.ticket == source)
+        self.lanes.get(&lane_of(source)).filter(|lane| lane.ticket == source)
     }
 
     /// A source that a higher fee has made unspendable would otherwise hold its target for good.

@@ -11,6 +11,7 @@ use std::cmp::Reverse;
 
 use quietmeter_protocol::{Element, Money};
 
+use super::crossing::Pace;
 use super::{Busy, Lane, LaneId, Lanes, Millis, Purpose, Scene, Status, Step, elapsed};
 use crate::limits;
 
@@ -33,28 +34,56 @@ pub(crate) struct Demand {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Job {
-    Look { lane: LaneId },
-    Turn { lane: LaneId, purpose: Purpose },
-    Split { lane: LaneId, amount: Money },
-    Merge { target: LaneId, source: LaneId },
+    Look {
+        lane: LaneId,
+    },
+    Turn {
+        lane: LaneId,
+        purpose: Purpose,
+    },
+    Split {
+        lane: LaneId,
+        amount: Money,
+    },
+    Merge {
+        target: LaneId,
+        source: LaneId,
+    },
+    /// Sends to a gate.
+    Cross {
+        lane: LaneId,
+    },
+    /// Finds every deposit and its path, and calls [`Lanes::catch_up_to_cross`].
+    CatchUp,
+}
+
+/// What a job begins with.
+pub(crate) enum Start {
+    Spend(Step),
+    Look(LaneId),
+    CatchUp,
 }
 
 impl Job {
-    /// The built-in call that it starts with, or else the lane that it only looks up.
-    pub fn first_step(self) -> Result<Step, LaneId> {
+    pub fn start(self) -> Start {
         match self {
-            Self::Look { lane } => Err(lane),
-            Self::Turn { lane, purpose } => Ok(Step::Turn { lane, purpose }),
-            Self::Split { lane, amount } => Ok(Step::Split { lane, amount }),
-            Self::Merge { target, source } => Ok(Step::Hold { target, source }),
+            Self::Look { lane } => Start::Look(lane),
+            Self::Turn { lane, purpose } => Start::Spend(Step::Turn { lane, purpose }),
+            Self::Split { lane, amount } => Start::Spend(Step::Split { lane, amount }),
+            Self::Merge { target, source } => Start::Spend(Step::Hold { target, source }),
+            Self::Cross { lane } => Start::Spend(Step::Cross { lane }),
+            Self::CatchUp => Start::CatchUp,
         }
     }
 
     pub fn lanes(self) -> Vec<(LaneId, Busy)> {
         match self {
-            Self::Look { lane } | Self::Turn { lane, .. } => vec![(lane, Busy::Tending)],
+            Self::Look { lane } | Self::Turn { lane, .. } | Self::Cross { lane } => {
+                vec![(lane, Busy::Tending)]
+            }
             Self::Split { lane, .. } => vec![(lane, Busy::Splitting)],
             Self::Merge { target, source } => [target, source].map(|id| (id, Busy::Tending)).into(),
+            Self::CatchUp => Vec::new(),
         }
     }
 }
@@ -81,11 +110,20 @@ impl From<Job> for Plan {
 
 impl Lanes {
     pub fn plan(&self, demand: &Demand, scene: &Scene) -> Plan {
-        if let Some(plan) = self.catch_up(scene).or_else(|| self.rescue(scene).map(Plan::from)) {
+        if let Some(plan) = self.catch_up(scene) {
             return plan;
         }
-        let among = |lanes| Planner { all: self, lanes, demand, scene }.plan();
-        let with_status = self.lanes.values().map(|lane| (lane, self.status(lane, scene)));
+        let is_crossing = match self.cross(Pace::Urgent, scene) {
+            Some(Plan::Wait) => true,
+            Some(plan) => return plan,
+            None => false,
+        };
+        if let Some(job) = self.rescue(scene) {
+            return job.into();
+        }
+        let among = |lanes| Planner { all: self, lanes, demand, scene }.plan(is_crossing);
+        let current = self.lanes.values().filter(|lane| lane.is_current(scene));
+        let with_status = current.map(|lane| (lane, self.status(lane, scene)));
         let (resting, mut lanes): (Vec<_>, Vec<_>) = with_status
             .partition(|(lane, _)| lane.is_resting(scene) && !scene.busy.contains_key(&lane.id()));
         match among(lanes.clone()) {
@@ -122,13 +160,14 @@ pub(super) fn sentinel<'a>(
 }
 
 impl<'a> Planner<'a> {
-    fn plan(&self) -> Plan {
+    fn plan(&self, is_crossing: bool) -> Plan {
         let Demand { price, tier, since, .. } = *self.demand;
         // With a base fee to spare, the lane can still be moved whatever the call is charged.
         let with_spare = tier.nanos() + self.fee();
         let patient = elapsed(since, self.scene.now) < limits::TIER_PATIENCE;
         self.provide(tier, with_spare)
             .or_else(|| self.free_more())
+            .or_else(|| is_crossing.then_some(Plan::Wait))
             .or_else(|| (patient && self.will_have(with_spare)).then_some(Plan::Wait))
             // The last of the money. The price says less about the wallet than its balance would.
             .or_else(|| self.provide(price, price.nanos()))

@@ -1,9 +1,11 @@
 //! The life of one spend: drafted, begun, and then settled or found not to have arrived.
 
 use quietmeter_credit::{State, TicketId};
-use quietmeter_protocol::{Claim, Element, Epoch, Money, Refund, RefundTicket, Salt};
+use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, Refund, RefundTicket, Salt};
 
-use super::{Attempt, Earlier, Lane, LaneId, Lanes, Look, Loss, Millis, Purpose, Scene, Transfer};
+use super::{
+    Attempt, Earlier, Lane, LaneId, Lanes, Look, Loss, Millis, Purpose, Scene, Transfer, lane_of,
+};
 use crate::limits;
 
 /// The right to send to a held ticket (C12).
@@ -39,6 +41,10 @@ pub(crate) enum Step {
     },
     /// The second half, which empties the source.
     Merge(Hold),
+    /// Sends as much as it can to the largest gate that is left (K7).
+    Cross {
+        lane: LaneId,
+    },
 }
 
 /// All that a proof needs from the lanes.
@@ -46,14 +52,27 @@ pub(crate) enum Step {
 pub(crate) struct Draft {
     pub ticket: TicketId,
     pub born: Epoch,
+    pub generation: Generation,
+    /// The epoch that the spend is filed under.
     pub epoch: Epoch,
+    /// The epoch in its proof, which is never after its generation's last (K3).
+    pub named: Epoch,
     pub is_deposit: bool,
+    /// It is spent over the bridge.
+    pub is_gate: bool,
     pub carried: Option<RefundTicket>,
     pub incoming: Option<Transfer>,
     pub reserve: Money,
     pub send: Option<(TicketId, Money)>,
     pub purpose: Purpose,
     then_hold: Option<TicketId>,
+}
+
+impl Draft {
+    /// The gate that it sends to.
+    fn gate(&self) -> Option<TicketId> {
+        self.send.map(|(to, _)| to).filter(|_| self.purpose == Purpose::Cross)
+    }
 }
 
 /// The news in a refund ticket.
@@ -86,9 +105,19 @@ impl Lanes {
             Step::Pay { lane, purpose, .. } | Step::Turn { lane, purpose } => (lane, purpose),
             Step::Split { lane, .. } => (lane, Purpose::Split),
             Step::Hold { target, .. } => (target, Purpose::Merge),
-            Step::Merge(hold) => (hold.source.lane(), Purpose::Merge),
+            Step::Merge(hold) => (lane_of(hold.source), Purpose::Merge),
+            Step::Cross { lane } => (lane, Purpose::Cross),
         };
         let lane = self.lanes.get(&id)?;
+        let generation = lane.generation(scene);
+        let is_allowed = match step {
+            // A split in an ended generation would open a lane in the next, and lose what it sent.
+            Step::Pay { .. } | Step::Split { .. } => lane.is_current(scene),
+            Step::Hold { source, .. } => [lane, self.lanes.get(&source)?]
+                .iter()
+                .all(|it| it.generation(scene) == generation && !it.is_gate()),
+            Step::Turn { .. } | Step::Merge(_) | Step::Cross { .. } => true,
+        };
         let (reserve, oldest) = match step {
             Step::Pay { reserve, .. } => (reserve, scene.epoch.saturating_sub(1)),
             _ => (scene.fee, scene.epoch.saturating_sub(scene.lifetime)),
@@ -103,18 +132,22 @@ impl Lanes {
             Step::Hold { .. } if rest == Money::ZERO => return None,
             Step::Hold { source, .. } => (None, Some(self.lanes.get(&source)?.ticket)),
             Step::Merge(Hold { source, target }) => {
-                let held = self.lanes.get(&target.lane())?;
+                let held = self.lanes.get(&lane_of(target))?;
                 let intact =
                     (lane.ticket, held.ticket, held.held_for) == (source, target, Some(source));
                 (Some(intact.then_some((target, rest))?), None)
             }
+            Step::Cross { .. } => (Some(self.next_gate(lane, scene)?), None),
         };
         let usable = (oldest..=scene.epoch).contains(&lane.born) && !self.is_held(lane, scene);
-        usable.then_some(Draft {
+        (is_allowed && usable).then_some(Draft {
             ticket: lane.ticket,
             born: lane.born,
+            generation,
             epoch: scene.epoch,
+            named: scene.schedule.named(generation, scene.epoch),
             is_deposit: lane.is_deposit(),
+            is_gate: lane.is_gate(),
             carried: lane.carried,
             incoming: lane.incoming,
             reserve,
@@ -135,8 +168,9 @@ impl Lanes {
     ) -> bool {
         // A lane that is not caught up may hide a transfer to this very ticket.
         let behind = self.lanes.values().any(|lane| lane.unchecked && !lane.has_a_call_out());
+        let is_taken = draft.gate().is_some_and(|gate| self.is_taken(gate, draft.ticket));
         let Some(lane) = self.at(draft.ticket) else { return false };
-        if behind || lane.unchecked || lane.incoming != draft.incoming {
+        if behind || is_taken || lane.unchecked || lane.incoming != draft.incoming {
             return false;
         }
         if lane.attempts.len() == limits::ATTEMPTS {
@@ -151,13 +185,15 @@ impl Lanes {
             purpose,
             path,
             digest,
+            named: Some(draft.named).filter(|named| *named != claim.epoch),
+            gate: draft.gate(),
             then_hold,
             at: now,
             refused: false,
             never_arrived: false,
             earlier: Vec::new(),
         });
-        lane.look = None;
+        (lane.look, lane.left_behind) = (None, false);
         true
     }
 
@@ -192,8 +228,8 @@ impl Lanes {
         }
     }
 
-    /// The ticket to look up, and where to search for it.
-    pub fn look_up(&self, id: LaneId, scene: &Scene) -> Option<(TicketId, Search)> {
+    /// The ticket to look up, its generation, and where to search for it.
+    pub fn look_up(&self, id: LaneId, scene: &Scene) -> Option<(TicketId, Generation, Search)> {
         let lane = self.lanes.get(&id)?;
         let epochs = || lane.attempts.iter().map(|attempt| attempt.claim.epoch);
         let ending = scene.epoch > lane.born.saturating_add(scene.lifetime);
@@ -204,11 +240,14 @@ impl Lanes {
             }
             _ => Search::Since(lane.born),
         };
-        Some((lane.ticket, search))
+        Some((lane.ticket, lane.generation(scene), search))
     }
 
     /// Takes in that a look-up in `scene` found nothing. Returns what expired with that.
     pub fn not_spent(&mut self, ticket: TicketId, search: Search, scene: &Scene) -> Option<Loss> {
+        let lane = self.lanes.get(&lane_of(ticket))?;
+        let is_alive = scene.epoch <= lane.born.saturating_add(scene.lifetime);
+        let left_behind = is_alive && !lane.is_current(scene) && !self.can_cross(lane, scene);
         let lane = self.at(ticket)?;
         let thorough = matches!(search, Search::Since(_));
         if lane.unchecked && !thorough {
@@ -227,7 +266,9 @@ impl Lanes {
         // Catching up may pass over a lane more than once.
         let is_news = untraceable && !std::mem::replace(&mut lane.untraceable, true);
         let out_of_reach = if is_news { lane.value() } else { 0 };
-        (lane.unchecked, lane.failed_at) = (false, None);
+        (lane.unchecked, lane.failed_at, lane.left_behind) = (false, None, left_behind);
+        // Only a gate that was searched for, and not found, is a lane with nothing in it.
+        let is_empty = lane.value() == 0;
         let lost = (thorough && lane.is_beyond_recall(scene)).then(|| lane.loss());
         // An expired source can send nothing more, and its target may have only this epoch left.
         let may_yet_send = |attempt: &Attempt| {
@@ -242,8 +283,13 @@ impl Lanes {
                 target.held_for.take_if(|source| *source == ticket);
             }
         }
+        if is_empty || lost.is_some() {
+            self.lanes.remove(&lane_of(ticket));
+        }
+        if is_news {
+            self.search_gates(scene);
+        }
         if let Some(lost) = lost {
-            self.lanes.remove(&ticket.lane());
             self.written_off += lost.expired;
             self.unresolved += lost.unresolved;
         }
@@ -263,10 +309,15 @@ impl Lanes {
     ) -> Result<Settled, Mismatch> {
         let Some(lane) = self.at(spent) else { return Ok(Settled::default()) };
         let refund = ticket.refund;
+        // The epoch says whose key signed it, and an earlier generation's may have been stolen.
+        if refund.epoch < lane.born {
+            return Err(Mismatch);
+        }
+        let was_searched_for = lane.value() == 0 && spent.index() == 0;
         let own = match lane.attempts.iter().find(|attempt| attempt.claim.salt == refund.salt) {
             None => lane.folded_attempt(&refund, &state)?,
             Some(attempt) => {
-                let Claim { state, reserve, epoch, .. } = attempt.claim;
+                let (Claim { state, reserve, .. }, epoch) = (attempt.claim, attempt.epoch_named());
                 Some((attempt.clone(), charge_in(&refund, state, reserve, epoch)?))
             }
         };
@@ -293,10 +344,12 @@ impl Lanes {
         if let Some(to) = state.to.filter(|_| state.sent != Money::ZERO) {
             if to.index() == 0 {
                 let opened = Lane { unchecked, ..Lane::new(to, to.opened(), now) };
-                self.lanes.entry(to.lane()).or_insert(opened);
+                self.lanes.entry(lane_of(to)).or_insert(opened);
             }
             self.ahead.push((to, Transfer { from: spent, ticket, amount: state.sent }));
+            self.used_gates.extend((refund.epoch < to.opened()).then_some(to));
         }
+        self.used_gates.extend(was_searched_for.then_some(spent));
         self.last_spent = self.last_spent.max(refund.epoch);
         self.news_in_pass |= own.is_none();
         if fell_behind {
@@ -307,14 +360,16 @@ impl Lanes {
     }
 
     fn at(&mut self, ticket: TicketId) -> Option<&mut Lane> {
-        self.lanes.get_mut(&ticket.lane()).filter(|lane| lane.ticket == ticket)
+        self.lanes.get_mut(&lane_of(ticket)).filter(|lane| lane.ticket == ticket)
     }
 
     /// Delivers transfers to their targets, and ends the holds whose sources are decided.
     fn tidy_up(&mut self) {
         for (to, transfer) in std::mem::take(&mut self.ahead) {
-            match self.lanes.get_mut(&to.lane()) {
-                Some(lane) if lane.ticket == to => lane.incoming = lane.incoming.or(Some(transfer)),
+            match self.lanes.get_mut(&lane_of(to)) {
+                Some(lane) if lane.ticket == to => {
+                    (lane.incoming, lane.left_behind) = (lane.incoming.or(Some(transfer)), false);
+                }
                 // The copy that made the transfer has spent the target too, and took it along.
                 Some(lane) if lane.ticket > to => {}
                 _ => self.ahead.push((to, transfer)),
@@ -370,9 +425,10 @@ impl Lane {
         // With no repeat, the history may name the wrong request, and the money is still right.
         let (at, later) =
             (0..attempts.len()).find_map(|at| Some((at, repeat(at)?))).unwrap_or((0, 1));
+        let epoch = attempts[at].epoch_named();
         let Attempt { mut earlier, claim, .. } = attempts.remove(at);
         let kept = &mut attempts[later - 1].earlier;
-        earlier.push(Earlier::Claim(claim.salt, claim.state, claim.reserve, claim.epoch));
+        earlier.push(Earlier::Claim(claim.salt, claim.state, claim.reserve, epoch));
         earlier.append(kept);
         *kept = earlier.split_off(earlier.len().saturating_sub(limits::EARLIER_SALTS));
     }

@@ -5,12 +5,14 @@ use rand::seq::IndexedRandom;
 use super::*;
 use crate::core::model::{FEE, Goal, Message, World, money};
 
-const DOLLAR: u64 = 1_000_000_000;
-const CENT: u64 = DOLLAR / 100;
+pub(super) const DOLLAR: u64 = 1_000_000_000;
+pub(super) const CENT: u64 = DOLLAR / 100;
 
 /// Calls, signatures and deposits amid kills, lost and late messages, and dead gateways. On even
 /// seeds backups of any age are put back unannounced. On odd ones credit expires.
-fn run_with_faults(seed: u64) -> World {
+///
+/// With `switches`, a third of the epochs begin a generation, and codes are funded late.
+pub(super) fn run_with_faults(seed: u64, switches: bool) -> World {
     let restores = seed.is_multiple_of(2);
     let mut world = World::new(seed, if restores { 1000 } else { 6 });
     world.deposit(DOLLAR);
@@ -31,6 +33,8 @@ fn run_with_faults(seed: u64) -> World {
             35..45 => world.start(Goal::Upkeep),
             45..47 => world.start(Goal::Cancel(world.now)),
             47..55 => world.kill(),
+            55 if switches => world.switch(),
+            60 if switches && world.epoch > 2 => world.fund_a_code_of(world.epoch - 2, DOLLAR / 3),
             55..58 => world.epoch += 1,
             58..60 => world.now += 700_000,
             60..61 => world.deposit(DOLLAR / 2),
@@ -77,7 +81,7 @@ fn money_is_conserved_and_stays_spendable_through_any_faults() {
     use rayon::prelude::*;
     let seeds = std::env::var("WALLET_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
     let run = |seed| {
-        let mut world = run_with_faults(seed);
+        let mut world = run_with_faults(seed, false);
         let Totals { balance, pending, expired, unresolved, lanes, .. } = world.totals();
         let store = &world.store;
         assert_eq!(
@@ -100,14 +104,14 @@ fn money_is_conserved_and_stays_spendable_through_any_faults() {
     assert!(calls as u64 > 5 * seeds && merges > 5 * seeds, "the faults left too little to check");
 }
 
-fn funded(amount: u64) -> World {
+pub(super) fn funded(amount: u64) -> World {
     let mut world = World::new(1, 365);
     world.deposit(amount);
     world
 }
 
 /// Counts the rounds until `calls` paid calls are running at once.
-fn rounds_until_running(world: &mut World, calls: usize) -> usize {
+pub(super) fn rounds_until_running(world: &mut World, calls: usize) -> usize {
     let running = |world: &World| world.store.running().len() == calls;
     (1..200).find(|_| (world.round(false), running(world)).1).expect("they all start")
 }
@@ -292,7 +296,7 @@ fn a_ticket_that_differs_from_the_attempt_is_refused() {
 }
 
 /// Begins a step as a wallet would, and returns the message that carries it.
-fn begun(world: &mut World, step: Step, salt: u64) -> Message {
+pub(super) fn begun(world: &mut World, step: Step, salt: u64) -> Message {
     let draft = world.lanes.draft(step, &world.scene(), TicketId::first(1, 0)).unwrap();
     let (nullifier, state) = (Nullifier(0.into()), salt.into());
     let claim = Claim { nullifier, salt, state, reserve: draft.reserve, epoch: 1, floor: 0 };
@@ -343,7 +347,7 @@ fn a_higher_fee_does_not_free_the_target_of_a_merge_that_may_have_happened() {
     let scene = Scene { fee: money(2 * CENT), ..world.scene() };
     let renew = Step::Turn { lane: target, purpose: Purpose::Renew };
     assert_eq!(world.lanes.draft(renew, &scene, TicketId::first(1, 0)), None);
-    let (_, search) = world.lanes.look_up(source, &scene).unwrap();
+    let (.., search) = world.lanes.look_up(source, &scene).unwrap();
     world.lanes.not_spent(second_half.draft.ticket, search, &scene);
     assert!(world.lanes.draft(renew, &scene, TicketId::first(1, 0)).is_some());
 }

@@ -2,6 +2,7 @@
 
 use quietmeter_protocol::Money;
 
+use super::crossing::Pace;
 use super::plan::sentinel;
 use super::{Busy, Job, Lane, Lanes, Millis, Plan, Purpose, Scene, Status, elapsed};
 use crate::limits;
@@ -15,6 +16,9 @@ impl Lane {
     fn is_ageing(&self, scene: &Scene) -> bool {
         scene.epoch.saturating_sub(self.born) >= scene.lifetime.div_ceil(2)
             && self.is_worth_moving(scene)
+            // No renewal carries credit past the end of its generation.
+            && self.born < scene.schedule.named(self.generation(scene), scene.epoch)
+            && !self.left_behind
     }
 
     pub(super) fn merge_from(&self, source: &Lane) -> Option<Job> {
@@ -32,7 +36,7 @@ impl Lane {
         asked.is_some_and(|at| (since..=scene.now).contains(&at))
     }
 
-    fn cancel(&self, scene: &Scene) -> Option<Job> {
+    pub(super) fn cancel(&self, scene: &Scene) -> Option<Job> {
         let job = Job::Turn { lane: self.id(), purpose: Purpose::Cancel };
         (self.value() >= scene.fee.nanos()).then_some(job)
     }
@@ -118,6 +122,9 @@ impl Lanes {
         if let Some(plan) = self.catch_up(scene) {
             return plan;
         }
+        if let Some(plan @ Plan::Run(_)) = self.cross(Pace::Leisurely, scene) {
+            return plan;
+        }
         let rested =
             |status| self.with_status(status, scene).filter(|lane| !lane.is_resting(scene));
         let look = |lane: &Lane| Job::Look { lane: lane.id() };
@@ -142,7 +149,8 @@ impl Lanes {
             .or_else(|| {
                 // The bulk stays apart, so that the next call needs no split.
                 let bulk = self.lanes.values().max_by_key(|lane| lane.value()).filter(|_| merge)?;
-                let small = rested(Status::Idle).filter(|lane| lane.id() != bulk.id());
+                let small = rested(Status::Idle)
+                    .filter(|lane| lane.id() != bulk.id() && lane.is_current(scene));
                 Self::merge_smallest(small.filter(unused), scene)
             });
         job.map_or(Plan::Nothing, Plan::from)

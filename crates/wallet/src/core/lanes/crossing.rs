@@ -1,0 +1,209 @@
+//! Moving credit out of an ended generation (K7).
+//!
+//! Each deposit has one gate into the next generation, which passes at most that deposit and is used
+//! up by whatever passes. So a generation's money is first merged into one lane, which fills the gates
+//! from the largest down. Each gate is then spent over the bridge, and becomes an ordinary lane.
+//!
+//! Nothing records how far a crossing has got. The next step follows from the lanes alone, so a
+//! process that is killed, or a backup that has caught up, goes on where the money is.
+
+use std::cmp::Ordering;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Generation, Money};
+
+use super::{Job, Lane, Lanes, Plan, Purpose, Scene, Status, Step, elapsed, lane_of};
+use crate::limits;
+
+/// Whether a call is waiting for the crossing. If not, failed lanes rest and look-ups thin out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pace {
+    Urgent,
+    Leisurely,
+}
+
+/// What is left of a crossing, for a progress display.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Remainder {
+    /// Nano-dollars.
+    pub amount: u64,
+    pub lanes: usize,
+    /// Those of the lanes with a call or a payout that has yet to end.
+    pub open: usize,
+}
+
+impl Lane {
+    pub(super) fn generation(&self, scene: &Scene) -> Generation {
+        scene.schedule.of(self.born)
+    }
+
+    /// Whether it is a gate that has been sent money. Only a gate is opened later than its source's spend.
+    pub(super) fn is_gate(&self) -> bool {
+        self.incoming.is_some_and(|transfer| transfer.ticket.refund.epoch < self.ticket.opened())
+    }
+
+    /// Whether its money is in the current generation, where it can pay for calls.
+    pub(super) fn is_current(&self, scene: &Scene) -> bool {
+        self.generation(scene) == scene.generation() && !self.is_gate()
+    }
+}
+
+impl Lanes {
+    /// The next steps. `None` when all the money that can cross has done so.
+    pub(super) fn cross(&self, pace: Pace, scene: &Scene) -> Option<Plan> {
+        let old = || self.lanes.values().filter(|lane| !lane.is_current(scene));
+        let may_go = |lane: &Lane| pace == Pace::Urgent || !lane.is_resting(scene);
+        // One at a time, since a batch would show that its nullifiers have one owner (P2).
+        if let Some(lane) = old().find(|lane| self.needs_a_look(lane, pace, scene) && may_go(lane))
+        {
+            return Some(Job::Look { lane: lane.id() }.into());
+        }
+        let oldest = self.to_cross(scene).map(|lane| lane.generation(scene)).min()?;
+        // A copy that is out of date would send to a gate that has been used.
+        if !scene.may_cross {
+            return Some(Job::CatchUp.into());
+        }
+
+        let idle = self.to_cross(scene).filter(|lane| self.is_free(lane, scene) && may_go(lane));
+        let (gates, mut idle): (Vec<_>, Vec<_>) = idle.partition(|lane| lane.is_gate());
+        let pass = |gate: &Lane| Job::Turn { lane: gate.id(), purpose: Purpose::Cross };
+        let mut jobs: Vec<_> =
+            gates.into_iter().filter(|it| self.can_cross(it, scene)).map(pass).collect();
+
+        idle.retain(|lane| lane.generation(scene) == oldest);
+        let releases = idle.extract_if(.., |lane| self.is_awaited(lane));
+        jobs.extend(releases.filter_map(|source| source.cancel(scene)));
+        idle.retain(|lane| self.can_cross(lane, scene));
+        idle.sort_by_key(|lane| lane.value());
+        jobs.extend(idle.chunks_exact(2).filter_map(|pair| pair[1].merge_from(pair[0])));
+        let source =
+            idle.last().filter(|it| jobs.is_empty() && self.next_gate(it, scene).is_some());
+        jobs.extend(source.map(|lane| Job::Cross { lane: lane.id() }));
+        Some(if jobs.is_empty() { Plan::Wait } else { Plan::Run(jobs) })
+    }
+
+    /// Whether `step` goes over the bridge.
+    pub fn spends_a_gate(&self, step: Step) -> bool {
+        matches!(step, Step::Turn { lane, .. } if self.lanes.get(&lane).is_some_and(Lane::is_gate))
+    }
+
+    /// `None` when nothing is left to cross.
+    pub fn remainder(&self, scene: &Scene) -> Option<Remainder> {
+        let is_open =
+            |lane: &&Lane| matches!(self.status(lane, scene), Status::Paying | Status::Open);
+        let remainder = Remainder {
+            amount: self.to_cross(scene).map(Lane::value).sum(),
+            lanes: self.to_cross(scene).count(),
+            open: self.to_cross(scene).filter(is_open).count(),
+        };
+        (remainder.lanes > 0).then_some(remainder)
+    }
+
+    /// Has every lane looked up before anything is sent to a gate. Unlike [`Self::fall_behind`], it does
+    /// not take an expired lane for a sign that a newer copy has its money.
+    pub fn catch_up_to_cross(&mut self, scene: &Scene) {
+        for lane in self.lanes.values_mut() {
+            lane.unchecked |= !lane.is_expired(scene.epoch, scene.lifetime);
+            lane.look = None;
+        }
+    }
+
+    /// The gate that `source` may send to now, and how much.
+    pub(super) fn next_gate(&self, source: &Lane, scene: &Scene) -> Option<(TicketId, Money)> {
+        // Two lanes that are too large to merge cross one after the other.
+        let may_join =
+            |other: &Lane| !self.is_free(other, scene) || source.merge_from(other).is_some();
+        let is_in_the_way =
+            |other: &Lane| match other.generation(scene).cmp(&source.generation(scene)) {
+                Ordering::Less => true,
+                Ordering::Equal => other.id() != source.id() && may_join(other),
+                Ordering::Greater => false,
+            };
+        if !scene.may_cross || source.is_gate() || self.to_cross(scene).any(is_in_the_way) {
+            return None;
+        }
+        let (room, gate) = self.largest_gate(source, scene)?;
+        let rest = Money::from_nanos(source.value())?.checked_sub(scene.fee)?;
+        Some((gate, rest.min(room)))
+    }
+
+    /// Whether a ticket other than `source` has sent to `gate`, or may yet turn out to have.
+    pub(super) fn is_taken(&self, gate: TicketId, source: TicketId) -> bool {
+        let others = self.lanes.values().filter(|lane| lane.ticket != source);
+        self.used_gates.contains(&gate)
+            || others.flat_map(|lane| &lane.attempts).any(|attempt| attempt.gate == Some(gate))
+    }
+
+    /// Has each gate looked up that is not known to be used. The lane that sent to it may be one that
+    /// can no longer be followed, and then the gate is the only way to that money.
+    pub(super) fn search_gates(&mut self, scene: &Scene) {
+        let switches = (1..=scene.generation()).filter_map(|it| scene.schedule.first_epoch(it));
+        for switch in switches.filter(|switch| switch + scene.lifetime + 1 >= scene.epoch) {
+            let gates = scene.leaves.iter().filter_map(|(ticket, _)| ticket.gate(switch));
+            for gate in gates.filter(|gate| !self.used_gates.contains(gate)) {
+                let unknown = Lane { unchecked: true, ..Lane::new(gate, switch, scene.now) };
+                self.lanes.entry(lane_of(gate)).or_insert(unknown);
+            }
+        }
+    }
+
+    /// Whether more would arrive than the fees take.
+    pub(super) fn can_cross(&self, lane: &Lane, scene: &Scene) -> bool {
+        match lane.is_gate() {
+            true => lane.value() > scene.fee.nanos(),
+            // Only a wallet that is ready to cross knows all of its gates.
+            false => {
+                lane.is_worth_moving(scene)
+                    && (!scene.may_cross && !lane.left_behind
+                        || self.largest_gate(lane, scene).is_some())
+            }
+        }
+    }
+
+    /// The lanes outside the current generation whose money has been neither lost nor left behind.
+    fn to_cross<'a>(&'a self, scene: &'a Scene) -> impl Iterator<Item = &'a Lane> {
+        self.lanes.values().filter(|lane| {
+            !lane.is_current(scene)
+                && match self.status(lane, scene) {
+                    Status::Expired => false,
+                    Status::Idle | Status::Promised if lane.left_behind => {
+                        self.can_cross(lane, scene)
+                            || self.is_awaited(lane) && lane.cancel(scene).is_some()
+                    }
+                    _ => true,
+                }
+        })
+    }
+
+    fn largest_gate(&self, source: &Lane, scene: &Scene) -> Option<(Money, TicketId)> {
+        let switch = scene.schedule.first_epoch(source.generation(scene) + 1)?;
+        let gates = scene
+            .leaves
+            .iter()
+            .filter_map(|(ticket, amount)| Some((*amount, ticket.gate(switch)?)));
+        gates.filter(|(room, gate)| *room > scene.fee && !self.is_taken(*gate, source.ticket)).max()
+    }
+
+    /// A signed spend does not hold its lane here, since an ended generation buys nothing.
+    fn is_free(&self, lane: &Lane, scene: &Scene) -> bool {
+        matches!(self.status(lane, scene), Status::Idle | Status::Promised)
+            && !self.is_held(lane, scene)
+    }
+
+    fn needs_a_look(&self, lane: &Lane, pace: Pace, scene: &Scene) -> bool {
+        let is_due = match pace {
+            Pace::Urgent => {
+                lane.look.is_none_or(|it| elapsed(it.at, scene.now) >= limits::LOOK_AGAIN)
+            }
+            Pace::Leisurely => lane.is_due_a_look(scene),
+        };
+        match self.status(lane, scene) {
+            Status::Open => is_due,
+            // Its refund may be waiting, and the next ticket still alive.
+            Status::Expired => lane.look.is_none() || self.is_awaited(lane) && is_due,
+            // The answer is what marks it as left behind.
+            Status::Idle | Status::Promised => !lane.left_behind && !self.can_cross(lane, scene),
+            Status::Returning | Status::Paying | Status::Held => false,
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The chain of notices (K1). The wallet keeps the longest that it has seen, and halts on a rival.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use quietmeter_credit::RefundPublicKey;
+use quietmeter_protocol::api::NOTICES_PATH;
+use quietmeter_protocol::{Generation, Notices, Schedule, SignedHead};
+use tokio::time::sleep;
+
+use crate::disk::files::{Name, failed};
+use crate::disk::state::State;
+use crate::error::{Error, Result};
+use crate::home::{Home, blocking};
+use crate::limits;
+
+/// What a process has read of the chain.
+#[derive(Default)]
+pub(crate) struct Known {
+    notices: Mutex<Arc<Notices>>,
+    /// The last one used after generation 0, since reading a key takes longer than checking a signature with it.
+    refund_key: Mutex<Option<(Generation, RefundPublicKey)>>,
+    has_asked: AtomicBool,
+}
+
+impl Home {
+    /// A chain that has the switch to `generation`.
+    pub async fn notices(&self, generation: Generation) -> Result<Arc<Notices>> {
+        let reaches = |notices: &Notices| notices.schedule().newest() >= generation;
+        let known = self.known.notices.lock().clone();
+        if reaches(&known) {
+            return Ok(known);
+        }
+        let (mut notices, began) = (self.take_in(Vec::new()).await?, Instant::now());
+        while !reaches(&notices) {
+            if began.elapsed() > limits::DEPOSIT_DELAY {
+                return Err(Error::NoNotice(generation));
+            }
+            notices = self.fetch_notices().await?;
+            if !reaches(&notices) {
+                sleep(limits::DEPOSIT_MOMENT).await;
+            }
+        }
+        Ok(notices)
+    }
+
+    /// Joins the chains of two relays or gateways with the wallet's own.
+    pub async fn fetch_notices(&self) -> Result<Arc<Notices>> {
+        let shown_by = |hop| async move {
+            let bytes =
+                self.gateways.fetch_if_known(&hop, NOTICES_PATH, Notices::MAX_BYTES).await?;
+            let notices = bytes.map(|bytes| Notices::verify(&bytes, &self.identity.deployment));
+            let notices = notices.transpose().map(Option::unwrap_or_default);
+            Ok(notices.map_err(|cause| format!("its notices are refused: {cause}"))?)
+        };
+        self.take_in(self.gateways.ask(2, shown_by).await?).await
+    }
+
+    /// Until a wallet holds the first notice, a thief of the head key could show it a chain of his own.
+    /// So one that has none asks, once in each process. No call depends on the answer.
+    pub async fn pin_first_notice(&self) -> Result<()> {
+        if self.known.has_asked.swap(true, Ordering::Relaxed) || self.files.has(Name::Notices) {
+            return Ok(());
+        }
+        match self.fetch_notices().await {
+            Err(fork @ Error::RivalNotices(_)) => Err(fork),
+            _ => Ok(()),
+        }
+    }
+
+    /// The switches up to `head`, which must be saved with it. `held` are those saved before.
+    pub async fn schedule_at(&self, head: &SignedHead, held: &Schedule) -> Result<Schedule> {
+        let (epoch, generation) = (head.head().epoch, head.generation());
+        let schedule = match held.newest() < generation {
+            true => self.notices(generation).await?.schedule().clone(),
+            false => held.clone(),
+        };
+        let is_kept = |it| held.first_epoch(it) == schedule.first_epoch(it);
+        if (1..=held.newest()).all(is_kept) && schedule.of(epoch) == generation {
+            return Ok(schedule);
+        }
+        let cause =
+            format!("a head of epoch {epoch} in generation {generation} does not fit the switches");
+        self.halt(cause).await
+    }
+
+    /// The key that signs the refund tickets of `generation`.
+    pub async fn refund_key(&self, generation: Generation) -> Result<RefundPublicKey> {
+        if generation == 0 {
+            return Ok(self.identity.refund_key);
+        }
+        let last = self.known.refund_key.lock().filter(|(last, _)| *last == generation);
+        if let Some((_, key)) = last {
+            return Ok(key);
+        }
+        let bytes =
+            self.notices(generation).await?.refund_key(&self.identity.deployment, generation);
+        let key = RefundPublicKey::from_bytes(&bytes.expect("a switch follows its notice"))
+            .map_err(|cause| Error::ProvingKey(cause.to_string()))?;
+        *self.known.refund_key.lock() = Some((generation, key));
+        Ok(key)
+    }
+
+    /// Joins `shown` with the stored chain, and stores what is new. A damaged file is as good as none,
+    /// since the chain can be fetched again.
+    async fn take_in(&self, shown: Vec<Notices>) -> Result<Arc<Notices>> {
+        let home = self.clone();
+        let join = move || {
+            let (files, deployment) = (&home.files, &home.identity.deployment);
+            let stored = files.load(Name::Notices).ok();
+            let stored = stored.and_then(|it| Notices::verify(&it.body, deployment).ok());
+            let stored = stored.unwrap_or_default();
+            let mut joined = stored.clone();
+            for other in &shown {
+                match joined.merged(other) {
+                    Ok(merged) => joined = merged,
+                    Err(fork) => {
+                        let path = files.beside(Name::Notices, "rival");
+                        let both = [joined.to_bytes(), other.to_bytes()].join(&b'\n');
+                        quietmeter_files::replace(&path, both).map_err(failed("write", &path))?;
+                        return Ok(Err(format!(
+                            "{fork}, and both chains are in {}",
+                            path.display()
+                        )));
+                    }
+                }
+            }
+            if joined != stored {
+                files.write(Name::Notices, |_| joined.to_bytes())?;
+            }
+            *home.known.notices.lock() = Arc::new(joined);
+            Ok(Ok(home.known.notices.lock().clone()))
+        };
+        let state = self.state.clone();
+        match blocking(move || state.locked(join)).await? {
+            Ok(notices) => Ok(notices),
+            Err(cause) => self.halt(cause).await,
+        }
+    }
+
+    async fn halt<T>(&self, cause: String) -> Result<T> {
+        let saved = Some(cause.clone());
+        let halt = |state: &mut State| {
+            state.rival_notices = saved;
+            Ok(())
+        };
+        self.state.change(halt).await?;
+        Err(Error::RivalNotices(cause))
+    }
+}

@@ -1,0 +1,95 @@
+//! The proving key of each generation's statements: fetched when first needed, checked once (P3),
+//! and kept while the wallet has money that needs it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quietmeter_circuit::{Prover, ProvingKey};
+use quietmeter_files::Draft;
+use quietmeter_protocol::{Generation, Statement};
+use tokio::sync::OnceCell;
+
+use crate::disk::files::Name;
+use crate::error::Result;
+use crate::home::{Home, blocking};
+use crate::net::introduce::checked_proving_key;
+
+type Slot = Arc<OnceCell<Arc<Prover>>>;
+
+pub(crate) struct Provers {
+    home: Home,
+    loaded: Mutex<HashMap<(Generation, Statement), Slot>>,
+}
+
+impl Provers {
+    pub fn new(home: Home) -> Self {
+        Self { home, loaded: Mutex::default() }
+    }
+
+    /// The one for paid calls.
+    pub async fn current(&self) -> Result<Arc<Prover>> {
+        self.get(self.home.state.snapshot().await?.generation(), Statement::Spend).await
+    }
+
+    pub async fn get(&self, generation: Generation, statement: Statement) -> Result<Arc<Prover>> {
+        let slot = self.loaded.lock().entry((generation, statement)).or_default().clone();
+        let load = async || {
+            let (files, identity) = (self.home.files.clone(), self.home.identity.clone());
+            let (name, fetched) = match generation {
+                0 => (Name::ProvingKey, None),
+                _ => (
+                    Name::Key(generation, statement),
+                    Some(self.keep(generation, statement).await?),
+                ),
+            };
+            blocking(move || {
+                let bytes = fetched
+                    .map_or_else(|| identity.proving_key(&files).map(|it| it.to_vec()), Ok)?;
+                let key =
+                    ProvingKey::from_bytes(&bytes).map_err(|cause| files.damaged(name, cause))?;
+                Ok(Arc::new(Prover::new(key)))
+            })
+            .await
+        };
+        slot.get_or_try_init(load).await.cloned()
+    }
+
+    /// Has a key of a generation after 0 on disk, and returns it. Only a key that has passed its check
+    /// is written, so a file with the right hash needs no other.
+    pub async fn keep(&self, generation: Generation, statement: Statement) -> Result<Vec<u8>> {
+        let Home { identity, gateways, options, .. } = &self.home;
+        let (notices, name) =
+            (self.home.notices(generation).await?, Name::Key(generation, statement));
+        let setup = notices.setup(&identity.deployment, generation, statement);
+        let (setup, files) = (setup.expect("a switch follows its notice"), self.home.files.clone());
+        let stored =
+            blocking(move || files.load(name).ok().filter(|it| setup.made(&it.body))).await;
+        if let Some(stored) = stored {
+            return Ok(stored.body.to_vec());
+        }
+        let which = (&*notices, generation, statement);
+        let key = checked_proving_key(gateways, &identity.deployment, which, options).await?;
+        let (home, saved) = (self.home.clone(), key.clone());
+        blocking(move || {
+            home.state.locked(|| {
+                let _ = Draft::remove_leftovers(&home.files.path(name));
+                home.files.write(name, |_| saved)
+            })
+        })
+        .await?;
+        Ok(key.into())
+    }
+
+    /// Frees the memory and the files of the keys that brought money into `current`. A late deposit
+    /// fetches them again. Generation 0's file stays, since the deployment's id covers it.
+    pub fn drop_all_before(&self, current: Generation) {
+        let is_needed =
+            |key: &(Generation, Statement)| key.0 > current || *key == (current, Statement::Spend);
+        self.loaded.lock().retain(|key, _| is_needed(key));
+        let keys = (1..=current).flat_map(|it| [(it, Statement::Spend), (it, Statement::Bridge)]);
+        for (generation, statement) in keys.filter(|key| !is_needed(key)) {
+            let _ = std::fs::remove_file(self.home.files.path(Name::Key(generation, statement)));
+        }
+    }
+}
