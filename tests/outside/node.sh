@@ -6,8 +6,13 @@
 outside=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 
 # The copy of the pins is written last, so an install that was cut short is done again.
-if ! cmp -s "$outside/package-lock.json" "$outside/node_modules/.pins"; then
-    (cd "$outside" && npm ci --ignore-scripts --no-audit --no-fund)
-    cp "$outside/package-lock.json" "$outside/node_modules/.pins"
-fi
+# Checks run side by side, and only the first of them installs.
+(
+    cd "$outside"
+    flock 9
+    if ! cmp -s package-lock.json node_modules/.pins; then
+        npm ci --ignore-scripts --no-audit --no-fund
+        cp package-lock.json node_modules/.pins
+    fi
+) 9<"$outside/node.sh"
 "$outside/node_modules/.bin/eslint" .
