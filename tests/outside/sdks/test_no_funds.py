@@ -34,7 +34,10 @@ class NoFunds(unittest.TestCase):
             f"import anthropic; anthropic.Anthropic().messages.create({REQUEST})",
         ]:
             last_line = self.run_app(sys.executable, "-c", app).stderr.splitlines()[-1]
-            self.assertRegex(last_line, r"APIStatusError.*Buy credit from Acme at https://pay\.example/buy\b")
+            self.assertRegex(
+                last_line,
+                r"^(openai|anthropic)\.\w+Error: .*Buy credit from Acme at https://pay\.example/buy\b",
+            )
 
     def test_each_node_client_says_where_to_pay(self):
         ended = self.run_app("node", "no-funds.test.js")
