@@ -100,6 +100,21 @@ through another gateway between the accept and its mark, and a dead replica caus
 Gateways' ballots now have a queue of their own, so that a rush of renewals cannot hold up settling. Peers' ballots are
 counted, and may overdraw by two seconds, or sweeps' look-ups would use up what their own recoveries need.
 
+## One owner
+
+The policy had grown in three crates: the gateway counted look-ups, the node's runtime had the queues, the sharing and the held marks, and the rules counted
+the serving thread's reads. The race over marks was in the runtime's part, which the simulator never ran. Now the rules decide all of it, and hand the runtime a search to read.
+
+| Option | Verdict |
+|---|---|
+| The rules hand out one search for each free thread | Not built. A busy node looks up only once a cycle, so four threads would make 500 searches a second |
+| The rules admit a search, and the runtime's threads take them in order | Chosen. A search now counts against its queue until it comes back, and not only until it begins |
+| The gateway's allowance inside the coordinator | Not built. The simulator's final look-ups of every ticket, and the store's flood tests, would be refused before they reached a node. The type is the rules', and the gateway holds it |
+
+3,000 seeds make 685,000 such searches, with disks sealed, pruned and damaged between the reads and the answer, and no violation. My first model charged each
+search up to 20 ms of reading, a hundred cold reads' worth for at most six files, and healthy clusters then refused look-ups. It now charges up to 1 ms.
+The held mark that is news, which had rested on a reading of the code, has a scene.
+
 ## Not done
 
 - No flood was measured on files that are really cold, where reads share the device with the log's syncs, or on a node

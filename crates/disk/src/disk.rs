@@ -195,17 +195,6 @@ impl Disk {
         Search { directory: self.upkeep.site.directory.clone(), key: slot.key, files }
     }
 
-    /// Spares [`find`](Storage::find) the reads of one of this disk's searches, until the next call.
-    pub fn rely_on(&mut self, findings: Option<Findings>) {
-        self.findings = findings;
-    }
-
-    /// If one of this disk's searches found its key, spares later [`find`](Storage::find)s of that
-    /// key every sealed read, until many other keys have been remembered.
-    pub fn remember(&mut self, findings: &Findings) {
-        self.hits.note(findings);
-    }
-
     pub fn usage(&self) -> Usage {
         let mut usage = Usage {
             files_aside: self.aside.files() as u64,
@@ -337,6 +326,8 @@ fn find_live<'a>(
 }
 
 impl Storage for Disk {
+    type Findings = Findings;
+
     fn load(&mut self) -> BTreeMap<ShardId, Saved> {
         let shards = self.journal.state().shards.iter().map(|(&id, shard)| {
             let open = shard.open.iter().map(|(&key, &record)| (key, record)).collect();
@@ -414,6 +405,15 @@ impl Storage for Disk {
         let files = self.shelves(slot.shard, epochs).filter_map(|shelf| shelf.sealed.as_ref());
         let known = files.map(|sealed| self.findings.as_ref()?.of(sealed, slot.key));
         known.take_while(|known| known.flatten().is_none()).filter(Option::is_none).count() as u64
+    }
+
+    fn rely_on(&mut self, findings: Option<Findings>) {
+        self.findings = findings;
+    }
+
+    /// That lasts until many other keys have been remembered.
+    fn remember(&mut self, findings: &Findings) {
+        self.hits.note(findings);
     }
 
     fn filed(&self, shard: ShardId) -> Vec<(Epoch, Filed)> {

@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
+use quietmeter_rate::Rate;
 
 #[derive(Default)]
 pub(crate) struct Closing {
@@ -28,22 +29,22 @@ impl Closing {
 
 pub(crate) struct Pace {
     closing: Arc<Closing>,
-    bytes_per_second: u64,
-    due: Cell<Instant>,
+    rate: Cell<Rate<Instant>>,
 }
 
 impl Pace {
     pub const UNLIMITED: u64 = u64::MAX;
 
     pub fn new(closing: Arc<Closing>, bytes_per_second: u64) -> Self {
-        Self { closing, bytes_per_second: bytes_per_second.max(1), due: Cell::new(Instant::now()) }
+        Self { closing, rate: Cell::new(Rate::per_second(bytes_per_second)) }
     }
 
     /// Waits until the bytes before these have been paid for. Idle time earns no burst.
     pub fn spend(&self, bytes: u64) -> io::Result<()> {
-        self.closing.sleep_until(self.due.get())?;
-        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
-        self.due.set(Instant::now() + cost);
+        let (mut rate, now) = (self.rate.get(), Instant::now());
+        self.closing.sleep_until(now + rate.backlog(now))?;
+        rate.spend(Instant::now(), bytes);
+        self.rate.set(rate);
         Ok(())
     }
 }

@@ -38,11 +38,6 @@ pub(crate) struct Hits {
 }
 
 impl Search {
-    /// The most reads that it will make.
-    pub fn reads(&self) -> u64 {
-        self.files.len() as u64
-    }
-
     /// Blocks for the reads. It stops at damage, which the node then meets for itself.
     pub fn run(self) -> Findings {
         let mut files = Vec::with_capacity(self.files.len());

@@ -44,6 +44,8 @@ fn revoked_nodes_stay_out() {
 
 #[test]
 fn a_reopened_shard_forgets_nothing_outside_its_window() {
-    let report = chaos("--duration 10s --faults reopen --tls");
-    assert!(report["in_window"].as_u64() > Some(0), "{report}");
+    let report = chaos("--duration 33s --faults reopen --tls");
+    for figure in ["before_window", "in_window"] {
+        assert!(report[figure].as_u64() > Some(0), "{figure}: {report}");
+    }
 }

@@ -17,6 +17,7 @@ pub mod reopening;
 pub mod rules;
 mod storage;
 mod totals;
+pub mod wide;
 
 pub use coordinator::{Coordinator, Effect, Job, Outcome, Permit, Unavailable};
 pub use encoding::{pack_amount, unpack_amount};
@@ -25,7 +26,7 @@ pub use message::{
     Answer, BATCHES_SINCE, Fetch, Fetched, OLDEST_PROTOCOL_VERSION, Order, PAYOUTS_SINCE,
     PROTOCOL_VERSION, PeerMessage, Question, Reply, Request, ShardAudit, Summary, Tag, Trust,
 };
-pub use node::{Barrier, Caller, Node, Output, room_for};
+pub use node::{Barrier, Caller, Node, Output};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Payout, Record, Settlement, Terms};
 pub use storage::{Batches, Damaged, Filed, Notes, Page, Progress, Pruned, Saved, Storage, Topic};

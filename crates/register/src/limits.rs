@@ -47,11 +47,46 @@ pub const PAUSE: Tick = 2_000;
 pub const MAX_OPEN_RECORDS: usize = 2_000_000;
 /// Replies that wait for a sync, past which new claims are refused. At twice as many, all is refused.
 pub const MAX_HELD_REPLIES: usize = 32_768;
+
 /// A search of more epochs than this is wide.
 pub const NARROW_SEARCH: u32 = 3;
-/// The node's allowance of sealed files for wide searches. Two seconds' worth can be saved up, and
-/// ballots may overdraw as much again. Files that another thread has read are free.
+/// The epochs that a gateway's wide look-ups may span, and the most that one of them counts as.
+pub const LOOK_UP_EPOCHS_PER_SECOND: u64 = 20_000;
+pub const WIDEST_LOOK_UP: u64 = 400;
+/// For how long that allowance can be saved up.
+pub const SAVED_UP_LOOK_UPS: Tick = 1_000;
+/// The sealed files that a node's serving thread may read for wide searches. Files that another
+/// thread has read are free.
 pub const SEALED_SEARCHES_PER_SECOND: u64 = 2_000;
+/// For how long that can be saved up. Ballots may overdraw as much again.
+pub const SAVED_UP_OWN_READS: Tick = 2_000;
+
+/// Of one queue of wide searches.
+#[derive(Clone, Copy)]
+pub struct QueueLimits {
+    pub threads: u32,
+    /// The time that they may spend reading, in percent of one thread's.
+    pub percent: u64,
+    /// Searches that wait or run, and their sealed files.
+    pub searches: u64,
+    pub files: u64,
+}
+
+/// A full queue of any kind is about a second of cold reads.
+pub const CLAIM_SEARCHES: QueueLimits =
+    QueueLimits { threads: 4, percent: 400, searches: 2048, files: 32_768 };
+/// Prepares and accepts search only at a replica that missed the claim, so there are few.
+pub const BALLOT_SEARCHES: QueueLimits =
+    QueueLimits { threads: 2, percent: 200, searches: 1024, files: 16_384 };
+/// Look-ups cost their sender nothing, so they leave most of even a single core to paid calls.
+pub const LOOK_UP_SEARCHES: QueueLimits =
+    QueueLimits { threads: 1, percent: 25, searches: 512, files: 8192 };
+/// Questions that may wait for another's search of the same key: a few rivals, and their resends.
+pub const FOLLOWERS: usize = 15;
+/// For how long a queue's share of time can be saved up.
+pub const SAVED_UP_READING: Tick = 500;
+/// A search that has not begun by then is refused.
+pub const SEARCH_WAIT: Tick = 1_000;
 
 /// Sizes of one answer to a peer. Each stays under 1 MiB.
 pub const PAGE_RECORDS: usize = 2_048;
@@ -93,3 +128,23 @@ pub const BENCH_BEHIND: Tick = 5_000;
 /// A replica that is soon benched again waits before it returns, doubling up to the last of these.
 pub const FIRST_BENCH_PAUSE: Tick = 1_000;
 pub const LAST_BENCH_PAUSE: Tick = 16_000;
+
+// How the limits depend on each other. A change that breaks one of these does not compile.
+const _: () = {
+    assert!(MIN_HEDGE <= MAX_HEDGE && REASK <= RESEND && RESEND <= MAX_FETCH_RESEND);
+    assert!(PULL_RETRY <= PULL_BUSY && PULL_BUSY <= PULL_IDLE);
+    assert!(FIRST_BENCH_PAUSE <= LAST_BENCH_PAUSE && SETTLE_PATIENCE < SETTLE_DEADLINE);
+    assert!(4 * HEARTBEAT + MARK_SLACK < LEASE, "a lease outlasts three lost heartbeats");
+    assert!(MAX_HEAD_START + MAX_HEDGE + RESEND < DEADLINE, "every replica is asked, and again");
+    assert!(SEARCH_WAIT + RESEND < DEADLINE, "a search is refused while its asker still waits");
+    assert!(DEADLINE < SETTLE_PATIENCE, "only settling gives up on its caller and goes on");
+    assert!(SWEEP_INTERVAL < PAUSE && PAUSE < LEASE, "a pause is noticed before leases end");
+    let last_sweep = LEASE + SWEEP_INTERVAL + (MAX_REPLICAS as Tick - 1) * SWEEP_STAGGER;
+    assert!(last_sweep < 10_000, "an orphan has its refund within 10 s (S5)");
+    assert!(last_sweep + DEADLINE < SWEPT_WITHIN, "a reopening's window covers a sweep (S16)");
+    assert!(2 * PULL_BUSY < PULL_RELAYED, "one late round does not end the relaying of cursors");
+    assert!(AUDIT_HEDGE * (MAX_REPLICAS as Tick) < AUDIT_DEADLINE, "every replica can be asked");
+    assert!(REPORT_DELAY < REPORT_INTERVAL && MAX_SWEEPS < MAX_OPERATIONS);
+    assert!(MAX_LIFETIME as u64 <= CLAIM_SEARCHES.files / 2, "the widest renewal fits its queue");
+    assert!(LOOK_UP_SEARCHES.percent <= 100 * LOOK_UP_SEARCHES.threads as u64);
+};

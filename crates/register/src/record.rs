@@ -190,6 +190,20 @@ impl Record {
         }
     }
 
+    /// Stops the process unless a replica may store this record in place of `held`. Any of these
+    /// would let a spend run twice or get two tickets, which is worse than a dead node.
+    pub(crate) fn assert_follows(&self, held: &Self) {
+        let ballot = |record: &Self| record.accepted.map(|accepted| accepted.ballot);
+        assert!(self.promised >= held.promised, "promises only rise (S4)");
+        assert!(ballot(self) >= ballot(held), "accepted ballots only rise (S4)");
+        assert!(ballot(self) <= Some(self.promised), "an accept is a promise too (S4)");
+        assert!(self.hold == held.hold || self.hold == Hold::Pinned, "no claim changes hands (S1)");
+        let is_bare = self.accepted.is_none() && self.promised == Ballot::default();
+        assert!(is_bare || self.hold == Hold::Pinned, "a ballot pins its claim (S2)");
+        let lowest = held.lowest_floor.min(self.terms.floor);
+        assert!(self.lowest_floor <= lowest, "a record remembers its lowest floor (S10)");
+    }
+
     fn pinned(held: Option<Self>, terms: Terms) -> Self {
         let mut record = held.unwrap_or(Self::new(terms, Hold::Pinned));
         record.hold = Hold::Pinned;

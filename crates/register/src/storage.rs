@@ -111,6 +111,10 @@ pub struct Page {
 /// number the open one afresh. An engine may forget the order within closed batches, oldest first. It
 /// may also *seal* the first so many batches whenever it likes, which makes them one.
 pub trait Storage {
+    /// What another thread has read of one key in some sealed files, for a
+    /// [`WideSearch`](crate::wide::WideSearch).
+    type Findings;
+
     /// Every shard that has anything stored. Called once, first.
     fn load(&mut self) -> BTreeMap<ShardId, Saved>;
 
@@ -148,11 +152,14 @@ pub trait Storage {
     ) -> Result<Option<Settlement>, Damaged>;
 
     /// The most sealed files that such a [`find`](Self::find) would have to read.
-    fn sealed_reads(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> u64 {
-        let filed = self.filed(slot.shard);
-        let files = filed.iter().filter(|(e, filed)| epochs.contains(e) && filed.sealed.count > 0);
-        files.count() as u64
-    }
+    fn sealed_reads(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> u64;
+
+    /// Spares [`find`](Self::find) the reads that these findings made, until the next call.
+    fn rely_on(&mut self, findings: Option<Self::Findings>);
+
+    /// If the findings hold their key's settlement, later [`find`](Self::find)s of that key may be
+    /// spared every sealed read.
+    fn remember(&mut self, findings: &Self::Findings);
 
     /// Each epoch that holds a settlement, ascending, without reading the disk.
     fn filed(&self, shard: ShardId) -> Vec<(Epoch, Filed)>;

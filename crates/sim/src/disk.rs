@@ -77,8 +77,16 @@ enum Write {
     Import(ShardId, Epoch, Settlements),
 }
 
+/// The sealed files that were read for a key. Reading is free here, so they only spare counted reads.
+#[derive(Clone, Debug)]
+pub struct Findings {
+    slot: Slot,
+    files: Vec<(Epoch, Totals)>,
+}
+
 #[derive(Clone)]
 pub struct SimDisk {
+    findings: Option<Findings>,
     current: Image,
     durable: Image,
     unsynced: VecDeque<Write>,
@@ -165,6 +173,7 @@ impl SimDisk {
             unsynced: VecDeque::new(),
             synced: 0,
             imports: BTreeMap::new(),
+            findings: None,
             dice,
             batch: 2,
             filed: Vec::new(),
@@ -274,7 +283,18 @@ impl SimDisk {
     }
 }
 
+impl SimDisk {
+    /// Each sealed file in `epochs`, which a wide search would read.
+    pub fn search(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> Findings {
+        let filed = self.filed(slot.shard).into_iter();
+        let files = filed.filter(|(epoch, filed)| epochs.contains(epoch) && filed.sealed.count > 0);
+        Findings { slot, files: files.map(|(epoch, filed)| (epoch, filed.sealed)).collect() }
+    }
+}
+
 impl Storage for SimDisk {
+    type Findings = Findings;
+
     fn load(&mut self) -> BTreeMap<ShardId, Saved> {
         let logged = self.dice.below(LOGGED);
         self.write(Write::ForgetOrder { logged });
@@ -336,6 +356,18 @@ impl Storage for SimDisk {
             found => Ok(found.map(|(settlement, _)| settlement)),
         }
     }
+
+    fn sealed_reads(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> u64 {
+        let read = self.findings.as_ref().filter(|findings| findings.slot == slot);
+        let files = self.search(slot, epochs).files.into_iter();
+        files.filter(|file| read.is_none_or(|read| !read.files.contains(file))).count() as u64
+    }
+
+    fn rely_on(&mut self, findings: Option<Findings>) {
+        self.findings = findings;
+    }
+
+    fn remember(&mut self, _: &Findings) {}
 
     fn filed(&self, shard: ShardId) -> Vec<(Epoch, Filed)> {
         let filed = |shelf: &Shelf| Filed {

@@ -19,6 +19,8 @@ pub struct Counts {
     pub payouts: u64,
     pub refused: u64,
     pub audits: u64,
+    /// Wide searches that a node had read elsewhere.
+    pub searches: u64,
     /// Rises of a shard's horizon.
     pub horizons: u64,
     /// Settlements, and whole sealed files, that went from one replica to another.
@@ -62,6 +64,7 @@ impl Report {
         sum.files += more.files;
         sum.reopened += more.reopened;
         sum.covers += more.covers;
+        sum.searches += more.searches;
         sum.restarts_beside_the_dead += more.restarts_beside_the_dead;
         for (fault, count) in more.faults {
             *sum.faults.entry(fault).or_default() += count;
@@ -84,10 +87,11 @@ impl fmt::Display for Report {
             f,
             "{audits} audits, {horizons} horizons, {copied} settlements and {files} sealed files copied"
         )?;
-        let Counts { covers, restarts_beside_the_dead: restarts, reopened, .. } = self.counts;
+        let Counts { covers, restarts_beside_the_dead: restarts, reopened, searches, .. } =
+            self.counts;
         writeln!(
             f,
-            "{covers} covers, {restarts} power cuts beside a dead node, {reopened} shards reopened"
+            "{covers} covers, {restarts} power cuts beside a dead node, {reopened} shards reopened, {searches} wide searches"
         )?;
         let faults: Vec<_> =
             self.counts.faults.iter().map(|(fault, n)| format!("{fault:?} {n}")).collect();

@@ -32,33 +32,8 @@ pub const BACKLOG: Duration = Duration::from_millis(100);
 /// They are also refused while the oldest write has waited this long for its sync.
 pub const SYNC_LAG: Duration = Duration::from_millis(1500);
 
-/// Of one queue of wide searches.
-pub struct SearchLimits {
-    pub threads: u32,
-    /// The time that they may spend reading, in percent of one thread's.
-    pub percent: u32,
-    /// Searches that wait, and their sealed files.
-    pub waiting: u64,
-    pub files: u64,
-}
-
-/// A full queue of any kind is about a second of cold reads.
-pub const CLAIM_SEARCHES: SearchLimits =
-    SearchLimits { threads: 4, percent: 400, waiting: 2048, files: 32_768 };
-/// Prepares and accepts search only at a replica that missed the claim, so there are few.
-pub const BALLOT_SEARCHES: SearchLimits =
-    SearchLimits { threads: 2, percent: 200, waiting: 1024, files: 16_384 };
-/// Look-ups cost their sender nothing, so they leave most of even a single core to paid calls.
-pub const LOOK_UP_SEARCHES: SearchLimits =
-    SearchLimits { threads: 1, percent: 25, waiting: 512, files: 8192 };
-/// Questions that may wait for another's search of the same key: a few rivals, and their resends.
-pub const FOLLOWERS: usize = 15;
-/// For how long a share of time can be saved up.
-pub const SAVED_UP_READING: Duration = Duration::from_millis(500);
 /// Finished searches that the serving thread answers before it turns to other requests.
 pub const SEARCHES_IN_A_ROW: usize = 32;
-/// A search that has not begun by then is refused, while its asker still waits for an answer.
-pub const SEARCH_WAIT: Duration = Duration::from_secs(1);
 
 /// How often the disk's gauges are brought up to date.
 pub const USAGE_INTERVAL: Duration = Duration::from_secs(2);
@@ -75,3 +50,16 @@ pub const STABLE: Duration = Duration::from_secs(3);
 pub const FREE_STARTS: u32 = 3;
 pub const FIRST_START_PAUSE: Duration = Duration::from_millis(500);
 pub const LAST_START_PAUSE: Duration = Duration::from_secs(16);
+
+// How the limits depend on each other, and on those of the rules.
+const _: () = {
+    use quietmeter_register::limits::{BENCH_UNREACHABLE, DEADLINE, MIN_HEDGE};
+    let cycle = CYCLE.as_millis() as u64;
+    assert!(SHORTEST_CYCLE.as_millis() as u64 <= cycle);
+    assert!(2 * cycle < MIN_HEDGE, "a node that only rests is not taken for slow");
+    assert!(
+        (SYNC_LAG.as_millis() as u64) < DEADLINE,
+        "a slow disk refuses before gateways give up"
+    );
+    assert!((PEER_PING.as_millis() as u64) < BENCH_UNREACHABLE);
+};

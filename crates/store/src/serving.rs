@@ -21,7 +21,8 @@ use crate::callers::{Callers, Heard, Latest};
 use crate::commits::Commits;
 use crate::ledger::Ledger;
 use crate::limits::{
-    DRAIN, PEER_PING, PEER_TURN, SEAL_INTERVAL, STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES,
+    DRAIN, PEER_PING, PEER_TURN, SEAL_INTERVAL, SEARCHES_IN_A_ROW, STABLE, USAGE_INTERVAL,
+    WAITING_PEER_MESSAGES,
 };
 use crate::metrics::{Metrics, record_usage};
 use crate::restarts::Restarts;
@@ -212,9 +213,13 @@ impl Serving {
         }
     }
 
-    fn on_searched(&mut self, searched: Searched) {
+    /// Takes other finished searches too, so that their votes share a sync.
+    fn on_searched(&mut self, first: Searched) {
         let tick = self.clock.tick_at(Instant::now());
-        self.searches.answer(tick, &mut self.node, &self.callers, searched);
+        let more = std::iter::from_fn(|| self.searches.try_next()).take(SEARCHES_IN_A_ROW);
+        for Searched { search, took, findings } in std::iter::once(first).chain(more) {
+            self.node.on_searched(tick, &search, took, findings);
+        }
     }
 
     fn hear_callers(&mut self, now: Instant) {
@@ -232,7 +237,7 @@ impl Serving {
                     requests += 1;
                     has_claims |=
                         matches!(request, Request::Ask { question: Question::Claim(_), .. });
-                    self.searches.submit(tick, &mut self.node, &self.callers, caller, request);
+                    self.node.on_request(tick, caller, request);
                 }
                 Heard::Peer(node, message) => self.from_peers.push_back((node, message)),
                 Heard::PeerConnected(node) => self.peers.redial(node),
@@ -338,6 +343,11 @@ impl Serving {
                     if !self.peers.send(now, node, &message, Duration::ZERO) {
                         self.callers.send_to_peer(node, message);
                     }
+                }
+                Output::Search(search) => {
+                    let reads = self.node.storage().search(search.slot, search.epochs.clone());
+                    let begin_by = self.clock.instant_of(search.begin_by).into_std();
+                    self.searches.begin(search, reads, begin_by);
                 }
                 Output::Ledger(command) => self.ledger.report(command),
                 Output::Damaged(damaged) => {

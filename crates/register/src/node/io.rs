@@ -104,6 +104,7 @@ impl<S: Storage> Io<S> {
     }
 
     pub fn synced(&mut self, barrier: Barrier) {
+        assert!(barrier <= self.requested, "a sync covers no write that came after it began");
         self.synced = self.synced.max(barrier);
         while let Some((_, output)) = self.held.pop_front_if(|(needs, _)| *needs <= barrier) {
             self.send(output);

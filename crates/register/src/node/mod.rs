@@ -10,6 +10,7 @@ mod membership;
 mod pull;
 mod replica;
 mod round;
+mod searching;
 mod source;
 
 use std::collections::BTreeMap;
@@ -18,12 +19,12 @@ use std::sync::Arc;
 use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap};
 
 use self::admission::Admission;
-pub use self::admission::room_for;
 use self::io::{Asker, Io};
 use self::membership::{Identity, Stop};
 use self::replica::{Replica, Role};
 use crate::limits::{LEASE, PAUSE, PULL_BUSY, PULL_IDLE, REASK, SWEEP_INTERVAL};
 use crate::reopening::Inspection;
+use crate::wide::{Searches, WideSearch};
 use crate::{
     Answer, Coordinator, Damaged, Effect, Fetch, Fetched, PeerMessage, Question, Reply, Request,
     Slot, Storage, Tag, Tick,
@@ -44,6 +45,8 @@ pub enum Output {
     Peer(NodeId, PeerMessage),
     /// Repeated until the map shows it.
     Ledger(Command),
+    /// Unlike the others, it must not be dropped.
+    Search(WideSearch),
     /// For the log. The node repairs it by itself.
     Damaged(Damaged),
     /// A newer process runs as this node. This one must end.
@@ -60,6 +63,7 @@ pub struct Node<S> {
     /// For the sweep.
     coordinator: Coordinator,
     admission: Admission,
+    searches: Searches,
     /// When the replicas next need attention, and when they were last swept.
     due: Tick,
     swept: Tick,
@@ -83,7 +87,8 @@ impl<S: Storage> Node<S> {
             coordinator: Coordinator::new(io.seed(), map.clone()),
             io,
             map,
-            admission: Admission::default(),
+            admission: Admission::new(),
+            searches: Searches::new(),
             due: now,
             swept: now,
             reported: Vec::new(),
@@ -114,21 +119,6 @@ impl<S: Storage> Node<S> {
         }
         self.coordinator.on_link(now, node, round_trip);
         self.settle_down();
-    }
-
-    pub fn on_request(&mut self, now: Tick, from: Caller, request: Request) {
-        self.io.now = now;
-        if let Err(damaged) = self.serve(Asker::Caller(from), request) {
-            self.repair(damaged);
-        }
-    }
-
-    /// S6: the most sealed files that the node would read to answer `question` now, or 0 if that is
-    /// no wide search. A driver can have them read elsewhere first, which spares the node's allowance.
-    pub fn wide_reads(&self, slot: Slot, question: &Question) -> u64 {
-        let replica = question.is_wide().then(|| self.replicas.get(&slot.shard)).flatten();
-        let voter = replica.filter(|replica| replica.votes());
-        voter.map_or(0, |voter| voter.wide_reads(&self.io.storage, slot.key, question))
     }
 
     pub fn on_peer(&mut self, now: Tick, from: NodeId, message: PeerMessage) {
@@ -243,6 +233,7 @@ impl<S: Storage> Node<S> {
         let io = &mut self.io;
         let (view, answer) = match self.replicas.get_mut(&slot.shard) {
             Some(replica) if replica.votes() => {
+                assert!(replica.seat.is_some(), "a process votes only in views that name it (S7)");
                 let admitted = self.admission.admits(io, replica, slot.key, tag, question);
                 let answer =
                     if admitted { replica.ask(io, slot.key, tag, question)? } else { Answer::Busy };

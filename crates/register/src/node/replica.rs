@@ -150,6 +150,7 @@ impl Replica {
 
     /// Marks the disk as a source. Every vote and report that relies on the copy waits for its sync.
     pub fn finish<S: Storage>(&mut self, io: &mut Io<S>, role: Role) {
+        assert!(self.role == Role::Rejoining, "only a rejoin makes a disk whole (S9)");
         self.progress.whole_since = self.seat.map(|seat| seat.seated);
         self.progress.holes.clear();
         io.write().put_progress(self.id, &self.progress);
@@ -194,7 +195,9 @@ impl Replica {
         io.write().put_open(Slot { shard: self.id, key }, &record);
         let fresh =
             Open { lease: if runs { io.now + LEASE } else { 0 }, ..Open::new(io.now, record) };
-        self.open.entry(key).or_insert(fresh).record = record;
+        let held = &mut self.open.entry(key).or_insert(fresh).record;
+        record.assert_follows(held);
+        *held = record;
     }
 
     pub fn release<S: Storage>(&mut self, io: &mut Io<S>, key: Key, attempt: Attempt) {
@@ -216,6 +219,11 @@ impl Replica {
         settlement: &Settlement,
     ) -> Result<bool, Damaged> {
         let (slot, epoch) = (self.slot(key), settlement.epoch);
+        debug_assert!(
+            self.open.get(&key).is_none_or(|open| open.record.terms.floor > epoch)
+                || !matches!(io.storage.find(slot, epoch..=epoch), Ok(Some(_))),
+            "no key is both open and settled"
+        );
         let news = epoch >= self.pruned.below
             && (self.open.remove(&key).is_some()
                 || io.storage.find(slot, epoch..=epoch)?.is_none());

@@ -2,7 +2,10 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
+use quietmeter_register::limits::SEARCH_WAIT;
+use quietmeter_register::wide::WideSearch;
 use quietmeter_register::{
     Barrier, Coordinator, Effect, Fetched, Node, Output, PeerMessage, Reply, Request, Tick,
 };
@@ -10,7 +13,7 @@ use quietmeter_shardmap::{Command, NodeId, ShardMap, Version};
 
 use super::{Event, World};
 use crate::checker::Verdict;
-use crate::disk::SimDisk;
+use crate::disk::{Findings, SimDisk};
 
 /// A place in `World::processes`. Never used twice.
 pub(super) type Pid = usize;
@@ -28,6 +31,8 @@ pub(super) enum Input {
     Link(NodeId, Option<Tick>),
     /// The sync of so many writes has finished.
     Synced(Barrier, usize),
+    /// It has no findings if it waited too long to begin.
+    Searched(WideSearch, Duration, Option<Findings>),
     Overloaded(bool),
     Tick,
 }
@@ -203,6 +208,9 @@ impl World {
                 Input::Peer(from, message) => store.on_peer(now, from, message),
                 Input::Map(Published(map)) => store.on_map(now, map),
                 Input::Link(node, round_trip) => store.on_link(now, node, round_trip),
+                Input::Searched(search, took, findings) => {
+                    store.on_searched(now, &search, took, findings);
+                }
                 Input::Overloaded(overloaded) => store.set_overloaded(overloaded),
                 Input::Synced(barrier, writes) => {
                     store.storage().sync(writes);
@@ -264,10 +272,24 @@ impl World {
         }
     }
 
+    /// Anything may happen to the disk between the reads and the answer.
+    fn search(&mut self, pid: Pid, search: WideSearch) {
+        let Core::Store(_, store) = &mut self.process(pid).core else { return };
+        let findings = store.storage().search(search.slot, search.epochs.clone());
+        let is_slow = !self.profile.is_mild() && !self.healing && self.dice.percent(10);
+        let took = self.dice.between(1..=if is_slow { 2 * SEARCH_WAIT } else { 20 });
+        let findings = (took < SEARCH_WAIT).then_some(findings);
+        // A few cold reads. The rest of the time is spent waiting for a thread.
+        let reading = Duration::from_micros(self.dice.between(10..=1_000));
+        self.counts.searches += 1;
+        self.schedule(took, Event::Input(pid, Input::Searched(search, reading, findings)));
+    }
+
     fn output(&mut self, pid: Pid, node: NodeId, output: Output) {
         match output {
             Output::Reply(to, reply) => self.send(pid, to as Pid, Input::Reply(node, reply)),
             Output::Peer(to, message) => self.send_to_node(pid, to, Input::Peer(node, message)),
+            Output::Search(search) => self.search(pid, search),
             Output::Ledger(command) => {
                 if let (Command::Start { nonce, .. } | Command::Show { nonce, .. }, Some(process)) =
                     (&command, &mut self.processes[pid])

@@ -249,17 +249,17 @@ fn searches_of_many_sealed_epochs_are_limited_and_others_are_not() {
     let mut stage = Stage::new(3, 0);
     (1..=EPOCHS).for_each(|epoch| file(&mut stage, &[0], epoch.into()..(epoch + 1).into(), epoch));
     (0..500).for_each(|_| stage.node(0).storage().seal_one());
-    let mut wide = || stage.ask(0, 0, Question::LookUp(1..=EPOCHS)).answer;
+    let mut wide = || stage.ask_as_peer(0, 0, slot(0), Question::LookUp(1..=EPOCHS));
     let served = (0..1_000).take_while(|_| wide() == Answer::Nothing).count() as u64;
     assert_eq!(served, 1 + 2 * SEALED_SEARCHES_PER_SECOND / u64::from(EPOCHS));
     assert!(stage.grants(0, A));
 
     stage.now += 100;
-    assert_ne!(stage.ask(0, 0, Question::LookUp(1..=EPOCHS)).answer, Answer::Busy);
+    assert_ne!(stage.ask_as_peer(0, 0, slot(0), Question::LookUp(1..=EPOCHS)), Answer::Busy);
 }
 
 /// Every replica has one sealed file for each epoch up to `last`. None holds slot 0.
-fn aged(last: u32) -> Stage {
+pub fn aged(last: u32) -> Stage {
     let mut stage = Stage::new(3, 0);
     (1..=last).for_each(|epoch| file(&mut stage, &ALL, epoch.into()..(epoch + 1).into(), epoch));
     for pid in ALL {
@@ -278,13 +278,16 @@ fn any_question_of_more_than_three_epochs_is_wide_unless_its_record_is_at_hand()
     };
     assert!(questions(18).all(|question| stage.node(0).wide_reads(slot(0), &question) == 0));
     assert!(questions(17).all(|question| stage.node(0).wide_reads(slot(0), &question) == 4));
-    let mut look_up = || stage.ask(0, 0, Question::LookUp(17..=20)).answer;
+    let mut look_up = || stage.ask_as_peer(0, 0, slot(0), Question::LookUp(17..=20));
     let served = (0..5_000).take_while(|_| look_up() == Answer::Nothing).count() as u64;
     assert_eq!(served, 1 + 2 * SEALED_SEARCHES_PER_SECOND / 4);
 
     assert!(stage.grants(0, A));
     assert!(questions(1).all(|question| stage.node(0).wide_reads(slot(0), &question) == 0));
-    assert!(matches!(stage.ask(0, 0, Question::LookUp(1..=20)).answer, Answer::Open { .. }));
+    assert!(matches!(
+        stage.ask_as_peer(0, 0, slot(0), Question::LookUp(1..=20)),
+        Answer::Open { .. }
+    ));
 }
 
 #[test]
@@ -292,10 +295,8 @@ fn ballots_that_need_a_wide_search_are_limited_too_but_after_look_ups() {
     const EPOCHS: u32 = 20;
     let mut stage = aged(EPOCHS);
     let renewal = terms(A, EPOCHS, 1);
-    while stage.ask(0, 0, Question::LookUp(1..=EPOCHS)).answer == Answer::Nothing {}
-    let mut answer = |number, question| {
-        stage.tell(0, Request::Ask { tag: 0, slot: slot(number), question }).unwrap().answer
-    };
+    while stage.ask_as_peer(0, 0, slot(0), Question::LookUp(1..=EPOCHS)) == Answer::Nothing {}
+    let mut answer = |number, question| stage.ask_as_peer(0, 0, slot(number), question);
     let promised = (100..1_000).take_while(|&n| answer(n, prepare(1, renewal)) != Answer::Busy);
     assert_eq!(promised.count() as u64, 2 * SEALED_SEARCHES_PER_SECOND / u64::from(EPOCHS));
     assert_eq!(answer(99, accept(1, renewal, charged(renewal))), Answer::Busy);
@@ -315,7 +316,7 @@ fn replicas_that_are_asked_for_far_too_many_searches_choose_the_same_ones() {
         // Searches of one width would keep the replicas in step.
         let (first, width) = (usize::from(random[8]) % 3, EPOCHS - u32::from(random[9]) % 15);
         let mut admits =
-            |pid| stage.ask(pid, tag, Question::LookUp(1..=width)).answer != Answer::Busy;
+            |pid| stage.ask_as_peer(pid, tag, slot(0), Question::LookUp(1..=width)) != Answer::Busy;
         if admits(first) & admits((first + 1) % 3) {
             useful_reads += 2 * u64::from(width);
         }

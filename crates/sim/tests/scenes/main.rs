@@ -3,5 +3,6 @@
 mod benching;
 mod costs;
 mod pitfalls;
+mod searches;
 mod slowness;
 mod stage;

@@ -1,8 +1,10 @@
 //! Production nodes on one shard, with every message delivered by hand.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quietmeter_protocol::{Element, Epoch, Money};
+use quietmeter_register::wide::WideSearch;
 use quietmeter_register::{
     Accepted, Answer, Ballot, Coordinator, Effect, Fetched, Key, Node, Outcome, Output,
     PeerMessage, Question, Reply, Request, Settlement, Slot, Storage, Tag, Terms, Tick,
@@ -136,8 +138,28 @@ impl Stage {
         self.start(self.processes[pid].0, backup.clone())
     }
 
-    /// Finishes any sync, and takes what the process has to say.
+    /// Finishes any sync or wide search, and takes what the process has to say.
     pub fn outputs(&mut self, pid: Pid) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        for output in self.raw_outputs(pid) {
+            if let Output::Search(search) = output {
+                self.search(pid, &search);
+                outputs.extend(self.outputs(pid));
+            } else {
+                outputs.push(output);
+            }
+        }
+        outputs
+    }
+
+    pub fn search(&mut self, pid: Pid, search: &WideSearch) {
+        let (now, node) = (self.now, self.node(pid));
+        let findings = node.storage().search(search.slot, search.epochs.clone());
+        node.on_searched(now, search, Duration::ZERO, Some(findings));
+    }
+
+    /// As `outputs`, but wide searches are left to the scene.
+    pub fn raw_outputs(&mut self, pid: Pid) -> Vec<Output> {
         let (now, node) = (self.now, self.node(pid));
         while let Some(barrier) = node.wants_sync() {
             let writes = node.storage().writes();
@@ -208,6 +230,18 @@ impl Stage {
             Output::Reply(_, reply) => Some(reply),
             _ => None,
         })
+    }
+
+    /// As a peer's sweep asks, whose wide searches a node makes on its serving thread.
+    pub fn ask_as_peer(&mut self, pid: Pid, tag: Tag, slot: Slot, question: Question) -> Answer {
+        let (now, peer) = (self.now, NodeId(self.processes[pid].0.0 + 1));
+        let request = PeerMessage::Request(Request::Ask { tag, slot, question });
+        self.node(pid).on_peer(now, peer, request);
+        let answer = self.outputs(pid).into_iter().find_map(|output| match output {
+            Output::Peer(_, PeerMessage::Reply(reply)) => Some(reply.answer),
+            _ => None,
+        });
+        answer.unwrap()
     }
 
     /// About slot 0, which is the one that most scenes use.

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use quietmeter_deploy::NodeRole::Store;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{Instant, sleep};
 
@@ -17,6 +18,7 @@ use crate::eventually;
 
 /// How long gateways cannot reach the survivors before the loss. Too short for those to be benched.
 const UNSEEN: Duration = Duration::from_secs(1);
+const LONGEST_WINDOW: Duration = Duration::from_secs(140);
 
 impl Faults {
     /// Free faults, and one loss after two thirds of the time. More losses would leave few spends
@@ -28,8 +30,19 @@ impl Faults {
         load: &Load,
         end: Instant,
     ) -> Result<()> {
-        let loss = end - end.saturating_duration_since(Instant::now()) / 3;
+        let began = Instant::now();
+        let loss = end - (end - began) / 3;
         self.episodes_until(loss, history, watch).await?;
+        // Under load a window can reach back two minutes, which would excuse all of a short run. A
+        // start makes a node copy every peer.
+        if end - began < 2 * LONGEST_WINDOW {
+            for name in self.names(&[Store]) {
+                self.kill(&name);
+                self.revive(&name)?;
+                until_at_rest(&self.cluster.operator).await?;
+            }
+            self.stay_calm(history).await;
+        }
         self.lose_and_reopen(history).await?;
         until_at_rest(&self.cluster.operator).await?;
         // By the end of a long run, what was forgotten would have expired anyway.
