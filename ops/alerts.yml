@@ -146,7 +146,7 @@ groups:
       - alert: ChargesEstimated
         expr: >-
           sum(rate(quietmeter_gateway_calls_total{basis=~"failed|estimated|overrun|misconfigured|units_.*"}[15m]))
-          > 0.1 * sum(rate(quietmeter_gateway_calls_total[15m]))
+          > 0.1 * sum(rate(quietmeter_gateway_calls_total{basis!="built_in"}[15m]))
         for: 15m
         labels: {severity: warning}
         annotations:

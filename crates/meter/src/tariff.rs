@@ -33,11 +33,13 @@ pub enum Basis {
     UnitsMissing,
     /// Its report is no number, which costs the same.
     UnitsInvalid,
+    /// A wallet's own call to split, merge or renew its credit, which costs the base fee.
+    BuiltIn,
 }
 
 impl Basis {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Fixed,
         Self::Reported,
         Self::Estimated,
@@ -48,6 +50,7 @@ impl Basis {
         Self::UnitsOver,
         Self::UnitsMissing,
         Self::UnitsInvalid,
+        Self::BuiltIn,
     ];
 
     /// Its name in metrics.
@@ -63,6 +66,7 @@ impl Basis {
             Self::UnitsOver => "units_over",
             Self::UnitsMissing => "units_missing",
             Self::UnitsInvalid => "units_invalid",
+            Self::BuiltIn => "built_in",
         }
     }
 }
@@ -81,6 +85,26 @@ pub struct Charge {
 pub struct Tokens {
     pub input: u64,
     pub output: u64,
+}
+
+impl Tokens {
+    /// `None` if nothing was counted.
+    pub fn counted(self) -> Option<Self> {
+        (self != Self::default()).then_some(self)
+    }
+
+    /// Reads what `Display` writes.
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        let (input, output) = str::from_utf8(text).ok()?.split_once(' ')?;
+        Some(Self { input: input.parse().ok()?, output: output.parse().ok()? })
+    }
+}
+
+/// As a gateway tells them to its caller.
+impl std::fmt::Display for Tokens {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} {}", self.input, self.output)
+    }
 }
 
 impl From<Usage> for Tokens {
@@ -234,6 +258,11 @@ impl Tariff {
         let cost = |terms: &Terms| terms.rates.at(prompt).cost(usage);
         let tokens = self.terms().map_or(Some(Money::ZERO), cost);
         tokens.and_then(|tokens| self.fixed.checked_add(tokens)).unwrap_or(Money::MAX)
+    }
+
+    /// For the gateway's own route.
+    pub fn built_in(&self) -> Charge {
+        Charge::new(self.base_fee, Basis::BuiltIn)
     }
 
     /// The provider could not get the request to a backend.

@@ -94,6 +94,10 @@ pub const CHARGE_HEADER: &str = "quietmeter-charge";
 pub const ESTIMATED: &str = "estimated";
 /// The line that says so in an event stream, just before the refund ticket's.
 pub const ESTIMATE_COMMENT: &str = ": quietmeter-charge estimated";
+/// The reply header with the input and output tokens that the backend counted, such as `12 34`.
+pub const TOKENS_HEADER: &str = "quietmeter-tokens";
+/// How the line that gives them in an event stream begins, just before the refund ticket's.
+pub const TOKENS_COMMENT: &str = ": quietmeter-tokens ";
 /// With the value 1, asks a balancer for any gateway but that of the spend's sector.
 pub const DETOUR_HEADER: &str = "quietmeter-detour";
 /// How the comment line that carries a refund ticket in an event stream begins.

@@ -52,3 +52,12 @@ tests:
           - {labels: '{alertname="DiskKeepsFailing"}', value: 1}
           - {labels: '{alertname="PricesDiffer"}', value: 1}
           - {labels: '{alertname="PublicCertificateExpiring"}', value: 1}
+
+  - name: built-in calls do not hide that a fifth of the paid ones are estimated
+    interval: 1m
+    input_series:
+      - {series: 'quietmeter_gateway_calls_total{basis="estimated"}', values: 0+20x60}
+      - {series: 'quietmeter_gateway_calls_total{basis="reported"}', values: 0+80x60}
+      - {series: 'quietmeter_gateway_calls_total{basis="built_in"}', values: 0+900x60}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="ChargesEstimated"})', eval_time: 40m, exp_samples: [{value: 1}]}

@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use quietmeter_meter::{Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
 use quietmeter_protocol::RefundTicket;
-use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED};
+use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, TOKENS_HEADER};
 use tokio::time::{sleep_until, timeout_at};
 
 use super::refunds::Payment;
@@ -49,7 +49,7 @@ pub enum Stop {
 impl<C: Caller> Forward<'_, C> {
     /// The built-in route.
     pub async fn do_nothing(mut self, payment: Payment<'_>) {
-        let charge = payment.tariff.whole(&[]);
+        let charge = payment.tariff.built_in();
         self.deliver(200, vec![JSON], b"{}", payment, charge).await;
     }
 
@@ -197,6 +197,8 @@ impl<C: Caller> Forward<'_, C> {
             return drop(payment.settle(charge));
         }
         headers.extend(charge.is_estimate().then_some(header(CHARGE_HEADER, ESTIMATED)));
+        let tokens = charge.tokens.counted().map(|it| it.to_string().into_bytes());
+        headers.extend(tokens.map(|tokens| (TOKENS_HEADER.into(), tokens.into())));
         let headers = &headers;
         let trails = self.caller.takes_trailers() && !payment.is_free() && !body.is_empty();
         if !trails {

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use quietmeter_meter::{Flow, HangUp, StreamMeter};
-use quietmeter_protocol::api::{Code, ESTIMATE_COMMENT, REFUND_COMMENT};
+use quietmeter_protocol::api::{Code, ESTIMATE_COMMENT, REFUND_COMMENT, TOKENS_COMMENT};
 
 use super::forward::{Forward, Stop};
 use super::gather::{self, Gather};
@@ -62,6 +62,9 @@ impl<C: Caller> Forward<'_, C> {
         };
         // No blank line follows: one SDK takes a comment that stands alone for an empty event.
         let mut ending = Vec::new();
+        if let Some(tokens) = charge.tokens.counted() {
+            _ = writeln!(ending, "{TOKENS_COMMENT}{tokens}");
+        }
         if charge.is_estimate() {
             _ = writeln!(ending, "{ESTIMATE_COMMENT}");
         }

@@ -1,11 +1,13 @@
 //! Takes the gateway's own comment lines out of an event stream, and delays nothing else.
 
 use bytes::Bytes;
+use quietmeter_meter::Tokens;
 use quietmeter_protocol::RefundTicket;
-use quietmeter_protocol::api::{ESTIMATE_COMMENT, REFUND_COMMENT};
+use quietmeter_protocol::api::{ESTIMATE_COMMENT, REFUND_COMMENT, TOKENS_COMMENT};
 
 const COMMENT: &[u8] = REFUND_COMMENT.as_bytes();
 const ESTIMATE: &[u8] = ESTIMATE_COMMENT.as_bytes();
+const TOKENS: &[u8] = TOKENS_COMMENT.as_bytes();
 /// A line longer than this is not a ticket's.
 const LINE_BYTES: usize = COMMENT.len() + 2 * RefundTicket::BYTES;
 
@@ -17,6 +19,8 @@ pub(crate) struct TicketFilter {
     passing: bool,
     /// A line has said that the charge is an estimate.
     pub is_estimate: bool,
+    /// What a line has said that the backend counted.
+    pub tokens: Option<Tokens>,
 }
 
 impl TicketFilter {
@@ -29,23 +33,24 @@ impl TicketFilter {
             let line = &self.held[..];
             let candidate = !self.passing
                 && line.len() <= LINE_BYTES
-                && (line.starts_with(COMMENT)
-                    || COMMENT.starts_with(line)
-                    || ESTIMATE.starts_with(line));
+                && [COMMENT, ESTIMATE, TOKENS]
+                    .iter()
+                    .any(|it| line.starts_with(it) || it.starts_with(line));
             if candidate && !ends_line {
                 continue;
             }
             // The gateway ends its own line with LF alone.
-            let text = line.strip_prefix(COMMENT).and_then(|text| text.strip_suffix(b"\n"));
-            match text
-                .filter(|_| candidate)
-                .and_then(|text| str::from_utf8(text).ok()?.parse().ok())
+            let after = |start| line.strip_suffix(b"\n")?.strip_prefix(start).filter(|_| candidate);
+            if let Some(ticket) =
+                after(COMMENT).and_then(|it| str::from_utf8(it).ok()?.parse().ok())
             {
-                Some(ticket) => found = Some(ticket),
-                None if !self.passing && line.strip_suffix(b"\n") == Some(ESTIMATE) => {
-                    self.is_estimate = true;
-                }
-                None => passed.extend_from_slice(line),
+                found = Some(ticket);
+            } else if let Some(tokens) = after(TOKENS).and_then(Tokens::parse) {
+                self.tokens = Some(tokens);
+            } else if after(ESTIMATE).is_some_and(<[u8]>::is_empty) {
+                self.is_estimate = true;
+            } else {
+                passed.extend_from_slice(line);
             }
             self.held.clear();
             self.passing = !ends_line;
@@ -87,7 +92,7 @@ mod tests {
             is_estimate: bool,
         ) {
             let after = format!("data: {REFUND_COMMENT}{}\n\ndata: [DONE]\n\n: quiet", ticket());
-            let basis = if is_estimate { format!("{ESTIMATE_COMMENT}\n") } else { String::new() };
+            let basis = if is_estimate { format!("{ESTIMATE_COMMENT}\n") } else { format!("{TOKENS_COMMENT}12 34\n") };
             let stream = format!("{before}{basis}{REFUND_COMMENT}{}\n{after}", ticket());
             let (mut filter, mut passed, mut found) = (TicketFilter::default(), Vec::new(), Vec::new());
             for chunk in stream.as_bytes().chunks(size) {
@@ -96,6 +101,7 @@ mod tests {
                 found.extend(ticket);
             }
             prop_assert_eq!(filter.is_estimate, is_estimate);
+            prop_assert_eq!(filter.tokens, (!is_estimate).then_some(Tokens { input: 12, output: 34 }));
             passed.extend(filter.finish());
             prop_assert_eq!(String::from_utf8(passed).unwrap(), before + &after);
             prop_assert_eq!(found, [ticket()]);
