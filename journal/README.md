@@ -7,6 +7,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 
 - [Prior work: what we take and what we leave](prior-work.md)
 - [The shape of the circuit](circuit.md)
+- [Carrying credit from one refund key to the next](bridge.md)
 - [Keeping Groth16, and keeping the statement](proof-system.md)
 - [An independent check of the circuit and the wallet](review-circuit-and-wallet.md)
 - [Verifying proofs](verifier.md)

@@ -6,8 +6,8 @@ use quietmeter_credit::poseidon::Native;
 use quietmeter_credit::tree::{Frontier, Leaf, MemoryTree};
 use quietmeter_credit::{Scalar, State, TicketId, hash, public_inputs, to_element};
 use quietmeter_protocol::{
-    Commitment, Deployment, DepositCode, Head, HeadKey, Refund, Spend, VoucherKey, request_digest,
-    voucher_seed,
+    Commitment, Deployment, DepositCode, Head, HeadKey, Keys, Notices, Refund, Setup, Spend,
+    VoucherKey, request_digest, voucher_seed,
 };
 use quietmeter_verifier::{Verifier, VerifyingKey};
 use serde_json::{Value, json};
@@ -109,6 +109,25 @@ fn tree(deployment: &Deployment) -> Value {
     })
 }
 
+/// A chain that switches to generation 1 in epoch 20, and a head from after that. Its setups are mere bytes.
+fn notices(deployment: &Deployment) -> Value {
+    let [head_key, notice_key] = [HEAD_SEED, [10; 32]].map(|seed| HeadKey::from_seed(&seed));
+    let setup = |byte| Setup { verifying_key: vec![byte; 4], proving_key_sha256: [byte; 32] };
+    let keys =
+        Keys { refund_key: [1; 32], voucher_key: [2; 32], spend: setup(3), bridge: setup(4) };
+    let notices = Notices::begin(deployment, &head_key, notice_key.public(), [5; 32])
+        .and_then(|it| it.announce(deployment, &notice_key, keys))
+        .and_then(|it| it.switch(deployment, &head_key, 20));
+    let head =
+        Head { height: 4, root: first_spend().path.root(), size: 21, epoch: 21, checkpoint: 2 };
+    json!({
+        "notice_key_seed": hex::encode([10; 32]),
+        "chain": notices.unwrap().chain(),
+        "head": head,
+        "signed_head": hex::encode(head_key.sign_in(&deployment.id(), head, 1).to_bytes()),
+    })
+}
+
 /// The bridge out of the deployment's generation, and a spend of a gate.
 fn bridge(deployment: &Deployment, frozen: &Value) -> Value {
     let (witness, request) = (crossing(), ["/quietmeter/v1/bridge", "", ""]);
@@ -163,6 +182,7 @@ fn the_frozen_vectors_still_hold() {
         "voucher": voucher(&deployment),
         "tree": tree(&deployment),
         "spend": spend(&deployment, &KEYS, &later_spend(), request, &frozen["spend"]),
+        "notices": notices(&deployment),
         "bridge": bridge(&deployment, &frozen["bridge"]),
     });
     assert!(computed == frozen, "the vectors would now be:\n{computed:#}\n");

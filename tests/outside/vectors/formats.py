@@ -33,6 +33,10 @@ def base64url(data: bytes) -> str:
     return base64.urlsafe_b64encode(data).decode().rstrip("=")
 
 
+def from_base64url(text: str) -> bytes:
+    return base64.urlsafe_b64decode(text + "=" * (-len(text) % 4))
+
+
 @dataclass(frozen=True)
 class Refund:
     nullifier: int
@@ -61,8 +65,7 @@ class Spend:
 
     @staticmethod
     def parse(authorization: str) -> "Spend":
-        text = authorization.removeprefix("Quietmeter ")
-        data = base64.urlsafe_b64decode(text + "=" * (-len(text) % 4))
+        data = from_base64url(authorization.removeprefix("Quietmeter "))
         if len(data) != 481 or data[:1] != VERSION:
             raise ValueError("not a spend of version 1")
         return Spend(
@@ -80,8 +83,11 @@ class Spend:
         return [root, self.epoch, self.floor, self.nullifier, self.salt, self.state, self.reserve, digest]
 
 
-def unsigned_head(height: int, root: int, size: int, epoch: int, checkpoint: int) -> bytes:
-    return VERSION + _fields((height, root, size, epoch, checkpoint), (8, 32, 8, 4, 8))
+def unsigned_head(
+    height: int, root: int, size: int, epoch: int, checkpoint: int, generation: int = 0
+) -> bytes:
+    version = b"\x02" if generation else VERSION
+    return version + _fields((height, root, size, generation, epoch, checkpoint), (8, 32, 4, 4, 4, 8))
 
 
 def deployment_id(deployment: Mapping[str, Any]) -> bytes:

@@ -1,5 +1,6 @@
 """Recomputes the vectors from their inputs, and the examples that the protocol page itself gives."""
 
+import hashlib
 import json
 import unittest
 from dataclasses import replace
@@ -168,3 +169,35 @@ class Bridge(unittest.TestCase):
     def test_the_page_gives_the_size_of_the_statement(self):
         for count in ("constraints", "variables"):
             self.assertIn(f"{self.vectors['statement'][count]:,}", PAGE)
+
+
+class Notices(unittest.TestCase):
+    vectors = VECTORS["notices"]
+    head_seed = bytes.fromhex(TREE["head_key_seed"])
+    notice_seed = bytes.fromhex(vectors["notice_key_seed"])
+
+    def signed(self, text, seed, tag):
+        """The content and the hash of a document, whose signature is made again."""
+        document = formats.from_base64url(text)
+        unsigned = formats.VERSION + document[1:-64]
+        self.assertEqual(unsigned + edwards.sign(seed, tag + DEPLOYMENT_ID + unsigned), document)
+        return json.loads(unsigned[1:]), hashlib.sha256(document).hexdigest()
+
+    def test_the_chain(self):
+        (first, second), (third,) = self.vectors["chain"]["notices"], self.vectors["chain"]["switches"]
+        charter, charter_hash = self.signed(first, self.head_seed, b"quietmeter notice")
+        notice, notice_hash = self.signed(second, self.notice_seed, b"quietmeter notice")
+        switch, _ = self.signed(third, self.head_seed, b"quietmeter switch")
+        notice_key = edwards.head_key(self.notice_seed).hex()
+        self.assertEqual(charter, {"number": 0, "notice_key": notice_key, "voucher_key": "05" * 32})
+        keys = {"refund_key": "01" * 32, "voucher_key": "02" * 32}
+        for statement, byte in (("spend", "03"), ("bridge", "04")):
+            keys[statement] = {"verifying_key": byte * 4, "proving_key_sha256": byte * 32}
+        self.assertEqual(notice, {"number": 1, "previous": charter_hash} | keys)
+        self.assertEqual(switch, {"generation": 1, "epoch": 20, "notice": notice_hash})
+
+    def test_a_head_of_a_later_generation(self):
+        fields = self.vectors["head"]
+        head = formats.unsigned_head(**fields | {"root": element(fields["root"]), "generation": 1})
+        signature = edwards.sign_head(self.head_seed, DEPLOYMENT_ID, head)
+        self.assertEqual((head + signature).hex(), self.vectors["signed_head"])
