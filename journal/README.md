@@ -44,6 +44,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [A wallet that cannot know that it is old](old-wallets.md)
 - [Repair that destroys nothing](repair.md)
 - [A wallet that survives damage at any age](wallet-damage.md)
+- [What the wallet tells an app](telling-apps.md)
+- [Telling a customer where to pay, and taking the payment](checkout.md)
 
 ## The gateway
 
@@ -89,6 +91,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Testing the store's rules](simulator.md)
 - [Checking the promises from outside](chaos.md)
 - [Fuzzing, bad input and installation](fuzzing.md)
+- [Running the tests side by side](overlapping-tests.md)
 - [Does anything keep growing?](soak.md)
 - [Getting the load tool out of its own figures](load-tool.md)
 - [The baseline, and how load is measured](baseline.md)
