@@ -310,10 +310,6 @@ impl Bundle {
         Ok(RefundKey::from_seed(&*self.seed(Secret::Refund)?))
     }
 
-    pub fn proving_key(&self) -> Result<Vec<u8>> {
-        Ok(self.generations()?.proving_keys.remove(&(0, Statement::Spend)).expect("it was read"))
-    }
-
     pub fn head_key(&self) -> Result<HeadKey> {
         Ok(HeadKey::from_seed(&*self.seed(Secret::Head)?))
     }

@@ -6,6 +6,7 @@
 
 mod call;
 mod front;
+mod generations;
 mod http;
 mod keys;
 mod limits;
@@ -18,21 +19,21 @@ mod upstream;
 
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use bytes::Bytes;
 use futures_util::future;
-use quietmeter_credit::{PUBLIC_INPUTS, RefundKey};
 use quietmeter_ledger_client::{LedgerClient, Window};
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, DeploymentId};
+use quietmeter_protocol::{Deployment, DeploymentId, store_key};
 use quietmeter_store_client::StoreClient;
 use quietmeter_transport::Credentials;
-use quietmeter_verifier::{Verifier, VerifyingKey};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use front::PublicTls;
+pub use generations::Generations;
+use generations::{Eras, Loader};
 use load::budget::Budget;
 use load::heavy::Heavy;
 use load::quota::Rate;
@@ -50,8 +51,8 @@ pub struct Config {
     /// The bytes that the whole process may take, whatever its callers do.
     pub memory: usize,
     pub deployment: Deployment,
-    pub proving_key: Bytes,
-    pub refund_key: RefundKey,
+    /// A generation whose seed has been here once is served until the gateway stops.
+    pub generations: watch::Receiver<Arc<Generations>>,
     /// A call keeps the prices that it was quoted at.
     pub prices: watch::Receiver<Arc<PriceTable>>,
     /// The signed list of relays. A bundle from before there were relays has none.
@@ -60,7 +61,6 @@ pub struct Config {
     pub backends: Vec<BackendPool>,
     pub credentials: Credentials,
     pub ledger: LedgerClient,
-    pub store_key: [u8; 32],
 }
 
 /// What all of a gateway's threads share.
@@ -70,6 +70,7 @@ struct Gateway {
     prices: watch::Receiver<Arc<PriceTable>>,
     relays: watch::Receiver<Option<Bytes>>,
     window: watch::Receiver<Arc<Window>>,
+    generations: watch::Receiver<Arc<Generations>>,
     keys: keys::Keys,
     pools: upstream::Pools,
     verifiers: call::Verifiers,
@@ -82,6 +83,12 @@ struct Gateway {
     stats: Arc<stats::Stats>,
 }
 
+impl Gateway {
+    fn holds_current_keys(&self) -> bool {
+        self.refunds.era(self.window.borrow().generation()).is_ok()
+    }
+}
+
 /// Serves until `shutdown`, and then lets running calls finish.
 ///
 /// It listens, and is ready, only once it holds the whole root window, its newest tiles and the shard map.
@@ -90,21 +97,16 @@ pub async fn run(
     ready: watch::Sender<bool>,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
-    let Config { deployment, ledger, credentials, store_key, .. } = config;
+    let Config { deployment, ledger, credentials, generations, .. } = config;
     deployment.check().context("the deployment cannot be used")?;
-    // Tickets under any other key could never be spent, and every caller would lose its lane.
-    ensure!(
-        config.refund_key.public() == deployment.refund_key,
-        "the refund key is not the one that the deployment names"
-    );
-    let key = VerifyingKey::from_bytes(&deployment.verifying_key)
-        .context("the deployment's verifying key cannot be used")?;
-    ensure!(key.rows.len() == PUBLIC_INPUTS + 1, "the verifying key is for another circuit");
-    public::check_proving_key(&deployment, &config.proving_key)?;
+    // At once, where the gateway would otherwise wait for the ledger before it noticed.
+    let given = generations.borrow().clone();
+    given.check(&deployment)?;
+    let (store_key, chain) = (store_key(&given.seeds[0]), given.notices.chain().clone());
+    drop(given);
     let pools = upstream::Pools::new(config.backends)?;
     let socket = front::bind(&config.listen).await?;
 
-    let verifier = tokio::task::spawn_blocking(move || Verifier::new(&key));
     let (keys, key_source) =
         (keys::Keys::default(), ledger.clone().with_patience(limits::KEY_POLL));
     let join = async {
@@ -112,25 +114,35 @@ pub async fn run(
         let store =
             StoreClient::start(quietmeter_store_client::Config { credentials, maps, store_key })?;
         store.ready().await;
-        // A ledger of an older release has no keys, and direct calls need none.
-        keys.refresh(&key_source, &deployment).await;
-        let public =
-            public::Public::start(&deployment, config.proving_key, ledger.clone(), window.clone());
-        anyhow::Ok((public.await?, window, store))
+        // A ledger of an older release has no keys and takes no notices, and direct calls need neither.
+        let (_, offered) =
+            tokio::join!(keys.refresh(&key_source, &deployment), key_source.offer_notices(&chain));
+        if let Ok(whole) = offered {
+            let has_all = |it: &Arc<Window>| !whole.extent().exceeds(it.notices().chain().extent());
+            window.clone().wait_for(has_all).await?;
+        }
+        let (eras, given) = (Arc::<Eras>::default(), generations.clone());
+        let deployment = deployment.clone();
+        let public = public::Public::start(&deployment, ledger.clone(), window.clone()).await?;
+        let mut loader = Loader { eras, deployment, given, window, store };
+        loader.load().await?;
+        anyhow::Ok((public, loader))
     };
     let Some(joined) = shutdown.run_until_cancelled(join).await else { return Ok(()) };
-    let (public, window, store) = joined?;
+    let (public, loader) = joined?;
+    let (window, store) = (loader.window.clone(), loader.store.clone());
 
     let (id, stats) = (deployment.id(), Arc::new(stats::Stats::new()));
     let threads = config.threads.max(1);
     let gateway = Arc::new(Gateway {
-        verifiers: call::Verifiers::start(threads, verifier.await?, &store, &stats)?,
-        refunds: call::Refunds::new(config.refund_key, id, store.clone()),
+        verifiers: call::Verifiers::start(threads, &loader.eras, &stats)?,
+        refunds: call::Refunds::new(loader.eras.clone(), id, window.clone()),
         deployment,
         id,
         prices: config.prices,
         relays: config.relays,
         window,
+        generations: generations.clone(),
         keys,
         pools,
         public,
@@ -141,7 +153,7 @@ pub async fn run(
         stats,
     });
     let listener = front::Listener::start(socket, config.tls, threads, &gateway)?;
-    ready.send_replace(true);
+    ready.send_replace(gateway.holds_current_keys());
     tracing::info!(deployment = %id, "the gateway is ready");
 
     // Running calls may still need room while the gateway drains.
@@ -152,7 +164,11 @@ pub async fn run(
             gateway.stats.follow(gateway.public.shown.clone()),
             gateway.stats.follow_prices(gateway.prices.clone()),
         ),
-        gateway.keys.follow(&key_source, &gateway.deployment),
+        future::join3(
+            gateway.keys.follow(&key_source, &gateway.deployment),
+            generations::announce(generations, &ledger),
+            loader.follow(),
+        ),
         gateway.pools.check(),
         gateway.readiness.follow(&gateway, &store, &ready),
         listener.follow_load(),

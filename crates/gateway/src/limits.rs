@@ -144,6 +144,9 @@ pub const WIDE_IN_FLIGHT: usize = UNPAID_IN_FLIGHT / 2;
 /// The epochs that such look-ups span, each second, and the most that one of them counts as.
 pub const LOOK_UP_EPOCHS: u32 = 20_000;
 pub const WIDEST_LOOK_UP: u32 = 400;
+/// Spends of an ended generation, each second, from one source. Whoever stole its key pays their fees
+/// with forged credit, so nothing else keeps him from filling the store (K3).
+pub const ENDED_SPENDS: u32 = 500;
 /// Requests to the backend on free routes, each second, from one source. All together get twice that.
 pub const FREE_CALLS: u32 = 200;
 /// How much of its message a refusal keeps. It may quote the request.

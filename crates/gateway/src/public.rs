@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::ensure;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quietmeter_credit::tree::TileId;
@@ -12,11 +11,11 @@ use quietmeter_ledger_client::{LedgerClient, Window};
 use quietmeter_meter::PriceTable;
 use quietmeter_mirror::Following;
 use quietmeter_protocol::api::{self, Code};
-use quietmeter_protocol::{Deployment, Epoch, Nullifier, SignedHead};
+use quietmeter_protocol::{Deployment, Epoch, Generation, Notices, Nullifier, SignedHead};
 use quietmeter_seal::OpeningKey;
-use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 
+use crate::call::Unfit;
 use crate::front::{Caller, ReplyHead};
 use crate::http::{Header, RequestHead, header};
 use crate::load::quota::Quota;
@@ -36,13 +35,13 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 /// Every long reply here is shared among its callers, so one who reads slowly holds nothing.
 pub struct Public {
     deployment: Bytes,
-    proving_key: Bytes,
     ledger: Ledger,
     mirror: Following<Arc<Window>>,
     /// The newest heads whose tiles are held.
     pub shown: watch::Receiver<Option<Arc<Window>>>,
     tile_fetches: Quota,
     heads: Kept<Window>,
+    notices: Kept<Notices>,
     prices: Kept<PriceTable>,
     prices_v2: Kept<PriceTable>,
     /// With the key that signed them, which this must not keep from being erased.
@@ -70,20 +69,10 @@ impl quietmeter_mirror::Source for Ledger {
     }
 }
 
-/// Fails at once, where a gateway would otherwise wait for the ledger before it noticed.
-pub fn check_proving_key(deployment: &Deployment, proving_key: &[u8]) -> anyhow::Result<()> {
-    ensure!(
-        Sha256::digest(proving_key)[..] == deployment.proving_key_sha256,
-        "the proving key is not the one that the deployment names"
-    );
-    Ok(())
-}
-
 impl Public {
     /// Returns once it holds the newest tiles. The older ones follow.
     pub async fn start(
         deployment: &Deployment,
-        proving_key: Bytes,
         ledger: LedgerClient,
         window: watch::Receiver<Arc<Window>>,
     ) -> anyhow::Result<Self> {
@@ -93,12 +82,12 @@ impl Public {
         shown.wait_for(Option::is_some).await?;
         Ok(Self {
             deployment: serde_json::to_vec(deployment)?.into(),
-            proving_key,
             ledger,
             mirror,
             shown,
             tile_fetches: Quota::new(limits::UNPAID_IN_FLIGHT),
             heads: Kept(None.into()),
+            notices: Kept(None.into()),
             prices: Kept(None.into()),
             prices_v2: Kept(None.into()),
             signed_prices: None.into(),
@@ -117,7 +106,15 @@ impl Public {
         let (headers, body) = match request.target.as_str() {
             _ if !matches!(&*request.method, "GET" | "HEAD") => return Err(unknown()),
             api::DEPLOYMENT_PATH => (FRESH_JSON, self.deployment.clone()),
-            api::PROVING_KEY_PATH => (FRESH_BYTES, self.proving_key.clone()),
+            // From the newest window, so they explain whatever heads are shown.
+            api::NOTICES_PATH => (
+                FRESH_JSON,
+                self.notices.of(gateway.window.borrow().notices(), |it| it.to_bytes().into()),
+            ),
+            target if let Some(key) = api::key_at(target) => {
+                let key = gateway.generations.borrow().proving_keys.get(&key).cloned();
+                (FRESH_BYTES, key.ok_or(Unfit::Unseen("keys of that generation"))?)
+            }
             api::PRICES_PATH => {
                 (FRESH_JSON, self.prices.of(&gateway.prices.borrow(), |it| it.to_json().into()))
             }
@@ -142,13 +139,14 @@ impl Public {
             }
             target => {
                 let question = target.strip_prefix(api::REFUNDS_PATH).ok_or_else(unknown)?;
-                let (nullifier, epochs) = parse_look_up(question).ok_or_else(|| {
-                    let form = "ask for <nullifier in hex>?epoch=<last>, and perhaps &from=<first>";
+                let (nullifier, epochs, generation) = parse_look_up(question).ok_or_else(|| {
+                    let form = "ask for <nullifier in hex>?epoch=<last>, and perhaps &from=<first> and &generation=<number>";
                     Refusal::new(Code::InvalidRequest, form)
                 })?;
                 let not_spent =
                     || Refusal::new(Code::NotSpent, "no such spend is filed in those epochs");
-                let found = gateway.refunds.find(nullifier, epochs, caller.holder()).await?;
+                let found =
+                    gateway.refunds.find(generation, nullifier, epochs, caller.holder()).await?;
                 ticket = Some(found.ok_or_else(not_spent)?);
                 (FRESH_JSON, serde_json::json!({"refund_ticket": ticket}).to_string().into())
             }
@@ -188,21 +186,22 @@ impl Public {
     }
 }
 
-fn parse_look_up(question: &str) -> Option<(Nullifier, RangeInclusive<Epoch>)> {
+fn parse_look_up(question: &str) -> Option<(Nullifier, RangeInclusive<Epoch>, Option<Generation>)> {
     let (nullifier, query) = question.split_once('?')?;
-    let (mut first, mut last) = (None, None);
+    let (mut first, mut last, mut generation) = (None, None, None);
     for pair in query.split('&') {
-        let (slot, epoch) = match pair.split_once('=')? {
+        let (slot, number) = match pair.split_once('=')? {
             ("epoch", epoch) => (&mut last, epoch),
             ("from", epoch) => (&mut first, epoch),
+            ("generation", number) => (&mut generation, number),
             _ => return None,
         };
-        if slot.replace(epoch.parse().ok()?).is_some() {
+        if slot.replace(number.parse().ok()?).is_some() {
             return None;
         }
     }
     let epochs = first.or(last)?..=last?;
-    (!epochs.is_empty()).then_some((Nullifier(nullifier.parse().ok()?), epochs))
+    (!epochs.is_empty()).then_some((Nullifier(nullifier.parse().ok()?), epochs, generation))
 }
 
 #[cfg(test)]
@@ -220,12 +219,12 @@ mod tests {
         fn a_look_up_names_its_epochs_in_order(number: u64, first in 0..9u32, last in 0..9u32) {
             let nullifier = Nullifier(Element::from(number));
             let parsed = parse_look_up(&format!("{}?epoch={last}&from={first}", nullifier.0));
-            prop_assert_eq!(parsed, (first <= last).then_some((nullifier, first..=last)));
+            prop_assert_eq!(parsed, (first <= last).then_some((nullifier, first..=last, None)));
         }
 
         #[test]
         fn no_question_gives_an_empty_range(question in "0{64}\\?((epoch|from|é)=-?[0-9]{0,11}&?){0,3}") {
-            prop_assert!(parse_look_up(&question).is_none_or(|(_, epochs)| !epochs.is_empty()));
+            prop_assert!(parse_look_up(&question).is_none_or(|(_, epochs, _)| !epochs.is_empty()));
         }
     }
 }

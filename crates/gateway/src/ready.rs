@@ -37,7 +37,9 @@ impl Readiness {
             if self.doubts_store.load(Relaxed) && reaches_any_shard(gateway, store).await {
                 self.store_answered(true);
             }
-            let is_ready = !self.doubts_store.load(Relaxed) && !gateway.budget.is_exhausted();
+            let is_ready = !self.doubts_store.load(Relaxed)
+                && !gateway.budget.is_exhausted()
+                && gateway.holds_current_keys();
             ready.send_if_modified(|ready| std::mem::replace(ready, is_ready) != is_ready);
         }
     }

@@ -119,6 +119,10 @@ impl From<Unfit> for Refusal {
             Unfit::Unseen(part) => {
                 Self::new(Code::RootUnknown, format!("this gateway has not seen the {part} yet"))
             }
+            Unfit::Ended => Self::new(
+                Code::GenerationEnded,
+                "the refund key has been rotated; take this credit across the bridge, and call again",
+            ),
             Unfit::Floor => {
                 Self::new(Code::InvalidSpend, "this route does not take the spend's floor")
             }

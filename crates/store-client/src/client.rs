@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
-use quietmeter_register::{Payout, Permit, ShardAudit, Unavailable};
-use quietmeter_shardmap::{ShardId, ShardMap};
+use quietmeter_register::{Locator, Payout, Permit, ShardAudit, Slot, Unavailable};
+use quietmeter_shardmap::{Layout, ShardId, ShardMap};
 use quietmeter_transport::{Credentials, Rest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
@@ -56,6 +56,8 @@ pub struct StoreClient {
     room: Arc<Semaphore>,
     ready: watch::Receiver<bool>,
     rest: Rest,
+    locator: Locator,
+    layout: Layout,
 }
 
 impl StoreClient {
@@ -64,6 +66,7 @@ impl StoreClient {
         let (commands, inbox) = mpsc::unbounded_channel();
         let (announce_ready, ready) = watch::channel(false);
         let rest = Rest::default();
+        let (locator, layout) = (Locator::new(&config.store_key), config.maps.borrow().layout());
         let driver = Driver::run(config, inbox, commands.downgrade(), rest.clone(), announce_ready);
         let runtime = rest.runtime()?;
         std::thread::Builder::new().name("store-client".into()).spawn(move || {
@@ -71,7 +74,23 @@ impl StoreClient {
                 std::panic::resume_unwind(failure.into_panic());
             }
         })?;
-        Ok(Self { commands, room: Arc::new(Semaphore::new(NEW_JOBS)), ready, rest })
+        Ok(Self {
+            commands,
+            room: Arc::new(Semaphore::new(NEW_JOBS)),
+            ready,
+            rest,
+            locator,
+            layout,
+        })
+    }
+
+    /// A handle on the same links for the records under another store key, which these never meet.
+    pub fn under(&self, store_key: &[u8; 32]) -> Self {
+        Self { locator: Locator::new(store_key), ..self.clone() }
+    }
+
+    fn slot(&self, nullifier: &Nullifier) -> Slot {
+        self.locator.slot(nullifier, self.layout)
     }
 
     /// Waits until the client has tried to reach every node.
@@ -80,13 +99,19 @@ impl StoreClient {
     }
 
     pub fn claim(&self, claim: Claim) -> Pending<ClaimOutcome> {
-        self.submit(|room, responder| Command::Claim(claim, room, responder))
+        self.submit(|room, responder| {
+            Command::Claim(self.slot(&claim.nullifier), claim, room, responder)
+        })
     }
 
     /// Claims a batch with one wake-up, and at most one write to each node.
     pub fn claim_all(&self, claims: impl IntoIterator<Item = Claim>) -> Vec<Pending<ClaimOutcome>> {
         let mut batch = Vec::new();
-        let admit = |claim| self.admit(&mut batch, |room, to| Command::Claim(claim, room, to));
+        let admit = |claim: Claim| {
+            self.admit(&mut batch, |room, to| {
+                Command::Claim(self.slot(&claim.nullifier), claim, room, to)
+            })
+        };
         let pending = claims.into_iter().map(admit).collect();
         self.hand_over(batch);
         pending
@@ -95,12 +120,16 @@ impl StoreClient {
     /// Claims the nullifier and settles the whole reserve as paid out (W1). It gives no [`Claimed`],
     /// so no backend can run on it. The result is how the ticket was spent, whether now or earlier.
     pub fn pay_out(&self, claim: Claim) -> Pending<LookUp> {
-        self.submit(|room, responder| Command::PayOut(claim, room, responder))
+        self.submit(|room, responder| {
+            Command::PayOut(self.slot(&claim.nullifier), claim, room, responder)
+        })
     }
 
     /// Searches `epochs` for the nullifier, and recovers its refund if its call was orphaned (S6).
     pub fn look_up(&self, nullifier: Nullifier, epochs: RangeInclusive<Epoch>) -> Pending<LookUp> {
-        self.submit(|room, responder| Command::LookUp(nullifier, epochs, room, responder))
+        self.submit(|room, responder| {
+            Command::LookUp(self.slot(&nullifier), nullifier, epochs, room, responder)
+        })
     }
 
     pub(crate) fn audit(&self, shard: ShardId) -> Pending<ShardAudit> {

@@ -7,10 +7,10 @@ use std::time::Duration;
 use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
 use quietmeter_register::{
-    Coordinator, Effect, Job, Locator, Outcome, Payout, Permit, Reply, ShardAudit, Terms, Tick,
+    Coordinator, Effect, Job, Outcome, Payout, Permit, Reply, ShardAudit, Slot, Terms, Tick,
     Unavailable,
 };
-use quietmeter_shardmap::{Layout, ShardId, ShardMap};
+use quietmeter_shardmap::{ShardId, ShardMap};
 use quietmeter_transport::{Load, Rest};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
@@ -23,9 +23,9 @@ pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
 
 #[derive(Debug)]
 pub enum Command {
-    Claim(Claim, OwnedSemaphorePermit, Responder<ClaimOutcome>),
-    LookUp(Nullifier, RangeInclusive<Epoch>, OwnedSemaphorePermit, Responder<LookUp>),
-    PayOut(Claim, OwnedSemaphorePermit, Responder<LookUp>),
+    Claim(Slot, Claim, OwnedSemaphorePermit, Responder<ClaimOutcome>),
+    LookUp(Slot, Nullifier, RangeInclusive<Epoch>, OwnedSemaphorePermit, Responder<LookUp>),
+    PayOut(Slot, Claim, OwnedSemaphorePermit, Responder<LookUp>),
     Settle(Nullifier, Permit, Money, Haste, Responder<Refund>),
     Abandon(Permit),
     Audit(ShardId, Responder<ShardAudit>),
@@ -57,8 +57,6 @@ pub struct Driver {
     coordinator: Coordinator,
     mesh: Mesh<Reply>,
     clock: Clock,
-    locator: Locator,
-    layout: Layout,
     last_job: Job,
     waiters: FxHashMap<Job, Waiter>,
     /// How many of those are settlements that hold up no reply's first byte.
@@ -80,14 +78,12 @@ impl Driver {
         rest: Rest,
         ready: watch::Sender<bool>,
     ) {
-        let Config { credentials, mut maps, store_key } = config;
+        let Config { credentials, mut maps, .. } = config;
         let map = maps.borrow_and_update().clone();
         let mut driver = Self {
             coordinator: Coordinator::new(rand::random(), map.clone()),
             mesh: Mesh::new(credentials),
             clock: Clock::start(),
-            locator: Locator::new(&store_key),
-            layout: map.layout(),
             last_job: 0,
             waiters: FxHashMap::default(),
             can_wait: 0,
@@ -196,18 +192,15 @@ impl Driver {
         self.last_job += 1;
         let job = self.last_job;
         let waiter = match command {
-            Command::Claim(claim, _room, responder) => {
-                let slot = self.locator.slot(&claim.nullifier, self.layout);
+            Command::Claim(slot, claim, _room, responder) => {
                 self.coordinator.claim(tick, job, slot, (&claim).into());
                 Waiter::Claim { claim, responder, _room }
             }
-            Command::LookUp(nullifier, epochs, _room, responder) => {
-                let slot = self.locator.slot(&nullifier, self.layout);
+            Command::LookUp(slot, nullifier, epochs, _room, responder) => {
                 self.coordinator.look_up(tick, job, slot, epochs);
                 Waiter::LookUp { nullifier, responder, _room }
             }
-            Command::PayOut(claim, _room, responder) => {
-                let slot = self.locator.slot(&claim.nullifier, self.layout);
+            Command::PayOut(slot, claim, _room, responder) => {
                 self.coordinator.claim(
                     tick,
                     job,

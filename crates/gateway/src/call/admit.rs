@@ -1,6 +1,27 @@
-//! The checks on a spend's root, epoch and floor (C8), which come before any costly work.
+//! The checks on a spend's root, epoch, floor and generation (C8, K3), which come before any costly work.
 
-use quietmeter_protocol::{Deployment, Head, Root, Spend};
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
+use quietmeter_protocol::{Deployment, Epoch, Generation, Head, Root, Schedule, Spend, Statement};
+
+/// What a spend is offered for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Anything that runs a backend.
+    Call,
+    Noop,
+    Bridge,
+}
+
+impl Purpose {
+    /// That of a request to `target`.
+    pub fn at(target: &str) -> Self {
+        match target {
+            BUILT_IN_PATH => Self::Noop,
+            BRIDGE_PATH => Self::Bridge,
+            _ => Self::Call,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unfit {
@@ -10,29 +31,58 @@ pub enum Unfit {
     Unseen(&'static str),
     /// The floor is not on offer for this route.
     Floor,
+    /// The spend's generation buys nothing any more.
+    Ended,
 }
 
-/// The root that the proof has to be about. `root` is the window's at the spend's height.
-pub fn root(
+/// What the proof of an admitted spend has to be about, and under which key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Admitted {
+    pub root: Root,
+    /// The spend's own, or the last of its generation if that is earlier.
+    pub epoch: Epoch,
+    pub generation: Generation,
+    pub statement: Statement,
+    pub is_ended: bool,
+}
+
+/// `schedule` holds every switch up to `newest`, and `root` is the window's at the spend's height.
+pub fn check(
     spend: &Spend,
-    is_built_in: bool,
+    purpose: Purpose,
     deployment: &Deployment,
+    schedule: &Schedule,
     newest: &Head,
     root: Option<Root>,
-) -> Result<Root, Unfit> {
+) -> Result<Admitted, Unfit> {
     let Spend { height, claim, .. } = spend;
-    // An older floor makes replicas search their sealed files, so ordinary calls may not use one.
-    let on_offer = if is_built_in { usize::MAX } else { 1 };
-    if !deployment.floors(claim.epoch).take(on_offer).any(|floor| floor == claim.floor) {
-        return Err(Unfit::Floor);
-    }
+    // First, since the generation of such an epoch is not known, nor are its floors.
     if claim.epoch > newest.epoch {
         return Err(Unfit::Unseen("epoch"));
+    }
+    let generation = schedule.of(claim.floor);
+    let is_ended = generation < schedule.of(newest.epoch);
+    let mut floors = schedule.floors(deployment, generation, claim.epoch);
+    let is_on_offer = match purpose {
+        Purpose::Call if is_ended => return Err(Unfit::Ended),
+        // An older floor makes replicas search their sealed files, so ordinary calls may not use one.
+        Purpose::Call => floors.next() == Some(claim.floor),
+        Purpose::Noop => floors.any(|floor| floor == claim.floor),
+        Purpose::Bridge => {
+            schedule.bridge_floor(deployment, generation, claim.epoch) == Some(claim.floor)
+        }
+    };
+    if !is_on_offer {
+        return Err(Unfit::Floor);
     }
     if newest.epoch - claim.epoch > 1 {
         return Err(Unfit::Stale("epoch"));
     }
-    root.ok_or(if *height > newest.height { Unfit::Unseen("root") } else { Unfit::Stale("root") })
+    let missing =
+        if *height > newest.height { Unfit::Unseen("root") } else { Unfit::Stale("root") };
+    let statement = if purpose == Purpose::Bridge { Statement::Bridge } else { Statement::Spend };
+    let epoch = schedule.named(generation, claim.epoch);
+    Ok(Admitted { root: root.ok_or(missing)?, epoch, generation, statement, is_ended })
 }
 
 #[cfg(test)]
@@ -43,8 +93,21 @@ mod tests {
 
     const ROOT: fn(Height) -> Root = |height| Root(Element::from(height));
 
-    /// At a gateway in epoch 100 whose newest root has height 500.
     fn admit(height: Height, epoch: Epoch, floor: Epoch, is_built_in: bool) -> Result<Root, Unfit> {
+        let purpose = if is_built_in { Purpose::Noop } else { Purpose::Call };
+        after(&[], height, epoch, floor, purpose).map(|admitted| admitted.root)
+    }
+
+    /// At a gateway in epoch 100 whose newest root has height 500.
+    fn after(
+        switches: &[Epoch],
+        height: Height,
+        epoch: Epoch,
+        floor: Epoch,
+        purpose: Purpose,
+    ) -> Result<Admitted, Unfit> {
+        let schedule =
+            switches.iter().copied().try_fold(Schedule::default(), Schedule::then).unwrap();
         let deployment = Deployment {
             version: Deployment::VERSION,
             refund_key: [0; 32],
@@ -60,7 +123,7 @@ mod tests {
         let claim = Claim { nullifier, salt: 0, state, reserve: Money::MAX, epoch, floor };
         let spend = Spend { height, claim, proof: [0; PROOF_BYTES] };
         let in_window = (437..=500).contains(&height).then(|| ROOT(height));
-        root(&spend, is_built_in, &deployment, &newest, in_window)
+        check(&spend, purpose, &deployment, &schedule, &newest, in_window)
     }
 
     #[test]
@@ -79,6 +142,39 @@ mod tests {
         for floor in 0..=100 {
             assert_eq!(admit(500, 100, floor, false).is_ok(), floor == 99, "{floor}");
             assert_eq!(admit(500, 100, floor, true).is_ok(), [99, 93, 70].contains(&floor));
+        }
+    }
+
+    /// Each floor that is taken in `epoch`, with its generation and the epoch that the proof names.
+    fn menu(switches: &[Epoch], epoch: Epoch, purpose: Purpose) -> Vec<(Epoch, Generation, Epoch)> {
+        let taken = |floor| Some((floor, after(switches, 500, epoch, floor, purpose).ok()?));
+        (0..=epoch).filter_map(taken).map(|(floor, it)| (floor, it.generation, it.epoch)).collect()
+    }
+
+    #[test]
+    fn an_ended_generation_buys_nothing_and_names_no_epoch_after_its_last() {
+        let switches = [90, 100];
+        assert_eq!(menu(&switches, 100, Purpose::Call), [(100, 2, 100)]);
+        assert_eq!(menu(&switches, 99, Purpose::Call), []);
+        assert_eq!(after(&switches, 500, 99, 98, Purpose::Call), Err(Unfit::Ended));
+        let noops = [(70, 0, 89), (90, 1, 99), (93, 1, 99), (99, 1, 99), (100, 2, 100)];
+        assert_eq!(menu(&switches, 100, Purpose::Noop), noops);
+        assert_eq!(menu(&[70], 100, Purpose::Noop), [(70, 1, 100), (93, 1, 100), (99, 1, 100)]);
+    }
+
+    #[test]
+    fn a_bridge_has_one_floor_for_a_lifetime_whatever_switches_follow() {
+        assert_eq!(menu(&[69, 70, 100], 100, Purpose::Bridge), [(70, 2, 99), (100, 3, 100)]);
+        assert_eq!(menu(&[], 100, Purpose::Bridge), []);
+    }
+
+    #[test]
+    fn a_switch_that_is_still_to_come_changes_nothing_and_its_spends_are_told_to_wait() {
+        for switches in [&[][..], &[101]] {
+            assert_eq!(menu(switches, 100, Purpose::Call), [(99, 0, 100)]);
+            for purpose in [Purpose::Call, Purpose::Noop, Purpose::Bridge] {
+                assert_eq!(after(switches, 500, 101, 101, purpose), Err(Unfit::Unseen("epoch")));
+            }
         }
     }
 }

@@ -19,13 +19,14 @@ use std::sync::Arc;
 
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::{Api, BodyType, Kind, Quote, QuoteError, Tariff};
-use quietmeter_protocol::api::{BUILT_IN_PATH, Code, OHTTP_KEYS_PATH, OWN_PATHS, UNITS_HEADER};
-use quietmeter_protocol::{Element, Root, Spend, request_digest_with};
+use quietmeter_protocol::api::{Code, OHTTP_KEYS_PATH, OWN_PATHS, UNITS_HEADER};
+use quietmeter_protocol::{Element, Spend, request_digest_with};
 use quietmeter_store_client::{ClaimOutcome, Claimed, Unavailable};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 pub use admit::Unfit;
+use admit::{Admitted, Purpose};
 use forward::{Expected, Forward};
 use refunds::Payment;
 pub use refunds::Refunds;
@@ -101,8 +102,9 @@ async fn clear<'a>(
     caller: &mut impl Caller,
 ) -> Result<Option<Cleared<'a>>, Refusal> {
     let (gateway, source, target) = (&context.gateway, holder.source(), &request.head.target);
+    let purpose = Purpose::at(target);
     let is_own =
-        (target.starts_with(OWN_PATHS) && target != BUILT_IN_PATH) || target == OHTTP_KEYS_PATH;
+        (target.starts_with(OWN_PATHS) && purpose == Purpose::Call) || target == OHTTP_KEYS_PATH;
     let (arrived, spend) = (Instant::now(), request.head.spend.take().filter(|_| !is_own));
     if spend.is_none() || source.is_suspect() {
         holder.turn().await;
@@ -137,7 +139,7 @@ async fn clear<'a>(
         }
         (quote, None) => return Err(Refusal::unpaid(quote)),
         (quote, Some(spend)) => {
-            let paid = async { pay(gateway, spend?, quote, digest, holder).await }.await;
+            let paid = async { pay(gateway, spend?, purpose, quote, digest, holder).await }.await;
             // A gateway that is in trouble itself must not hold that against its callers.
             let is_ours =
                 |it: &Refusal| matches!(it.code, Code::Overloaded | Code::ShardUnavailable);
@@ -225,12 +227,14 @@ fn model_in(body: &[u8]) -> Option<Box<str>> {
     serde_json::from_slice(body).ok().map(|Named { model }| model)
 }
 
-/// The spend's root (C8). A new head reaches the gateways a few milliseconds apart, and a wallet may
+/// The spend's root (C8) and generation (K3). A new head reaches the gateways a few milliseconds apart, and a wallet may
 /// have it from the quickest. A short wait spares that wallet a refusal and a second's delay.
-async fn admit(gateway: &Gateway, spend: &Spend, is_built_in: bool) -> Result<Root, Unfit> {
+async fn admit(gateway: &Gateway, spend: &Spend, purpose: Purpose) -> Result<Admitted, Unfit> {
     let check = |window: &Window| {
         let root = window.root_at(spend.height);
-        admit::root(spend, is_built_in, &gateway.deployment, window.newest(), root)
+        let (schedule, newest) = (window.notices().schedule(), window.newest());
+        let admitted = admit::check(spend, purpose, &gateway.deployment, schedule, newest, root)?;
+        gateway.refunds.era(admitted.generation).map(|_| admitted)
     };
     let admitted = check(&gateway.window.borrow());
     if !matches!(admitted, Err(Unfit::Unseen(_))) {
@@ -246,22 +250,33 @@ async fn admit(gateway: &Gateway, spend: &Spend, is_built_in: bool) -> Result<Ro
 async fn pay(
     gateway: &Gateway,
     spend: Box<Spend>,
+    purpose: Purpose,
     quote: Result<Quote, QuoteError>,
     digest: Element,
     holder: &Holder,
 ) -> Result<(Quote, (Claimed, Paying)), Refusal> {
     let (claim, source) = (spend.claim, holder.source());
+    // A price table could sell another method at a built-in path, and that would run the backend.
     let is_built_in = quote.as_ref().is_ok_and(|quote| quote.kind == Kind::BuiltIn);
-    let admitted = admit(gateway, &spend, is_built_in).await;
+    let admitted = admit(gateway, &spend, if is_built_in { purpose } else { Purpose::Call }).await;
     // A spend that cannot be served now may have been served before, under an older root or older
     // prices. Its owner needs the refund ticket then, and not the advice to pay again.
     let refusal = match (admitted, quote) {
-        (Ok(root), Ok(quote)) if quote.price <= claim.reserve => {
+        (Ok(admitted), Ok(quote)) if quote.price <= claim.reserve => {
+            let ration = admitted.is_ended.then_some(&source.ended_spends);
+            if ration.is_some_and(|it| !it.has_room(Instant::now().into_std())) {
+                return Err(Refusal::new(
+                    Code::RateLimited,
+                    "too many spends of an ended generation",
+                ));
+            }
             let paying = holder.paying();
-            let outcome = gateway.verifiers.verify_and_claim(spend, root, digest, source).await?;
+            let outcome =
+                gateway.verifiers.verify_and_claim(spend, admitted, digest, source).await?;
             gateway.readiness.store_answered(!matches!(outcome, Err(Unavailable::NoMajority)));
             match outcome {
                 Ok(ClaimOutcome::Won(claimed)) => {
+                    ration.inspect(|it| it.count(Instant::now().into_std()));
                     paying.won();
                     return Ok((quote, (claimed, paying)));
                 }
@@ -271,16 +286,16 @@ async fn pay(
                 Ok(ClaimOutcome::Settled(refund)) => {
                     drop(paying);
                     holder.turn().await;
-                    return Err(gateway.refunds.already_spent(&refund));
+                    return Err(gateway.refunds.already_spent(admitted.generation, &refund));
                 }
                 Err(unavailable) => Refusal::from(unavailable),
             }
         }
-        (Ok(root), quote) => {
-            gateway.verifiers.verify(spend, root, digest, source).await?;
+        (Ok(admitted), quote) => {
+            gateway.verifiers.verify(spend, admitted, digest, source).await?;
             Refusal::unpaid(quote)
         }
-        (Err(unfit @ Unfit::Stale(_)), _) => unfit.into(),
+        (Err(unfit @ (Unfit::Stale(_) | Unfit::Ended)), _) => unfit.into(),
         (Err(unfit), _) => return Err(unfit.into()),
     };
     Err(gateway.refunds.unless_spent(&claim, refusal, holder).await)

@@ -1,16 +1,22 @@
 //! Settles calls, finds earlier settlements, and signs the refund tickets of both (C9).
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Instant;
 
-use quietmeter_credit::RefundKey;
+use quietmeter_ledger_client::Window;
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Claim, DeploymentId, Epoch, Nullifier, Refund, RefundTicket};
-use quietmeter_store_client::{Claimed, Haste, LookUp, StoreClient};
+use quietmeter_protocol::{
+    Claim, DeploymentId, Epoch, Generation, Nullifier, Refund, RefundTicket,
+};
+use quietmeter_store_client::{Claimed, Haste, LookUp};
+use tokio::sync::watch;
 
+use super::Unfit;
 use super::signer::Signer;
+use crate::generations::{Era, Eras};
 use crate::limits;
 use crate::load::holder::Holder;
 use crate::load::quota::{Quota, Rate, Share};
@@ -18,55 +24,91 @@ use crate::refusal::Refusal;
 use crate::stats::Stats;
 
 pub struct Refunds {
-    key: RefundKey,
+    eras: Arc<Eras>,
     deployment: DeploymentId,
-    store: StoreClient,
+    window: watch::Receiver<Arc<Window>>,
     look_ups: Quota,
     wide_look_ups: Quota,
     wide_epochs: Rate,
 }
 
 impl Refunds {
-    pub fn new(key: RefundKey, deployment: DeploymentId, store: StoreClient) -> Self {
+    pub fn new(
+        eras: Arc<Eras>,
+        deployment: DeploymentId,
+        window: watch::Receiver<Arc<Window>>,
+    ) -> Self {
         let look_ups = Quota::new(limits::UNPAID_IN_FLIGHT);
         let wide_look_ups = Quota::new(limits::WIDE_IN_FLIGHT);
         let wide_epochs = Rate::per_second(limits::LOOK_UP_EPOCHS);
-        Self { key, deployment, store, look_ups, wide_look_ups, wide_epochs }
+        Self { eras, deployment, window, look_ups, wide_look_ups, wide_epochs }
+    }
+
+    /// The generation that is current in `epoch`, which the gateway must have seen.
+    pub fn generation_of(&self, epoch: Epoch) -> Generation {
+        self.window.borrow().notices().schedule().of(epoch)
+    }
+
+    /// The keys of a generation, unless they have yet to reach this gateway.
+    pub fn era(&self, generation: Generation) -> Result<&Era, Unfit> {
+        self.eras.get(generation).ok_or(Unfit::Unseen("keys of that generation"))
     }
 
     /// Only ever given refunds that the store has decided: of two tickets, a caller would pick one.
-    pub fn sign_all(&self, decided: &[Refund]) -> Vec<RefundTicket> {
-        self.key.sign_batch(&self.deployment, decided)
+    /// Each comes with the floor of its spend.
+    pub fn sign_all(&self, decided: &[(Epoch, Refund)]) -> Vec<Option<RefundTicket>> {
+        let window = self.window.borrow().clone();
+        let generation = |(floor, _): &(Epoch, Refund)| window.notices().schedule().of(*floor);
+        let mut tickets = Vec::with_capacity(decided.len());
+        for run in decided.chunk_by(|one, other| generation(one) == generation(other)) {
+            let generation = generation(&run[0]);
+            let named = |(_, refund): &(Epoch, Refund)| as_signed(&window, generation, refund);
+            let era = self.eras.get(generation).expect("the spend was claimed under it");
+            let signable: Vec<_> = run.iter().filter_map(named).collect();
+            let mut signed = era.refund_key.sign_batch(&self.deployment, &signable).into_iter();
+            tickets.extend(run.iter().map(|decided| named(decided).and_then(|_| signed.next())));
+        }
+        tickets
     }
 
-    fn sign(&self, decided: &Refund) -> RefundTicket {
-        self.key.sign(&self.deployment, decided)
+    /// The ticket of a refund that was found under `generation`'s store key.
+    fn sign(&self, generation: Generation, decided: &Refund) -> Result<RefundTicket, Refusal> {
+        let refund = as_signed(&self.window.borrow(), generation, decided);
+        let refund = refund.ok_or(Unfit::Unseen("epoch of that spend"))?;
+        Ok(self.era(generation)?.refund_key.sign(&self.deployment, &refund))
     }
 
-    pub fn already_spent(&self, decided: &Refund) -> Refusal {
-        Refusal::already_spent(self.sign(decided))
+    pub fn already_spent(&self, generation: Generation, decided: &Refund) -> Refusal {
+        self.sign(generation, decided).map_or_else(|unseen| unseen, Refusal::already_spent)
     }
 
-    /// The ticket of a spend filed in `epochs`, or `None` if a majority knows of no such spend.
+    /// The ticket of a spend of `generation` that is filed in `epochs`, or `None` if a majority knows
+    /// of no such spend. Without a generation, it is that of the first of those epochs.
     pub async fn find(
         &self,
+        generation: Option<Generation>,
         nullifier: Nullifier,
         epochs: RangeInclusive<Epoch>,
         holder: &Holder,
     ) -> Result<Option<RefundTicket>, Refusal> {
+        let is_seen = *epochs.end() <= self.window.borrow().newest().epoch;
+        let generation = generation.unwrap_or_else(|| self.generation_of(*epochs.start()));
+        let store = &self.era(generation)?.store;
         let span = (epochs.end() - epochs.start()).saturating_add(1);
         let held = &holder.source().look_ups;
         let wide_room = (span > 2).then(|| self.admit_wide(span, held)).transpose()?;
         let room =
             self.look_ups.one(held).ok_or_else(|| Refusal::overloaded("room for look-ups"))?;
-        let found = self.store.look_up(nullifier, epochs).await;
+        let found = store.look_up(nullifier, epochs).await;
         drop((wide_room, room));
         // The store answers in bursts, and a signature is dear.
         holder.turn().await;
         match found? {
-            LookUp::NotFound => Ok(None),
+            LookUp::NotFound if is_seen => Ok(None),
+            // A switch may lie ahead, and this would then be said of the wrong generation (K4).
+            LookUp::NotFound => Err(Unfit::Unseen("epoch").into()),
             LookUp::InProgress | LookUp::PaidOut(_) => Err(Refusal::in_progress()),
-            LookUp::Settled(refund) => Ok(Some(self.sign(&refund))),
+            LookUp::Settled(refund) => self.sign(generation, &refund).map(Some),
         }
     }
 
@@ -83,13 +125,21 @@ impl Refunds {
         if refusal.code.retryable() {
             return refusal;
         }
-        match self.find(claim.nullifier, claim.epoch.saturating_sub(1)..=claim.epoch, holder).await
-        {
+        let (generation, epochs) =
+            (self.generation_of(claim.floor), claim.epoch.saturating_sub(1)..=claim.epoch);
+        match self.find(Some(generation), claim.nullifier, epochs, holder).await {
             Ok(None) => refusal,
             Ok(Some(ticket)) => Refusal::already_spent(ticket),
             Err(unknown) => unknown,
         }
     }
+}
+
+/// What the ticket of a decided refund says: no epoch after its generation's last (K3). `None` for an
+/// epoch that is not in the window yet, since that generation may have ended before it (K4).
+fn as_signed(window: &Window, generation: Generation, decided: &Refund) -> Option<Refund> {
+    let epoch = window.notices().schedule().named(generation, decided.epoch);
+    (decided.epoch <= window.newest().epoch).then_some(Refund { epoch, ..*decided })
 }
 
 /// A call that has yet to be settled. Settling consumes it, so nothing is billed twice.
@@ -125,14 +175,15 @@ impl<'a> Payment<'a> {
     ) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
         let (signer, stats) = (self.signer, self.stats);
         let settling = self.claimed.map(|claimed| {
-            let reserve = claimed.claim().reserve;
+            let Claim { reserve, floor, .. } = *claimed.claim();
             stats.charged(charge, reserve);
             let amount = charge.amount.min(reserve);
-            claimed.settle_with(amount, haste)
+            (claimed.settle_with(amount, haste), floor)
         });
         self.holder.settled();
         async move {
-            let ticket = signer.ticket(settling?, haste).await;
+            let (refund, floor) = settling?;
+            let ticket = signer.ticket(refund, floor, haste).await;
             if ticket.is_none() {
                 stats.late_refunds.increment(1);
             }

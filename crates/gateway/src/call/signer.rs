@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quietmeter_protocol::{Refund, RefundTicket};
+use quietmeter_protocol::{Epoch, Refund, RefundTicket};
 use quietmeter_store_client::{Haste, Pending};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -25,6 +25,8 @@ type Settling = Pending<Refund>;
 
 struct Order<R> {
     refund: R,
+    /// Of the spend, and so its generation.
+    floor: Epoch,
     haste: Haste,
     caller: oneshot::Sender<RefundTicket>,
 }
@@ -41,10 +43,16 @@ impl Signer {
         Self(sender)
     }
 
-    /// `None` if the store could not decide the settlement in time.
-    pub async fn ticket(&self, refund: Settling, haste: Haste) -> Option<RefundTicket> {
+    /// `None` if the store could not decide the settlement in time, or decided one of an epoch that
+    /// this gateway has yet to see.
+    pub async fn ticket(
+        &self,
+        refund: Settling,
+        floor: Epoch,
+        haste: Haste,
+    ) -> Option<RefundTicket> {
         let (caller, ticket) = oneshot::channel();
-        self.0.send(Order { refund, haste, caller }).ok()?;
+        self.0.send(Order { refund, floor, haste, caller }).ok()?;
         ticket.await.ok()
     }
 }
@@ -62,8 +70,8 @@ async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<
             }
             () = &mut alarm, if held > 0 => false,
             order = orders.recv() => {
-                let Some(Order { refund, haste, caller }) = order else { return };
-                waiting.push(refund.map(move |refund| Some(Order { refund: refund.ok()?, haste, caller })));
+                let Some(Order { refund, floor, haste, caller }) = order else { return };
+                waiting.push(refund.map(move |refund| Some(Order { refund: refund.ok()?, floor, haste, caller })));
                 continue;
             }
         };
@@ -71,11 +79,14 @@ async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<
         if may_hold && (held == 0 || ready > 0) {
             alarm.as_mut().reset(Instant::now() + limits::SIGNED_WITHIN);
         }
-        let refunds: Vec<_> = decided[..ready].iter().map(|order| order.refund).collect();
+        let refunds: Vec<_> =
+            decided[..ready].iter().map(|order| (order.floor, order.refund)).collect();
         let batches = refunds.chunks(limits::SIGNED_TOGETHER);
         let tickets = batches.flat_map(|batch| gateway.refunds.sign_all(batch));
         for (ticket, order) in tickets.zip(decided.drain(..ready)) {
-            _ = order.caller.send(ticket);
+            if let Some(ticket) = ticket {
+                _ = order.caller.send(ticket);
+            }
         }
     }
 }

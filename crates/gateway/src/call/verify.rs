@@ -13,13 +13,15 @@ use std::time::Instant;
 use parking_lot::{Mutex, MutexGuard};
 use quietmeter_credit::public_inputs;
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Claim, Element, Root, Spend};
+use quietmeter_protocol::{Claim, Element, Spend};
 use quietmeter_store_client::{ClaimOutcome, Pending, StoreClient, Unavailable};
 use quietmeter_verifier::Verifier;
 use tokio::sync::oneshot;
 
+use super::admit::Admitted;
 use super::batches::Batches;
 use super::rounds::{Round, Rounds};
+use crate::generations::Eras;
 use crate::limits::{PROMPT_PROOFS, QUEUED_PROOFS, SECOND_QUEUE_SHARE};
 use crate::load::source::Source;
 use crate::refusal::Refusal;
@@ -50,7 +52,7 @@ struct Queue {
 
 struct Job {
     spend: Box<Spend>,
-    root: Root,
+    admitted: Admitted,
     digest: Element,
     wants_claim: bool,
     source: Arc<Source>,
@@ -70,25 +72,18 @@ struct Claiming {
 }
 
 impl Verifiers {
-    pub fn start(
-        threads: usize,
-        verifier: Verifier,
-        store: &StoreClient,
-        stats: &Arc<Stats>,
-    ) -> io::Result<Self> {
+    pub fn start(threads: usize, eras: &Arc<Eras>, stats: &Arc<Stats>) -> io::Result<Self> {
         let batches = [(); 2].map(|()| Batches::new(threads * QUEUED_PROOFS));
         let rounds = Rounds::new(Instant::now());
         let queue = Queue { rounds, batches, taken: 0, sleepers: Vec::new(), is_closed: false };
         let (queue, allowance) = (Arc::new(Mutex::new(queue)), threads * PROMPT_PROOFS);
         let verifiers = Self { queue, stats: stats.clone(), allowance };
-        let verifier = Arc::new(verifier);
         for _ in 0..threads {
-            let (queue, verifier) = (verifiers.queue.clone(), verifier.clone());
-            let (store, stats) = (store.clone(), stats.clone());
+            let (queue, eras, stats) = (verifiers.queue.clone(), eras.clone(), stats.clone());
             thread::Builder::new().name("verify".into()).spawn(move || {
                 while let Some((which, batch)) = next_batch(&queue) {
                     let (proofs, started) = (batch.1.len(), Instant::now());
-                    check(&verifier, &store, &stats, batch);
+                    check_each_kind(&eras, &stats, batch);
                     queue.lock().batches[which].verified(proofs, started.elapsed());
                 }
             })?;
@@ -106,22 +101,22 @@ impl Verifiers {
     pub async fn verify(
         &self,
         spend: Box<Spend>,
-        root: Root,
+        admitted: Admitted,
         digest: Element,
         source: &Arc<Source>,
     ) -> Result<(), Refusal> {
-        self.submit(spend, root, digest, source, false).await.map(drop)
+        self.submit(spend, admitted, digest, source, false).await.map(drop)
     }
 
     /// The claim leaves from the verifier's thread, with the rest of its batch.
     pub async fn verify_and_claim(
         &self,
         spend: Box<Spend>,
-        root: Root,
+        admitted: Admitted,
         digest: Element,
         source: &Arc<Source>,
     ) -> Result<Result<ClaimOutcome, Unavailable>, Refusal> {
-        let claiming = self.submit(spend, root, digest, source, true).await?;
+        let claiming = self.submit(spend, admitted, digest, source, true).await?;
         let Claiming { outcome, since, began } = claiming.expect("the job asked for a claim");
         let outcome = outcome.await;
         self.stats.claim.count(1, since.elapsed());
@@ -136,14 +131,14 @@ impl Verifiers {
     async fn submit(
         &self,
         spend: Box<Spend>,
-        root: Root,
+        admitted: Admitted,
         digest: Element,
         source: &Arc<Source>,
         wants_claim: bool,
     ) -> Result<Option<Claiming>, Refusal> {
         let (verified, verdict) = oneshot::channel();
         let (source, queued) = (source.clone(), Instant::now());
-        self.push(Job { spend, root, digest, wants_claim, source, queued, verified })?;
+        self.push(Job { spend, admitted, digest, wants_claim, source, queued, verified })?;
         self.stats.proofs.increment(1);
         verdict.await.map_err(|_| {
             Refusal::new(Code::InvalidSpend, "the proof is false, or was made for another request")
@@ -238,7 +233,9 @@ struct Verified(Claim);
 
 impl Verified {
     fn among(verifier: &Verifier, batch: &[Job]) -> Vec<Option<Self>> {
-        let statement = |job: &'_ Job| public_inputs(&job.spend.claim, job.root, job.digest);
+        let statement = |Job { spend, admitted, digest, .. }: &Job| {
+            public_inputs(&Claim { epoch: admitted.epoch, ..spend.claim }, admitted.root, *digest)
+        };
         let proofs: Vec<_> = batch.iter().map(|job| (&job.spend.proof, statement(job))).collect();
         let verdicts = verifier.verify_batch(&proofs).into_iter().zip(batch);
         verdicts.map(|(verdict, job)| verdict.ok().map(|()| Self(job.spend.claim))).collect()
@@ -251,6 +248,22 @@ fn claim_all<'a>(
     spends: impl Iterator<Item = &'a Verified>,
 ) -> Vec<Pending<ClaimOutcome>> {
     store.claim_all(spends.map(|verified| verified.0))
+}
+
+/// Verifies each proof with its own key, and claims it under its own generation's (K3). Except while
+/// wallets cross, a batch is all of one kind.
+fn check_each_kind(eras: &Eras, stats: &Stats, (round, mut jobs): Batch) {
+    let kind = |job: &Job| (job.admitted.generation, job.admitted.statement);
+    while let Some((generation, statement)) = jobs.first().map(kind) {
+        let others = jobs.extract_if(.., |job| kind(job) != (generation, statement)).collect();
+        let era = eras.get(generation).expect("a spend is admitted only if its generation is held");
+        check(
+            era.verifier(statement),
+            &era.store,
+            stats,
+            (round, std::mem::replace(&mut jobs, others)),
+        );
+    }
 }
 
 fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, (round, mut batch): Batch) {

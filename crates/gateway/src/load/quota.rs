@@ -67,6 +67,17 @@ impl Rate {
         wait.min(longest)
     }
 
+    /// Whether it would allow one more. Several may be told so before any is [counted](Self::count).
+    pub fn has_room(&self, now: Instant) -> bool {
+        self.allows_many(now, 0)
+    }
+
+    /// Counts an event that has happened, even if that leaves a debt.
+    pub fn count(&self, now: Instant) {
+        let mut busy_until = self.busy_until.lock();
+        *busy_until = now.max(*busy_until) + self.gap;
+    }
+
     /// Room for one is room for all, or a stream of small requests would keep out every large one.
     pub fn allows_many(&self, now: Instant, events: u32) -> bool {
         let mut busy_until = self.busy_until.lock();
@@ -99,6 +110,15 @@ mod tests {
         let allowed = |at: Instant| (0..100).filter(|_| rate.allows(at)).count();
         assert_eq!(allowed(start), 10);
         assert_eq!(allowed(start + Duration::from_millis(300)), 3);
+    }
+
+    #[test]
+    fn what_was_let_in_together_is_paid_off_before_any_more() {
+        let (rate, start) = (Rate::per_second(10), Instant::now());
+        assert!((0..30).all(|_| rate.has_room(start)));
+        (0..30).for_each(|_| rate.count(start));
+        let room = [2000, 2100].map(|ms| rate.has_room(start + Duration::from_millis(ms)));
+        assert_eq!(room, [false, true]);
     }
 
     #[test]

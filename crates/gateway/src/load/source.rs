@@ -30,6 +30,8 @@ pub struct Source {
     /// Its look-ups that wait for the store or the ledger.
     pub look_ups: AtomicUsize,
     pub free_calls: Rate,
+    /// Counts only those that were accepted, so false proofs cannot use it up.
+    pub ended_spends: Rate,
     /// The refusals of its wasted spends, while it is suspect.
     refusals: Rate,
     /// By how many its recent spends that paid nothing outnumber those that paid.
@@ -71,6 +73,7 @@ impl Source {
         !self.refusals.is_rested(now)
             || self.waste.fetch_update(Relaxed, Relaxed, halve).is_ok()
             || !self.free_calls.is_rested(now)
+            || !self.ended_spends.is_rested(now)
     }
 }
 
@@ -114,6 +117,7 @@ impl Sources {
             proofs: 0.into(),
             look_ups: 0.into(),
             free_calls: Rate::per_second(limits::FREE_CALLS),
+            ended_spends: Rate::per_second(limits::ENDED_SPENDS),
             refusals: Rate::per_second(limits::WASTE_REFUSALS),
             waste: 0.into(),
         };

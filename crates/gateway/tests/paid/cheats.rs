@@ -200,7 +200,7 @@ async fn without_the_store_nothing_is_called_unspent() {
     let look_up = format!("/quietmeter/v1/refunds/{}?epoch=1", call.spend().claim.nullifier.0);
     assert_eq!(Call::get(&look_up).to(&gateway).await.refusal(), "404 not_spent");
     let widest = Call::get(&format!("{}&from=0", look_up.replace("=1", "=4294967295")));
-    assert_eq!(widest.to(&gateway).await.refusal(), "404 not_spent");
+    assert_eq!(widest.to(&gateway).await.refusal(), "503 root_unknown");
     eventually("a refusal", async || {
         (join_all([(); 60].map(|()| widest.to(&gateway))).await)
             .into_iter()

@@ -2,6 +2,7 @@
 
 mod cheats;
 mod client;
+mod generations;
 mod handshakes;
 mod metering;
 mod multiplexed;

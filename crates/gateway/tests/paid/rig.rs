@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quietmeter_credit::{PUBLIC_INPUTS, RefundKey, RefundPublicKey, public_inputs};
 use quietmeter_forge::Forger;
-use quietmeter_gateway::{Backend, BackendPool, PublicTls};
+use quietmeter_gateway::{Backend, BackendPool, Generations, PublicTls};
 use quietmeter_ledger_client::{Deposit, LedgerClient, Peer};
 use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::*;
@@ -24,7 +24,7 @@ pub const BACKEND_KEY: &str = "sk-backend-0123456789";
 pub const BASE_FEE: u64 = 1000;
 pub const RESERVE: u64 = 1_000_000_000;
 pub const PROVING_KEY: &[u8] = b"stands in for the proving key";
-const SEED: [u8; 32] = [7; 32];
+pub const SEED: [u8; 32] = [7; 32];
 
 pub struct Node {
     pub address: String,
@@ -71,6 +71,7 @@ pub struct Rig {
     pub forger: Forger,
     pub ledger: LedgerClient,
     pub prices: watch::Sender<Arc<PriceTable>>,
+    pub generations: watch::Sender<Arc<Generations>>,
     pub backend: Node,
     pub stores: Vec<Node>,
     pub ledger_node: Option<Node>,
@@ -160,6 +161,11 @@ impl Rig {
                 .await,
             head: ledger.head().await.unwrap(),
             prices: watch::Sender::new(PriceTable::from_toml(SAMPLE_PRICES).unwrap().into()),
+            generations: watch::Sender::new(Arc::new(Generations {
+                notices: Notices::default(),
+                seeds: vec![SEED.into()],
+                proving_keys: [((0, Statement::Spend), PROVING_KEY.into())].into(),
+            })),
             ledger_node: Some(ledger_node),
             next_port: 7100.into(),
             _files: files,
@@ -198,12 +204,10 @@ impl Rig {
             threads: 3,
             memory: quietmeter_gateway::DEFAULT_MEMORY,
             deployment: self.deployment.clone(),
-            proving_key: PROVING_KEY.into(),
-            refund_key: RefundKey::from_seed(&SEED),
+            generations: self.generations.subscribe(),
             prices: self.prices.subscribe(),
             relays: watch::channel(None).1,
             ledger: LedgerClient::new(credentials.clone(), self.peers.clone()),
-            store_key: SEED,
             tls: None,
             backends,
             credentials,

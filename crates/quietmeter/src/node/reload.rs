@@ -8,7 +8,8 @@ use anyhow::Result;
 
 const PERIOD: Duration = Duration::from_secs(1);
 
-/// Calls `apply` now and whenever one of `paths` changes. If it fails, what was in force stays.
+/// Calls `apply` now and whenever one of `paths` changes. If it fails, what was in force stays,
+/// and it is tried again: it may need other files, which a copy has yet to bring.
 pub fn follow(
     what: &'static str,
     paths: Vec<PathBuf>,
@@ -16,15 +17,18 @@ pub fn follow(
 ) {
     let failed = metrics::gauge!("quietmeter_reload_failed", "file" => what);
     tokio::spawn(async move {
-        let mut seen = None;
+        let (mut seen, mut has_failed) = (None, false);
         loop {
             // Taken before the files are read, so a change in between is noticed next time.
             let stamps: Vec<_> = paths.iter().map(stamp).collect();
-            if seen.as_ref() != Some(&stamps) {
+            let has_changed = seen.as_ref() != Some(&stamps);
+            if has_changed || has_failed {
                 let outcome = apply();
-                failed.set(u8::from(outcome.is_err()));
+                has_failed = outcome.is_err();
+                failed.set(u8::from(has_failed));
                 match outcome {
                     Ok(()) => tracing::info!(what, "loaded"),
+                    Err(_) if !has_changed => {}
                     Err(error) => tracing::error!(what, "keeping the earlier one: {error:#}"),
                 }
                 seen = Some(stamps);

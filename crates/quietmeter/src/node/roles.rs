@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use quietmeter_backend::Behaviour;
 use quietmeter_deploy::{Bundle, Memory, NodeRole, Pool, Tls, files};
-use quietmeter_gateway::{Backend, BackendPool, PublicTls};
+use quietmeter_gateway::{Backend, BackendPool, Generations, PublicTls};
 use quietmeter_transport::expiry_of;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -51,21 +51,34 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         tls: node.tls.as_ref().map(|tls| public_tls(&bundle, tls)).transpose()?,
         threads: threads(&bundle, process::cores()),
         deployment: bundle.deployment()?,
-        proving_key: bundle.proving_key()?.into(),
-        refund_key: bundle.refund_key()?,
+        generations: generations(&bundle)?,
         prices,
         relays,
         backends: bundle.pools()?.into_iter().map(|it| pool(&bundle, it)).collect::<Result<_>>()?,
         memory: node.memory.map_or(quietmeter_gateway::DEFAULT_MEMORY, Memory::bytes),
         ledger: standing::ledger(&bundle, &credentials),
         credentials,
-        store_key: *bundle.store_key()?,
     };
     reload::follow("prices", vec![bundle.prices_path()], move || {
         new_prices.send_replace(Arc::new(bundle.prices()?));
         Ok(())
     });
     Ok(config)
+}
+
+fn generations(bundle: &Bundle) -> Result<watch::Receiver<Arc<Generations>>> {
+    let (paths, bundle) = (bundle.generation_paths(), bundle.clone());
+    let read = move || {
+        let quietmeter_deploy::Generations { notices, seeds, proving_keys } =
+            bundle.generations()?;
+        let proving_keys = proving_keys.into_iter().map(|(of, key)| (of, key.into())).collect();
+        anyhow::Ok(Arc::new(Generations { notices, seeds, proving_keys }))
+    };
+    let (arrived, generations) = watch::channel(read()?);
+    reload::follow("generations", paths.into(), move || {
+        read().map(|it| drop(arrived.send_replace(it)))
+    });
+    Ok(generations)
 }
 
 fn pool(bundle: &Bundle, pool: Pool) -> Result<BackendPool> {

@@ -77,7 +77,15 @@ pub enum Command {
         accept_loss: bool,
     },
     /// Make keys, certificates and a bundle for each node in DIR/topology.toml
-    Provision(At),
+    ///
+    /// Without DIR/secrets, it only puts changed prices into the bundles.
+    Provision {
+        #[command(flatten)]
+        at: At,
+        /// Replace every certificate, and not only those that are revoked or have under a year left
+        #[arg(long)]
+        renew: bool,
+    },
     /// Start a new cluster's history, once its ledger nodes run
     Found(At),
     /// Copy the running ledger to a file, or bring an earlier copy up to date
@@ -95,6 +103,14 @@ pub enum Command {
         /// Go ahead although this directory has no record of the name
         #[arg(long)]
         unlisted: bool,
+    },
+    /// Start the next generation of the refund key, with the next epoch. It needs DIR/secrets
+    Rotate {
+        #[command(flatten)]
+        at: At,
+        /// After a theft: begin that epoch at once, with a seed that no gateway has had
+        #[arg(long)]
+        now: bool,
     },
     /// Change which store and ledger nodes serve
     #[command(subcommand)]
@@ -143,8 +159,22 @@ impl Command {
                 record(operator, Chore::Audit { passed: audit.check().is_ok() }).await;
                 audit.check()
             }
-            Self::Provision(at) => {
-                let cluster = Cluster::provision(&at.cluster, None)?;
+            Self::Provision { at, renew } => {
+                let cluster = if renew {
+                    Cluster::renew(&at.cluster)?
+                } else if let repriced @ 1.. = Cluster::reprice_without_secrets(&at.cluster)?.len()
+                {
+                    note(format_args!(
+                        "wrote the prices into {repriced} bundles. Nothing else was provisioned, since \
+                         secrets/ is not here"
+                    ));
+                    return print(format!(
+                        "deployment {}",
+                        Cluster::open(&at.cluster)?.deployment.id()
+                    ));
+                } else {
+                    Cluster::provision(&at.cluster, None)?
+                };
                 let (count, nodes) = (cluster.topology.nodes.len(), cluster.bundle_path(""));
                 note(format_args!(
                     "wrote {count} bundles under {}, and each region's routing under {}",
@@ -178,6 +208,11 @@ impl Command {
                     ));
                 }
                 handover.check()
+            }
+            Self::Rotate { at, now } => {
+                let rotation = at.operator()?.rotate(now).await?;
+                print(&rotation)?;
+                rotation.check()
             }
             Self::Node(command) => command.run().await,
         }

@@ -8,6 +8,7 @@ mod page;
 mod payouts;
 mod reopen;
 mod revoke;
+mod rotate;
 mod status;
 mod upkeep;
 
@@ -23,6 +24,7 @@ use quietmeter_transport::{Credentials, Role};
 pub use audit::Audit;
 pub(crate) use command::Command;
 pub use revoke::Handover;
+pub use rotate::Rotation;
 pub use status::{NodeState, Status};
 
 /// A cluster's directory, with the operator's credentials loaded.

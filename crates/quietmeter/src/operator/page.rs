@@ -15,8 +15,12 @@ pub struct Page<'a> {
 impl<'a> Page<'a> {
     /// One for each node.
     pub async fn of_all(topology: &'a Topology) -> Vec<Self> {
+        Self::of(topology.nodes.iter()).await
+    }
+
+    pub async fn of(nodes: impl Iterator<Item = &'a Node>) -> Vec<Self> {
         let page = async |node| Self { node, text: fetch_text(node).await.unwrap_or_default() };
-        join_all(topology.nodes.iter().map(page)).await
+        join_all(nodes.map(page)).await
     }
 
     /// The value of a metric that has no labels.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use quietmeter_deploy::{Name, Node, NodeRole};
-use quietmeter_protocol::{DeploymentId, Epoch, Height, Root};
+use quietmeter_protocol::{Chain, DeploymentId, Epoch, Generation, Height, Root};
 use quietmeter_shardmap::{Concern, Duty, Severity, ShardMap};
 use serde::Serialize;
 
@@ -25,6 +25,10 @@ pub struct Status {
     pub healthy: bool,
     pub deployment: DeploymentId,
     pub epoch: Option<Epoch>,
+    /// Of the refund key.
+    pub generation: Option<Generation>,
+    /// The epoch with which the next generation begins, if one has been set.
+    pub next_switch: Option<Epoch>,
     pub height: Option<Height>,
     pub root: Option<Root>,
     pub deposits: Option<u64>,
@@ -81,8 +85,14 @@ impl Operator {
         let (topology, ledger) =
             (&self.cluster.topology, self.ledger.clone().with_patience(PATIENCE));
         let states = join_all(topology.nodes.iter().map(NodeState::probe));
-        let (states, phases, reported, pages) =
-            tokio::join!(states, ledger.phases(), ledger.status(), Page::of_all(topology));
+        let nothing = Chain::default();
+        let (states, phases, reported, pages, chain) = tokio::join!(
+            states,
+            ledger.phases(),
+            ledger.status(),
+            Page::of_all(topology),
+            ledger.offer_notices(&nothing)
+        );
         let mut attention = [gateways::concerns(&pages), upkeep::concerns(&pages)].concat();
         attention.extend(self.certificate_concerns(&pages).unwrap_or_else(|error| {
             vec![note(format!("{error:#}"), "Until that is mended, certificates go unchecked.")]
@@ -103,14 +113,22 @@ impl Operator {
         let nodes: Vec<_> = nodes.map(|(node, state)| NodeStatus::new(node, state, map)).collect();
         attention.extend(node_concerns(&nodes, map.is_some()));
         attention.extend(reported.iter().flat_map(|reported| reported.concerns()));
+        let head = reported.as_ref().map(|reported| reported.head);
+        let notices = chain.ok().and_then(|chain| chain.verify(&self.cluster.deployment).ok());
+        let known = notices.as_ref().zip(head).map(|(it, head)| (it.schedule(), head.epoch));
+        if let Some((schedule, epoch)) = known {
+            // It fails only if the certificates cannot be read, which has been noted above.
+            attention.extend(self.generation_concerns(&pages, schedule, epoch).unwrap_or_default());
+        }
         attention.sort_by_key(|concern| concern.severity);
 
-        let head = reported.as_ref().map(|reported| reported.head);
         Status {
             healthy: reported.as_ref().is_some_and(|reported| reported.store_is_healthy())
                 && attention.iter().all(|concern| concern.severity == Severity::Note),
             deployment: self.cluster.deployment.id(),
             epoch: head.map(|head| head.epoch),
+            generation: known.map(|(schedule, epoch)| schedule.of(epoch)),
+            next_switch: known.and_then(|(it, epoch)| it.first_epoch(it.of(epoch) + 1)),
             height: head.map(|head| head.height),
             root: head.map(|head| head.root),
             deposits: head.map(|head| head.size),
@@ -196,6 +214,11 @@ impl fmt::Display for Status {
             (self.epoch, self.height, self.root, self.deposits, &self.shards)
         {
             writeln!(f, "epoch       {epoch} (horizon {})", shards.horizon)?;
+            if let Some(generation) = self.generation {
+                let next =
+                    self.next_switch.map(|epoch| format!(" (the next begins with epoch {epoch})"));
+                writeln!(f, "generation  {generation}{}", next.unwrap_or_default())?;
+            }
             writeln!(f, "root        {} (height {height}, deposits: {deposits})", root.0)?;
             writeln!(f, "shards      {} with {} replicas each", shards.count, shards.replicas)?;
         }

@@ -1,0 +1,179 @@
+//! The keys of each generation, kept apart (K1, K3).
+//!
+//! A record is looked for under one generation's store key and signed with that generation's refund
+//! key. Both come from one [`Era`], so no record that an old key could have written meets a newer one.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use metrics::gauge;
+use quietmeter_credit::{PUBLIC_INPUTS, RefundKey};
+use quietmeter_ledger_client::{LedgerClient, Window};
+use quietmeter_protocol::{Deployment, Generation, Notices, Statement, store_key};
+use quietmeter_store_client::StoreClient;
+use quietmeter_verifier::{Verifier, VerifyingKey};
+use tokio::sync::watch;
+use zeroize::Zeroizing;
+
+/// What a gateway has been given of the generations.
+pub struct Generations {
+    /// It passes them on to the ledger, and goes by the ledger's.
+    pub notices: Notices,
+    /// From generation 0 on.
+    pub seeds: Vec<Zeroizing<[u8; 32]>>,
+    pub proving_keys: HashMap<(Generation, Statement), Bytes>,
+}
+
+/// All that serving one generation takes.
+pub struct Era {
+    pub refund_key: RefundKey,
+    /// Under this generation's store key.
+    pub store: StoreClient,
+    spend: Verifier,
+    bridge: Option<Verifier>,
+}
+
+impl Era {
+    /// # Panics
+    ///
+    /// For the bridge of generation 0, which has no floor and so is never admitted.
+    pub fn verifier(&self, statement: Statement) -> &Verifier {
+        match statement {
+            Statement::Spend => &self.spend,
+            Statement::Bridge => self.bridge.as_ref().expect("no spend crosses into generation 0"),
+        }
+    }
+}
+
+/// The generations that this gateway can serve. It never forgets one, and reading takes no lock.
+pub struct Eras(Box<[OnceLock<Era>]>);
+
+impl Generations {
+    /// Fails unless each seed and proving key is the one that is named for it. Tickets under any other
+    /// key could never be spent, and every caller would lose its lane.
+    pub(crate) fn check(&self, deployment: &Deployment) -> anyhow::Result<()> {
+        ensure!(!self.seeds.is_empty(), "there is no refund key");
+        for (seed, generation) in self.seeds.iter().zip(0..) {
+            let named = self.notices.refund_key(deployment, generation);
+            ensure!(
+                named == Some(RefundKey::from_seed(seed).public()),
+                "the refund key is not the one that the deployment names for generation {generation}"
+            );
+        }
+        for ((generation, statement), key) in &self.proving_keys {
+            let setup = self.notices.setup(deployment, *generation, *statement);
+            let setup = setup.filter(|setup| setup.made(key)).with_context(|| {
+                format!("the proving key is not the one that the deployment names for generation {generation}")
+            })?;
+            verifying_key(&setup.verifying_key)?;
+        }
+        Ok(())
+    }
+
+    fn era(
+        &self,
+        deployment: &Deployment,
+        number: Generation,
+        store: &StoreClient,
+    ) -> anyhow::Result<Era> {
+        let verifier = |statement| {
+            let setup = self.notices.setup(deployment, number, statement);
+            setup
+                .map(|it| verifying_key(&it.verifying_key).map(|key| Verifier::new(&key)))
+                .transpose()
+        };
+        let seed = &self.seeds[number as usize];
+        Ok(Era {
+            refund_key: RefundKey::from_seed(seed),
+            store: store.under(&Zeroizing::new(store_key(seed))),
+            spend: verifier(Statement::Spend)?.context("the generation is not announced")?,
+            bridge: verifier(Statement::Bridge)?,
+        })
+    }
+}
+
+fn verifying_key(bytes: &[u8]) -> anyhow::Result<VerifyingKey> {
+    let key = VerifyingKey::from_bytes(bytes).context("a verifying key cannot be used")?;
+    ensure!(key.rows.len() == PUBLIC_INPUTS + 1, "a verifying key is for another circuit");
+    Ok(key)
+}
+
+impl Default for Eras {
+    fn default() -> Self {
+        Self((0..=Notices::MOST_GENERATIONS).map(|_| OnceLock::new()).collect())
+    }
+}
+
+impl Eras {
+    /// `None` if the gateway has not been given its seed.
+    pub fn get(&self, generation: Generation) -> Option<&Era> {
+        self.0.get(generation as usize)?.get()
+    }
+
+    /// How many it has. They are loaded in order.
+    fn count(&self) -> Generation {
+        self.0.partition_point(|era| era.get().is_some()) as Generation
+    }
+}
+
+/// Keeps [`Eras`] up with the bundle and the ledger.
+pub struct Loader {
+    pub eras: Arc<Eras>,
+    pub deployment: Deployment,
+    pub given: watch::Receiver<Arc<Generations>>,
+    pub window: watch::Receiver<Arc<Window>>,
+    pub store: StoreClient,
+}
+
+impl Loader {
+    /// Adds each generation whose seed is here, once the ledger has announced the very same keys.
+    pub async fn load(&mut self) -> anyhow::Result<()> {
+        let (given, window) =
+            (self.given.borrow_and_update().clone(), self.window.borrow_and_update().clone());
+        gauge!("quietmeter_gateway_generation").set(window.generation());
+        for number in self.eras.count()..given.seeds.len() as Generation {
+            if given.notices.keys(number) != window.notices().keys(number) {
+                break;
+            }
+            let (given, deployment, store) =
+                (given.clone(), self.deployment.clone(), self.store.clone());
+            let make = move || {
+                given.check(&deployment).and_then(|()| given.era(&deployment, number, &store))
+            };
+            let era = tokio::task::spawn_blocking(make).await??;
+            _ = self.eras.0[number as usize].set(era);
+            gauge!("quietmeter_gateway_newest_seed").set(number);
+            tracing::info!(generation = number, "holding a generation's keys");
+        }
+        Ok(())
+    }
+
+    /// It never returns.
+    pub async fn follow(mut self) {
+        loop {
+            tokio::select! {
+                Ok(()) = self.given.changed() => {}
+                Ok(()) = self.window.changed() => {}
+                else => std::future::pending().await,
+            }
+            if let Err(error) = self.load().await {
+                tracing::error!("cannot use a generation's keys: {error:#}");
+            }
+        }
+    }
+}
+
+/// Gives the ledger each chain that arrives in the bundle. That is how the first notices get there,
+/// once its last node has been upgraded. It never returns.
+pub async fn announce(mut given: watch::Receiver<Arc<Generations>>, ledger: &LedgerClient) {
+    loop {
+        let generations = given.borrow_and_update().clone();
+        ledger.insist_on_notices(generations.notices.chain()).await;
+        drop(generations);
+        if given.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+}

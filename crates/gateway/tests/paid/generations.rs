@@ -1,0 +1,212 @@
+//! Gateways through a switch. Proofs are forged, so only the gateway's own rules stand in the way.
+
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use quietmeter_credit::{PUBLIC_INPUTS, RefundKey, public_inputs};
+use quietmeter_forge::Forger;
+use quietmeter_gateway::Generations;
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, REFUNDS_PATH};
+use quietmeter_protocol::*;
+use quietmeter_testkit::{eventually, until};
+use sha2::{Digest, Sha256};
+
+use crate::client::{Call, Reply};
+use crate::rig::{Node, PROVING_KEY, Rig, SEED};
+
+const SEEDS: [[u8; 32]; 2] = [SEED, [8; 32]];
+
+/// A rig in which generation 1 is announced. Its switch is in epoch 2.
+struct Switching {
+    rig: Rig,
+    notices: Notices,
+    spend: Forger,
+    bridge: Forger,
+}
+
+impl Switching {
+    async fn start(seeds: usize) -> (Self, Node) {
+        let (rig, gateway) = Rig::start().await;
+        let [spend, bridge] = [(); 2].map(|()| Forger::random(PUBLIC_INPUTS));
+        let setup = |forger: &Forger| Setup {
+            verifying_key: forger.verifying_key().to_bytes(),
+            proving_key_sha256: Sha256::digest(PROVING_KEY).into(),
+        };
+        let refund_key = RefundKey::from_seed(&SEEDS[1]).public();
+        let keys =
+            Keys { refund_key, voucher_key: [0; 32], spend: setup(&spend), bridge: setup(&bridge) };
+        let (deployment, key) = (&rig.deployment, HeadKey::from_seed(&[9; 32]));
+        let first = Notices::begin(deployment, &HeadKey::from_seed(&SEED), key.public(), [0; 32]);
+        let notices = first.unwrap().announce(deployment, &key, keys).unwrap();
+        let switching = Self { rig, notices, spend, bridge };
+        switching.give(seeds);
+        let is_served = async || {
+            Call::get(api::NOTICES_PATH).to(&gateway).await.body.as_bytes()
+                == switching.notices.to_bytes()
+        };
+        until("the gateway has passed the notices to the ledger", is_served).await;
+        (switching, gateway)
+    }
+
+    fn give(&self, seeds: usize) {
+        let seeds = SEEDS[..seeds].iter().map(|seed| (*seed).into()).collect();
+        let (notices, proving_keys) = (self.notices.clone(), Default::default());
+        self.rig.generations.send_replace(Arc::new(Generations { notices, seeds, proving_keys }));
+    }
+
+    async fn switch(&mut self, gateways: &[&Node]) {
+        self.rig.ledger.switch(1, true).await.unwrap();
+        self.rig.head = self.rig.ledger.head().await.unwrap();
+        for gateway in gateways {
+            let has_heard = async || {
+                look_up(gateway, &self.rig.claim(), "epoch=2&generation=0").await.status == 404
+            };
+            until("the gateway has heard", has_heard).await;
+        }
+    }
+
+    /// A fresh claim that is filed under the present epoch.
+    fn claim(&self, floor: Epoch) -> Claim {
+        Claim { floor, ..self.rig.claim() }
+    }
+
+    /// `call`, with a proof under the key of `forger` that names the epoch `named`.
+    fn pay(&self, call: Call, claim: Claim, forger: &Forger, named: Epoch) -> Call {
+        let (id, head) = (self.rig.deployment.id(), self.rig.head);
+        let digest = request_digest(&id, call.method, &call.target, [b""; 3], call.body.as_bytes());
+        let proof =
+            forger.forge(&public_inputs(&Claim { epoch: named, ..claim }, head.root, digest));
+        call.spending(&Spend { height: head.height, claim, proof })
+    }
+}
+
+async fn look_up(gateway: &Node, claim: &Claim, query: &str) -> Reply {
+    Call::get(&format!("{REFUNDS_PATH}{}?{query}", claim.nullifier.0)).to(gateway).await
+}
+
+/// Sends `call` until it is not told to try again.
+async fn settled(call: &Call, gateway: &Node) -> Reply {
+    let is_final = |reply: &Reply| !reply.headers.contains_key("retry-after");
+    eventually("a final answer", async || Some(call.to(gateway).await).filter(is_final)).await
+}
+
+/// The generation whose key signed the reply's ticket, and the epoch that it names.
+fn signed(reply: &Reply) -> (usize, Epoch) {
+    let ticket = reply.ticket().unwrap_or_else(|| panic!("no ticket in {reply:?}"));
+    let signs = |seed| RefundKey::from_seed(seed).public_key().verify(&ticket).is_ok();
+    (SEEDS.iter().position(signs).expect("some key signed it"), ticket.refund.epoch)
+}
+
+fn noop() -> Call {
+    Call::post(BUILT_IN_PATH, "")
+}
+
+fn bridge() -> Call {
+    Call::post(BRIDGE_PATH, "")
+}
+
+#[tokio::test]
+async fn an_ended_generation_buys_nothing_and_what_it_had_bought_keeps_its_ticket() {
+    let (mut at, gateway) = Switching::start(2).await;
+    let (served, unsent) = (at.rig.pay(Call::chat("served")), at.rig.pay(Call::chat("unsent")));
+    let ticket = served.to(&gateway).await.ticket().unwrap();
+    let running = at.rig.pay(Call::model(crate::client::CHAT, "[sim tokens=100 pace=1s]", true));
+    let stream = running.begin(&gateway).await;
+    at.switch(&[&gateway]).await;
+
+    assert_eq!(unsent.to(&gateway).await.refusal(), "410 generation_ended");
+    for named in [1, 2] {
+        let later = at.pay(Call::chat("later"), at.claim(1), &at.rig.forger, named);
+        assert_eq!(later.to(&gateway).await.refusal(), "410 generation_ended");
+    }
+    assert_eq!(at.rig.backend_count("calls").await, 2);
+    assert_eq!(served.to(&gateway).await.ticket(), Some(ticket));
+    drop(stream);
+    assert_eq!(signed(&at.rig.refund(&gateway, &running).await), (0, 1));
+}
+
+#[tokio::test]
+async fn each_floor_and_route_takes_one_key_and_one_epoch_and_is_signed_by_its_own_generation() {
+    let (mut at, gateway) = Switching::start(2).await;
+    at.switch(&[&gateway]).await;
+    let mut taken = Vec::new();
+    for (route, call) in [("call", Call::chat("hello")), ("noop", noop()), ("bridge", bridge())] {
+        for (key, forger) in [("old", &at.rig.forger), ("new", &at.spend), ("bridge", &at.bridge)] {
+            for (floor, named) in (0..=2).flat_map(|floor| [(floor, 1), (floor, 2)]) {
+                let paid = at.pay(call.clone(), at.claim(floor), forger, named);
+                let reply = settled(&paid, &gateway).await;
+                if reply.status == 200 {
+                    assert_eq!(paid.to(&gateway).await.ticket(), reply.ticket());
+                    taken.push((route, key, floor, named, signed(&reply)));
+                }
+            }
+        }
+    }
+    let expected = [
+        ("call", "new", 2, 2, (1, 2)),
+        ("noop", "old", 0, 1, (0, 1)),
+        ("noop", "old", 1, 1, (0, 1)),
+        ("noop", "new", 2, 2, (1, 2)),
+        ("bridge", "bridge", 2, 2, (1, 2)),
+    ];
+    assert_eq!(taken, expected);
+}
+
+#[tokio::test]
+async fn a_look_up_searches_one_generation_and_no_epoch_that_is_still_to_come() {
+    let (mut at, gateway) = Switching::start(2).await;
+    assert_eq!(look_up(&gateway, &at.claim(0), "epoch=2").await.refusal(), "503 root_unknown");
+    at.switch(&[&gateway]).await;
+    let [old, new] = [1, 2].map(|floor| at.claim(floor));
+    settled(&at.pay(noop(), old, &at.rig.forger, 1), &gateway).await;
+    let spent = at.pay(noop(), new, &at.spend, 2);
+    settled(&spent, &gateway).await;
+    for (query, finds_old) in [
+        ("epoch=2", false),
+        ("epoch=2&from=1", true),
+        ("epoch=2&generation=0", true),
+        ("epoch=2&from=1&generation=1", false),
+    ] {
+        let (found, missed) = if finds_old { (old, new) } else { (new, old) };
+        let expected = if finds_old { (0, 1) } else { (1, 2) };
+        assert_eq!(signed(&look_up(&gateway, &found, query).await), expected, "{query}");
+        assert_eq!(look_up(&gateway, &missed, query).await.refusal(), "404 not_spent", "{query}");
+    }
+    assert_eq!(look_up(&gateway, &new, "epoch=2&generation=2").await.refusal(), "503 root_unknown");
+
+    // A final refusal is given only if the spend's own generation has no record of it.
+    let unpriced = at.pay(Call::post("/v1/unknown", ""), new, &at.spend, 2);
+    assert_eq!(unpriced.to(&gateway).await.refusal(), "409 already_spent");
+}
+
+#[tokio::test]
+async fn a_gate_that_is_offered_under_both_statements_at_once_is_accepted_once() {
+    let (mut at, one) = Switching::start(2).await;
+    let other = at.rig.gateway().await;
+    at.switch(&[&one, &other]).await;
+    let race = async |_| {
+        let claim = at.claim(2);
+        let crossing = at.pay(bridge(), claim, &at.bridge, 2);
+        let spending = at.pay(noop(), Claim { salt: !claim.salt, ..claim }, &at.spend, 2);
+        let offers =
+            [(&crossing, &one), (&spending, &one), (&crossing, &other), (&spending, &other)];
+        let replies = join_all(offers.map(|(call, gateway)| settled(call, gateway))).await;
+        assert!(replies.iter().filter(|reply| reply.status == 200).count() <= 1);
+        assert_eq!(signed(&replies[0]), (1, 2));
+        assert!(replies.iter().all(|reply| reply.ticket() == replies[0].ticket()));
+    };
+    join_all((0..24).map(race)).await;
+}
+
+#[tokio::test]
+async fn a_gateway_that_lacks_the_seed_asks_for_a_retry_until_it_is_given_it() {
+    let (mut at, gateway) = Switching::start(1).await;
+    at.switch(&[&gateway]).await;
+    let (claim, old) = (at.claim(2), at.pay(noop(), at.claim(1), &at.rig.forger, 1));
+    let call = at.pay(Call::chat("hello"), claim, &at.spend, 2);
+    assert_eq!(call.to(&gateway).await.refusal(), "503 root_unknown");
+    assert_eq!(look_up(&gateway, &claim, "epoch=2").await.refusal(), "503 root_unknown");
+    assert_eq!(signed(&old.to(&gateway).await), (0, 1));
+    at.give(2);
+    assert_eq!(signed(&settled(&call, &gateway).await), (1, 2));
+}

@@ -1,0 +1,223 @@
+//! `quietmeter rotate`: starting the next generation of the refund key, and who has followed (K4).
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use quietmeter_deploy::{NodeRole, Offline};
+use quietmeter_protocol::{Chain, Epoch, Generation, Notices, Schedule};
+use quietmeter_shardmap::Concern;
+use quietmeter_transport::Role;
+use tokio::time::{Instant, sleep};
+
+use super::Operator;
+use super::page::Page;
+use super::status::{degraded, some_of};
+
+/// How long gateways are given to read their bundles, or to hear of a switch.
+const GATEWAYS_TIME: Duration = Duration::from_secs(10);
+/// A planned switch is waited for if epochs are no longer than this.
+const SHORT_EPOCH: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(100);
+const COPY: &str = "Copy each one's bundle from nodes/, and upgrade any that runs 0.2.0";
+const CONFIRM: &str = "It may still sell calls for forged credit. Start or upgrade it, or \
+                       `quietmeter revoke` it";
+
+/// What `rotate` has done.
+#[derive(Debug)]
+pub struct Rotation {
+    pub generation: Generation,
+    pub first_epoch: Epoch,
+    pub has_begun: bool,
+    roll: Roll,
+}
+
+/// The gateways that are not revoked, and are behind.
+#[derive(Debug, Default)]
+struct Roll {
+    /// They answer, and have no keys for the newest generation.
+    unseeded: Vec<String>,
+    /// They have not shown that they know of the present one.
+    unconfirmed: Vec<String>,
+    /// How many have the newest generation's keys.
+    seeded: usize,
+}
+
+impl Operator {
+    /// Has the next generation begin with the next epoch, once every running gateway has its seed.
+    ///
+    /// `at_once` is for a theft. It waits for nothing, and goes on to a generation whose seed had not
+    /// left `secrets/` before, passing through any that was on its way.
+    pub async fn rotate(&self, at_once: bool) -> Result<Rotation> {
+        let offline = Offline::open(&self.cluster.directory);
+        let offline = offline.context("the next generation's seed comes from secrets/")?;
+        let known = self.checked(self.ledger.offer_notices(&Chain::default()).await?)?;
+        let current = known.schedule().of(self.ledger.head().await?.epoch);
+        let mut generation = current + 1;
+        if at_once {
+            let pages = self.gateway_pages().await;
+            let seeds = pages.iter().filter_map(|page| page.figure(NEWEST_SEED));
+            // A stolen gateway could say anything, so none is believed beyond what is announced.
+            let shown = (seeds.fold(0.0, f64::max) as Generation).min(known.announced());
+            generation = 1 + shown.max(self.cluster.released()?).max(known.schedule().newest());
+        }
+        let release = |known: &Notices| {
+            self.cluster.release(&offline, generation, known, self.credentials.revoked())
+        };
+        let mut chain = self.ledger.offer_notices(release(&known)?.chain()).await?;
+        if !at_once && known.schedule().newest() < generation {
+            let is_ready = |roll: &Roll| roll.unseeded.is_empty() && roll.seeded > 0;
+            let roll = self.roll_until(current, generation, is_ready).await?;
+            let lacking =
+                if roll.unseeded.is_empty() { "any gateway".into() } else { names(&roll.unseeded) };
+            ensure!(
+                is_ready(&roll),
+                "the seed of generation {generation} has not reached {lacking}, so no switch is set. \
+                 {COPY}. Then run this again"
+            );
+        }
+        for next in current + 1..=generation {
+            chain = self.ledger.switch(next, at_once).await?;
+        }
+        let notices = release(&self.checked(chain)?)?;
+        let first_epoch =
+            notices.schedule().first_epoch(generation).context("no switch was set")?;
+
+        let epoch = Duration::from_millis(self.cluster.deployment.epoch_ms);
+        let until = Instant::now()
+            + if epoch <= SHORT_EPOCH { epoch + GATEWAYS_TIME } else { Duration::ZERO };
+        while self.ledger.head().await?.epoch < first_epoch {
+            if Instant::now() >= until {
+                return Ok(Rotation {
+                    generation,
+                    first_epoch,
+                    has_begun: false,
+                    roll: Roll::default(),
+                });
+            }
+            sleep(POLL).await;
+        }
+        let is_over = |roll: &Roll| roll.unseeded.is_empty() && roll.unconfirmed.is_empty();
+        let roll = self.roll_until(generation, generation, is_over).await?;
+        Ok(Rotation { generation, first_epoch, has_begun: true, roll })
+    }
+
+    /// What `status` says of gateways that are behind `schedule` in `epoch`.
+    pub(super) fn generation_concerns(
+        &self,
+        pages: &[Page],
+        schedule: &Schedule,
+        epoch: Epoch,
+    ) -> Result<Vec<Concern>> {
+        let (current, newest) = (schedule.of(epoch), schedule.newest());
+        let roll = self.roll(pages, current, newest)?;
+        let concerns = roll.problems(current, newest).into_iter().filter(|_| newest > 0);
+        Ok(concerns.map(|(problem, advice)| degraded(problem, &format!("{advice}."))).collect())
+    }
+
+    fn checked(&self, chain: Chain) -> Result<Notices> {
+        chain
+            .verify(&self.cluster.deployment)
+            .context("the ledger's notices are not this deployment's")
+    }
+
+    async fn gateway_pages(&self) -> Vec<Page<'_>> {
+        Page::of(self.cluster.topology.with_role(NodeRole::Gateway)).await
+    }
+
+    async fn roll_until(
+        &self,
+        current: Generation,
+        newest: Generation,
+        is_enough: impl Fn(&Roll) -> bool,
+    ) -> Result<Roll> {
+        let until = Instant::now() + GATEWAYS_TIME;
+        loop {
+            let roll = self.roll(&self.gateway_pages().await, current, newest)?;
+            if is_enough(&roll) || Instant::now() >= until {
+                return Ok(roll);
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// It goes by certificates, since a gateway that has left the topology can still serve.
+    fn roll(&self, pages: &[Page], current: Generation, newest: Generation) -> Result<Roll> {
+        let (revoked, mut roll) = (self.credentials.revoked(), Roll::default());
+        let mut holders = self.cluster.certificates()?;
+        holders.retain(|it| self.cluster.employs(&it.identity) && !revoked.refuses(it));
+        holders.extend(self.cluster.strays(revoked)?);
+        let gateways = holders.into_iter().filter(|it| it.identity.role == Role::Gateway);
+        for name in gateways.map(|it| it.identity.name) {
+            let page = pages.iter().find(|page| *page.node.name == name && !page.text.is_empty());
+            let shows =
+                |gauge, least| page.and_then(|it| it.figure(gauge)) >= Some(f64::from(least));
+            if current > 0 && !shows("quietmeter_gateway_generation", current) {
+                roll.unconfirmed.push(name.clone());
+            }
+            if shows(NEWEST_SEED, newest) {
+                roll.seeded += 1;
+            } else if page.is_some() {
+                roll.unseeded.push(name);
+            }
+        }
+        Ok(roll)
+    }
+}
+
+const NEWEST_SEED: &str = "quietmeter_gateway_newest_seed";
+
+fn names(all: &[String]) -> String {
+    some_of(&all.iter().map(String::as_str).collect::<Vec<_>>())
+}
+
+impl Roll {
+    /// Each with what to do.
+    fn problems(&self, current: Generation, newest: Generation) -> Vec<(String, &'static str)> {
+        let all = [
+            (
+                &self.unconfirmed,
+                format!("the switch to generation {current} is not confirmed by"),
+                CONFIRM,
+            ),
+            (&self.unseeded, format!("the seed of generation {newest} has not reached"), COPY),
+        ];
+        let some = all.into_iter().filter(|(gateways, ..)| !gateways.is_empty());
+        some.map(|(gateways, what, advice)| (format!("{what} {}", gateways.join(", ")), advice))
+            .collect()
+    }
+}
+
+impl Rotation {
+    /// Fails if the switch has been made and some gateway has not followed it.
+    pub fn check(&self) -> Result<()> {
+        let problems = self.roll.problems(self.generation, self.generation);
+        let lines: Vec<_> =
+            problems.iter().map(|(problem, advice)| format!("{problem}. {advice}.")).collect();
+        ensure!(
+            lines.is_empty(),
+            "{}\n`quietmeter status` shows when the switch is over. Another `rotate` would start \
+             another generation",
+            lines.join("\n")
+        );
+        Ok(())
+    }
+}
+
+impl fmt::Display for Rotation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { generation, first_epoch, .. } = self;
+        match self.has_begun {
+            false => {
+                write!(f, "generation {generation} will begin with the next epoch, {first_epoch}")
+            }
+            true if self.check().is_err() => {
+                write!(f, "generation {generation} began with epoch {first_epoch}")
+            }
+            true => write!(
+                f,
+                "generation {generation} began with epoch {first_epoch}, and every gateway has confirmed it or is revoked"
+            ),
+        }
+    }
+}
