@@ -9,8 +9,10 @@ use std::time::{Duration, Instant};
 use super::rounds::{Round, Rounds};
 use crate::limits::{BATCH, QUEUE_TIME, VERIFYING_TIME};
 
+/// Below this, a batch's fixed cost is most of its time, and a smaller one is hardly quicker.
+const LEAST: usize = 12;
 /// Without this, a machine that is short of time would pick smaller batches and fall further behind.
-const LEAST_FROM_A_BACKLOG: usize = 24;
+const LEAST_FROM_A_BACKLOG: usize = 32;
 /// The verifier works on so many proofs side by side, or on twice as many, and pays for empty places.
 const SIDE_BY_SIDE: usize = 4;
 /// How many proofs the mean cost spans.
@@ -47,7 +49,8 @@ impl<T> Batches<T> {
 
     /// An even share of all that waits, as near to [`Self::size`] as can be, and its oldest round.
     pub fn take(&mut self) -> Option<(Round, Vec<T>)> {
-        let (oldest, waiting, size) = (self.jobs.front()?.1, self.jobs.len(), self.size());
+        let (oldest, waiting) = (self.jobs.front()?.1, self.jobs.len());
+        let size = self.size().max((waiting / 4).min(LEAST_FROM_A_BACKLOG));
         let batches = ((waiting + size / 2) / size).max(waiting.div_ceil(BATCH)).max(1);
         let proofs = waiting.div_ceil(batches).next_multiple_of(SIDE_BY_SIDE).min(waiting);
         Some((oldest, self.jobs.drain(..proofs).map(|(job, _)| job).collect()))
@@ -59,7 +62,7 @@ impl<T> Batches<T> {
 
     /// The proofs that one thread verifies in [`VERIFYING_TIME`].
     pub fn size(&self) -> usize {
-        (VERIFYING_TIME.div_duration_f32(self.cost) as usize).clamp(LEAST_FROM_A_BACKLOG, BATCH)
+        (VERIFYING_TIME.div_duration_f32(self.cost) as usize).clamp(LEAST, BATCH)
     }
 
     /// A burst does not wait for its round.
@@ -102,7 +105,7 @@ mod tests {
         let rounds = Rounds::new(round.began);
         assert_eq!(queue.due(&rounds), Some(round.ends));
         let woken_at = (2..).find(|_| queue.push((), round, round.began) == Some(true));
-        assert_eq!(woken_at, Some(2 * LEAST_FROM_A_BACKLOG));
+        assert_eq!(woken_at, Some(2 * LEAST));
         assert_eq!(queue.due(&rounds), Some(round.began));
     }
 
