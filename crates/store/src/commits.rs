@@ -7,11 +7,13 @@
 use std::time::Duration;
 
 use quietmeter_disk::{Disk, Seq};
-use quietmeter_register::Barrier;
+use quietmeter_register::{Barrier, Caller};
 use quietmeter_transport::Load;
 use tokio::time::Instant;
 
-use crate::limits::{CROWD, CYCLE, FULL_RATE, GROUP, QUICK_SYNC, SHORTEST_CYCLE, SYNC_LAG};
+use crate::limits::{
+    CROWD, CYCLE, FULL_RATE, GROUP, QUICK_SYNC, SHARED_TIME, SHORTEST_CYCLE, SYNC_LAG,
+};
 
 pub struct Commits {
     load: Load,
@@ -22,6 +24,9 @@ pub struct Commits {
     last_sync: Duration,
     /// A claim has come since the last sync, amid many undecided calls.
     is_crowded: bool,
+    /// Who sent the last claim, and until when the node counts as serving several gateways.
+    claimer: Option<Caller>,
+    shared_until: Instant,
 }
 
 struct Running {
@@ -39,6 +44,14 @@ impl Commits {
             next_cycle: Instant::now(),
             last_sync: Duration::ZERO,
             is_crowded: false,
+            claimer: None,
+            shared_until: Instant::now(),
+        }
+    }
+
+    pub fn note_claim(&mut self, now: Instant, caller: Caller) {
+        if self.claimer.replace(caller).is_some_and(|last| last != caller) {
+            self.shared_until = now + SHARED_TIME;
         }
     }
 
@@ -68,7 +81,7 @@ impl Commits {
     pub fn begin_if_due(&mut self, now: Instant, disk: &mut Disk) -> bool {
         let is_due = self.running.is_none() && now >= self.next_cycle;
         let Some(barrier) = self.wanted.take_if(|_| is_due) else { return false };
-        (self.next_cycle, self.is_crowded) = (now + self.cycle(), false);
+        (self.next_cycle, self.is_crowded) = (now + self.cycle(now), false);
         let through = if self.can_wait_for_disk() { disk.commit_here() } else { disk.commit() };
         self.running = Some(Running { through, barrier, begun: now });
         true
@@ -80,8 +93,10 @@ impl Commits {
     }
 
     /// At a low rate a sync for settlements alone starts no rest, which the next claim would sit out.
-    fn cycle(&self) -> Duration {
-        let by_rate = self.load.scale(CYCLE).min(self.time_to_fill().max(SHORTEST_CYCLE));
+    /// A lone gateway's claims come a round at a time, so a longer cycle would delay them and share no more.
+    fn cycle(&self, now: Instant) -> Duration {
+        let to_fill = if now < self.shared_until { self.time_to_fill() } else { Duration::ZERO };
+        let by_rate = self.load.scale(CYCLE).min(to_fill.max(SHORTEST_CYCLE));
         if self.is_crowded { by_rate.max(SHORTEST_CYCLE) } else { by_rate }
     }
 
@@ -112,23 +127,25 @@ impl Commits {
 mod tests {
     use super::*;
 
-    /// After five seconds at `rate` requests a second, with many calls undecided.
-    fn cycle_ms(rate: u32, has_claims: bool) -> u128 {
+    /// After five seconds at `rate` requests a second, with many calls undecided and claims from so many gateways.
+    fn cycle_ms(rate: u32, gateways: u64) -> u128 {
         let (mut commits, mut now) = (Commits::new(), Instant::now());
-        for _ in 0..5 * rate {
+        for request in 0..u64::from(5 * rate) {
             now += Duration::from_secs(1) / rate;
-            commits.note_load(now, 1, has_claims, CROWD);
+            request.checked_rem(gateways).inspect(|&caller| commits.note_claim(now, caller));
+            commits.note_load(now, 1, gateways > 0, CROWD);
         }
-        commits.cycle().as_millis()
+        commits.cycle(now).as_millis()
     }
 
     #[test]
     fn the_cycle_is_longest_where_every_sync_would_serve_only_a_few() {
-        assert_eq!([100, 7000, 100_000].map(|rate| cycle_ms(rate, true)), [3, 8, 3]);
+        assert_eq!([100, 7000, 100_000].map(|rate| cycle_ms(rate, 2)), [3, 6, 3]);
+        assert_eq!(cycle_ms(7000, 1), 3, "one gateway gathers its own claims");
     }
 
     #[test]
     fn a_trickle_of_settlements_makes_no_claim_wait() {
-        assert_eq!(cycle_ms(100, false), 0);
+        assert_eq!(cycle_ms(100, 0), 0);
     }
 }

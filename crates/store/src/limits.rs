@@ -4,7 +4,9 @@ use std::time::Duration;
 
 /// How often a busy node reads its sockets and syncs its log. A sync costs as much CPU as dozens of
 /// requests.
-pub const CYCLE: Duration = Duration::from_millis(8);
+pub const CYCLE: Duration = Duration::from_millis(6);
+/// It has that length only for this long after claims have come from two gateways.
+pub const SHARED_TIME: Duration = Duration::from_secs(1);
 /// Requests a second at which the cycle reaches that length. An idle node syncs at once.
 pub const FULL_RATE: u32 = 2000;
 /// While this many calls are undecided, a sync for claims starts a cycle of at least the shortest

@@ -235,8 +235,10 @@ impl Serving {
             match heard {
                 Heard::Request(caller, request) => {
                     requests += 1;
-                    has_claims |=
-                        matches!(request, Request::Ask { question: Question::Claim(_), .. });
+                    if let Request::Ask { question: Question::Claim(_), .. } = request {
+                        has_claims = true;
+                        self.commits.note_claim(now, caller);
+                    }
                     self.node.on_request(tick, caller, request);
                 }
                 Heard::Peer(node, message) => self.from_peers.push_back((node, message)),
