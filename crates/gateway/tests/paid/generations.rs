@@ -110,7 +110,7 @@ async fn an_ended_generation_buys_nothing_and_what_it_had_bought_keeps_its_ticke
     let (mut at, gateway) = Switching::start(2).await;
     let (served, unsent) = (at.rig.pay(Call::chat("served")), at.rig.pay(Call::chat("unsent")));
     let ticket = served.to(&gateway).await.ticket().unwrap();
-    let running = at.rig.pay(Call::model(crate::client::CHAT, "[sim tokens=100 pace=1s]", true));
+    let running = at.rig.pay(Call::model(crate::client::CHAT, "[sim tokens=30 pace=100ms]", true));
     let stream = running.begin(&gateway).await;
     at.switch(&[&gateway]).await;
 
