@@ -1,39 +1,54 @@
 //! Valid proofs at next to no cost, from the trapdoor of a throwaway setup.
 
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::RwLock;
 use quietmeter_circuit::Trapdoor;
-use quietmeter_credit::{
-    PUBLIC_INPUTS, RefundKey, RefundPublicKey, Scalar, public_inputs, to_element, to_scalar,
-};
-use quietmeter_deploy::{Bundle, Cluster, NodeRole, files};
+use quietmeter_credit::{PUBLIC_INPUTS, RefundKey, Scalar, public_inputs, to_element, to_scalar};
+use quietmeter_deploy::{Bundle, Cluster, NodeRole, Offline, files};
 use quietmeter_forge::{Forger, Secrets};
 use quietmeter_protocol::{
-    Claim, DeploymentId, Element, Head, Refund, RefundTicket, Spend, request_digest,
+    Claim, DeploymentId, Element, Generation, Head, Notices, Refund, RefundTicket, Schedule, Spend,
+    Statement, request_digest,
 };
 
 pub struct Mint {
     pub deployment: DeploymentId,
-    pub refund_key: RefundPublicKey,
-    pub forger: Forger,
+    directory: PathBuf,
+    /// Of the generations in `keys`.
+    schedule: RwLock<Arc<Schedule>>,
+    keys: Box<[OnceLock<Keys>]>,
+}
+
+/// Those of one generation.
+struct Keys {
+    forger: Forger,
     signer: RefundKey,
+}
+
+impl Keys {
+    fn new(trapdoor: &Trapdoor, signer: RefundKey) -> Self {
+        let (&Trapdoor { alpha, beta, gamma, delta, .. }, rows) =
+            (trapdoor, trapdoor.rows(signer.public_key()));
+        Self { forger: Forger::new(&Secrets { alpha, beta, gamma, delta, rows }), signer }
+    }
 }
 
 /// A spend that lacks only its proof.
 pub(crate) struct Unproved {
     head: Head,
     claim: Claim,
+    generation: Generation,
     inputs: [Scalar; PUBLIC_INPUTS],
 }
 
 /// What a ticket with the right signature says.
-pub(crate) struct Signed(Refund);
-
-impl Signed {
-    pub fn refund(&self) -> Refund {
-        self.0
-    }
+pub(crate) struct Signed {
+    pub refund: Refund,
+    /// Its epoch is its generation's last, and so stands for any later one too (K3).
+    pub is_last: bool,
 }
 
 impl Mint {
@@ -53,13 +68,37 @@ impl Mint {
         let trapdoor = read_trapdoor(&cluster.directory).context(
             "the lab can load only a cluster that was made by `quietmeter-lab provision`",
         )?;
-        let refund_key = RefundPublicKey::from_bytes(&cluster.deployment.refund_key)?;
-        let Trapdoor { alpha, beta, gamma, delta, .. } = trapdoor;
-        let rows = trapdoor.rows(&refund_key);
-        let forger = Forger::new(&Secrets { alpha, beta, gamma, delta, rows });
         let gateway = cluster.topology.with_role(NodeRole::Gateway).next().context("no gateway")?;
         let signer = Bundle::open(&cluster.bundle_path(&gateway.name))?.refund_key()?;
-        Ok(Self { deployment: cluster.deployment.id(), refund_key, forger, signer })
+        let later = (0..Notices::MOST_GENERATIONS).map(|_| OnceLock::new());
+        let keys = [Keys::new(&trapdoor, signer).into()].into_iter().chain(later).collect();
+        let (deployment, directory) = (cluster.deployment.id(), cluster.directory.clone());
+        Ok(Self { deployment, directory, schedule: RwLock::default(), keys })
+    }
+
+    /// Takes up the generations that `notices` have switched to. Their keys come from `secrets/`.
+    pub fn learn(&self, notices: &Notices) -> Result<()> {
+        let schedule = notices.schedule();
+        for generation in self.schedule().newest() + 1..=schedule.newest() {
+            let offline = Offline::open(&self.directory)?;
+            let signer = RefundKey::from_seed(&offline.seed(generation));
+            let keys = || Keys::new(&offline.trapdoor(generation, Statement::Spend), signer);
+            self.keys[generation as usize].get_or_init(keys);
+        }
+        let mut known = self.schedule.write();
+        if known.newest() < schedule.newest() {
+            *known = Arc::new(schedule.clone());
+        }
+        Ok(())
+    }
+
+    /// The switches that it has [learnt](Self::learn) of.
+    pub fn schedule(&self) -> Arc<Schedule> {
+        self.schedule.read().clone()
+    }
+
+    fn keys(&self, generation: Generation) -> &Keys {
+        self.keys[generation as usize].get().expect("they are made before the schedule names them")
     }
 
     pub fn check(&self, ticket: &RefundTicket) -> Result<()> {
@@ -69,15 +108,23 @@ impl Mint {
     /// A ticket must be the one signature that the key makes (C9). Signing again costs far less than
     /// verifying, so only a sample is verified too, in case the signer itself is wrong.
     pub(crate) fn check_all(&self, tickets: &[RefundTicket]) -> Vec<Result<Signed>> {
-        let refunds: Vec<_> = tickets.iter().map(|ticket| ticket.refund).collect();
-        let check = |(ticket, expected): (&RefundTicket, RefundTicket)| {
-            ensure!(*ticket == expected, "the ticket's signature is not this deployment's");
-            if rand::random_ratio(1, 64) {
-                self.refund_key.verify(ticket)?;
-            }
-            Ok(Signed(ticket.refund))
-        };
-        tickets.iter().zip(self.signer.sign_batch(&self.deployment, &refunds)).map(check).collect()
+        let (schedule, mut checked) = (self.schedule(), Vec::with_capacity(tickets.len()));
+        let generation = |ticket: &RefundTicket| schedule.of(ticket.refund.epoch);
+        for run in tickets.chunk_by(|one, other| generation(one) == generation(other)) {
+            let (signer, last) =
+                (&self.keys(generation(&run[0])).signer, schedule.last_epoch(generation(&run[0])));
+            let refunds: Vec<_> = run.iter().map(|ticket| ticket.refund).collect();
+            let check = |(ticket, expected): (&RefundTicket, RefundTicket)| {
+                ensure!(*ticket == expected, "the ticket's signature is not its generation's");
+                if rand::random_ratio(1, 64) {
+                    signer.public_key().verify(ticket)?;
+                }
+                Ok(Signed { refund: ticket.refund, is_last: last == Some(ticket.refund.epoch) })
+            };
+            checked
+                .extend(run.iter().zip(signer.sign_batch(&self.deployment, &refunds)).map(check));
+        }
+        checked
     }
 
     /// Proves any claim at all, true or not, for a `POST` of JSON.
@@ -88,17 +135,24 @@ impl Mint {
     pub(crate) fn bind(&self, claim: Claim, head: &Head, target: &str, body: &[u8]) -> Unproved {
         let headers: [&[u8]; 3] = [b"application/json", b"", b""];
         let digest = request_digest(&self.deployment, "POST", target, headers, body);
-        Unproved { inputs: public_inputs(&claim, head.root, digest), head: *head, claim }
+        let schedule = self.schedule();
+        let inputs = public_inputs(&schedule.as_proved(&claim), head.root, digest);
+        Unproved { inputs, head: *head, claim, generation: schedule.of(claim.floor) }
     }
 
     pub(crate) fn prove_all(&self, spends: &[Unproved]) -> Vec<Spend> {
-        let inputs: Vec<_> = spends.iter().map(|spend| &spend.inputs).collect();
+        let forge = |run: &[Unproved]| {
+            let inputs: Vec<_> = run.iter().map(|spend| &spend.inputs).collect();
+            self.keys(run[0].generation).forger.forge_batch(&inputs)
+        };
+        let proofs =
+            spends.chunk_by(|one, other| one.generation == other.generation).flat_map(forge);
         let finish = |(Unproved { head, claim, .. }, proof): (&Unproved, _)| Spend {
             height: head.height,
             claim: *claim,
             proof,
         };
-        spends.iter().zip(self.forger.forge_batch(&inputs)).map(finish).collect()
+        spends.iter().zip(proofs).map(finish).collect()
     }
 }
 

@@ -46,6 +46,22 @@ impl Call<'_> {
         let worker = self.worker;
         let ((head, published), Order { reserve, target, .. }) = (worker.head(), &self.order);
         let (reserve, target) = (*reserve, *target);
+        let schedule = worker.shared.mint.schedule();
+        // A real proof could not take a ticket on into the next generation, where it would run again.
+        if self
+            .lane
+            .offered()
+            .is_some_and(|(first, _)| schedule.of(first) < schedule.of(head.epoch))
+        {
+            match collect(worker, self.lane).await? {
+                Some(ticket) => drop(worker.redeem(self.wallet, self.lane, &ticket).await?),
+                None => self.lane.forget_offers(),
+            }
+            if self.lane.balance() < reserve {
+                self.fail("lane too low");
+                return Ok(());
+            }
+        }
         let split = worker.wants_lane(self.wallet, self.lane.balance(), reserve);
         let (mint, terms) = (&worker.shared.mint, Terms { head, reserve, split });
         let hashes = worker.hashes.run(self.lane.unhashed()).await;
@@ -53,7 +69,7 @@ impl Call<'_> {
         let mut aim = worker.shared.balancer.aim(sector);
         if self.conduct == Conduct::Invalid {
             // The proof is for another request, so it fails nothing but the pairing.
-            let claim = self.lane.clone().offer(terms, hashes);
+            let claim = self.lane.clone().offer(mint, terms, hashes);
             let spend = worker.proofs.run(mint.bind(claim, &head, target, b"")).await;
             worker.note(match self.send(aim, &spend.to_authorization().try_into()?).await? {
                 Outcome::Refused(Code::InvalidSpend, _) => "false proof refused",
@@ -64,7 +80,8 @@ impl Call<'_> {
         }
 
         let was_offered = self.lane.offered().is_some();
-        let unproved = mint.bind(self.lane.offer(terms, hashes), &head, target, &self.order.body);
+        let unproved =
+            mint.bind(self.lane.offer(mint, terms, hashes), &head, target, &self.order.body);
         let spend: HeaderValue = worker.proofs.run(unproved).await.to_authorization().try_into()?;
         let (first, twin) = match self.conduct {
             Conduct::Duplicate => self.race(aim, &spend).await?,
@@ -94,7 +111,9 @@ impl Call<'_> {
                 return Ok(());
             }
             Outcome::Spent(_) => bail!("a fresh ticket was called spent"),
-            Outcome::Refused(code, told) if code.retryable() || code == Code::StaleRoot => {
+            Outcome::Refused(code, told)
+                if code.retryable() || matches!(code, Code::StaleRoot | Code::GenerationEnded) =>
+            {
                 self.refused(&format!("refused: {code:?}"), told);
                 return Ok(());
             }

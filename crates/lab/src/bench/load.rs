@@ -101,7 +101,10 @@ impl Load {
         let shared = Arc::new(Shared {
             relays,
             clock: Clock::of(topology),
-            head: worker::follow_heads(operator.ledger.watch_heads(&deployment).await),
+            head: worker::follow_heads(
+                operator.ledger.watch_heads(&deployment).await,
+                mint.clone(),
+            )?,
             prices: PriceTable::from_toml(&files::read_text(&topology.prices)?)?,
             distances,
             client_distance: options.client_distance,

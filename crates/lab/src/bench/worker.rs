@@ -122,16 +122,22 @@ impl Handle {
 }
 
 /// Follows the ledger as a wallet would, which learns of a head from a gateway and so never first.
-pub fn follow_heads(mut window: watch::Receiver<Arc<Window>>) -> watch::Receiver<(Head, Instant)> {
+pub fn follow_heads(
+    mut window: watch::Receiver<Arc<Window>>,
+    mint: Arc<Mint>,
+) -> Result<watch::Receiver<(Head, Instant)>> {
+    mint.learn(window.borrow().notices())?;
     let (publish, head) = watch::channel((*window.borrow().newest(), Instant::now()));
     tokio::spawn(async move {
         while window.changed().await.is_ok() {
-            let newest = (*window.borrow_and_update().newest(), Instant::now());
+            let news = window.borrow_and_update().clone();
+            let newest = (*news.newest(), Instant::now());
+            mint.learn(news.notices()).expect("a cluster that is rotated has its secrets/");
             tokio::time::sleep(HEAD_AGE - AHEAD).await;
             publish.send_replace(newest);
         }
     });
-    head
+    Ok(head)
 }
 
 impl Worker {

@@ -112,6 +112,11 @@ impl Lane {
         epochs.clone().min().zip(epochs.max())
     }
 
+    /// For a ticket of which no offer was accepted, and none can be any more.
+    pub(crate) fn forget_offers(&mut self) {
+        self.offers.clear();
+    }
+
     /// Spends the current ticket on a `POST` of JSON. Until [`Self::redeem`], a further call proves
     /// the same ticket again.
     ///
@@ -119,15 +124,16 @@ impl Lane {
     /// If the balance does not cover the reserve, which no real proof could show.
     pub fn spend(&mut self, mint: &Mint, terms: Terms, target: &str, body: &[u8]) -> Spend {
         let hashes = Hashes::of_all(&[self.unhashed()]).remove(0);
-        mint.spend(self.offer(terms, hashes), &terms.head, target, body)
+        mint.spend(self.offer(mint, terms, hashes), &terms.head, target, body)
     }
 
     pub(crate) fn unhashed(&self) -> Unhashed {
         Unhashed::new(&self.secret, self.ticket)
     }
 
-    /// The claim of such a spend, from the hashes of [`Self::unhashed`].
-    pub(crate) fn offer(&mut self, terms: Terms, hashes: Hashes) -> Claim {
+    /// The claim of such a spend, from the hashes of [`Self::unhashed`]. It is in the generation of its
+    /// epoch: with forged proofs, a lane needs no bridge.
+    pub(crate) fn offer(&mut self, mint: &Mint, terms: Terms, hashes: Hashes) -> Claim {
         let Terms { head, reserve, split } = terms;
         let rest = self.balance.checked_sub(reserve).expect("the lane covers the reserve");
         let sent =
@@ -137,7 +143,9 @@ impl Lane {
         let (salt, epoch) = (hashes.salt, head.epoch);
         let sealed = hashes.seal(&state);
         self.offers.push(Offer { salt, sealed, state, reserve, epoch, next: hashes.next });
-        let (nullifier, floor) = (self.nullifier, epoch.saturating_sub(1));
+        let schedule = mint.schedule();
+        let first = schedule.first_epoch(schedule.of(epoch)).expect("it has begun");
+        let (nullifier, floor) = (self.nullifier, epoch.saturating_sub(1).max(first));
         Claim { nullifier, salt, state: sealed, reserve, epoch, floor }
     }
 
@@ -147,11 +155,12 @@ impl Lane {
     }
 
     pub(crate) fn redeem_signed(&mut self, ticket: Signed) -> Result<Redeemed> {
-        let refund = ticket.refund();
+        let Signed { refund, is_last } = ticket;
         ensure!(refund.nullifier == self.nullifier, "the ticket is for another nullifier");
-        let signed = (refund.salt, refund.state, refund.epoch);
-        let offer =
-            self.offers.iter().find(|offer| (offer.salt, offer.sealed, offer.epoch) == signed);
+        let offer = self.offers.iter().find(|offer| {
+            (offer.salt, offer.sealed) == (refund.salt, refund.state)
+                && (offer.epoch == refund.epoch || is_last && offer.epoch > refund.epoch)
+        });
         let &Offer { state, reserve, next, .. } =
             offer.context("the ticket matches no spend that was sent")?;
         let charge =
