@@ -147,6 +147,9 @@ struct LimitArgs {
     /// Send this field of a model request, which would otherwise be removed or refused
     #[arg(long, value_name = "NAME")]
     allow_field: Vec<String>,
+    /// Let this header through on routes that list it, though it can tag you, as a cookie does
+    #[arg(long, value_name = "NAME")]
+    allow_header: Vec<String>,
     /// Remove the fields that the wallet does not know, in place of refusing their request
     #[arg(long)]
     drop_unknown_fields: bool,
@@ -161,8 +164,15 @@ impl RouteArgs {
 
 impl LimitArgs {
     fn apply(self, options: Options) -> Options {
-        let Self { max_call, max_day, allow_field, drop_unknown_fields } = self;
-        Options { max_call, max_day, allow_fields: allow_field, drop_unknown_fields, ..options }
+        let Self { max_call, max_day, allow_field, allow_header, drop_unknown_fields } = self;
+        Options {
+            max_call,
+            max_day,
+            allow_fields: allow_field,
+            allow_headers: allow_header,
+            drop_unknown_fields,
+            ..options
+        }
     }
 }
 

@@ -1,6 +1,9 @@
 //! A request, cut down to what cannot tell one sender from another (P2).
 
-use std::collections::{BTreeMap, BTreeSet};
+pub(crate) mod form;
+mod replies;
+
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::{Arc, OnceLock};
 
@@ -8,13 +11,15 @@ use bytes::Bytes;
 use flate2::read::{MultiGzDecoder, ZlibDecoder};
 use http::header::{AUTHORIZATION, CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, TE};
 use http::uri::PathAndQuery;
-use http::{HeaderMap, HeaderValue, Method};
-use quietmeter_meter::dialect::fields::{Field, MODEL_PATHS};
-use quietmeter_meter::{PriceTable, Quote, QuoteError};
+use http::{HeaderMap, HeaderName, HeaderValue, Method};
+use quietmeter_meter::dialect::fields::{Field, MEDIA_PATHS, MODEL_PATHS};
+use quietmeter_meter::dialect::headers;
+use quietmeter_meter::form::Form;
+use quietmeter_meter::{Kind, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
-use quietmeter_protocol::{DeploymentId, Element, FORWARDED_HEADERS, Spend, request_digest};
-use serde_json::value::RawValue;
+use quietmeter_protocol::{DeploymentId, Element, FORWARDED_HEADERS, Spend, request_digest_with};
 
+pub(crate) use self::replies::ReplyFilter;
 use crate::error::{Error, Result};
 use crate::rpc::{self, Ids};
 use crate::wallet::Options;
@@ -22,12 +27,16 @@ use crate::{canonical, limits};
 
 pub(crate) const JSON: HeaderValue = HeaderValue::from_static("application/json");
 
-/// What to ask of a deployment. It can hold no header but those that reach the backend.
+/// What to ask of a deployment.
 #[derive(Clone, Debug)]
 pub struct Request {
     pub(crate) method: Method,
     pub(crate) target: String,
     headers: [Option<HeaderValue>; FORWARDED_HEADERS.len()],
+    /// All the headers that it was made with. None is sent unless it is also in `listed`.
+    others: Arc<HeaderMap>,
+    /// Those that its route lists, in the order of their names.
+    listed: Vec<(HeaderName, HeaderValue)>,
     pub(crate) body: Bytes,
     /// A body may be megabytes long, and a waiting call is planned many times.
     digest: Arc<OnceLock<(DeploymentId, Element)>>,
@@ -39,7 +48,8 @@ impl Request {
         Self::new(Method::POST, target, &HeaderMap::from_iter([(CONTENT_TYPE, JSON)]), body.into())
     }
 
-    /// Takes from `headers` only `Content-Type`, `anthropic-version` and `anthropic-beta`.
+    /// Of `headers`, only `Content-Type`, `anthropic-version`, `anthropic-beta` and those that the
+    /// route lists are sent.
     /// A body that `Content-Encoding` calls `gzip` or `deflate` is decoded, and any other refused.
     pub fn new(method: Method, target: &str, headers: &HeaderMap, body: Bytes) -> Result<Self> {
         let parsed = target.parse::<PathAndQuery>().ok();
@@ -51,11 +61,15 @@ impl Request {
         if body.len() > limits::REQUEST_BYTES {
             return Err(Error::TooLarge);
         }
+        let mut others = headers.clone();
+        // An API key may be among them, and this keeps it out of `Debug`.
+        others.values_mut().for_each(|value| value.set_sensitive(true));
         let headers = FORWARDED_HEADERS.map(|name| {
             let values: Vec<_> = headers.get_all(name).iter().map(HeaderValue::as_bytes).collect();
             HeaderValue::from_bytes(&values.join(&b","[..])).ok().filter(|value| !value.is_empty())
         });
-        Ok(Self { method, target: target.to_owned(), headers, body, digest: Arc::default() })
+        let (target, others, listed) = (target.to_owned(), others.into(), Vec::new());
+        Ok(Self { method, target, headers, others, listed, body, digest: Arc::default() })
     }
 
     pub(crate) fn built_in(is_gate: bool) -> Self {
@@ -77,7 +91,9 @@ impl Request {
                 .headers
                 .each_ref()
                 .map(|value| value.as_ref().map_or(&[][..], HeaderValue::as_bytes));
-            request_digest(deployment, self.method.as_str(), &self.target, headers, &self.body)
+            let listed = self.listed.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
+            let Self { method, target, body, .. } = self;
+            request_digest_with(deployment, method.as_str(), target, headers, body, listed)
         };
         match self.digest.get_or_init(|| (*deployment, hash())) {
             (made_for, digest) if made_for == deployment => *digest,
@@ -92,6 +108,9 @@ impl Request {
             if let Some(value) = value {
                 request = request.header(*name, value);
             }
+        }
+        for (name, value) in &self.listed {
+            request = request.header(name, value);
         }
         if let Some(spend) = spend {
             request = request.header(AUTHORIZATION, spend.to_authorization());
@@ -112,52 +131,109 @@ impl Request {
         Self { headers: [content_type, version, betas], digest: Arc::default(), ..self.clone() }
     }
 
+    /// With those of its other headers that its route lists, for a spend that its owner will send.
+    pub(crate) fn with_listed_headers(&self, table: &PriceTable) -> Self {
+        let listed = table.request_headers(self.method.as_str(), &self.target).iter();
+        let given = |name: &String| {
+            let values = self.others.get_all(name).iter().map(HeaderValue::as_bytes);
+            let value = HeaderValue::try_from(headers::joined(name, values)?);
+            Some((name.parse().ok()?, value.expect("its parts were a header's")))
+        };
+        Self { listed: listed.filter_map(given).collect(), digest: Arc::default(), ..self.clone() }
+    }
+
+    /// What the wallet sends in its place. `note` hears of all that is left out. The provider
+    /// writes the price table, so that alone must not decide what stays.
+    pub(crate) fn anonymous(
+        &self,
+        table: &PriceTable,
+        kind: Kind,
+        options: &Options,
+        mut note: impl FnMut(String),
+    ) -> Result<Self> {
+        let mut request = self.with_listed_headers(table);
+        request.listed.retain(|(name, _)| {
+            let stays = !headers::tags_a_request(name.as_str()) || options.allows_header(name.as_str());
+            note(match stays {
+                true => format!("sending the header `{name}`, which the provider lists for this route"),
+                false => format!(
+                    "not sending the header `{name}`, which could identify you (--allow-header sends it)"
+                ),
+            });
+            stays
+        });
+        if !matches!(kind, Kind::Paid(api) if api.is_for_models()) && !self.is_for_a_model() {
+            return Ok(request);
+        }
+        let is_sold = |field: &str| table.allows(self.method.as_str(), &self.target, field);
+        let (request, dropped) = request.without_identifying_fields(options, is_sold)?;
+        for field in dropped {
+            note(format!(
+                "not sending the field {field}, which could identify you (--allow-field sends it)"
+            ));
+        }
+        Ok(request)
+    }
+
     /// Whether it is one of the vendors' own, however it is priced.
-    pub(crate) fn is_for_a_model(&self) -> bool {
-        MODEL_PATHS.contains(&self.path())
-            && serde_json::from_slice::<BTreeMap<String, &RawValue>>(&self.body)
-                .is_ok_and(|fields| fields.contains_key("model"))
+    fn is_for_a_model(&self) -> bool {
+        let fields = || serde_json::from_slice::<canonical::Object>(&self.body);
+        match self.path() {
+            path if MEDIA_PATHS.contains(&path) => Form::is_one(&self.body) || fields().is_ok(),
+            path => {
+                MODEL_PATHS.contains(&path) && fields().is_ok_and(|it| it.contains_key("model"))
+            }
+        }
     }
 
     /// A request to a model without the fields that identify, and the names of those. `is_sold`
     /// says whether the route lists a field. The rest is spelled in one way, since spelling tells
     /// one SDK from another.
-    pub(crate) fn without_identifying_fields(
+    fn without_identifying_fields(
         &self,
         options: &Options,
         is_sold: impl Fn(&str) -> bool,
     ) -> Result<(Self, Vec<String>)> {
-        let mut fields: canonical::Object = serde_json::from_slice(&self.body)
-            .map_err(|cause| Error::Input(format!("the body is not a JSON object: {cause}")))?;
-        let (mut dropped, mut unknown) = (Vec::new(), Vec::new());
-        fields.retain(|name, value| {
+        let (mut dropped, mut unknown) = (BTreeSet::new(), BTreeSet::new());
+        let mut stays = |name: &str, value: &[u8]| {
             // A switch has no room for a name, and dropping it could change the answer.
-            let is_a_switch = matches!(value.get(), "true" | "false" | "null");
+            let is_a_switch = matches!(value, b"true" | b"false" | b"null");
             let list = match Field::named(name) {
-                _ if options.allow_fields.contains(name) => return true,
+                _ if options.allow_fields.iter().any(|allowed| allowed == name) => return true,
                 Field::Harmless => return true,
                 Field::Unknown if is_a_switch || is_sold(name) => return true,
                 Field::Unknown if !options.drop_unknown_fields => &mut unknown,
                 Field::Unknown | Field::Identifying => &mut dropped,
             };
-            list.push(format!("{name:?}"));
+            list.insert(format!("{name:?}"));
             false
-        });
-        match unknown.len() {
-            0 => Ok((self.with_json(canonical::body(fields)), dropped)),
-            1 => Err(Error::UnknownFields(format!("the field {}", unknown[0]))),
-            _ => Err(Error::UnknownFields(format!("the fields {}", unknown.join(", ")))),
+        };
+        let request = if Form::is_one(&self.body) {
+            let mut parts = Form::parse(&self.body)?.parts;
+            parts.retain(|part| stays(part.field(), part.content));
+            let (content_type, body) = form::respelled(parts);
+            self.with_body(content_type, body)
+        } else {
+            let mut fields: canonical::Object = serde_json::from_slice(&self.body)
+                .map_err(|cause| Error::Input(format!("the body is not a JSON object: {cause}")))?;
+            fields.retain(|name, value| stays(name, value.get().as_bytes()));
+            self.with_body(JSON, canonical::body(fields))
+        };
+        match &Vec::from_iter(unknown)[..] {
+            [] => Ok((request, dropped.into_iter().collect())),
+            [one] => Err(Error::UnknownFields(format!("the field {one}"))),
+            many => Err(Error::UnknownFields(format!("the fields {}", many.join(", ")))),
         }
     }
 
     /// A JSON-RPC request with its calls numbered from 1, and the ids that they had.
     pub(crate) fn renumbered(&self) -> Result<(Self, Ids)> {
-        rpc::renumbered(&self.body).map(|(body, ids)| (self.with_json(body), ids))
+        rpc::renumbered(&self.body).map(|(body, ids)| (self.with_body(JSON, body), ids))
     }
 
-    fn with_json(&self, body: String) -> Self {
+    fn with_body(&self, content_type: HeaderValue, body: impl Into<Bytes>) -> Self {
         let mut request = Self { body: body.into(), digest: Arc::default(), ..self.clone() };
-        request.headers[0] = Some(JSON);
+        request.headers[0] = Some(content_type);
         request
     }
 }
@@ -230,6 +306,35 @@ mod tests {
         assert_eq!(one.0.keys().collect::<Vec<_>>(), ["content-type", "anthropic-version"]);
         assert_eq!(one.1, r#"{"mine":1.1,"model":"m","tools":[{"z":"a  b","a":1}]}"#);
         assert_eq!(one.2, [r#""metadata""#, r#""user""#]);
+    }
+
+    #[test]
+    fn two_sdks_send_the_same_form() {
+        let scrub = |boundary: &str, parts: &[&str]| {
+            let part =
+                |it| format!("--{boundary}\r\nContent-Disposition: form-data; name={it}\r\n");
+            let body = parts.iter().map(part).collect::<String>() + &format!("--{boundary}--");
+            let request = Request::post("/v1/audio/transcriptions", body).unwrap();
+            assert!(request.is_for_a_model());
+            request.without_identifying_fields(&Options::default(), |_| false)
+        };
+        let (one, dropped) = scrub(
+            "f00d",
+            &[
+                "\"file\"; filename=\"Ann's call.WAV\"\r\nContent-Type: audio/x-wav\r\n\r\nsound",
+                "\"user\"\r\n\r\nann",
+                "\"metadata[team]\"\r\n\r\nann's",
+                "\"model\"\r\n\r\nm",
+            ],
+        )
+        .unwrap();
+        let file = "file; filename=\"ann.smith\"\r\ncontent-type: audio/wav; by=ann\r\n\r\nsound";
+        let (other, _) = scrub("----undici-1", &["model\r\nX-By: ann\r\n\r\nm", file]).unwrap();
+        assert_eq!((&one.headers, &one.body), (&other.headers, &other.body));
+        assert_eq!(dropped, [r#""metadata""#, r#""user""#]);
+        let parts = Form::parse(&one.body).unwrap().parts;
+        assert_eq!((parts[0].file_name, parts[0].content), (Some(&b"file.wav"[..]), &b"sound"[..]));
+        assert!(matches!(scrub("b", &["mine\r\n\r\n7"]), Err(Error::UnknownFields(_))));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::Method;
-use quietmeter_meter::{Api, Kind, PriceTable};
+use quietmeter_meter::{Api, Kind, PriceTable, Quote};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{DeploymentId, DepositCode, Epoch, Money, Provider, Spend, Statement};
 use serde::Serialize;
@@ -32,7 +32,7 @@ use crate::pay::answer::Answer;
 use crate::pay::proofs::Proofs;
 use crate::pay::{background, call, free, jobs};
 use crate::prices::Prices;
-use crate::request::Request;
+use crate::request::{ReplyFilter, Request};
 
 type Progress = Arc<dyn Fn(&str) + Send + Sync>;
 
@@ -48,6 +48,8 @@ pub struct Options {
     pub max_day: Option<Money>,
     /// Fields of a model request to send besides those that the wallet knows to be harmless.
     pub allow_fields: Vec<String>,
+    /// Headers to let through on routes that list them, though they can tag a caller.
+    pub allow_headers: Vec<String>,
     /// Removes the fields that the wallet does not know, in place of refusing their request.
     pub drop_unknown_fields: bool,
     /// Hears about slow work and about anything odd, a sentence at a time.
@@ -102,6 +104,10 @@ impl Deref for Wallet {
 }
 
 impl Options {
+    pub(crate) fn allows_header(&self, name: &str) -> bool {
+        self.allow_headers.iter().any(|allowed| allowed.eq_ignore_ascii_case(name))
+    }
+
     pub(crate) fn say(&self, news: impl fmt::Display) {
         if let Some(progress) = &self.progress {
             progress(&news.to_string());
@@ -173,45 +179,41 @@ impl Wallet {
     pub async fn call(&self, request: &Request) -> Result<Answer> {
         let prices = call::get_ready(self).await?;
         let mut request = request.with_plain_headers();
-        if request.method == Method::HEAD {
+        let is_head = request.method == Method::HEAD;
+        if is_head {
             request.method = Method::GET;
-            return match request.quote(&prices)?.kind {
-                Kind::Free => Ok(free::call(self, &request).await?.without_body()),
-                _ => Err(Error::Input("HEAD is only for free routes".into())),
-            };
         }
-        let kind = match request.quote(&prices) {
-            Ok(quote) => quote.kind,
+        let Quote { kind, reply_headers, .. } = match request.quote(&prices) {
+            Ok(quote) => quote,
             Err(cause) => return free::refuse_unpriced(self, cause).await,
         };
-        // The provider writes the price table, so it alone must not decide what is removed.
-        if matches!(kind, Kind::Paid(api) if api.counts_tokens()) || request.is_for_a_model() {
-            let is_sold =
-                |field: &str| prices.allows(request.method.as_str(), &request.target, field);
-            let dropped;
-            (request, dropped) = request.without_identifying_fields(&self.home.options, is_sold)?;
-            for field in dropped {
-                self.home.mention(format!(
-                    "not sending the field {field}, which could identify you (--allow-field sends it)"
-                ));
-            }
-        }
-        match kind {
-            Kind::Free => free::call(self, &request).await,
+        let (options, note) = (&self.home.options, |note| self.home.mention(note));
+        let (request, way) =
+            (request.anonymous(&prices, kind, options, note)?, self.home.gateways.way()?);
+        let mut answer = match kind {
+            Kind::Free if is_head => free::call(self, &request).await?.without_body(),
+            Kind::Free => free::call(self, &request).await?,
+            _ if is_head => return Err(Error::Input("HEAD is only for free routes".into())),
             Kind::Paid(Api::JsonRpc) => {
                 let (request, ids) = request.renumbered()?;
-                Ok(call::pay(self, &request).await?.restoring(ids))
+                call::pay(self, &request).await?.restoring(ids)
             }
-            _ => call::pay(self, &request).await,
-        }
+            _ => call::pay(self, &request).await?,
+        };
+        let (gateways, keeps_length) = (&way.route.gateways, answer.is_free());
+        let filter = ReplyFilter { listed: &reply_headers, options, gateways, keeps_length };
+        answer.headers = filter.apply(&answer.headers, note);
+        Ok(answer)
     }
 
-    /// A spend that pays for exactly `request`, for someone else to send within ten minutes.
+    /// A spend that pays for exactly `request`, for someone else to send within ten minutes. It
+    /// covers each of its headers that the route lists.
     pub async fn sign(&self, request: &Request) -> Result<Spend> {
-        if request.quote(&*call::get_ready(self).await?)?.kind == Kind::Free {
+        let prices = call::get_ready(self).await?;
+        if request.quote(&prices)?.kind == Kind::Free {
             return Err(Error::Input("this route is free, so there is nothing to sign".into()));
         }
-        call::sign(self, request).await
+        call::sign(self, &request.with_listed_headers(&prices)).await
     }
 
     /// Follows the ledger, does the upkeep and keeps proofs ready, until it is dropped.

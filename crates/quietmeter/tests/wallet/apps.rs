@@ -162,7 +162,7 @@ async fn call_and_sign_take_any_method_headers_and_a_file() -> Result<()> {
     let form = format!(
         "--{boundary}\r\nContent-Disposition: form-data; name=\"model\"\r\n\r\na\"b\r\n--{boundary}\r\n\
          Content-Disposition: form-data; name=\"file\"; filename=\"file.wav\"\r\n\
-         Content-Type: application/octet-stream\r\n\r\n"
+         Content-Type: audio/wav\r\n\r\n"
     );
     let end = format!("\r\n--{boundary}--\r\n");
     assert_eq!(request.body()[..], [form.as_bytes(), sound, end.as_bytes()].concat());

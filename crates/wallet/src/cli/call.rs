@@ -1,16 +1,15 @@
 //! `wallet call` and `wallet sign`: one request, described as it would be to curl.
 
 use std::io::{self, IsTerminal, Read, Write};
-use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
-use sha2::{Digest, Sha256};
+use quietmeter_meter::form::Part;
 
 use super::show::basis;
 use super::{explained, print, say, upkeep};
-use crate::request::JSON;
+use crate::request::{JSON, form};
 use crate::{Request, Wallet, limits};
 
 #[derive(Debug, clap::Args)]
@@ -61,30 +60,20 @@ fn contents(typed: &str) -> anyhow::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// A form's content type and body. A file goes by `file` and its extension, from which servers tell
-/// its format: the rest of its name could say whose it is.
+/// A form's content type and body.
 fn multipart(fields: &[String]) -> anyhow::Result<(HeaderValue, Vec<u8>)> {
-    let quoted = |text: &str| text.replace('"', "%22").replace('\r', "%0D").replace('\n', "%0A");
-    let mut parts = Vec::new();
+    let mut read = Vec::new();
     for field in fields {
         let (name, value) = field.split_once('=').context("a field is typed as NAME=VALUE")?;
-        let mut head = format!("Content-Disposition: form-data; name=\"{}\"", quoted(name));
-        if let Some(path) = value.strip_prefix('@') {
-            let file =
-                Path::new("file").with_extension(Path::new(path).extension().unwrap_or_default());
-            head += &format!("; filename=\"{}\"", quoted(&file.to_string_lossy()));
-            head += "\r\nContent-Type: application/octet-stream";
-        }
-        parts.push([head.as_bytes(), b"\r\n\r\n", &contents(value)?].concat());
+        read.push((name, value.strip_prefix('@').map(str::as_bytes), contents(value)?));
     }
-    // No part can hold a hash of itself.
-    let boundary = hex::encode(&Sha256::digest(parts.concat())[..16]);
-    let mut body = format!("--{boundary}").into_bytes();
-    for part in parts {
-        body.extend([b"\r\n", &part[..], b"\r\n--", boundary.as_bytes()].concat());
-    }
-    body.extend(b"--\r\n");
-    Ok((format!("multipart/form-data; boundary={boundary}").parse()?, body))
+    let parts = read.iter().map(|(name, file_name, content)| Part {
+        name,
+        file_name: *file_name,
+        content_type: None,
+        content,
+    });
+    Ok(form::write(&parts.collect::<Vec<_>>()))
 }
 
 impl RequestArgs {
@@ -115,7 +104,7 @@ impl CallArgs {
         let mut answer = answer.map_err(|cause| explained(wallet, cause))?;
         if self.show_headers {
             say(&format!("status {}", answer.status));
-            for (name, value) in &crate::serve::headers_for_app(&answer) {
+            for (name, value) in &answer.headers {
                 say(&format!("{name}: {}", value.as_bytes().escape_ascii()));
             }
         }

@@ -49,6 +49,7 @@ enum Payment {
 /// The backend's answer. Dropping it hangs up, and leaves the refund to be collected later.
 pub struct Answer {
     pub status: StatusCode,
+    /// Those that are safe for an app to see and act on.
     pub headers: HeaderMap,
     wallet: Wallet,
     start: Bytes,
@@ -93,9 +94,9 @@ impl Answer {
         Self { lease: matches!(self.payment, Payment::Open(_)).then_some(lease), ..self }
     }
 
-    /// For a `HEAD`, once the whole reply to its `GET` has been read.
+    /// For a `HEAD`, which is sent as a `GET`.
     pub(crate) fn without_body(self) -> Self {
-        Self { start: Bytes::new(), ..self }
+        Self { start: Bytes::new(), rest: None, ..self }
     }
 
     pub(crate) fn restoring(mut self, ids: Ids) -> Self {

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream;
-use http::header::{CONTENT_LENGTH, UPGRADE};
-use http::{HeaderMap, HeaderValue, Method, Response, StatusCode};
+use http::header::UPGRADE;
+use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
@@ -20,7 +20,6 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
 use quietmeter_meter::{PriceTable, QuoteError};
-use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER, RETURNED_HEADERS};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -214,25 +213,11 @@ fn whole(bytes: Bytes) -> Body {
     Full::new(bytes).map_err(|never| match never {}).boxed_unsync()
 }
 
-pub(crate) fn headers_for_app(answer: &Answer) -> HeaderMap {
-    let is_passed = |name: &str| {
-        RETURNED_HEADERS.contains(&name) || [CAP_HEADER, CHARGE_HEADER].contains(&name)
-    };
-    let mut headers = HeaderMap::new();
-    for (name, value) in answer.headers.iter().filter(|(name, _)| is_passed(name.as_str())) {
-        headers.append(name, value.clone());
-    }
-    if let Some(length) = answer.headers.get(CONTENT_LENGTH).filter(|_| answer.is_free()) {
-        headers.insert(CONTENT_LENGTH, length.clone());
-    }
-    headers
-}
-
 /// Passes each piece on as it arrives. If the app hangs up, dropping the answer hangs up too.
 fn pass_on(answer: Answer) -> Response<Body> {
     let mut response = Response::new(());
     *response.status_mut() = answer.status;
-    *response.headers_mut() = headers_for_app(&answer);
+    *response.headers_mut() = answer.headers.clone();
     response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     let chunks = stream::try_unfold(answer, |mut answer| async {
         Ok(answer.chunk().await?.map(|chunk| (Frame::data(chunk), answer)))

@@ -1,0 +1,284 @@
+//! APIs that are no model's chat, from an app through a running wallet to a backend that the test
+//! plays. Each case runs direct and sealed.
+
+mod common;
+
+use std::convert::Infallible;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures_util::stream;
+use http::{Request, Response};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::{Frame, Incoming};
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use quietmeter::fetch;
+use quietmeter::local::Shape;
+use quietmeter_lab::{Testbed, eventually};
+use quietmeter_protocol::api::{PRICES_V2_PATH, UNITS_HEADER};
+use quietmeter_testkit::PATIENCE;
+use quietmeter_wallet::{Event, Options, Proxy, Setup, Wallet};
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::timeout;
+
+const FEE: u64 = 1000;
+const UNIT: u64 = 1_000_000;
+const ROUTES: &str = r#"
+[[routes]]
+path = "/work"
+api = "per-unit"
+unit_price = "$0.001"
+max_units = 100
+
+[[routes]]
+path = "/jobs"
+api = "per-call"
+price = "$0.001"
+request_headers = ["accept", "range", "x-page", "cookie", "if-none-match", "user-agent", "x-api-key"]
+reply_headers = ["location", "link", "content-range", "set-cookie", "etag"]
+
+[[routes]]
+method = "GET"
+path = "/free"
+api = "free"
+"#;
+
+type Reply = Response<UnsyncBoxBody<Bytes, Infallible>>;
+type Asked = (Request<Bytes>, oneshot::Sender<Reply>);
+
+struct Rig {
+    testbed: Testbed,
+    backend: String,
+    asked: Mutex<mpsc::UnboundedReceiver<Asked>>,
+}
+
+/// A wallet, and the URL of its proxy.
+struct App(Wallet, String);
+
+impl Rig {
+    async fn start() -> Result<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let (backend, (ask, asked)) =
+            (format!("http://{}", listener.local_addr()?), mpsc::unbounded_channel());
+        let service = hyper::service::service_fn(move |request: Request<Incoming>| {
+            let (ask, (head, body), (answer, reply)) =
+                (ask.clone(), request.into_parts(), oneshot::channel());
+            async move {
+                _ = ask.send((Request::from_parts(head, body.collect().await?.to_bytes()), answer));
+                anyhow::Ok::<Reply>(reply.await?)
+            }
+        });
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let server = hyper::server::conn::http1::Builder::new();
+                tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
+            }
+        });
+        let shape = Shape { gateways: 1, backend_url: Some(backend.clone()), ..Shape::default() };
+        let testbed = common::start(shape).await;
+        let prices = testbed.directory().join("nodes/gateway-0/prices.toml");
+        std::fs::write(&prices, std::fs::read_to_string(&prices)? + ROUTES)?;
+        let published = async || {
+            let table = fetch::get(&(testbed.gateways().remove(0) + PRICES_V2_PATH)).await?;
+            Ok(str::from_utf8(table.body())?.contains("/jobs").then_some(()))
+        };
+        eventually("the routes are published", published).await?;
+        Ok(Self { testbed, backend, asked: asked.into() })
+    }
+
+    /// One that calls direct, and one that seals its calls.
+    async fn apps(&self, options: [Options; 2]) -> Result<Vec<App>> {
+        let (gateways, mut apps) = (self.testbed.gateways(), Vec::new());
+        let setups = [("direct", Setup::direct(&gateways)), ("sealed", Setup::new(&gateways))];
+        for ((name, setup), options) in setups.into_iter().zip(options) {
+            let directory = self.testbed.scratch(name);
+            let code = Wallet::init(&directory, setup).await?.deposit_code().await?;
+            self.testbed.operator.deposit(code, "20".parse()?).await?;
+            let wallet = Wallet::open_with(&directory, options)?;
+            eventually("its relay shows the routes", async || {
+                let prices = wallet.price_list(true).await?;
+                Ok(prices.iter().any(|price| price.name.contains("/jobs")).then_some(()))
+            })
+            .await?;
+            let proxy = Proxy::bind(wallet.clone(), "127.0.0.1:0", &[]).await?;
+            apps.push(App(wallet, format!("http://{}", proxy.address())));
+            tokio::spawn(proxy.run());
+        }
+        Ok(apps)
+    }
+
+    /// What the backend gets of an app's request, and the head that the app gets of `reply`.
+    async fn exchange(
+        &self,
+        request: http::request::Builder,
+        body: &str,
+        reply: Reply,
+    ) -> Result<(Request<Bytes>, Response<Incoming>)> {
+        let backend = async {
+            let (seen, answer) = self.asked.lock().await.recv().await.context("no backend")?;
+            answer.send(reply).ok().context("the gateway has left").map(|()| seen)
+        };
+        let client = Client::builder(TokioExecutor::new()).build_http();
+        let request = request.body(Full::new(Bytes::from(body.to_owned())))?;
+        let app = async { Ok(client.request(request).await?) };
+        timeout(PATIENCE, async { tokio::try_join!(backend, app) }).await?
+    }
+
+    async fn settled_as(&self, basis: &str) -> Result<f64> {
+        let name = format!("quietmeter_gateway_calls_total{{basis=\"{basis}\"}}");
+        self.testbed.metric("gateway-0", &name).await
+    }
+}
+
+impl App {
+    fn to(&self, path: &str) -> http::request::Builder {
+        Request::builder()
+            .method(if path == "/free" { "GET" } else { "POST" })
+            .uri(format!("{}{path}", self.1))
+    }
+
+    /// The charges of its calls, once there are so many.
+    async fn charges(&self, calls: usize) -> Result<Vec<u64>> {
+        eventually("the calls are settled", async || {
+            self.0.balance().await?;
+            let history = self.0.history().await?.into_iter();
+            let charges = history.filter(|entry| matches!(entry.event, Event::Call { .. }));
+            let charges: Vec<_> = charges.map(|entry| entry.amount).collect();
+            Ok((charges.len() == calls).then_some(charges))
+        })
+        .await
+    }
+}
+
+fn whole(status: u16, headers: &[(&str, &str)], body: &'static str) -> Reply {
+    let head = Response::builder().status(status);
+    let head = headers.iter().fold(head, |head, (name, value)| head.header(*name, *value));
+    head.body(Full::new(body.into()).boxed_unsync()).unwrap()
+}
+
+/// A reply that has begun, and where to put the rest.
+fn begun(headers: &[(&str, &str)]) -> (Reply, mpsc::UnboundedSender<Frame<Bytes>>) {
+    let (sender, mut frames) = mpsc::unbounded_channel();
+    sender.send(Frame::data("first".into())).unwrap();
+    let frames = stream::poll_fn(move |cx| frames.poll_recv(cx).map(|frame| frame.map(Ok)));
+    (whole(200, headers, "").map(|_| StreamBody::new(frames).boxed_unsync()), sender)
+}
+
+async fn first_piece(reply: &mut Response<Incoming>) -> Result<Bytes> {
+    let frame = timeout(PATIENCE, reply.frame()).await?.context("it is empty")??;
+    frame.into_data().ok().context("it is no data")
+}
+
+#[tokio::test]
+async fn each_report_is_charged_and_counted_and_a_hang_up_reads_on_to_it() -> Result<()> {
+    let rig = Rig::start().await?;
+    for app in rig.apps(Default::default()).await? {
+        for report in ["1", "75", "750", "many", ""] {
+            let header = [(if report.is_empty() { "x-other" } else { UNITS_HEADER }, report)];
+            let (_, reply) = rig.exchange(app.to("/work"), "", whole(200, &header, "done")).await?;
+            assert_eq!(reply.collect().await?.to_bytes(), "done");
+        }
+        let expected = [1, 75, 100, 0, 0].map(|units| FEE + units * UNIT);
+        assert_eq!(app.charges(5).await?, expected);
+
+        let (reply, rest) = begun(&[("trailer", UNITS_HEADER)]);
+        let (_, mut reply) = rig.exchange(app.to("/work"), "", reply).await?;
+        assert_eq!(first_piece(&mut reply).await?, "first");
+        drop(reply);
+        // More than the sockets hold, so the gateway has noticed before the report comes.
+        rest.send(Frame::data(vec![b'a'; 64 << 20].into()))?;
+        rest.send(Frame::trailers([(UNITS_HEADER.parse()?, 9.into())].into_iter().collect()))?;
+        drop(rest);
+        assert_eq!(app.charges(6).await?[5], FEE + 9 * UNIT);
+    }
+    for basis in ["units_over", "units_invalid", "units_missing"] {
+        assert_eq!(rig.settled_as(basis).await?, 2.0, "{basis}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn speech_with_a_length_reaches_the_app_before_the_backend_has_sent_it_all() -> Result<()> {
+    let rig = Rig::start().await?;
+    for app in rig.apps(Default::default()).await? {
+        for (path, body) in
+            [("/v1/audio/speech", r#"{"input":"four"}"#), ("/echo", ""), ("/free", "")]
+        {
+            let (reply, rest) = begun(&[("content-length", "9"), ("content-type", "audio/mpeg")]);
+            let (_, mut reply) = rig.exchange(app.to(path), body, reply).await?;
+            assert_eq!(first_piece(&mut reply).await?, "first");
+            rest.send(Frame::data("last".into()))?;
+            assert_eq!(reply.collect().await?.to_bytes(), "last");
+        }
+        assert_eq!(app.charges(2).await?, [FEE + 4 * 15_000, FEE + UNIT]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn listed_headers_pass_unless_they_tag_or_lead_past_the_wallet() -> Result<()> {
+    let rig = Rig::start().await?;
+    let trusting =
+        Options { allow_headers: vec!["Cookie".into(), "etag".into()], ..Options::default() };
+    let apps = rig.apps([trusting, Options::default()]).await?;
+    let (backend, gateway) = (&rig.backend, &rig.testbed.gateways()[0]);
+    for (app, is_trusting) in apps.iter().zip([true, false]) {
+        for (status, location, followed) in [
+            (202, &*format!("{backend}/jobs/1"), Some("/jobs/1")),
+            (303, &format!("{gateway}/jobs/2"), Some("/jobs/2")),
+            (303, "https://far.example/jobs/3", None),
+        ] {
+            let names = "accept range x-page cookie if-none-match user-agent x-api-key x-unlisted";
+            let request = names.split(' ').fold(app.to("/jobs"), |it, name| it.header(name, "a"));
+            let links = format!("<{backend}/jobs?page=2>; rel=next, <//far.example>; rel=preload");
+            let mut headers = vec![("location", location), ("link", &links)];
+            headers
+                .extend(["content-range", "set-cookie", "etag", "x-unlisted"].map(|it| (it, "b")));
+            let (seen, reply) = rig.exchange(request, "", whole(status, &headers, "")).await?;
+
+            let sent: Vec<_> =
+                names.split(' ').filter(|it| seen.headers().contains_key(*it)).collect();
+            assert_eq!(
+                sent,
+                ["accept", "range", "x-page", "cookie"][..3 + usize::from(is_trusting)]
+            );
+            let got = |name| reply.headers().get(name).map(|value| value.to_str().unwrap());
+            assert_eq!((reply.status().as_u16(), got("location")), (status, followed));
+            assert_eq!(got("link"), Some("</jobs?page=2>; rel=next"));
+            let others = ["content-range", "etag", "set-cookie", "x-unlisted"].map(got);
+            assert_eq!(others, [Some("b"), is_trusting.then_some("b"), None, None]);
+        }
+        assert_eq!(app.charges(3).await?, [FEE + UNIT; 3]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn nothing_that_names_the_sender_of_an_image_or_a_recording_reaches_the_provider()
+-> Result<()> {
+    let rig = Rig::start().await?;
+    let part = |head, content| {
+        format!("--ann\r\nContent-Disposition: form-data; {head}\r\n\r\n{content}\r\n")
+    };
+    let form = part(r#"name="user""#, "ann")
+        + &part(r#"name="file"; filename="ann.wav""#, "kept")
+        + "--ann--\r\n";
+    let json = r#"{"prompt":"kept","input":"a","user":"ann","safety_identifier":"ann"}"#;
+    for app in rig.apps(Default::default()).await? {
+        for (path, content_type, body) in [
+            ("/v1/images/generations", "application/json", json),
+            ("/v1/audio/speech", "application/json", json),
+            ("/v1/images/edits", "multipart/form-data; boundary=ann", &form),
+            ("/v1/audio/transcriptions", "multipart/form-data; boundary=ann", &form),
+        ] {
+            let request = app.to(path).header("content-type", content_type);
+            let (seen, _) = rig.exchange(request, body, whole(200, &[], "{}")).await?;
+            let seen = format!("{seen:?}");
+            assert!(seen.contains("kept") && !seen.contains("ann"), "{seen}");
+        }
+    }
+    Ok(())
+}
