@@ -78,3 +78,9 @@ gets calls that do no work for no fee, and each still costs it a proof. They are
 
 A Brotli or zstd reply that nobody asked for had no readable usage, so it counted as failed. It was still passed on, unmetered and unsearched for the key: an app that could unpack it had its answer for the base fee,
 and any other paid that for nothing. Refusing it for free would have been less code, but would have left the provider unable to sell. Both are now unpacked, by the library that also does gzip. An encoding that is still unknown costs nothing.
+
+## What it costs a chat
+
+The headers that a route may list are read before the route is known, so they must be kept for every request. As a further pass over the head, that cost 100 ns a call
+(413 to 517). One pass for all of a request's headers won it back. A chat's head now takes 420 ns against 430 before, and its quote 1,385 against 1,365. These are the best of 5,000 alternating
+rounds of 100 on a very busy machine, where runs differed by up to 45 ns, and a whole call costs over 200,000.
