@@ -19,7 +19,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 # Store nodes listen on HERE and are dialled at THERE, which leads into the tunnel.
-HERE, THERE = "10.77.0.1", "10.77.0.2"
+HERE, THERE = "192.0.2.1", "192.0.2.2"
 ROUND_TRIPS = {"store-0": 0.001, "store-1": 0.012, "store-2": 0.024}
 STRUCK = "store-1"
 BEFORE, SETTLING, AFTER = 10, 2, 15

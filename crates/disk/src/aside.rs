@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::ShardId;
 
+use crate::epoch_records::EpochRecords;
 use crate::files::{Directory, FileKind, FileName};
 use crate::jobs::{Site, remove_if_there};
 use crate::limits::{MAX_LOGS_ASIDE, PAGE_BYTES, PAGES_PER_CHUNK};
-use crate::pace::Pace;
 use crate::pages;
-use crate::shelf::Shelf;
+use crate::throttle::Throttle;
 use crate::upkeep::Upkeep;
 use crate::worker::Worker;
 use crate::{Seq, Wake};
@@ -111,15 +111,15 @@ impl Aside {
         !self.busy && self.waiting.is_empty()
     }
 
-    /// The logs too, which hold the shelf's newest settlements and say where its sections are.
-    pub fn keep(&mut self, shard: ShardId, epoch: Epoch, shelf: &Shelf) -> io::Result<()> {
+    /// The logs too, which hold the epoch's newest settlements and say where its sections are.
+    pub fn keep(&mut self, shard: ShardId, epoch: Epoch, records: &EpochRecords) -> io::Result<()> {
         if !self.epochs.insert((shard, epoch)) {
             return Ok(());
         }
         let (directory, mut kept) = (&*self.site.directory, self.kept.lock());
         (self.holding, kept.occasions) = (true, kept.occasions + 1);
         let logs = directory.list()?.into_iter().filter(|name| name.kind == FileKind::Log);
-        kept.add(directory, logs.chain(shelf.extents().map(|(label, _)| label.file)))
+        kept.add(directory, logs.chain(records.extents().map(|(label, _)| label.file)))
     }
 
     pub fn release_all(&mut self, commit: impl FnOnce() -> Seq) {
@@ -144,7 +144,8 @@ impl Aside {
         }
         if let Some((_, release)) = self.waiting.pop_front_if(|(commit, _)| *commit <= durable) {
             let kept = self.kept.clone();
-            self.worker.run(move |site, pace| delete(&*site.directory, pace, &kept, release));
+            self.worker
+                .run(move |site, throttle| delete(&*site.directory, throttle, &kept, release));
             self.busy = true;
         }
         Ok(())
@@ -153,7 +154,7 @@ impl Aside {
 
 fn delete(
     directory: &dyn Directory,
-    pace: &Pace,
+    throttle: &Throttle,
     kept: &Mutex<Kept>,
     release: Release,
 ) -> io::Result<()> {
@@ -164,7 +165,7 @@ fn delete(
     for name in names {
         let occasions = match release {
             Release::All { occasions } => occasions,
-            Release::TwinsOf(file) if is_twin(directory, pace, name, file).unwrap_or(false) => {
+            Release::TwinsOf(file) if is_twin(directory, throttle, name, file).unwrap_or(false) => {
                 occasions
             }
             Release::TwinsOf(_) => continue,
@@ -183,7 +184,7 @@ fn delete(
 
 fn is_twin(
     directory: &dyn Directory,
-    pace: &Pace,
+    throttle: &Throttle,
     aside: FileName,
     sealed: FileName,
 ) -> io::Result<bool> {
@@ -200,7 +201,7 @@ fn is_twin(
     // The first page alone rules out every other epoch's file.
     for chunk in std::iter::once(0..1).chain(pages::chunks(1..count, PAGES_PER_CHUNK)) {
         let bytes = (chunk.end - chunk.start) * PAGE_BYTES as u64;
-        pace.spend(bytes)?;
+        throttle.spend(bytes)?;
         let mut read = [vec![0; bytes as usize], vec![0; bytes as usize]];
         for (file, into) in files.iter().zip(&mut read) {
             file.read(chunk.start * PAGE_BYTES as u64, into)?;

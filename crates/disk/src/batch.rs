@@ -50,12 +50,12 @@ impl Sizes {
     /// The batches that have frozen settlements, or that must close because they are below `seal_below`.
     pub fn take_due(&mut self, state: &State, seal_below: Epoch) -> Vec<Batch> {
         let (mut all, mut news) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        for (shard, epoch, shelf) in state.shelves() {
-            let memtables: Vec<_> = shelf.open.iter().chain(&shelf.frozen).cloned().collect();
+        for (shard, epoch, records) in state.by_epoch() {
+            let memtables: Vec<_> = records.open.iter().chain(&records.frozen).cloned().collect();
             if !memtables.is_empty() {
                 all.entry(epoch).or_default().push((shard, memtables));
             }
-            news.extend(shelf.frozen.as_ref().map(|_| epoch));
+            news.extend(records.frozen.as_ref().map(|_| epoch));
         }
         self.drawn.retain(|epoch, _| all.contains_key(epoch));
         let batch = |(epoch, shards): (Epoch, Vec<Part>)| {

@@ -14,6 +14,7 @@ use quietmeter_shardmap::ShardId;
 
 use crate::aside::Aside;
 use crate::careful::Careful;
+use crate::epoch_records::EpochRecords;
 use crate::error::Damage;
 use crate::files::{Directory, FileKind, LockedDirectory, Space};
 use crate::import::Import;
@@ -22,8 +23,7 @@ use crate::limits::{MAX_UNSYNCED_BYTES, PAGE_BYTES};
 use crate::pages::Label;
 use crate::recover::{Recovered, recover, start_afresh};
 use crate::sealed::Sealed;
-use crate::search::{Findings, Hits, Search};
-use crate::shelf::Shelf;
+use crate::search::{Findings, Hits, SealedReads};
 use crate::state::Change;
 use crate::syncer::Syncer;
 use crate::upkeep::Upkeep;
@@ -190,9 +190,10 @@ impl Disk {
 
     /// A [`find`](Storage::find) costs one read for each sealed epoch in its range, and blocks for
     /// them all. This returns those reads, to be made on another thread.
-    pub fn search(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> Search {
-        let files = self.shelves(slot.shard, epochs).filter_map(|shelf| shelf.sealed).collect();
-        Search { directory: self.upkeep.site.directory.clone(), key: slot.key, files }
+    pub fn search(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> SealedReads {
+        let files =
+            self.by_epoch(slot.shard, epochs).filter_map(|records| records.sealed).collect();
+        SealedReads { directory: self.upkeep.site.directory.clone(), key: slot.key, files }
     }
 
     pub fn usage(&self) -> Usage {
@@ -207,12 +208,12 @@ impl Disk {
         for shard in self.journal.state().shards.values() {
             usage.open_records += shard.open.len() as u64;
             let mut tables = 0;
-            for shelf in shard.shelves.values() {
-                let Filed { all, sealed } = shelf.filed();
+            for records in shard.by_epoch.values() {
+                let Filed { all, sealed } = records.filed();
                 usage.live_records += all.count - sealed.count;
                 usage.sealed_records += sealed.count;
-                usage.sealed_bytes += shelf.sealed.map_or(0, |sealed| bytes(0..sealed.pages));
-                for section in &shelf.sections {
+                usage.sealed_bytes += records.sealed.map_or(0, |sealed| bytes(0..sealed.pages));
+                for section in &records.sections {
                     usage.table_bytes += bytes(section.pages());
                     usage.index_bytes += section.index_bytes() as u64;
                     tables += 1;
@@ -227,30 +228,30 @@ impl Disk {
         &*self.upkeep.site.directory
     }
 
-    fn shelf(&self, shard: ShardId, epoch: Epoch) -> Option<&Shelf> {
-        self.journal.state().shelf(shard, epoch)
+    fn records(&self, shard: ShardId, epoch: Epoch) -> Option<&EpochRecords> {
+        self.journal.state().records(shard, epoch)
     }
 
     /// Newest first.
-    fn shelves(
+    fn by_epoch(
         &self,
         shard: ShardId,
         epochs: RangeInclusive<Epoch>,
-    ) -> impl Iterator<Item = &Shelf> + Clone {
+    ) -> impl Iterator<Item = &EpochRecords> + Clone {
         let shard = self.journal.state().shards.get(&shard).filter(|_| !epochs.is_empty());
         shard
-            .map(|shard| shard.shelves.range(epochs).rev().map(|(_, shelf)| shelf))
+            .map(|shard| shard.by_epoch.range(epochs).rev().map(|(_, records)| records))
             .into_iter()
             .flatten()
     }
 
     fn find_sealed<'a>(
         &self,
-        shelves: impl Iterator<Item = &'a Shelf>,
+        by_epoch: impl Iterator<Item = &'a EpochRecords>,
         slot: Slot,
         epochs: &RangeInclusive<Epoch>,
     ) -> Result<Option<Settlement>, Damage> {
-        let mut files = shelves.filter_map(|shelf| shelf.sealed.as_ref()).peekable();
+        let mut files = by_epoch.filter_map(|records| records.sealed.as_ref()).peekable();
         if let Some(settlement) = files.peek().and_then(|_| self.recall(slot, epochs)) {
             return Ok(Some(settlement));
         }
@@ -279,7 +280,7 @@ impl Disk {
         let state = self.journal.state();
         self.upkeep
             .unreported
-            .retain(|damaged| state.shelf(damaged.shard, damaged.epoch).is_some());
+            .retain(|damaged| state.records(damaged.shard, damaged.epoch).is_some());
     }
 
     fn abandon_import(&mut self, shard: ShardId) {
@@ -313,16 +314,16 @@ impl Disk {
 
 /// Searches all but the sealed files.
 fn find_live<'a>(
-    mut shelves: impl Iterator<Item = &'a Shelf> + Clone,
+    mut by_epoch: impl Iterator<Item = &'a EpochRecords> + Clone,
     key: Key,
 ) -> Result<Option<Settlement>, Damage> {
-    if let Some(settlement) = shelves.clone().find_map(|shelf| shelf.find_in_memory(key)) {
+    if let Some(settlement) = by_epoch.clone().find_map(|records| records.find_in_memory(key)) {
         return Ok(Some(settlement));
     }
     // Each filter is a cache miss. Asked for in one tight loop, they are waited for together.
-    let sections = shelves.clone().flat_map(|shelf| &shelf.sections);
+    let sections = by_epoch.clone().flat_map(|records| &records.sections);
     std::hint::black_box(sections.fold(0, |words, section| words ^ section.touch_filter(key)));
-    shelves.find_map(|shelf| shelf.find_in_tables(key).transpose()).transpose()
+    by_epoch.find_map(|records| records.find_in_tables(key).transpose()).transpose()
 }
 
 impl Storage for Disk {
@@ -365,8 +366,8 @@ impl Storage for Disk {
     }
 
     fn discard(&mut self, shard: ShardId, epoch: Epoch) {
-        if let Some(shelf) = self.journal.state().shelf(shard, epoch)
-            && let Err(error) = self.aside.keep(shard, epoch, shelf)
+        if let Some(records) = self.journal.state().records(shard, epoch)
+            && let Err(error) = self.aside.keep(shard, epoch, records)
         {
             // Failing first keeps the discard from reaching the disk.
             self.journal.syncer.fail(Fatal::new("setting damaged files aside", error));
@@ -384,11 +385,11 @@ impl Storage for Disk {
         slot: Slot,
         epochs: RangeInclusive<Epoch>,
     ) -> Result<Option<Settlement>, Damaged> {
-        let shelves = self.shelves(slot.shard, epochs.clone());
-        let found = match find_live(shelves.clone(), slot.key) {
-            Ok(None) => self.find_sealed(shelves, slot, &epochs),
+        let by_epoch = self.by_epoch(slot.shard, epochs.clone());
+        let found = match find_live(by_epoch.clone(), slot.key) {
+            Ok(None) => self.find_sealed(by_epoch, slot, &epochs),
             found => {
-                drop(shelves);
+                drop(by_epoch);
                 found
             }
         };
@@ -398,11 +399,11 @@ impl Storage for Disk {
     fn sealed_reads(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> u64 {
         // Damage to a table ends a `find` too.
         if self.recall(slot, &epochs).is_some()
-            || !matches!(find_live(self.shelves(slot.shard, epochs.clone()), slot.key), Ok(None))
+            || !matches!(find_live(self.by_epoch(slot.shard, epochs.clone()), slot.key), Ok(None))
         {
             return 0;
         }
-        let files = self.shelves(slot.shard, epochs).filter_map(|shelf| shelf.sealed.as_ref());
+        let files = self.by_epoch(slot.shard, epochs).filter_map(|records| records.sealed.as_ref());
         let known = files.map(|sealed| self.findings.as_ref()?.of(sealed, slot.key));
         known.take_while(|known| known.flatten().is_none()).filter(Option::is_none).count() as u64
     }
@@ -417,13 +418,13 @@ impl Storage for Disk {
     }
 
     fn filed(&self, shard: ShardId) -> Vec<(Epoch, Filed)> {
-        let shelves =
-            self.journal.state().shards.get(&shard).into_iter().flat_map(|shard| &shard.shelves);
-        shelves.map(|(&epoch, shelf)| (epoch, shelf.filed())).collect()
+        let by_epoch =
+            self.journal.state().shards.get(&shard).into_iter().flat_map(|shard| &shard.by_epoch);
+        by_epoch.map(|(&epoch, records)| (epoch, records.filed())).collect()
     }
 
     fn batches(&self, shard: ShardId, epoch: Epoch) -> Batches {
-        self.shelf(shard, epoch).map(Shelf::batches).unwrap_or_default()
+        self.records(shard, epoch).map(EpochRecords::batches).unwrap_or_default()
     }
 
     fn read(
@@ -434,8 +435,8 @@ impl Storage for Disk {
         after: Option<Key>,
         limit: usize,
     ) -> Result<Page, Damaged> {
-        let shelf = self.shelf(shard, epoch);
-        let scan = shelf.map(|shelf| shelf.scan(self.directory(), arrivals, after, limit));
+        let records = self.records(shard, epoch);
+        let scan = records.map(|records| records.scan(self.directory(), arrivals, after, limit));
         let (settlements, next) = self.noting(scan.transpose())?.unwrap_or_default();
         Ok(Page { settlements, next })
     }
@@ -447,7 +448,7 @@ impl Storage for Disk {
         offset: u64,
         limit: usize,
     ) -> Result<Vec<u8>, Damaged> {
-        let sealed = self.shelf(shard, epoch).and_then(|shelf| shelf.sealed);
+        let sealed = self.records(shard, epoch).and_then(|records| records.sealed);
         let bytes = sealed.map(|sealed| sealed.export(self.directory(), offset, limit));
         self.noting(bytes.transpose()).map(Option::unwrap_or_default)
     }
@@ -459,7 +460,7 @@ impl Storage for Disk {
     }
 
     fn finish_import(&mut self, shard: ShardId, epoch: Epoch, totals: Totals) -> bool {
-        let vacant = self.shelf(shard, epoch).is_none();
+        let vacant = self.records(shard, epoch).is_none();
         let whole =
             |import: &&Import| vacant && import.sealed.label.epoch == epoch && import.has(totals);
         let Some(import) = self.imports.get(&shard).filter(whole) else {

@@ -16,11 +16,11 @@ use crate::files::{Directory, FileKind, FileName};
 use crate::limits::{OPEN_LEVEL, PAGE_BYTES, PAGES_PER_CHUNK};
 use crate::memtable::Entry;
 use crate::merge::{Stream, Union};
-use crate::pace::Pace;
 use crate::pages::{self, Label, PageWriter};
 use crate::sealed::Sealed;
 use crate::state::Garbage;
 use crate::table::Section;
+use crate::throttle::Throttle;
 
 /// The directory, and the source of unused names in it.
 pub(crate) struct Site {
@@ -35,11 +35,15 @@ impl Site {
 }
 
 /// Writes one table for each batch, in key order.
-pub(crate) fn flush(site: &Site, pace: &Pace, batches: &[Batch]) -> Result<Vec<Section>, Halt> {
+pub(crate) fn flush(
+    site: &Site,
+    throttle: &Throttle,
+    batches: &[Batch],
+) -> Result<Vec<Section>, Halt> {
     let mut sections = Vec::new();
     for &Batch { epoch, fate, ref shards } in batches {
         let mut writer =
-            PageWriter::create(&*site.directory, site.new_name(FileKind::Table), pace)?;
+            PageWriter::create(&*site.directory, site.new_name(FileKind::Table), throttle)?;
         let level = if fate == Fate::StaysOpen { OPEN_LEVEL } else { 0 };
         for &(shard, ref memtables) in shards {
             let entries = memtables.iter().flat_map(|memtable| memtable.entries());
@@ -62,7 +66,7 @@ pub(crate) fn flush(site: &Site, pace: &Pace, batches: &[Batch]) -> Result<Vec<S
 /// Joins sections of one epoch and level into one table, with one section for each shard.
 pub(crate) fn merge(
     site: &Site,
-    pace: &Pace,
+    throttle: &Throttle,
     file: FileName,
     inputs: &[Section],
     kept_free: u64,
@@ -71,7 +75,7 @@ pub(crate) fn merge(
     for section in inputs {
         by_shard.entry(section.label.shard).or_default().push(section);
     }
-    let mut writer = PageWriter::create(&*site.directory, file, pace)?.leaving_free(kept_free);
+    let mut writer = PageWriter::create(&*site.directory, file, throttle)?.leaving_free(kept_free);
     let mut outputs = Vec::new();
     for sections in by_shard.into_values() {
         let (label, level) = (Label { file, ..sections[0].label }, sections[0].level + 1);
@@ -87,7 +91,7 @@ pub(crate) fn merge(
 /// Joins all the closed sections of one shard and epoch, and its earlier sealed file if it has one.
 pub(crate) fn seal(
     site: &Site,
-    pace: &Pace,
+    throttle: &Throttle,
     label: Label,
     sections: &[Section],
     earlier: Option<Sealed>,
@@ -108,18 +112,24 @@ pub(crate) fn seal(
         );
         Union::of(streams)
     };
-    let homes = Sealed::count_homes(records()?, pace)?;
-    let writer = PageWriter::create(&*site.directory, label.file, pace)?.leaving_free(kept_free);
+    let homes = Sealed::count_homes(records()?, throttle)?;
+    let writer =
+        PageWriter::create(&*site.directory, label.file, throttle)?.leaving_free(kept_free);
     Sealed::write(writer, label, homes, records()?)
 }
 
 /// Checks every page, as the device has it.
-pub(crate) fn scrub(site: &Site, pace: &Pace, label: Label, pages: Range<u64>) -> Result<(), Halt> {
+pub(crate) fn scrub(
+    site: &Site,
+    throttle: &Throttle,
+    label: Label,
+    pages: Range<u64>,
+) -> Result<(), Halt> {
     let file = site.directory.open(label.file).map_err(|error| label.damage(error))?;
     for chunk in pages::chunks(pages, PAGES_PER_CHUNK) {
         let (offset, bytes) =
             (chunk.start * PAGE_BYTES as u64, (chunk.end - chunk.start) * PAGE_BYTES as u64);
-        pace.spend(bytes)?;
+        throttle.spend(bytes)?;
         file.uncache(offset, bytes);
         pages::read(&*file, label, chunk)?;
         // Otherwise a pass over a year of files would push everything useful out of the cache.

@@ -19,7 +19,7 @@ pub(crate) struct Journal {
     log_bytes: u64,
     /// When the log first held something that the next one need not.
     changed_at: Option<Instant>,
-    /// [`State::unbatched`], kept up to date without walking the shelves.
+    /// [`State::unbatched`], kept up to date without walking the epochs.
     unbatched: BTreeMap<Epoch, u64>,
     uncommitted: Vec<u8>,
     committed: Seq,

@@ -13,6 +13,7 @@ mod bits;
 mod careful;
 mod config;
 mod disk;
+mod epoch_records;
 mod error;
 mod files;
 mod filter;
@@ -25,7 +26,6 @@ mod log;
 mod memtable;
 mod merge;
 mod orphans;
-mod pace;
 mod pages;
 mod plan;
 mod recover;
@@ -33,10 +33,10 @@ mod room;
 mod sealed;
 mod sealed_page;
 mod search;
-mod shelf;
 mod state;
 mod syncer;
 mod table;
+mod throttle;
 mod upkeep;
 mod worker;
 
@@ -45,7 +45,7 @@ pub use disk::{Disk, Usage};
 pub use error::{Fatal, OpenError};
 pub use files::{Directory, File, FileKind, FileName, LockedDirectory, Space};
 pub use room::Room;
-pub use search::{Findings, Search};
+pub use search::{Findings, SealedReads};
 
 /// Numbers the commits of one [`Disk`], from 1. Zero is durable from the start.
 pub type Seq = u64;

@@ -17,7 +17,8 @@ use crate::state::{Change, Garbage, State};
 
 /// The files that `state` needs and that are not among `names`.
 pub(crate) fn missing(state: &State, names: &[FileName]) -> Vec<Label> {
-    let labels = state.shelves().flat_map(|(_, _, shelf)| shelf.extents()).map(|(label, _)| label);
+    let labels =
+        state.by_epoch().flat_map(|(_, _, records)| records.extents()).map(|(label, _)| label);
     labels.filter(|label| names.binary_search(&label.file).is_err()).collect()
 }
 
@@ -29,13 +30,14 @@ pub(crate) fn adopt_sealed(
 ) -> io::Result<()> {
     let in_use = state.files();
     let orphans = names.iter().filter(|it| it.kind == FileKind::Sealed && !in_use.contains(it));
-    let mut shelves: Vec<_> = missing(state, names).iter().map(|it| (it.shard, it.epoch)).collect();
-    shelves.dedup();
-    for (shard, epoch) in shelves {
-        let shelf = state.shelf(shard, epoch).expect("its files were just listed");
-        let inputs = shelf.closed_sections().map(|section| section.label.file).collect();
+    let mut by_epoch: Vec<_> =
+        missing(state, names).iter().map(|it| (it.shard, it.epoch)).collect();
+    by_epoch.dedup();
+    for (shard, epoch) in by_epoch {
+        let records = state.records(shard, epoch).expect("its files were just listed");
+        let inputs = records.closed_sections().map(|section| section.label.file).collect();
         let holds_the_same = |&file: &FileName| {
-            read_if_it_has(directory, Label { shard, epoch, file }, shelf.closed).transpose()
+            read_if_it_has(directory, Label { shard, epoch, file }, records.closed).transpose()
         };
         if let Some(output) = orphans.clone().find_map(holds_the_same).transpose()? {
             tracing::warn!(file = %output.label.file, "the log had lost sight of a sealed file");

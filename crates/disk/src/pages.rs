@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Damage, Flaw};
 use crate::files::{Directory, File, FileKind, FileName};
 use crate::limits::{BACKGROUND_SYNC_BYTES, PAGE_BYTES, PAGE_FORMAT, PAGES_PER_CHUNK, REREADS};
-use crate::pace::Pace;
+use crate::throttle::Throttle;
 
 pub(crate) const BODY_BYTES: usize = PAGE_BYTES - size_of::<u32>();
 
@@ -87,10 +87,10 @@ pub(crate) fn chunks(pages: Range<u64>, size: u64) -> impl Iterator<Item = Range
     pages.clone().step_by(size as usize).map(move |start| start..pages.end.min(start + size))
 }
 
-/// Writes a new file from start to end, no faster than its [`Pace`].
+/// Writes a new file from start to end, no faster than its [`Throttle`].
 pub(crate) struct PageWriter<'a> {
     directory: &'a dyn Directory,
-    pace: &'a Pace,
+    throttle: &'a Throttle,
     pub name: FileName,
     pub file: Arc<dyn File>,
     buffer: Vec<u8>,
@@ -103,11 +103,11 @@ impl<'a> PageWriter<'a> {
     pub fn create(
         directory: &'a dyn Directory,
         name: FileName,
-        pace: &'a Pace,
+        throttle: &'a Throttle,
     ) -> io::Result<Self> {
         let file = directory.create(name)?;
         let (buffer, written, finished, kept_free) = Default::default();
-        Ok(Self { directory, pace, name, file, buffer, written, finished, kept_free })
+        Ok(Self { directory, throttle, name, file, buffer, written, finished, kept_free })
     }
 
     /// Gives up, as on a full disk, rather than leave fewer than `bytes` free.
@@ -138,7 +138,7 @@ impl<'a> PageWriter<'a> {
     }
 
     fn write_buffer(&mut self) -> io::Result<()> {
-        self.pace.spend(self.buffer.len() as u64)?;
+        self.throttle.spend(self.buffer.len() as u64)?;
         if let Some(kept) = self.kept_free
             && self.directory.space()?.free < kept + self.buffer.len() as u64
         {

@@ -8,14 +8,14 @@ use quietmeter_register::Progress;
 
 use crate::aside::Kept;
 use crate::batch::Sizes;
+use crate::epoch_records::EpochRecords;
 use crate::error::{Damage, Flaw};
 use crate::files::{Directory, FileKind, FileName};
 use crate::jobs::{self, Site};
 use crate::limits::REREADS;
 use crate::log::{self, LogWriter};
-use crate::pace::Pace;
-use crate::shelf::Shelf;
 use crate::state::{Change, Garbage, State};
+use crate::throttle::Throttle;
 use crate::{Config, OpenError, orphans};
 
 /// Filters are loaded by this many threads, since a cold disk is faster with several reads waiting.
@@ -99,7 +99,7 @@ fn replay(directory: &dyn Directory, names: &[FileName]) -> Result<Replay, OpenE
                 continue;
             }
         };
-        let adds_up = |state: &State| state.shelves().all(|(_, _, shelf)| shelf.adds_up());
+        let adds_up = |state: &State| state.by_epoch().all(|(_, _, records)| records.adds_up());
         if !adds_up(&replay.state)
             && let Some(&previous) = logs.next()
             && let Ok(before) = Log::read(directory, previous)?.replay(None)?
@@ -121,7 +121,7 @@ fn distrust(state: &mut State) {
     state.notes.clear();
     for shard in state.shards.values_mut() {
         shard.progress = Progress::default();
-        shard.shelves.retain(|_, shelf| shelf.adds_up());
+        shard.by_epoch.retain(|_, records| records.adds_up());
     }
 }
 
@@ -129,7 +129,7 @@ fn load_indexes(directory: &dyn Directory, state: &mut State) -> Result<Vec<Dama
     let names: BTreeSet<_> = state.sections().map(|section| section.label.file).collect();
     let files: BTreeMap<_, _> =
         names.into_iter().map(|name| (name, directory.open(name).map_err(Flaw::from))).collect();
-    let waiting = parking_lot::Mutex::new(state.shelves_mut().flat_map(|it| &mut it.sections));
+    let waiting = parking_lot::Mutex::new(state.all_records_mut().flat_map(|it| &mut it.sections));
     let damage = parking_lot::Mutex::new(Vec::new());
     std::thread::scope(|scope| {
         for _ in 0..LOADERS.min(files.len()) {
@@ -147,7 +147,7 @@ fn load_indexes(directory: &dyn Directory, state: &mut State) -> Result<Vec<Dama
     });
     drop(waiting);
     let mut damage = damage.into_inner();
-    damage.extend(state.shelves_mut().filter_map(|shelf| shelf.load_open().err()));
+    damage.extend(state.all_records_mut().filter_map(|records| records.load_open().err()));
     match damage.iter().find(|damage| matches!(damage.flaw, Flaw::NotTheFile(_))) {
         Some(refusal) => Err(io::Error::other(*refusal).into()),
         None => Ok(damage),
@@ -212,10 +212,10 @@ pub(crate) fn start_afresh(
     state: &mut State,
     config: &Config,
 ) -> io::Result<(LogWriter, FileName)> {
-    state.shelves_mut().for_each(Shelf::freeze_all);
+    state.all_records_mut().for_each(EpochRecords::freeze_all);
     let batches = Sizes::from(config.batch_records).take_due(state, 0);
-    let pace = Pace::new(Arc::default(), Pace::UNLIMITED);
-    let sections = jobs::flush(site, &pace, &batches).map_err(io::Error::other)?;
+    let throttle = Throttle::new(Arc::default(), Throttle::UNLIMITED);
+    let sections = jobs::flush(site, &throttle, &batches).map_err(io::Error::other)?;
     state.apply(Change::Flushed(sections), &mut Garbage::default());
     let name = site.new_name(FileKind::Log);
     let log = LogWriter::create(&*site.directory, name.number, &state.snapshot())?;

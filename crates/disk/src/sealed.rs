@@ -16,9 +16,9 @@ use crate::files::{Directory, File};
 use crate::key::scale;
 use crate::limits::{PAGE_BYTES, PAGES_PER_CHUNK, SEALED_FILL_PERCENT};
 use crate::merge::{Stream, Union, flatten};
-use crate::pace::Pace;
 use crate::pages::{self, Body, Label, PageWriter};
 use crate::sealed_page::{Page, PageBuilder};
+use crate::throttle::Throttle;
 
 /// All that a node keeps in memory about a sealed file.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -36,14 +36,14 @@ impl Sealed {
     }
 
     /// A first pass over the records, to learn how many home pages they need.
-    pub fn count_homes(mut records: Union<Settlement>, pace: &Pace) -> Result<u32, Halt> {
+    pub fn count_homes(mut records: Union<Settlement>, throttle: &Throttle) -> Result<u32, Halt> {
         let (mut page, mut full_pages) = (PageBuilder::default(), 0);
         while let Some((key, settlement)) = records.pop()? {
             while !page.try_push(key, settlement) {
                 page.clear();
                 full_pages += 1;
                 if full_pages % PAGES_PER_CHUNK == 0 {
-                    pace.spend(PAGES_PER_CHUNK * PAGE_BYTES as u64)?;
+                    throttle.spend(PAGES_PER_CHUNK * PAGE_BYTES as u64)?;
                 }
             }
         }

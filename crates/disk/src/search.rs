@@ -14,7 +14,7 @@ use crate::pages::Label;
 use crate::sealed::Sealed;
 
 /// Reads that have yet to be made.
-pub struct Search {
+pub struct SealedReads {
     pub(crate) directory: Arc<dyn Directory>,
     pub(crate) key: Key,
     /// Newest first.
@@ -37,7 +37,7 @@ pub(crate) struct Hits {
     order: VecDeque<Slot>,
 }
 
-impl Search {
+impl SealedReads {
     /// Blocks for the reads. It stops at damage, which the node then meets for itself.
     pub fn run(self) -> Findings {
         let mut files = Vec::with_capacity(self.files.len());

@@ -12,10 +12,10 @@ use quietmeter_shardmap::ShardId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::epoch_records::EpochRecords;
 use crate::files::FileName;
 use crate::pages::Label;
 use crate::sealed::Sealed;
-use crate::shelf::Shelf;
 use crate::table::Section;
 
 /// The order of the variants, and the shape of all that they hold, is the log's format.
@@ -53,7 +53,7 @@ pub(crate) struct Shard {
     pub progress: Progress,
     pub pruned: Pruned,
     pub open: FxHashMap<Key, Record>,
-    pub shelves: BTreeMap<Epoch, Shelf>,
+    pub by_epoch: BTreeMap<Epoch, EpochRecords>,
 }
 
 /// What changes have let go of. It may be destroyed only once they are durable.
@@ -66,15 +66,16 @@ pub(crate) struct Garbage {
 }
 
 impl Garbage {
-    fn take_shelves(&mut self, shelves: impl IntoIterator<Item = Shelf>) {
-        for shelf in shelves {
-            self.files.extend(shelf.extents().map(|(label, _)| label.file));
-            self.memory.push(Box::new(shelf));
+    fn take_epochs(&mut self, by_epoch: impl IntoIterator<Item = EpochRecords>) {
+        for records in by_epoch {
+            self.files.extend(records.extents().map(|(label, _)| label.file));
+            self.memory.push(Box::new(records));
         }
     }
 
-    fn take_sections(&mut self, shelf: &mut Shelf, files: &[FileName]) {
-        for section in shelf.sections.extract_if(.., |section| files.contains(&section.label.file))
+    fn take_sections(&mut self, records: &mut EpochRecords, files: &[FileName]) {
+        for section in
+            records.sections.extract_if(.., |section| files.contains(&section.label.file))
         {
             self.files.push(section.label.file);
             self.memory.push(Box::new(section));
@@ -119,51 +120,51 @@ impl State {
         Ok(ends_log)
     }
 
-    pub fn shelf(&self, shard: ShardId, epoch: Epoch) -> Option<&Shelf> {
-        self.shards.get(&shard)?.shelves.get(&epoch)
+    pub fn records(&self, shard: ShardId, epoch: Epoch) -> Option<&EpochRecords> {
+        self.shards.get(&shard)?.by_epoch.get(&epoch)
     }
 
-    pub fn shelves(&self) -> impl Iterator<Item = (ShardId, Epoch, &Shelf)> {
+    pub fn by_epoch(&self) -> impl Iterator<Item = (ShardId, Epoch, &EpochRecords)> {
         self.shards.iter().flat_map(|(&id, shard)| {
-            shard.shelves.iter().map(move |(&epoch, shelf)| (id, epoch, shelf))
+            shard.by_epoch.iter().map(move |(&epoch, records)| (id, epoch, records))
         })
     }
 
-    pub fn shelves_mut(&mut self) -> impl Iterator<Item = &mut Shelf> {
-        self.shards.values_mut().flat_map(|shard| shard.shelves.values_mut())
+    pub fn all_records_mut(&mut self) -> impl Iterator<Item = &mut EpochRecords> {
+        self.shards.values_mut().flat_map(|shard| shard.by_epoch.values_mut())
     }
 
     /// The tables and sealed files in use.
     pub fn files(&self) -> BTreeSet<FileName> {
-        let extents = self.shelves().flat_map(|(_, _, shelf)| shelf.extents());
+        let extents = self.by_epoch().flat_map(|(_, _, records)| records.extents());
         extents.map(|(label, _)| label.file).collect()
     }
 
     /// For each epoch, the settlements that are in no closed batch yet.
     pub fn unbatched(&self) -> BTreeMap<Epoch, u64> {
         let mut counts = BTreeMap::new();
-        for (_, epoch, shelf) in self.shelves().filter(|(.., it)| it.all != it.closed) {
-            *counts.entry(epoch).or_default() += shelf.all.count - shelf.closed.count;
+        for (_, epoch, records) in self.by_epoch().filter(|(.., it)| it.all != it.closed) {
+            *counts.entry(epoch).or_default() += records.all.count - records.closed.count;
         }
         counts
     }
 
     pub fn sections(&self) -> impl Iterator<Item = &Section> {
-        self.shelves().flat_map(|(_, _, shelf)| &shelf.sections)
+        self.by_epoch().flat_map(|(_, _, records)| &records.sections)
     }
 
     /// False once the file was merged, sealed or dropped, as far as that shard is concerned.
     pub fn holds(&self, label: Label) -> bool {
-        self.shelf(label.shard, label.epoch)
-            .is_some_and(|shelf| shelf.extents().any(|(held, _)| held == label))
+        self.records(label.shard, label.epoch)
+            .is_some_and(|records| records.extents().any(|(held, _)| held == label))
     }
 
     fn shard_mut(&mut self, shard: ShardId) -> &mut Shard {
         self.shards.entry(shard).or_default()
     }
 
-    fn shelf_mut(&mut self, shard: ShardId, epoch: Epoch) -> &mut Shelf {
-        self.shard_mut(shard).shelves.entry(epoch).or_default()
+    fn records_mut(&mut self, shard: ShardId, epoch: Epoch) -> &mut EpochRecords {
+        self.shard_mut(shard).by_epoch.entry(epoch).or_default()
     }
 
     pub fn apply(&mut self, change: Change, garbage: &mut Garbage) {
@@ -177,23 +178,23 @@ impl State {
             Change::Settle(slot, settlement) => {
                 let shard = self.shard_mut(slot.shard);
                 shard.open.remove(&slot.key);
-                shard.shelves.entry(settlement.epoch).or_default().push(slot.key, settlement);
+                shard.by_epoch.entry(settlement.epoch).or_default().push(slot.key, settlement);
             }
             Change::PutProgress(shard, progress) => self.shard_mut(shard).progress = progress,
             Change::Prune(shard, pruned) => {
                 let shard = self.shard_mut(shard);
-                let expired = shard.shelves.extract_if(..pruned.below, |_, _| true);
-                garbage.take_shelves(expired.map(|(_, shelf)| shelf));
+                let expired = shard.by_epoch.extract_if(..pruned.below, |_, _| true);
+                garbage.take_epochs(expired.map(|(_, records)| records));
                 shard.pruned = pruned;
             }
             Change::Discard(shard, epoch) => {
-                garbage.take_shelves(
-                    self.shards.get_mut(&shard).and_then(|shard| shard.shelves.remove(&epoch)),
+                garbage.take_epochs(
+                    self.shards.get_mut(&shard).and_then(|shard| shard.by_epoch.remove(&epoch)),
                 );
             }
             Change::DropShard(shard) => {
-                garbage.take_shelves(
-                    self.shards.remove(&shard).unwrap_or_default().shelves.into_values(),
+                garbage.take_epochs(
+                    self.shards.remove(&shard).unwrap_or_default().by_epoch.into_values(),
                 );
             }
             Change::PutNote(topic, Some(note)) => drop(self.notes.insert(topic, note)),
@@ -201,46 +202,46 @@ impl State {
             Change::Freeze => self.freeze(),
             Change::Flushed(sections) => {
                 for section in sections {
-                    let shelf = self.shelf_mut(section.label.shard, section.label.epoch);
-                    let replaced = shelf.sections.iter().find(|section| section.is_open());
-                    garbage.take_sections(shelf, replaced.map(|it| it.label.file).as_slice());
-                    shelf.open.extend(shelf.frozen.take());
+                    let records = self.records_mut(section.label.shard, section.label.epoch);
+                    let replaced = records.sections.iter().find(|section| section.is_open());
+                    garbage.take_sections(records, replaced.map(|it| it.label.file).as_slice());
+                    records.open.extend(records.frozen.take());
                     if !section.is_open() {
-                        let closed = std::mem::take(&mut shelf.open);
-                        garbage.memory.push(Box::new(std::mem::replace(&mut shelf.last, closed)));
-                        shelf.count_closed();
+                        let closed = std::mem::take(&mut records.open);
+                        garbage.memory.push(Box::new(std::mem::replace(&mut records.last, closed)));
+                        records.count_closed();
                     }
-                    shelf.sections.push(section);
+                    records.sections.push(section);
                 }
             }
             Change::Merged { inputs, outputs } => {
                 for section in outputs {
-                    let shelf = self.shelf_mut(section.label.shard, section.label.epoch);
-                    garbage.take_sections(shelf, &inputs);
-                    shelf.sections.push(section);
+                    let records = self.records_mut(section.label.shard, section.label.epoch);
+                    garbage.take_sections(records, &inputs);
+                    records.sections.push(section);
                 }
             }
             Change::Sealed { inputs, output } => {
-                let shelf = self.shelf_mut(output.label.shard, output.label.epoch);
-                garbage.take_sections(shelf, &inputs);
-                garbage.memory.push(Box::new(std::mem::take(&mut shelf.last)));
+                let records = self.records_mut(output.label.shard, output.label.epoch);
+                garbage.take_sections(records, &inputs);
+                garbage.memory.push(Box::new(std::mem::take(&mut records.last)));
                 garbage
                     .files
-                    .extend(shelf.sealed.replace(output).map(|earlier| earlier.label.file));
+                    .extend(records.sealed.replace(output).map(|earlier| earlier.label.file));
             }
             Change::Imported(sealed) => {
-                let shelf = self.shelf_mut(sealed.label.shard, sealed.label.epoch);
-                (shelf.all, shelf.closed) = (sealed.totals, sealed.totals);
-                shelf.sealed = Some(sealed);
+                let records = self.records_mut(sealed.label.shard, sealed.label.epoch);
+                (records.all, records.closed) = (sealed.totals, sealed.totals);
+                records.sealed = Some(sealed);
             }
             Change::KeepOrder(keeps) => self.keeps_order = keeps,
         }
     }
 
     fn freeze(&mut self) {
-        for shelf in self.shelves_mut() {
-            if shelf.fresh.len() > 0 {
-                let earlier = shelf.frozen.replace(Arc::new(std::mem::take(&mut shelf.fresh)));
+        for records in self.all_records_mut() {
+            if records.fresh.len() > 0 {
+                let earlier = records.frozen.replace(Arc::new(std::mem::take(&mut records.fresh)));
                 assert!(earlier.is_none(), "a log ends only after the one before it was flushed");
             }
         }

@@ -197,51 +197,51 @@ impl Drop for Syncer {
 }
 
 /// What the thread does next with the log.
-enum Chore {
+enum LogWork {
     Write,
     Grow,
     Vouch,
 }
 
-/// Waits for a chore, and takes the log and the batch. `None` once the log is closed or has failed.
-fn next_chore(shared: &Shared, batch: &mut Batch) -> Option<(Chore, LogWriter)> {
+/// Waits for work, and takes the log and the batch. `None` once the log is closed or has failed.
+fn next_work(shared: &Shared, batch: &mut Batch) -> Option<(LogWork, LogWriter)> {
     let mut queue = shared.queue.lock();
-    let chore = loop {
+    let work = loop {
         match queue.vouch_at {
-            _ if !queue.batch.is_empty() => break Chore::Write,
-            Some(due) if queue.closing || Instant::now() >= due => break Chore::Vouch,
+            _ if !queue.batch.is_empty() => break LogWork::Write,
+            Some(due) if queue.closing || Instant::now() >= due => break LogWork::Vouch,
             None if queue.closing => return None,
-            _ if queue.log.as_ref()?.is_running_short() => break Chore::Grow,
+            _ if queue.log.as_ref()?.is_running_short() => break LogWork::Grow,
             Some(due) => _ = shared.filled.wait_until(&mut queue, due),
             None => shared.filled.wait(&mut queue),
         }
     };
-    if matches!(chore, Chore::Write) {
+    if matches!(work, LogWork::Write) {
         std::mem::swap(&mut queue.batch, batch);
     }
-    Some((chore, queue.log.take()?))
+    Some((work, queue.log.take()?))
 }
 
 fn run(shared: &Shared, directory: &dyn Directory, interval: Duration) -> io::Result<()> {
     let mut batch = Batch::default();
-    while let Some((chore, mut log)) = next_chore(shared, &mut batch) {
+    while let Some((work, mut log)) = next_work(shared, &mut batch) {
         let started = Instant::now();
-        match chore {
-            Chore::Write => batch.write(directory, &mut log)?,
-            Chore::Grow => log.grow()?,
-            Chore::Vouch => log.vouch()?,
+        match work {
+            LogWork::Write => batch.write(directory, &mut log)?,
+            LogWork::Grow => log.grow()?,
+            LogWork::Vouch => log.vouch()?,
         }
         let mut queue = shared.queue.lock();
         queue.log = Some(log);
-        match chore {
-            Chore::Write => {
+        match work {
+            LogWork::Write => {
                 queue.note_synced(batch.through);
                 drop(queue);
                 (shared.wake)();
                 std::thread::sleep(interval.saturating_sub(started.elapsed()));
             }
-            Chore::Grow => {}
-            Chore::Vouch => queue.vouch_at = None,
+            LogWork::Grow => {}
+            LogWork::Vouch => queue.vouch_at = None,
         }
     }
     Ok(())

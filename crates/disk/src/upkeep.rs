@@ -21,12 +21,12 @@ use crate::journal::Journal;
 use crate::limits::{
     FIRST_SCRUB_DELAY, FULL_BACKOFF, MEASURE_BYTES, MEASURE_INTERVAL, TABLE_BYTES_PER_RECORD,
 };
-use crate::pace::{Closing, Pace};
 use crate::pages::Label;
 use crate::room::{Budget, Room, is_lack_of_room};
 use crate::sealed::Sealed;
 use crate::state::{Change, State};
 use crate::table::Section;
+use crate::throttle::{Closing, Throttle};
 use crate::worker::Worker;
 use crate::{Config, Fatal, Seq, Wake, plan};
 
@@ -82,13 +82,13 @@ impl Upkeep {
             Worker::start(
                 name,
                 site.clone(),
-                Pace::new(closing.clone(), rate),
+                Throttle::new(closing.clone(), rate),
                 sender.clone(),
                 wake.clone(),
             )
         };
         let mut upkeep = Self {
-            flusher: worker("disk-flush", Pace::UNLIMITED)?,
+            flusher: worker("disk-flush", Throttle::UNLIMITED)?,
             compactor: worker("disk-compact", config.background_bytes_per_second)?,
             scrubber: worker("disk-scrub", config.scrub_bytes_per_second)?,
             next_scrub: Instant::now() + config.scrub_interval.min(FIRST_SCRUB_DELAY),
@@ -118,8 +118,8 @@ impl Upkeep {
     }
 
     /// For other background work, which then also stops when this is dropped.
-    pub fn background_pace(&self) -> Pace {
-        Pace::new(self.closing.clone(), self.config.background_bytes_per_second)
+    pub fn background_pace(&self) -> Throttle {
+        Throttle::new(self.closing.clone(), self.config.background_bytes_per_second)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -182,10 +182,10 @@ impl Upkeep {
             // Settlements that come too late for one round share a batch until the next.
             let closing = if begins_sealing { seal_below } else { 0 };
             let batches = self.sizes.take_due(journal.state(), closing);
-            self.flusher.run(move |site, pace| Done::Flush {
+            self.flusher.run(move |site, throttle| Done::Flush {
                 log,
                 seal_below,
-                result: jobs::flush(site, pace, &batches),
+                result: jobs::flush(site, throttle, &batches),
             });
         }
     }
@@ -236,14 +236,14 @@ impl Upkeep {
                 let state = journal.state();
                 sections.retain(|Section { label, .. }| {
                     state
-                        .shelf(label.shard, label.epoch)
-                        .is_some_and(|shelf| shelf.frozen.is_some() || !shelf.open.is_empty())
+                        .records(label.shard, label.epoch)
+                        .is_some_and(|records| records.frozen.is_some() || !records.open.is_empty())
                 });
                 journal.record(Change::Flushed(sections));
                 files.into_iter().chain([log]).for_each(|file| journal.release(file));
                 if seal_below > self.seal_queued {
-                    let due = journal.state().shelves().filter(|&(_, epoch, shelf)| {
-                        epoch < seal_below && shelf.closed_sections().next().is_some()
+                    let due = journal.state().by_epoch().filter(|&(_, epoch, records)| {
+                        epoch < seal_below && records.closed_sections().next().is_some()
                     });
                     self.to_seal = due.map(|(shard, epoch, _)| (shard, epoch)).collect();
                     self.seal_queued = seal_below;
@@ -294,8 +294,11 @@ impl Upkeep {
                 result?;
             }
             Done::ScrubDue => {
-                self.to_scrub =
-                    journal.state().shelves().flat_map(|(_, _, shelf)| shelf.extents()).collect();
+                self.to_scrub = journal
+                    .state()
+                    .by_epoch()
+                    .flat_map(|(_, _, records)| records.extents())
+                    .collect();
                 // A pass can take days. Starting anywhere gives every file its turn despite restarts.
                 let start = getrandom::u32().map_err(io::Error::other)? as usize
                     % self.to_scrub.len().max(1);
@@ -347,8 +350,8 @@ impl Upkeep {
             return false;
         }
         let (file, kept_free) = (self.site.new_name(FileKind::Table), self.budget.kept_from_jobs());
-        self.compactor.run(move |site, pace| Done::Merge {
-            result: jobs::merge(site, pace, file, &inputs, kept_free),
+        self.compactor.run(move |site, throttle| Done::Merge {
+            result: jobs::merge(site, throttle, file, &inputs, kept_free),
             inputs,
             file,
         });
@@ -358,21 +361,22 @@ impl Upkeep {
 
     fn start_seal(&mut self, state: &State) -> bool {
         while let Some((shard, epoch)) = self.to_seal.pop() {
-            let Some(shelf) = state.shelf(shard, epoch) else { continue };
-            let inputs: Vec<_> = shelf.closed_sections().cloned().collect();
-            if inputs.is_empty() || shelf.extents().any(|(label, _)| self.damaged.contains(&label))
+            let Some(records) = state.records(shard, epoch) else { continue };
+            let inputs: Vec<_> = records.closed_sections().cloned().collect();
+            if inputs.is_empty()
+                || records.extents().any(|(label, _)| self.damaged.contains(&label))
             {
                 continue;
             }
-            if !self.has_room_for(shelf.closed.count) {
+            if !self.has_room_for(records.closed.count) {
                 self.to_seal.push((shard, epoch));
                 return false;
             }
-            let (earlier, kept_free) = (shelf.sealed, self.budget.kept_from_jobs());
+            let (earlier, kept_free) = (records.sealed, self.budget.kept_from_jobs());
             let file = self.site.new_name(FileKind::Sealed);
             let label = Label { shard, epoch, file };
-            self.compactor.run(move |site, pace| Done::Seal {
-                result: jobs::seal(site, pace, label, &inputs, earlier, kept_free),
+            self.compactor.run(move |site, throttle| Done::Seal {
+                result: jobs::seal(site, throttle, label, &inputs, earlier, kept_free),
                 inputs,
                 file,
             });
@@ -386,7 +390,7 @@ impl Upkeep {
         match std::iter::from_fn(|| self.to_scrub.pop()).find(|&(label, _)| state.holds(label)) {
             Some((label, pages)) => self
                 .scrubber
-                .run(move |site, pace| Done::Scrub(jobs::scrub(site, pace, label, pages))),
+                .run(move |site, throttle| Done::Scrub(jobs::scrub(site, throttle, label, pages))),
             None => {
                 let (closing, due) = (self.closing.clone(), self.next_scrub);
                 self.scrubber.run(move |_, _| {

@@ -6,9 +6,9 @@ use std::thread::JoinHandle;
 
 use crate::Wake;
 use crate::jobs::Site;
-use crate::pace::Pace;
+use crate::throttle::Throttle;
 
-type Job<T> = Box<dyn FnOnce(&Site, &Pace) -> T + Send>;
+type Job<T> = Box<dyn FnOnce(&Site, &Throttle) -> T + Send>;
 
 /// Its queue has no limit of its own. Callers wait for each kind of job to end before the next.
 pub(crate) struct Worker<T> {
@@ -20,14 +20,14 @@ impl<T: Send + 'static> Worker<T> {
     pub fn start(
         name: &str,
         site: Arc<Site>,
-        pace: Pace,
+        throttle: Throttle,
         results: mpsc::Sender<T>,
         wake: Wake,
     ) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel::<Job<T>>();
         let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
             for job in queue {
-                if results.send(job(&site, &pace)).is_ok() {
+                if results.send(job(&site, &throttle)).is_ok() {
                     wake();
                 }
             }
@@ -35,7 +35,7 @@ impl<T: Send + 'static> Worker<T> {
         Ok(Self { jobs: Some(jobs), thread: Some(thread) })
     }
 
-    pub fn run(&self, job: impl FnOnce(&Site, &Pace) -> T + Send + 'static) {
+    pub fn run(&self, job: impl FnOnce(&Site, &Throttle) -> T + Send + 'static) {
         let sent = self.jobs.as_ref().is_some_and(|jobs| jobs.send(Box::new(job)).is_ok());
         assert!(sent, "a background thread of the disk has panicked");
     }

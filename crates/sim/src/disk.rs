@@ -25,7 +25,7 @@ type Settlements = Vec<Entry>;
 
 /// One epoch of one shard.
 #[derive(Clone, Default)]
-struct Shelf {
+struct EpochRecords {
     arrivals: Settlements,
     sealed: usize,
     /// Where each closed batch after the sealed file ends.
@@ -35,7 +35,7 @@ struct Shelf {
     rotten: bool,
 }
 
-impl Shelf {
+impl EpochRecords {
     /// Where the batch that has this arrival begins.
     fn batch_of(&self, at: usize) -> usize {
         let ends = std::iter::once(&self.sealed).chain(&self.ends);
@@ -58,7 +58,7 @@ impl Shelf {
 #[derive(Clone, Default)]
 struct Image {
     shards: BTreeMap<ShardId, Saved>,
-    shelves: BTreeMap<(ShardId, Epoch), Shelf>,
+    by_epoch: BTreeMap<(ShardId, Epoch), EpochRecords>,
     notes: Notes,
 }
 
@@ -120,42 +120,47 @@ impl Image {
             }
             Write::Settle(slot, settlement) => {
                 self.saved(slot.shard).open.remove(&slot.key);
-                let shelf = self.shelves.entry((slot.shard, settlement.epoch)).or_default();
-                shelf.arrivals.push((slot.key, settlement));
+                let records = self.by_epoch.entry((slot.shard, settlement.epoch)).or_default();
+                records.arrivals.push((slot.key, settlement));
             }
             Write::Progress(shard, progress) => self.saved(shard).progress = progress,
             Write::Prune(shard, pruned) => {
-                self.shelves.retain(|&(of, epoch), _| of != shard || epoch >= pruned.below);
+                self.by_epoch.retain(|&(of, epoch), _| of != shard || epoch >= pruned.below);
                 self.saved(shard).pruned = pruned;
             }
-            Write::Discard(shard, epoch) => drop(self.shelves.remove(&(shard, epoch))),
+            Write::Discard(shard, epoch) => drop(self.by_epoch.remove(&(shard, epoch))),
             Write::Drop(shard) => {
                 self.shards.remove(&shard);
-                self.shelves.retain(|&(of, _), _| of != shard);
+                self.by_epoch.retain(|&(of, _), _| of != shard);
             }
             Write::Note(topic, Some(note)) => drop(self.notes.insert(topic, note)),
             Write::Note(topic, None) => drop(self.notes.remove(&topic)),
             Write::CloseBatch(shard, epoch) => {
-                if let Some(shelf) = self.shelves.get_mut(&(shard, epoch)) {
-                    shelf.ordered_from = shelf.closed();
-                    shelf.ends.push(shelf.arrivals.len());
+                if let Some(records) = self.by_epoch.get_mut(&(shard, epoch)) {
+                    records.ordered_from = records.closed();
+                    records.ends.push(records.arrivals.len());
                 }
             }
             Write::ForgetOrder { logged } => {
-                self.shelves.values_mut().for_each(|shelf| shelf.forget_order(logged));
+                self.by_epoch.values_mut().for_each(|records| records.forget_order(logged));
             }
             Write::Seal(shard, epoch) => {
-                if let Some(shelf) = self.shelves.get_mut(&(shard, epoch)) {
-                    shelf.arrivals.sort_by_key(|(key, _)| *key);
-                    shelf.sealed = shelf.arrivals.len();
-                    (shelf.ends, shelf.ordered_from) = (Vec::new(), shelf.sealed);
+                if let Some(records) = self.by_epoch.get_mut(&(shard, epoch)) {
+                    records.arrivals.sort_by_key(|(key, _)| *key);
+                    records.sealed = records.arrivals.len();
+                    (records.ends, records.ordered_from) = (Vec::new(), records.sealed);
                 }
             }
             Write::Import(shard, epoch, arrivals) => {
                 self.saved(shard);
                 let sealed = arrivals.len();
-                let shelf = Shelf { arrivals, sealed, ordered_from: sealed, ..Shelf::default() };
-                self.shelves.insert((shard, epoch), shelf);
+                let records = EpochRecords {
+                    arrivals,
+                    sealed,
+                    ordered_from: sealed,
+                    ..EpochRecords::default()
+                };
+                self.by_epoch.insert((shard, epoch), records);
             }
         }
     }
@@ -222,32 +227,32 @@ impl SimDisk {
         self.sync(self.writes());
     }
 
-    fn some_shelf(&mut self) -> Option<(ShardId, Epoch)> {
-        let at = self.dice.below(self.current.shelves.len().max(1));
-        self.current.shelves.keys().nth(at).copied()
+    fn some_records(&mut self) -> Option<(ShardId, Epoch)> {
+        let at = self.dice.below(self.current.by_epoch.len().max(1));
+        self.current.by_epoch.keys().nth(at).copied()
     }
 
     pub fn seal_one(&mut self) {
-        if let Some((shard, epoch)) = self.some_shelf() {
+        if let Some((shard, epoch)) = self.some_records() {
             self.write(Write::Seal(shard, epoch));
         }
     }
 
     pub fn rot_one(&mut self) {
-        let Some(at) = self.some_shelf() else { return };
+        let Some(at) = self.some_records() else { return };
         for image in [&mut self.current, &mut self.durable] {
-            image.shelves.entry(at).and_modify(|shelf| shelf.rotten = true);
+            image.by_epoch.entry(at).and_modify(|records| records.rotten = true);
         }
     }
 
     /// What a scrub would find.
     pub fn rot(&self) -> Option<Damaged> {
-        let rotten = self.current.shelves.iter().find(|(_, shelf)| shelf.rotten);
+        let rotten = self.current.by_epoch.iter().find(|(_, records)| records.rotten);
         rotten.map(|(&(shard, epoch), _)| Damaged { shard, epoch })
     }
 
     pub fn has_rot(&self) -> bool {
-        [&self.current, &self.durable].iter().any(|image| image.shelves.values().any(|s| s.rotten))
+        [&self.current, &self.durable].iter().any(|image| image.by_epoch.values().any(|s| s.rotten))
     }
 
     /// The totals of every epoch, and how far the shard has been pruned.
@@ -257,23 +262,23 @@ impl SimDisk {
         Some((totals, below))
     }
 
-    fn shelf(&self, shard: ShardId, epoch: Epoch) -> Result<(&[Entry], usize), Damaged> {
-        match self.current.shelves.get(&(shard, epoch)) {
-            Some(shelf) if shelf.rotten => Err(Damaged { shard, epoch }),
-            Some(shelf) => Ok((&shelf.arrivals, shelf.sealed)),
+    fn records(&self, shard: ShardId, epoch: Epoch) -> Result<(&[Entry], usize), Damaged> {
+        match self.current.by_epoch.get(&(shard, epoch)) {
+            Some(records) if records.rotten => Err(Damaged { shard, epoch }),
+            Some(records) => Ok((&records.arrivals, records.sealed)),
             None => Ok((&[], 0)),
         }
     }
 
-    fn shelves(&self, shard: ShardId) -> impl Iterator<Item = (Epoch, &Shelf)> {
-        let shelves = self.current.shelves.range((shard, 0)..=(shard, Epoch::MAX));
-        shelves.map(|((_, epoch), shelf)| (*epoch, shelf))
+    fn by_epoch(&self, shard: ShardId) -> impl Iterator<Item = (Epoch, &EpochRecords)> {
+        let by_epoch = self.current.by_epoch.range((shard, 0)..=(shard, Epoch::MAX));
+        by_epoch.map(|((_, epoch), records)| (*epoch, records))
     }
 
     fn locate(&self, slot: Slot) -> Option<(Settlement, bool)> {
-        self.shelves(slot.shard).find_map(|(_, shelf)| {
-            let (_, settlement) = shelf.arrivals.iter().find(|(key, _)| *key == slot.key)?;
-            Some((*settlement, shelf.rotten))
+        self.by_epoch(slot.shard).find_map(|(_, records)| {
+            let (_, settlement) = records.arrivals.iter().find(|(key, _)| *key == slot.key)?;
+            Some((*settlement, records.rotten))
         })
     }
 
@@ -324,8 +329,9 @@ impl Storage for SimDisk {
         assert!(settlement.epoch >= pruned, "a settlement was filed under a pruned epoch");
         self.filed.push((slot, *settlement));
         self.write(Write::Settle(slot, *settlement));
-        let shelf = &self.current.shelves[&(slot.shard, settlement.epoch)];
-        if shelf.arrivals.len() - shelf.closed() >= self.batch + self.dice.below(self.batch + 1) {
+        let records = &self.current.by_epoch[&(slot.shard, settlement.epoch)];
+        if records.arrivals.len() - records.closed() >= self.batch + self.dice.below(self.batch + 1)
+        {
             self.write(Write::CloseBatch(slot.shard, settlement.epoch));
         }
     }
@@ -370,19 +376,19 @@ impl Storage for SimDisk {
     fn remember(&mut self, _: &Findings) {}
 
     fn filed(&self, shard: ShardId) -> Vec<(Epoch, Filed)> {
-        let filed = |shelf: &Shelf| Filed {
-            all: totals(&shelf.arrivals),
-            sealed: totals(&shelf.arrivals[..shelf.sealed]),
+        let filed = |records: &EpochRecords| Filed {
+            all: totals(&records.arrivals),
+            sealed: totals(&records.arrivals[..records.sealed]),
         };
-        self.shelves(shard).map(|(epoch, shelf)| (epoch, filed(shelf))).collect()
+        self.by_epoch(shard).map(|(epoch, records)| (epoch, filed(records))).collect()
     }
 
     fn batches(&self, shard: ShardId, epoch: Epoch) -> Batches {
-        let batches = |shelf: &Shelf| Batches {
-            closed: totals(&shelf.arrivals[..shelf.closed()]),
-            ordered_from: shelf.ordered_from as u64,
+        let batches = |records: &EpochRecords| Batches {
+            closed: totals(&records.arrivals[..records.closed()]),
+            ordered_from: records.ordered_from as u64,
         };
-        self.current.shelves.get(&(shard, epoch)).map(batches).unwrap_or_default()
+        self.current.by_epoch.get(&(shard, epoch)).map(batches).unwrap_or_default()
     }
 
     fn read(
@@ -393,10 +399,10 @@ impl Storage for SimDisk {
         after: Option<Key>,
         limit: usize,
     ) -> Result<Page, Damaged> {
-        let (all, _) = self.shelf(shard, epoch)?;
+        let (all, _) = self.records(shard, epoch)?;
         let number = |at: usize| {
-            let shelf = &self.current.shelves[&(shard, epoch)];
-            (if at < shelf.ordered_from { shelf.batch_of(at) } else { at }) as u64
+            let records = &self.current.by_epoch[&(shard, epoch)];
+            (if at < records.ordered_from { records.batch_of(at) } else { at }) as u64
         };
         let wanted = all.iter().enumerate().filter(|(at, _)| arrivals.contains(&number(*at)));
         let mut settlements: Settlements =
@@ -415,7 +421,7 @@ impl Storage for SimDisk {
         offset: u64,
         limit: usize,
     ) -> Result<Vec<u8>, Damaged> {
-        let (all, sealed) = self.shelf(shard, epoch)?;
+        let (all, sealed) = self.records(shard, epoch)?;
         let file = (checksum(&all[..sealed]), &all[..sealed]);
         let file = postcard::to_stdvec(&file).expect("settlements can be encoded");
         let piece = self.piece(limit, file.len());
@@ -439,7 +445,7 @@ impl Storage for SimDisk {
         };
         let fits = sum == checksum(&settlements)
             && totals(&settlements) == expected
-            && !self.current.shelves.contains_key(&(shard, epoch));
+            && !self.current.by_epoch.contains_key(&(shard, epoch));
         if fits {
             self.write(Write::Import(shard, epoch, settlements));
         }

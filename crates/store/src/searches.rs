@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quietmeter_disk::{Findings, Search};
+use quietmeter_disk::{Findings, SealedReads};
 use quietmeter_register::wide::{Queue, WideSearch};
 use tokio::sync::mpsc;
 
@@ -21,7 +21,7 @@ pub struct Searched {
 
 struct Job {
     search: WideSearch,
-    reads: Search,
+    reads: SealedReads,
     begin_by: Instant,
 }
 
@@ -45,7 +45,7 @@ impl Searches {
         Self { backlogs: Queue::ALL.map(|_| Arc::default()), finish, finished }
     }
 
-    pub fn begin(&self, search: WideSearch, reads: Search, begin_by: Instant) {
+    pub fn begin(&self, search: WideSearch, reads: SealedReads, begin_by: Instant) {
         let (shared, most) = (&self.backlogs[search.queue as usize], search.queue.limits().threads);
         let mut backlog = shared.lock();
         backlog.jobs.push_back(Job { search, reads, begin_by });

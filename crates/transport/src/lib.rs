@@ -16,7 +16,7 @@ mod identity;
 mod limits;
 mod link;
 mod listen;
-mod pace;
+mod rest;
 mod revocation;
 mod revoked;
 
@@ -29,6 +29,6 @@ pub use handshake::{Endpoint, Protocol, connect};
 pub use identity::{Certificate, Identity, Role, expiry_of, names_host};
 pub use link::{Enforcement, Link, Receiver, Sender};
 pub use listen::serve;
-pub use pace::{Load, Rest};
+pub use rest::{Load, Rest};
 pub use revocation::Revocation;
 pub use revoked::Revoked;

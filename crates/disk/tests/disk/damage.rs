@@ -56,18 +56,18 @@ fn a_damaged_log_leaves_an_older_disk_that_is_no_source() {
         let last_frames_lost = image.values().any(|bytes| looks_torn(bytes));
         let memory = Memory::holding(image);
         let mut rig = Rig::open(&memory, small());
-        let (saved, shelves) = summary_of(&mut rig.disk);
+        let (saved, by_epoch) = summary_of(&mut rig.disk);
         if rig.disk.salvaged().is_none() {
-            let intact = (saved, shelves) == whole.summary();
+            let intact = (saved, by_epoch) == whole.summary();
             assert!(intact || last_frames_lost, "writes were lost without a word");
             silent += usize::from(!intact);
             continue;
         }
         salvaged += 1;
-        kept_records += usize::from(!shelves.is_empty());
-        let same_shelves =
-            |count: &usize| Model::after(&operations[..*count]).summary().1 == shelves;
-        let kept = (760..=800).chain([0]).find(same_shelves).expect("a prefix is kept");
+        kept_records += usize::from(!by_epoch.is_empty());
+        let same_epochs =
+            |count: &usize| Model::after(&operations[..*count]).summary().1 == by_epoch;
+        let kept = (760..=800).chain([0]).find(same_epochs).expect("a prefix is kept");
         Model::after(&operations[..kept]).check_records(&mut rig.disk).unwrap();
 
         drop(rig);

@@ -86,8 +86,8 @@ fn a_node_that_version_0_2_0_ran_opens_whole_and_keeps_the_order_for_its_peers()
     let memory = copy_of("0.2.0");
     for _ in 0..2 {
         let (mut rig, mut all) = (open(&memory), Vec::new());
-        let (saved, shelves) = summary_of(&mut rig.disk);
-        for ((shard, epoch), filed) in shelves {
+        let (saved, by_epoch) = summary_of(&mut rig.disk);
+        for ((shard, epoch), filed) in by_epoch {
             let records = read_all(&mut rig.disk, shard, epoch, 0..filed.count, 100).unwrap();
             for &(key, settlement) in &records {
                 assert_eq!(rig.disk.find(Slot { shard, key }, 0..=99), Ok(Some(settlement)));

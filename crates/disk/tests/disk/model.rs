@@ -68,9 +68,9 @@ pub fn summary_of(disk: &mut Disk) -> Summary {
     let filed = |&shard: &ShardId| {
         disk.filed(shard).into_iter().map(move |(epoch, filed)| ((shard, epoch), filed.all))
     };
-    let shelves = saved.keys().flat_map(filed).collect();
+    let by_epoch = saved.keys().flat_map(filed).collect();
     saved.retain(|_, saved| *saved != Saved::default());
-    (saved, shelves)
+    (saved, by_epoch)
 }
 
 pub fn read_all(
@@ -96,7 +96,7 @@ pub fn read_all(
 pub struct Model {
     pub saved: BTreeMap<ShardId, Saved>,
     /// In order of arrival.
-    pub shelves: BTreeMap<(ShardId, Epoch), Records>,
+    pub by_epoch: BTreeMap<(ShardId, Epoch), Records>,
 }
 
 impl Model {
@@ -120,23 +120,23 @@ impl Model {
             }
             Operation::Settle(slot, settlement) => {
                 self.shard(slot.shard).open.remove(&slot.key);
-                self.shelves
+                self.by_epoch
                     .entry((slot.shard, settlement.epoch))
                     .or_default()
                     .push((slot.key, settlement));
             }
             Operation::PutProgress(shard, progress) => self.shard(shard).progress = progress,
             Operation::Prune(shard, pruned) => {
-                self.shelves.retain(|&(other, epoch), _| other != shard || epoch >= pruned.below);
+                self.by_epoch.retain(|&(other, epoch), _| other != shard || epoch >= pruned.below);
                 self.shard(shard).pruned = pruned;
             }
-            Operation::Discard(shard, epoch) => drop(self.shelves.remove(&(shard, epoch))),
+            Operation::Discard(shard, epoch) => drop(self.by_epoch.remove(&(shard, epoch))),
             Operation::DropShard(shard) => {
                 self.saved.remove(&shard);
-                self.shelves.retain(|&(other, _), _| other != shard);
+                self.by_epoch.retain(|&(other, _), _| other != shard);
             }
             Operation::Import(shard, records, _) => {
-                drop(self.shelves.insert((shard, records[0].1.epoch), records))
+                drop(self.by_epoch.insert((shard, records[0].1.epoch), records))
             }
             Operation::SealBelow(_) => {}
         }
@@ -146,13 +146,13 @@ impl Model {
     pub fn summary(&self) -> Summary {
         (
             self.saved.clone(),
-            self.shelves.iter().map(|(&place, records)| (place, totals(records))).collect(),
+            self.by_epoch.iter().map(|(&place, records)| (place, totals(records))).collect(),
         )
     }
 
     /// Panics on a wrong answer. Only damage that the disk itself reports is an `Err`.
     pub fn check_records(&self, disk: &mut Disk) -> Result<(), Damaged> {
-        for (&(shard, epoch), records) in &self.shelves {
+        for (&(shard, epoch), records) in &self.by_epoch {
             for &(key, settlement) in records {
                 assert_eq!(disk.find(Slot { shard, key }, epoch..=Epoch::MAX)?, Some(settlement));
             }
@@ -232,7 +232,7 @@ pub fn workload(seed: u64, length: usize) -> Vec<Operation> {
                 let totals = [(now - 5, totals(&[(key, settlement)]))].into();
                 Operation::Prune(shard, Pruned { below: now - 4, totals })
             }
-            16..40 if !model.shelves.contains_key(&(shard, old)) => {
+            16..40 if !model.by_epoch.contains_key(&(shard, old)) => {
                 let records: Records =
                     (0..rng.random_range(1..150)).map(|_| record(rng.random(), old)).collect();
                 let file = rig::exported(shard, &records);

@@ -138,7 +138,7 @@ fn bunched_keys_and_the_largest_amounts_still_come_back() {
     records
         .iter()
         .for_each(|&(key, settlement)| rig.disk.settle(Slot { shard: SHARD, key }, &settlement));
-    let model = Model { shelves: [((SHARD, 1), records)].into(), ..Model::default() };
+    let model = Model { by_epoch: [((SHARD, 1), records)].into(), ..Model::default() };
     for seal_below in [1, 2] {
         rig.seal_below(seal_below);
         model.check_records(&mut rig.disk).unwrap();
@@ -253,7 +253,7 @@ fn a_payout_keeps_its_flag_in_the_log_a_table_and_a_sealed_file() {
     rig.sync().unwrap();
     let all = totals(&records);
     assert!(all.paid_out > 0);
-    let model = Model { shelves: [((SHARD, 1), records)].into(), ..Model::default() };
+    let model = Model { by_epoch: [((SHARD, 1), records)].into(), ..Model::default() };
     for seal_below in [1, 2, 2] {
         drop(rig);
         rig = Rig::open(&memory, small());

@@ -19,7 +19,7 @@ use quietmeter_protocol::{
 };
 use serde_json::{Value, json};
 
-use super::history::{Answer, Ask, Event, Exchange, Mark, Offer, Recorder};
+use super::history::{Ask, Ending, Event, Exchange, Mark, Offer, Recorder};
 use super::ways::{Prepared, Way, Ways};
 use crate::caller::{Reading, Reply};
 use crate::{CHAT, Lane, Mint, Terms};
@@ -184,9 +184,9 @@ impl Client {
         let interpreted = match (sent, reply) {
             (Ok(Err(error)), _) if is_spoilt(&error) => Err(error),
             (_, Some(reply)) => self.interpret(&reply, text),
-            (_, None) => Ok((Answer::Lost, None)),
+            (_, None) => Ok((Ending::Lost, None)),
         };
-        let garbled = |cause: anyhow::Error| (Answer::Garbled(format!("{cause:#}")), None);
+        let garbled = |cause: anyhow::Error| (Ending::Garbled(format!("{cause:#}")), None);
         let (answer, ticket) = interpreted.unwrap_or_else(garbled);
         let gateway = self.ways.first_hop(way).name.to_string();
         let exchange = Exchange { span, gateway, key, ask, answer, ticket };
@@ -198,11 +198,11 @@ impl Client {
         &self,
         reply: &Reply,
         text: Option<&str>,
-    ) -> Result<(Answer, Option<RefundTicket>)> {
+    ) -> Result<(Ending, Option<RefundTicket>)> {
         if reply.is_outer {
             let code =
                 serde_json::from_slice::<ErrorBody>(&reply.body).ok().map(|it| it.error.code);
-            return Ok((Answer::Outer(code), None));
+            return Ok((Ending::Outer(code), None));
         }
         let body = String::from_utf8_lossy(&reply.body);
         let mut lines = body.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n'));
@@ -211,19 +211,19 @@ impl Client {
         let ticket = ticket.or(comment).map(str::parse).transpose()?;
         ticket.as_ref().map(|ticket| self.mint.check(ticket)).transpose()?;
         let answer = match (reply.status.is_success(), reply.is_whole) {
-            (false, false) => Answer::Lost,
+            (false, false) => Ending::Lost,
             (false, true) => {
                 let refusal = serde_json::from_str::<ErrorBody>(&body);
-                Answer::Refused(refusal.with_context(|| format!("no refusal: {body}"))?.error.code)
+                Ending::Refused(refusal.with_context(|| format!("no refusal: {body}"))?.error.code)
             }
-            (true, false) => Answer::Part,
-            (true, true) => text.map_or(Ok(Answer::Whole), |text| compare(&body, text))?,
+            (true, false) => Ending::Part,
+            (true, true) => text.map_or(Ok(Ending::Whole), |text| compare(&body, text))?,
         };
         Ok((answer, ticket))
     }
 }
 
-fn compare(body: &str, expected: &str) -> Result<Answer> {
+fn compare(body: &str, expected: &str) -> Result<Ending> {
     let is_stream = !body.starts_with('{');
     let events = body.lines().filter_map(|line| line.strip_prefix("data: "));
     let documents: Vec<_> = if is_stream { events.collect() } else { vec![body] };
@@ -232,11 +232,11 @@ fn compare(body: &str, expected: &str) -> Result<Answer> {
         let document: Value = serde_json::from_str(document)?;
         if document["error"].is_object() {
             ensure!(expected.starts_with(&text), "the text is not the backend's");
-            return Ok(Answer::Part);
+            return Ok(Ending::Part);
         }
         let part = &document["choices"][0][if is_stream { "delta" } else { "message" }];
         text.push_str(part["content"].as_str().unwrap_or_default());
     }
     ensure!(text == expected, "the text is not the backend's");
-    Ok(Answer::Whole)
+    Ok(Ending::Whole)
 }

@@ -128,7 +128,7 @@ pub struct Exchange {
     /// The number of the key that sealed it, unless it went direct.
     pub key: Option<u64>,
     pub ask: Ask,
-    pub answer: Answer,
+    pub answer: Ending,
     pub ticket: Option<RefundTicket>,
 }
 
@@ -142,7 +142,7 @@ pub enum Ask {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Answer {
+pub enum Ending {
     /// A success, read to its end.
     Whole,
     /// A success that the caller left, or that broke off.

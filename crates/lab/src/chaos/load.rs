@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::client::{Client, Paid, Wish};
-use super::history::{Answer, Exchange};
+use super::history::{Ending, Exchange};
 use crate::Lane;
 use crate::caller::Reading;
 
@@ -81,7 +81,7 @@ impl Load {
         };
         while last.ticket.is_none() {
             sleep(RETRY_AFTER).await;
-            let is_stale = last.answer == Answer::Refused(Code::StaleRoot);
+            let is_stale = last.answer == Ending::Refused(Code::StaleRoot);
             if is_stale || rand::random_ratio(1, 8) {
                 let Some(again) = client.offer(lane, wish)? else { return Ok(None) };
                 offers.push(again);
@@ -121,8 +121,8 @@ impl Load {
         let replay = async |spent: Arc<Spent>| {
             for _ in 0..LAST_TRIES {
                 match self.client.pay_anywhere(&spent.paid).await.answer {
-                    Answer::Lost | Answer::Outer(_) => sleep(RETRY_AFTER).await,
-                    Answer::Refused(code) if code.retryable() => sleep(RETRY_AFTER).await,
+                    Ending::Lost | Ending::Outer(_) => sleep(RETRY_AFTER).await,
+                    Ending::Refused(code) if code.retryable() => sleep(RETRY_AFTER).await,
                     _ => break,
                 }
             }

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::check::{self, Index, Violation};
-use super::history::{Answer, Ask, Counts, Event, Standing};
+use super::history::{Ask, Counts, Ending, Event, Standing};
 
 const MOST_EXAMPLES: usize = 3;
 
@@ -87,10 +87,10 @@ impl Report {
             }
             for exchange in &story.exchanges {
                 let answer = match (&exchange.answer, exchange.ask) {
-                    (Answer::Garbled(_), _) => "Garbled".into(),
-                    (Answer::Refused(code), _) => format!("{code:?}"),
-                    (Answer::Outer(Some(code)), _) => format!("Outer {code:?}"),
-                    (Answer::Whole, Ask::LookUp(_)) => "Found".into(),
+                    (Ending::Garbled(_), _) => "Garbled".into(),
+                    (Ending::Refused(code), _) => format!("{code:?}"),
+                    (Ending::Outer(Some(code)), _) => format!("Outer {code:?}"),
+                    (Ending::Whole, Ask::LookUp(_)) => "Found".into(),
                     (answer, _) => format!("{answer:?}"),
                 };
                 count(&mut report.answers, &answer);

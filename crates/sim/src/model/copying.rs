@@ -17,7 +17,7 @@ pub struct Copying {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Shelf {
+pub struct EpochRecords {
     arrivals: Vec<u8>,
     sealed: usize,
     /// Where each closed batch after the sealed file ends.
@@ -28,7 +28,7 @@ pub struct Shelf {
 /// The source's summary, where the reader began, and how far it has come.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Round {
-    source: Shelf,
+    source: EpochRecords,
     span: Span,
     after: Option<u8>,
     read: Totals,
@@ -37,16 +37,16 @@ pub struct Round {
 /// The reader's keys are kept sorted, since nobody follows its order here.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Reader {
-    shelf: Shelf,
+    records: EpochRecords,
     cursors: Cursors,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    source: Shelf,
+    source: EpochRecords,
     reader: Reader,
     round: Option<Round>,
-    source_backup: Option<Shelf>,
+    source_backup: Option<EpochRecords>,
     reader_backup: Option<Reader>,
     setbacks: u8,
     /// Whether the source's batches have ever been undone, and what has gone wrong.
@@ -91,7 +91,7 @@ fn totals(keys: &[u8]) -> Totals {
     totals
 }
 
-impl Shelf {
+impl EpochRecords {
     fn filed(&self) -> Filed {
         Filed { all: totals(&self.arrivals), sealed: totals(&self.arrivals[..self.sealed]) }
     }
@@ -147,15 +147,15 @@ impl Shelf {
 
 impl State {
     fn learn(&mut self, key: u8) {
-        let shelf = &mut self.reader.shelf;
-        shelf.learn(key);
-        shelf.arrivals[shelf.sealed..].sort_unstable();
+        let records = &mut self.reader.records;
+        records.learn(key);
+        records.arrivals[records.sealed..].sort_unstable();
     }
 
     /// Starts the next span of the epoch that `source` sums up, or finishes the round.
-    fn go_on(&mut self, source: Shelf) {
+    fn go_on(&mut self, source: EpochRecords) {
         let (theirs, batches, cursors) = (source.filed(), source.batches(), self.reader.cursors);
-        match cursors.next_span(self.reader.shelf.filed(), theirs, batches) {
+        match cursors.next_span(self.reader.records.filed(), theirs, batches) {
             Some(span) => {
                 let resumed = cursors.stored.is_none_or(|stored| span.from.count >= stored.count);
                 self.wasted |= !self.reordered && !resumed;
@@ -163,7 +163,7 @@ impl State {
             }
             None => {
                 (self.round, self.reader.cursors) = (None, Cursors::at(theirs.all, batches));
-                let held = &self.reader.shelf.arrivals;
+                let held = &self.reader.records.arrivals;
                 self.missed |= !source.arrivals.iter().all(|key| held.contains(key));
                 self.stored_inside |= self.reader.cursors.stored != Some(batches.closed);
             }
@@ -242,7 +242,7 @@ impl Model for Copying {
             Step::SourceRestarts => next.source.restart(),
             Step::ReaderRestarts => (next.reader.cursors.exact, next.round) = (None, None),
             Step::SourceSeals => next.source.seal(),
-            Step::ReaderSeals => next.reader.shelf.seal(),
+            Step::ReaderSeals => next.reader.records.seal(),
             Step::SourceBacksUp => next.source_backup.insert(state.source.clone()).restart(),
             Step::ReaderBacksUp => {
                 next.reader_backup.insert(state.reader.clone()).cursors.exact = None

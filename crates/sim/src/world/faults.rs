@@ -252,7 +252,7 @@ impl World {
     }
 
     /// What goes on in the background of a real cluster.
-    pub(super) fn chores(&mut self) -> Verdict {
+    pub(super) fn upkeep(&mut self) -> Verdict {
         self.publish_map();
         if self.profile.faults.contains(&Fault::LedgerRestore) {
             self.operate();

@@ -42,7 +42,7 @@ enum Event {
     Fault,
     NextEpoch,
     /// Sealing, scrubbing, backups and link reports, which never stop.
-    Chores,
+    Upkeep,
 }
 
 /// A store node's machine.
@@ -136,7 +136,7 @@ impl World {
             self.start_store(node)?;
         }
         self.gateways = (0..self.profile.gateways).map(|_| self.start_gateway()).collect();
-        self.schedule(0, Event::Chores);
+        self.schedule(0, Event::Upkeep);
         // In other runs, founding gets its share of the faults.
         if self.profile.is_mild() || self.dice.percent(80) {
             self.wait_for("the shards to open", Self::serves)?;
@@ -181,14 +181,14 @@ impl World {
     }
 
     fn step(&mut self) -> Verdict {
-        let Reverse((at, index)) = self.queue.pop().expect("chores never stop");
+        let Reverse((at, index)) = self.queue.pop().expect("upkeep never stops");
         let event = self.events[index].take().expect("an event is queued once");
         self.now = at;
         self.counts.events += 1;
         (at, index).hash(&mut self.history);
         if !matches!(
             event,
-            Event::Input(_, Input::Tick) | Event::Chores | Event::Work | Event::Fault
+            Event::Input(_, Input::Tick) | Event::Upkeep | Event::Work | Event::Fault
         ) {
             self.note(format_args!("{event:?}"));
         }
@@ -203,9 +203,9 @@ impl World {
                 }
             }
             Event::EndCall(call) => self.end_call(*call)?,
-            Event::Chores => {
-                self.chores()?;
-                self.repeat(600, Event::Chores);
+            Event::Upkeep => {
+                self.upkeep()?;
+                self.repeat(600, Event::Upkeep);
             }
             _ if self.healing => {}
             Event::Work => {

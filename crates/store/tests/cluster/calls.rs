@@ -7,7 +7,7 @@ use quietmeter_register::{Accepted, Answer, Ballot, Locator, Question, Reply, Re
 use quietmeter_shardmap::{Layout, ShardId};
 use quietmeter_store_client::wire::{Frame, PROTOCOL};
 use quietmeter_store_client::{ClaimOutcome, LookUp, Unavailable};
-use quietmeter_testkit::until;
+use quietmeter_testkit::{eventually, until};
 use quietmeter_transport::{Endpoint, Role, connect};
 
 use crate::support::calls::{Load, fresh_claim, money, pay_many, win};
@@ -91,8 +91,17 @@ async fn calls_go_on_while_the_ledger_is_down() {
     let gateway = cluster.gateway().await;
     cluster.stop_ledger().await;
     let load = Load::start(&gateway);
-    tokio::time::sleep(Duration::from_secs(6)).await;
-    let history = load.finish().await;
+    // An orphan is refunded only after its lease, by when every wait for the ledger has run out.
+    let orphan = fresh_claim(1);
+    drop(win(&gateway, orphan).await);
+    let look_up = async || gateway.look_up(orphan.nullifier, 0..=1).await;
+    let refund = eventually("the orphan is refunded", async || match look_up().await {
+        Ok(LookUp::Settled(refund)) => Some(refund),
+        _ => None,
+    });
+    let refund = refund.await;
+    let mut history = load.finish().await;
+    history.settled.push((orphan, refund));
     assert_eq!(history.refusals, 0);
     assert!((0..3).all(|index| cluster.is_ready(index)));
     history.check(&cluster).await;

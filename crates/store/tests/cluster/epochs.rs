@@ -84,7 +84,8 @@ async fn pruning_frees_the_disk_keeps_the_totals_and_reopens_nothing() {
         cluster.start_store(round % 3);
         cluster.until_caught_up().await;
         history.check_audit(&cluster).await;
-        tokio::time::sleep(EPOCH).await;
+        let now = epoch(&cluster).await;
+        until("the epoch turns", async || epoch(&cluster).await > now).await;
     }
     let last = epoch(&cluster).await;
     until("every spend is behind the horizon", async || {

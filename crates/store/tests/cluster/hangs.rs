@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use quietmeter_protocol::Claim;
-use quietmeter_shardmap::NodeId;
+use quietmeter_shardmap::{NodeId, Shard};
 use quietmeter_store_client::{ClaimOutcome, StoreClient};
 use quietmeter_testkit::until;
 use tokio::sync::watch;
@@ -31,8 +31,9 @@ async fn a_sync_that_hangs_on_the_serving_thread_refuses_no_call() {
 
     let hung = cluster.devices[0].hang(SERVING_THREAD).await;
     history.absorb(pay_many(&gateway, 500, 1).await);
-    // Long enough for the gateway and the peers to give their links up.
-    tokio::time::sleep(Duration::from_secs(4)).await;
+    // By then the peers have given their links up, and so has the gateway, which was using its own.
+    let is_benched = |(_, shard): (_, &Shard)| !shard.is_active(NodeId(0));
+    until("the node is benched", async || cluster.maps.borrow().shards().all(is_benched)).await;
     history.absorb(pay_many(&gateway, 500, 1).await);
     drop(hung);
     history.absorb(pay_many(&gateway, 500, 1).await);

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quietmeter_protocol::DeploymentId;
-use quietmeter_shardmap::{Command, Member, NodeId};
+use quietmeter_shardmap::{Command, Member, Node, NodeId};
+use quietmeter_store_client::StoreClient;
 use quietmeter_testkit::{copy_dir, free_address, until};
 
 use crate::support::calls::{History, Load, fresh_claim, pay_many};
@@ -87,6 +88,15 @@ async fn a_clean_stop_does_not_make_up_for_two_blank_disks() {
     assert!((0..2).all(|index| !cluster.is_ready(index)));
 }
 
+/// Starts three stopped nodes, and returns a gateway that is linked to their new processes.
+async fn start_all(cluster: &mut Cluster) -> StoreClient {
+    let before = cluster.maps.borrow().version();
+    (0..3).for_each(|index| cluster.start_store(index));
+    let is_new = |(_, node): (_, &Node)| node.incarnation > before;
+    until("all have started", async || cluster.maps.borrow().nodes().all(is_new)).await;
+    cluster.gateway().await
+}
+
 /// The third node was away for every spend, and none may run again.
 async fn lose_two_disks(third_crashed: bool) -> Cluster {
     let mut cluster = Cluster::start(Plan::default()).await;
@@ -100,8 +110,8 @@ async fn lose_two_disks(third_crashed: bool) -> Cluster {
         cluster.stop_store(index).await;
         fs::remove_dir_all(cluster.data_dir(index)).unwrap();
     }
-    (0..3).for_each(|index| cluster.start_store(index));
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    // A claim keeps asking until its deadline, which is time enough for any node to catch up wrongly.
+    let gateway = start_all(&mut cluster).await;
     for replay in gateway.claim_all(history.settled.iter().map(|(claim, _)| *claim)) {
         assert!(replay.await.is_err());
     }
@@ -210,11 +220,11 @@ async fn files_set_aside_stay_while_no_repair_is_possible_and_go_after_one() {
         cluster.stop_store(index).await;
     }
     (0..3).for_each(|index| flip_snapshots(&cluster.data_dir(index)));
-    (0..3).for_each(|index| cluster.start_store(index));
+    let gateway = start_all(&mut cluster).await;
     let dirs = [0, 1, 2].map(|index| cluster.data_dir(index));
     until("all have started blank", async || dirs.iter().all(|dir| !files_aside(dir).is_empty()))
         .await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(gateway.claim(fresh_claim(1)).await.is_err());
     assert!((0..3).all(|index| !cluster.is_ready(index)));
 
     // The recovery by hand that docs/storage.md describes, on two of the three.

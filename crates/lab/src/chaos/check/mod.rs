@@ -12,7 +12,7 @@ use quietmeter_protocol::{Epoch, Head, Nullifier, RefundTicket};
 use serde::Serialize;
 
 pub use self::spends::shows_forgetting;
-use super::history::{Answer, Ask, Event, Exchange, Mark, Micros, Offer, Span, Totals, micros};
+use super::history::{Ask, Ending, Event, Exchange, Mark, Micros, Offer, Span, Totals, micros};
 
 /// How long a relay may take to find its gateways again, and their newest key.
 const RELAY_WITHIN: Micros = micros(Duration::from_secs(3));
@@ -135,9 +135,9 @@ impl Story<'_> {
 
 /// Whether the gateway acted on this very request as on a spend that it had accepted.
 fn was_served(exchange: &Exchange) -> bool {
-    let backend_failed = Answer::Refused(quietmeter_protocol::api::Code::BackendFailed);
+    let backend_failed = Ending::Refused(quietmeter_protocol::api::Code::BackendFailed);
     matches!(exchange.ask, Ask::Pay(_))
-        && [Answer::Whole, Answer::Part, backend_failed].contains(&exchange.answer)
+        && [Ending::Whole, Ending::Part, backend_failed].contains(&exchange.answer)
 }
 
 /// A history, sorted for the checks.

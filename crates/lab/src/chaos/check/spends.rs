@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quietmeter_protocol::api::Code;
 
-use super::super::history::{Answer, Ask, Exchange, Micros, Offer, Span, micros};
+use super::super::history::{Ask, Ending, Exchange, Micros, Offer, Span, micros};
 use super::{Findings, Index, Promise, Story, was_served};
 
 // Stated here again, so that a change to the servers' constants cannot move what is checked.
@@ -36,7 +36,7 @@ fn acceptance(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(boo
     require(story.runs() as usize <= most, Promise::RunsOnce, "the backend ran it too often");
     require(served <= most, Promise::RunsOnce, "it was served too often");
     for offer in story.offers.iter().filter(|offer| offer.for_backend) {
-        let is_answered = |it: &Exchange| matches!(it.answer, Answer::Whole | Answer::Part);
+        let is_answered = |it: &Exchange| matches!(it.answer, Ending::Whole | Ending::Part);
         let has_run = story.ran.contains_key(&offer.mark);
         let is_real = has_run || !story.sends(offer.mark).any(is_answered);
         require(is_real, Promise::RightAnswer, "it was answered, yet the backend never ran it");
@@ -54,7 +54,7 @@ fn acceptance(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(boo
 fn was_answered_in_calm(index: &Index<'_>, story: &Story<'_>) -> bool {
     let began = story.exchanges.iter().map(|it| it.span.from).min();
     let is_paid =
-        |it: &Exchange| was_served(it) && it.answer == Answer::Whole && it.ticket.is_some();
+        |it: &Exchange| was_served(it) && it.answer == Ending::Whole && it.ticket.is_some();
     let ended = story.exchanges.iter().find(|it| is_paid(it)).map(|it| it.span.to);
     began.zip(ended).is_some_and(|(from, to)| index.is_calm(from, to))
 }
@@ -74,7 +74,7 @@ fn ticket(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(bool, P
             story.ran.contains_key(&offer.mark) || story.sends(offer.mark).any(was_served);
         let is_winner = offer.mark == winner.mark;
         require(is_winner || !was_accepted, Promise::RightCharge, "another offer was charged");
-        let is_whole = is_winner && story.sends(offer.mark).any(|it| it.answer == Answer::Whole);
+        let is_whole = is_winner && story.sends(offer.mark).any(|it| it.answer == Ending::Whole);
         require(!is_whole || charge == offer.price, Promise::RightCharge, "it is not the price");
     }
 }
@@ -98,41 +98,41 @@ fn answer(
     let may_forget = index.forgettings(story) > 0;
     require(may_forget || !shows_forgetting(index, story, exchange), Promise::NeverForgotten);
     match (ask, answer) {
-        (Ask::LookUp(_), Answer::Whole) | (Ask::Pay(_), Answer::Refused(Code::AlreadySpent)) => {
+        (Ask::LookUp(_), Ending::Whole) | (Ask::Pay(_), Ending::Refused(Code::AlreadySpent)) => {
             require(ticket.is_some(), Promise::RightAnswer);
         }
-        (Ask::LookUp(_), Answer::Refused(Code::NotSpent)) => {}
-        (Ask::Pay(mark), Answer::Refused(Code::StaleRoot)) => {
+        (Ask::LookUp(_), Ending::Refused(Code::NotSpent)) => {}
+        (Ask::Pay(mark), Ending::Refused(Code::StaleRoot)) => {
             require(!is_fresh(index, index.offers[mark], exchange), Promise::RootWindow);
         }
-        (Ask::Pay(mark), Answer::Refused(Code::RootUnknown)) => {
+        (Ask::Pay(mark), Ending::Refused(Code::RootUnknown)) => {
             require(!is_overdue(index, index.offers[mark], exchange), Promise::RootInTime);
         }
-        (Ask::Pay(mark), Answer::Refused(Code::BackendFailed)) => {
+        (Ask::Pay(mark), Ending::Refused(Code::BackendFailed)) => {
             let died = |death: &Span| span.from <= death.to && death.from <= span.to;
             let has_cause = index.offers[mark].asks_to_fail
                 || index.backend_deaths.iter().any(died)
                 || !index.is_calm(span.from, span.to);
             require(has_cause, Promise::PoolServes);
         }
-        (_, Answer::Whole | Answer::Part) => {}
-        (_, Answer::Lost | Answer::Outer(_)) => {
+        (_, Ending::Whole | Ending::Part) => {}
+        (_, Ending::Lost | Ending::Outer(_)) => {
             require(!index.is_sealed_in_calm(exchange), Promise::RelayServes);
         }
-        (_, Answer::Refused(code)) => {
+        (_, Ending::Refused(code)) => {
             use Code::{InProgress, Overloaded, RateLimited, RootUnknown, ShardUnavailable};
             let honest = [InProgress, Overloaded, RateLimited, RootUnknown, ShardUnavailable];
             require(honest.contains(code), Promise::RightAnswer);
         }
-        (_, Answer::Garbled(_)) => require(false, Promise::RightAnswer),
+        (_, Ending::Garbled(_)) => require(false, Promise::RightAnswer),
     }
 }
 
 /// Whether the answer denies a spend that the store should know.
 pub fn shows_forgetting(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> bool {
     let denies = match (exchange.ask, &exchange.answer) {
-        (Ask::LookUp(_), Answer::Refused(Code::NotSpent)) => true,
-        (Ask::Pay(mark), Answer::Refused(Code::StaleRoot)) => {
+        (Ask::LookUp(_), Ending::Refused(Code::NotSpent)) => true,
+        (Ask::Pay(mark), Ending::Refused(Code::StaleRoot)) => {
             story.winner().is_some_and(|winner| winner.mark == mark)
         }
         _ => false,

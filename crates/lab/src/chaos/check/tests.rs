@@ -47,7 +47,7 @@ fn ticket(mark: Mark, charge: u64) -> Option<RefundTicket> {
     Some(RefundTicket { refund, signature: [0; 64] })
 }
 
-fn exchange(second: u64, ask: Ask, answer: Answer, ticket: Option<RefundTicket>) -> Event {
+fn exchange(second: u64, ask: Ask, answer: Ending, ticket: Option<RefundTicket>) -> Event {
     Event::Exchange(Exchange {
         span: at(second),
         gateway: "a".into(),
@@ -59,11 +59,11 @@ fn exchange(second: u64, ask: Ask, answer: Answer, ticket: Option<RefundTicket>)
 }
 
 fn refused(second: u64, mark: Mark, code: Code) -> Event {
-    exchange(second, Ask::Pay(mark), Answer::Refused(code), None)
+    exchange(second, Ask::Pay(mark), Ending::Refused(code), None)
 }
 
 fn not_spent(second: u64) -> Event {
-    exchange(second, Ask::LookUp(offer(0).claim.nullifier), Answer::Refused(Code::NotSpent), None)
+    exchange(second, Ask::LookUp(offer(0).claim.nullifier), Ending::Refused(Code::NotSpent), None)
 }
 
 fn ran(second: u64, mark: Mark, runs: u32) -> Event {
@@ -95,7 +95,7 @@ fn sound(served: Option<RefundTicket>) -> Vec<Event> {
         deposit(2, "one", funded(7)),
         Event::Offer(offer(0)),
         Event::Offer(offer(1)),
-        exchange(10, Ask::Pay(0), Answer::Whole, served),
+        exchange(10, Ask::Pay(0), Ending::Whole, served),
         refused(10, 1, Code::InProgress),
         ran(11, 0, 1),
         Event::Ledger { span: at(20), head: head(HEIGHT + 63, EPOCH + 1) },
@@ -117,7 +117,7 @@ fn with<const N: usize>(more: [Event; N]) -> Vec<Promise> {
 
 #[test]
 fn a_sound_history_passes() {
-    let replay = exchange(12, Ask::Pay(1), Answer::Refused(Code::AlreadySpent), ticket(0, PRICE));
+    let replay = exchange(12, Ask::Pay(1), Ending::Refused(Code::AlreadySpent), ticket(0, PRICE));
     assert_eq!(with([replay]), []);
 }
 
@@ -125,7 +125,7 @@ fn a_sound_history_passes() {
 fn a_second_run_is_found_at_the_backend_or_at_the_client() {
     assert_eq!(with([ran(12, 0, 2)]), [RunsOnce]);
     assert_eq!(with([ran(12, 1, 1)]), [RunsOnce, RightCharge]);
-    assert_eq!(with([exchange(12, Ask::Pay(0), Answer::Part, None)]), [RunsOnce]);
+    assert_eq!(with([exchange(12, Ask::Pay(0), Ending::Part, None)]), [RunsOnce]);
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn nothing_may_be_accepted_without_a_majority() {
     assert_eq!(with([outage(9, 12, Some("a"))]), [NeedsMajority]);
     assert_eq!(with([outage(9, 12, Some("b"))]), []);
     // The caller hears nothing, but the backend has run.
-    let lost = || exchange(5, Ask::Pay(0), Answer::Lost, None);
+    let lost = || exchange(5, Ask::Pay(0), Ending::Lost, None);
     let mut history = sound(ticket(0, PRICE));
     history.splice(6..6, [lost(), ran(6, 0, 1), outage(4, 7, None)]);
     assert_eq!(broken(&history), [NeedsMajority]);
@@ -150,14 +150,14 @@ fn nothing_may_be_accepted_without_a_majority() {
 fn an_honest_call_gets_an_honest_answer() {
     assert_eq!(with([refused(5, 0, Code::InvalidSpend)]), [RightAnswer]);
     assert_eq!(with([refused(12, 0, Code::AlreadySpent)]), [RightAnswer]);
-    assert_eq!(with([exchange(5, Ask::Pay(0), Answer::Garbled("?".into()), None)]), [RightAnswer]);
+    assert_eq!(with([exchange(5, Ask::Pay(0), Ending::Garbled("?".into()), None)]), [RightAnswer]);
     let mut history = sound(ticket(0, PRICE));
     history.retain(|event| !matches!(event, Event::Ran { .. }));
     assert_eq!(broken(&history), [RightAnswer, RightCharge]);
 }
 
 /// Through the relay `r`.
-fn sealed(second: u64, ask: Ask, answer: Answer) -> Event {
+fn sealed(second: u64, ask: Ask, answer: Ending) -> Event {
     let (gateway, key) = ("r".into(), Some(1));
     Event::Exchange(Exchange { span: at(second), gateway, key, ask, answer, ticket: None })
 }
@@ -166,13 +166,13 @@ fn sealed(second: u64, ask: Ask, answer: Answer) -> Event {
 fn an_error_outside_the_seal_says_nothing_about_the_spend() {
     for code in Code::ALL.map(Some).into_iter().chain([None]) {
         for ask in [Ask::Pay(0), Ask::LookUp(offer(0).claim.nullifier)] {
-            assert_eq!(with([sealed(15, ask, Answer::Outer(code))]), [], "{code:?}");
+            assert_eq!(with([sealed(15, ask, Ending::Outer(code))]), [], "{code:?}");
         }
     }
     let look_up = Ask::LookUp(offer(0).claim.nullifier);
-    assert_eq!(with([sealed(15, look_up, Answer::Refused(Code::NotSpent))]), [NeverForgotten]);
+    assert_eq!(with([sealed(15, look_up, Ending::Refused(Code::NotSpent))]), [NeverForgotten]);
     // The backend may have run a call that a relay refused, and it must not run again.
-    let refused = || sealed(5, Ask::Pay(0), Answer::Outer(Some(Code::Overloaded)));
+    let refused = || sealed(5, Ask::Pay(0), Ending::Outer(Some(Code::Overloaded)));
     assert_eq!(with([refused(), ran(12, 0, 2)]), [RunsOnce]);
 }
 
@@ -180,7 +180,7 @@ fn an_error_outside_the_seal_says_nothing_about_the_spend() {
 fn a_relay_that_is_well_fails_no_call_in_a_calm_cluster() {
     let calm = || Event::Calm(between(1, 9));
     let down = |relay: &str| Event::Down { span: between(2, 3), relay: relay.into() };
-    for answer in [Answer::Lost, Answer::Outer(Some(Code::UnknownKey))] {
+    for answer in [Ending::Lost, Ending::Outer(Some(Code::UnknownKey))] {
         let failed = |second| sealed(second, Ask::Pay(0), answer.clone());
         assert_eq!(with([calm(), failed(5)]), [RelayServes]);
         assert_eq!(with([calm(), down("another"), failed(5)]), [RelayServes]);
@@ -207,7 +207,7 @@ fn a_healthy_cluster_spreads_a_root_within_three_seconds() {
 
 #[test]
 fn a_spend_has_one_ticket_and_it_fits() {
-    let replay = exchange(12, Ask::Pay(0), Answer::Refused(Code::AlreadySpent), ticket(0, 0));
+    let replay = exchange(12, Ask::Pay(0), Ending::Refused(Code::AlreadySpent), ticket(0, 0));
     assert_eq!(with([replay]), [OneTicket]);
     assert_eq!(broken(&sound(ticket(2, PRICE))), [RightTicket, AuditExact]);
     let mut generous = ticket(0, 0).unwrap();
@@ -304,7 +304,7 @@ fn a_backends_death_fails_only_the_calls_that_it_was_running() {
     let failed = |death| {
         let mut history = sound(ticket(0, PRICE));
         history[6] =
-            exchange(10, Ask::Pay(0), Answer::Refused(Code::BackendFailed), ticket(0, PRICE));
+            exchange(10, Ask::Pay(0), Ending::Refused(Code::BackendFailed), ticket(0, PRICE));
         history.extend([Event::Calm(between(0, 20)), Event::BackendDied(death)]);
         broken(&history)
     };
@@ -319,7 +319,7 @@ fn a_reopened_shard_may_forget_only_inside_its_window_and_only_once() {
         remembers_before_unix_ms: from * 1000,
         lost_at: to * SECOND,
     };
-    let again = || exchange(15, Ask::Pay(1), Answer::Whole, ticket(1, PRICE));
+    let again = || exchange(15, Ask::Pay(1), Ending::Whole, ticket(1, PRICE));
     let audit = |charged: u64| Event::Audit(Totals { charged: charged.into(), ..AUDIT });
     assert_eq!(with([reopened(9, 12), not_spent(14), again(), ran(16, 1, 1)]), []);
     assert_eq!(with([reopened(9, 12), audit(0)]), []);

@@ -17,7 +17,7 @@ use crate::table::Section;
 
 /// Each settlement is in exactly one of `fresh`, `frozen`, `sections` and `sealed`.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Shelf {
+pub(crate) struct EpochRecords {
     pub all: Totals,
     /// Written to the current log.
     #[serde(skip)]
@@ -40,7 +40,7 @@ pub(crate) struct Shelf {
 /// Records in key order, and where to go on if there may be more.
 pub(crate) type Scan = (Vec<(Key, Settlement)>, Option<Key>);
 
-impl Shelf {
+impl EpochRecords {
     pub fn push(&mut self, key: Key, settlement: Settlement) {
         self.fresh.push(key, Entry { settlement, arrival: self.all.count });
         self.all.add(key, &settlement);
@@ -107,7 +107,7 @@ impl Shelf {
         live.sum::<u64>() + self.filed().sealed.count == self.all.count
     }
 
-    /// Its files, each with the pages that are this shelf's.
+    /// Its files, each with the pages that are this epoch's.
     pub fn extents(&self) -> impl Iterator<Item = (Label, Range<u64>)> {
         let sections = self.sections.iter().map(|section| (section.label, section.pages()));
         sections.chain(self.sealed.map(|sealed| (sealed.label, 0..sealed.pages)))

@@ -27,12 +27,12 @@ impl Closing {
     }
 }
 
-pub(crate) struct Pace {
+pub(crate) struct Throttle {
     closing: Arc<Closing>,
     rate: Cell<Rate<Instant>>,
 }
 
-impl Pace {
+impl Throttle {
     pub const UNLIMITED: u64 = u64::MAX;
 
     pub fn new(closing: Arc<Closing>, bytes_per_second: u64) -> Self {
