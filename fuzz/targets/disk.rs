@@ -11,7 +11,7 @@ use std::sync::{Arc, LazyLock};
 
 use quietmeter_disk::{Config, Disk, FileKind, FileName};
 use quietmeter_fuzz::Edit;
-use quietmeter_register::{Key, Settlement, Slot, Storage};
+use quietmeter_store_core::{Key, Settlement, Slot, Storage};
 
 use crate::memory::{Image, Memory};
 

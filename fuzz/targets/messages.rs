@@ -4,9 +4,9 @@
 use bytes::BytesMut;
 use quietmeter_fuzz::however_split;
 use quietmeter_ledger_client::message as ledger;
-use quietmeter_register::{PeerMessage, Reply, Request};
 use quietmeter_shardmap::{Command, NodeSpec, ShardMap, Topology};
-use quietmeter_store_client::wire::Frame;
+use quietmeter_store_core::{PeerMessage, Reply, Request};
+use quietmeter_store_link::wire::Frame;
 use quietmeter_transport::{Error, Revocation};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -121,7 +121,7 @@ pub(crate) fn replicas<'de, D: Deserializer<'de>>(from: D) -> Result<u8, D::Erro
 }
 
 pub(crate) fn lifetime<'de, D: Deserializer<'de>>(from: D) -> Result<Epoch, D::Error> {
-    use quietmeter_register::limits::MAX_LIFETIME;
+    use quietmeter_store_core::limits::MAX_LIFETIME;
     let rule = format!("the lifetime is 2 to {MAX_LIFETIME} epochs");
     require(Epoch::deserialize(from)?, |epochs| (2..=MAX_LIFETIME).contains(epochs), &rule)
 }

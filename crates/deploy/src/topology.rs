@@ -71,7 +71,8 @@ impl Default for Credit {
         Self {
             epoch: Duration::from_secs(86_400),
             lifetime: 365,
-            root_interval: quietmeter_ledger::Config::ROOT_INTERVAL,
+            // 64 roots then last over two minutes.
+            root_interval: Duration::from_secs(2),
             reserve_tiers: tiers.filter_map(Money::from_nanos).collect(),
         }
     }
@@ -105,8 +106,9 @@ impl Default for Store {
         Self {
             replicas: 3,
             shards: None,
-            replace_after: quietmeter_ledger::Config::REPLACE_AFTER,
-            scrub_interval: quietmeter_store::Config::SCRUB_INTERVAL,
+            // Longer than a reboot, since a replacement copies whole shards.
+            replace_after: Duration::from_mins(5),
+            scrub_interval: Duration::from_hours(24),
         }
     }
 }

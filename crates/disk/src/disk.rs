@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{
+use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::{
     Batches, Damaged, Filed, Key, Notes, Page, Progress, Pruned, Record, Saved, Settlement, Slot,
     Storage, Topic, Totals,
 };
-use quietmeter_shardmap::ShardId;
 
 use crate::aside::Aside;
 use crate::careful::Careful;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use quietmeter_register::{Batches, Filed, Key, Settlement, Totals};
+use quietmeter_store_core::{Batches, Filed, Key, Settlement, Totals};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Damage;

@@ -1,6 +1,6 @@
 use std::{fmt, io};
 
-use quietmeter_register::Damaged;
+use quietmeter_store_core::Damaged;
 
 use crate::careful::is_unreadable;
 use crate::files::FileName;

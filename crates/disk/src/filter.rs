@@ -3,7 +3,7 @@
 //! It is written here because its bits are part of the table format, and because keys arrive in
 //! order: choosing the line by a key's top bits makes building it a sequential pass.
 
-use quietmeter_register::Key;
+use quietmeter_store_core::Key;
 
 use crate::key::scale;
 use crate::limits::FILTER_BITS_PER_RECORD;

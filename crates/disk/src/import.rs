@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use quietmeter_register::{Key, Totals};
+use quietmeter_store_core::{Key, Totals};
 
 use crate::files::{Directory, File};
 use crate::limits::PAGE_BYTES;

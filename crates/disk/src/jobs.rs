@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use quietmeter_register::Settlement;
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::Settlement;
 
 use crate::batch::{Batch, Fate};
 use crate::error::{Damage, Halt};

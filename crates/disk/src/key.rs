@@ -1,6 +1,6 @@
 //! Arithmetic on keys, which are uniform and which no user can predict.
 
-use quietmeter_register::Key;
+use quietmeter_store_core::Key;
 
 pub(crate) const KEY_BITS: u8 = Key::BYTES as u8 * 8;
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quietmeter_register::{Key, Settlement};
+use quietmeter_store_core::{Key, Settlement};
 use rustc_hash::FxHashMap;
 
 use crate::merge::Stream;

@@ -1,6 +1,6 @@
 //! The union of several sorted streams.
 
-use quietmeter_register::Key;
+use quietmeter_store_core::Key;
 
 use crate::error::Damage;
 

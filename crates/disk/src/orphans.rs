@@ -5,7 +5,7 @@
 
 use std::io;
 
-use quietmeter_register::Totals;
+use quietmeter_store_core::Totals;
 
 use crate::error::{Damage, Flaw};
 use crate::files::{Directory, FileKind, FileName};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use quietmeter_register::Progress;
+use quietmeter_store_core::Progress;
 
 use crate::aside::Kept;
 use crate::batch::Sizes;

@@ -8,7 +8,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use quietmeter_register::{Key, Settlement, Totals};
+use quietmeter_store_core::{Key, Settlement, Totals};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Damage, Flaw, Halt};

@@ -5,7 +5,7 @@
 //! refund, the charge with a payout's flag above it, the salt and the state.
 
 use quietmeter_protocol::{Element, Epoch, Money};
-use quietmeter_register::{Key, Settlement, pack_amount, unpack_amount};
+use quietmeter_store_core::{Key, Settlement, pack_amount, unpack_amount};
 
 use crate::bits::{BitReader, BitWriter, width};
 use crate::key::{self, KEY_BITS};

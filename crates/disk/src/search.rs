@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use quietmeter_register::{Key, Settlement, Slot};
+use quietmeter_store_core::{Key, Settlement, Slot};
 
 use crate::files::Directory;
 use crate::limits::MAX_HITS;

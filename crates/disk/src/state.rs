@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{Key, Notes, Progress, Pruned, Record, Settlement, Slot, Topic};
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::{Key, Notes, Progress, Pruned, Record, Settlement, Slot, Topic};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quietmeter_protocol::{Element, Epoch, Money};
-use quietmeter_register::{Key, Settlement};
+use quietmeter_store_core::{Key, Settlement};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Damage, Flaw, Halt};

@@ -10,8 +10,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::Damaged;
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::Damaged;
 
 use crate::batch::Sizes;
 use crate::error::{Damage, Flaw, Halt};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quietmeter_disk::{Config, Disk, LockedDirectory};
-use quietmeter_register::{Notes, Storage, Topic};
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::{Notes, Storage, Topic};
 
 #[test]
 fn notes_outlive_the_log_that_they_were_written_to() {

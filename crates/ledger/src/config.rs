@@ -38,11 +38,6 @@ pub struct Config {
 }
 
 impl Config {
-    /// 64 roots then last over two minutes.
-    pub const ROOT_INTERVAL: Duration = Duration::from_secs(2);
-    /// Longer than a reboot, since a replacement copies whole shards.
-    pub const REPLACE_AFTER: Duration = Duration::from_secs(300);
-
     /// Returns this node's own entry among the peers.
     pub(crate) fn check(&self) -> anyhow::Result<Peer> {
         let me = self.credentials.identity();

@@ -15,7 +15,7 @@ use quietmeter_lab::{Billing, CHAT, Lane, Testbed, chat, eventually};
 use quietmeter_ledger_client::{Deposit, LedgerClient, message};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Commitment, DepositCode, Element};
-use quietmeter_store_client::wire::{self, Frame};
+use quietmeter_store_link::wire::{self, Frame};
 use quietmeter_transport::{Credentials, Endpoint, Link, Role, connect};
 
 const LEDGER: [&str; 3] = ["ledger-0", "ledger-1", "ledger-2"];

@@ -1,8 +1,8 @@
 //! Holds what gateways were told against the promises. It knows nothing of how the store works.
 
 use quietmeter_protocol::{Epoch, Money};
-use quietmeter_register::{Key, Settlement, ShardAudit, Slot, Terms, Tick, Totals};
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::{Key, Settlement, ShardAudit, Slot, Terms, Tick, Totals};
 
 /// Ticket `n` has bit `n` of its key set and is charged 2^n, so totals show exactly whom they count.
 pub const MAX_TICKETS: usize = 54;

@@ -8,11 +8,11 @@ use std::hash::BuildHasher;
 use std::ops::{Range, RangeInclusive};
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{
+use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::{
     Batches, Damaged, Filed, Key, Notes, Page, Progress, Pruned, Record, Saved, Settlement, Slot,
     Storage, Topic, Totals,
 };
-use quietmeter_shardmap::ShardId;
 use rustc_hash::FxBuildHasher;
 
 use crate::dice::Dice;

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 /// The simulator, and all that it depends on.
-const CRATES: [&str; 5] = ["protocol", "rate", "shardmap", "register", "sim"];
+const CRATES: [&str; 5] = ["protocol", "rate", "shardmap", "store-core", "sim"];
 const SEEDS: &str = "0..20000";
 
 #[derive(Deserialize)]

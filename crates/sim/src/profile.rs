@@ -1,7 +1,7 @@
 //! What kind of run a seed is. Each seed switches on only some faults, since a few faults that come
 //! often reach deeper than all of them seldom.
 
-use quietmeter_register::Tick;
+use quietmeter_store_core::Tick;
 use serde::Serialize;
 
 use crate::dice::Dice;

@@ -5,8 +5,8 @@ use std::io;
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{ShardAudit, Unavailable};
 use quietmeter_shardmap::{ShardId, ShardMap};
+use quietmeter_store_core::{ShardAudit, Unavailable};
 use quietmeter_transport::{Backoff, Credentials};
 use tokio::sync::watch;
 use tokio::task::JoinSet;

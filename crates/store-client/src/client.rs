@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
-use quietmeter_register::{Locator, Payout, Permit, ShardAudit, Slot, Unavailable};
 use quietmeter_shardmap::{Layout, ShardId, ShardMap};
+use quietmeter_store_core::{Locator, Payout, Permit, ShardAudit, Slot, Unavailable};
 use quietmeter_transport::{Credentials, Rest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
@@ -254,8 +254,10 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use quietmeter_protocol::Element;
-    use quietmeter_register::{Answer, Coordinator, Effect, Locator, Outcome, Reply, Request};
     use quietmeter_shardmap::{NodeSpec, Topology};
+    use quietmeter_store_core::{
+        Coordinator, Effect, Locator, Outcome, ReplicaAnswer, Reply, Request,
+    };
 
     use super::*;
 
@@ -272,7 +274,7 @@ mod tests {
         coordinator.claim(0, 0, slot, claim.into());
         for effect in coordinator.effects().collect::<Vec<_>>() {
             if let Effect::Send { to, request: Request::Ask { tag, .. }, .. } = effect {
-                coordinator.on_reply(0, to, Reply { tag, view, answer: Answer::Yes });
+                coordinator.on_reply(0, to, Reply { tag, view, answer: ReplicaAnswer::Yes });
             }
         }
         match coordinator.effects().next() {
@@ -282,7 +284,7 @@ mod tests {
     }
 
     #[test]
-    fn a_hasty_settlement_ends_the_clients_rest() {
+    fn an_urgent_settlement_ends_the_clients_rest() {
         let (nullifier, state) = (Nullifier(Element::from(1u64)), Element::from(2u64));
         let claim = Claim { nullifier, salt: 3, state, reserve: Money::MAX, epoch: 1, floor: 1 };
         let (rest, (commands, _inbox)) = (Rest::default(), mpsc::unbounded_channel());

@@ -6,18 +6,19 @@ use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
-use quietmeter_register::{
+use quietmeter_shardmap::{ShardId, ShardMap};
+use quietmeter_store_core::{
     Coordinator, Effect, Job, Outcome, Payout, Permit, Reply, ShardAudit, Slot, Terms, Tick,
     Unavailable,
 };
-use quietmeter_shardmap::{ShardId, ShardMap};
+use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Load, Rest};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::limits::{CROWD, FIRST_CONTACT, FULL_RATE, POLL_GAP, SETTLE_SLACK, URGENT_POLL_GAP};
-use crate::{ClaimOutcome, Claimed, Clock, Config, Haste, LookUp, Mesh, MeshEvent};
+use crate::{ClaimOutcome, Claimed, Config, Haste, LookUp};
 
 pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
 

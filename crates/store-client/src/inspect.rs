@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use quietmeter_register::reopening::Inspection;
-use quietmeter_register::{Answer, Reply, Request};
 use quietmeter_shardmap::{NodeSpec, ShardId};
+use quietmeter_store_core::reopening::Inspection;
+use quietmeter_store_core::{ReplicaAnswer, Reply, Request};
+use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_transport::{Credentials, Endpoint, Error, Role, connect};
 
 use crate::limits::FIRST_CONTACT;
-use crate::wire::{Frame, PROTOCOL};
 
 /// Needs an operator's credentials. A shard is left out unless the node answers in time from a seat.
 pub async fn inspect(
@@ -25,7 +25,7 @@ pub async fn inspect(
             link.sender.send(&Frame::Message(Request::Inspect { tag: shard.0.into(), shard }))?;
         }
         for _ in shards {
-            if let Frame::Message(Reply { tag, answer: Answer::Inspected(said), .. }) =
+            if let Frame::Message(Reply { tag, answer: ReplicaAnswer::Inspected(said), .. }) =
                 link.receiver.receive().await?
             {
                 found.insert(ShardId(tag as u32), *said);

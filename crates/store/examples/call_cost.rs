@@ -17,8 +17,8 @@ use std::time::Duration;
 use clap::Parser;
 use quietmeter_disk::Disk;
 use quietmeter_protocol::Refund;
-use quietmeter_register::Storage;
 use quietmeter_store_client::{ClaimOutcome, Pending, StoreClient};
+use quietmeter_store_core::Storage;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -167,7 +167,7 @@ async fn main() {
     rustix::thread::disable_transparent_huge_pages(true).unwrap();
     let Arguments { options, records, round_trips } = Arguments::parse();
     let round_trips = round_trips.into_iter().map(Duration::from_millis).collect();
-    let scrub_interval = quietmeter_store::Config::SCRUB_INTERVAL;
+    let scrub_interval = Duration::from_hours(24);
     let plan = Plan {
         stores: options.stores,
         replicas: options.replicas,

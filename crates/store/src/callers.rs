@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{
-    Answer, Caller, PAYOUTS_SINCE, PeerMessage, Question, Reply, Request, Terms,
-};
 use quietmeter_shardmap::{NodeId, ShardMap};
-use quietmeter_store_client::wire::{Frame, PROTOCOL};
-use quietmeter_store_client::{Inbox, Post};
+use quietmeter_store_core::{
+    Caller, PAYOUTS_SINCE, PeerMessage, Question, ReplicaAnswer, Reply, Request, Terms,
+};
+use quietmeter_store_link::wire::{Frame, PROTOCOL};
+use quietmeter_store_link::{Inbox, Post};
 use quietmeter_transport::{Credentials, Link, Role, Sender, serve};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
@@ -110,7 +110,7 @@ impl Callers {
         let Some((sender, version)) = self.senders.get(&caller) else { return };
         // A gateway of version 0.2.0 would drop the link, and every call on it.
         let _ = match *version < PAYOUTS_SINCE && reply.answer.shows_payout() {
-            true => sender.send(&Frame::Message(Reply { answer: Answer::Busy, ..*reply })),
+            true => sender.send(&Frame::Message(Reply { answer: ReplicaAnswer::Busy, ..*reply })),
             false => sender.send(&Frame::Message(reply)),
         };
     }
@@ -149,7 +149,7 @@ async fn attend(
                 }
                 if let Request::Ask { tag, .. } = request {
                     // It may be this node that is behind, and others can then make the majority.
-                    let reply = Reply { tag, view: 0, answer: Answer::NotVoting };
+                    let reply = Reply { tag, view: 0, answer: ReplicaAnswer::NotVoting };
                     let _ = sender.send(&Frame::Message(reply));
                 }
                 Ok(None)

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use quietmeter_disk::{Disk, Seq};
-use quietmeter_register::{Barrier, Caller};
+use quietmeter_store_core::{Barrier, Caller};
 use quietmeter_transport::Load;
 use tokio::time::Instant;
 

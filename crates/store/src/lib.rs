@@ -1,6 +1,6 @@
 //! A node of the nullifier store.
 //!
-//! Every decision is made by [`quietmeter_register::Node`], and every byte is kept by
+//! Every decision is made by [`quietmeter_store_core::Node`], and every byte is kept by
 //! [`quietmeter_disk`]. This crate joins them to the network, the clock and the ledger.
 //!
 //! A process goes through one or more *lives*. Each opens the disk, takes a new incarnation, rejoins
@@ -42,10 +42,6 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// How often every file is read back and checked. A damaged one is copied from the other replicas.
     pub scrub_interval: Duration,
-}
-
-impl Config {
-    pub const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 }
 
 /// Serves until `shutdown`. `ready` is true while the node votes in all its shards (S9).

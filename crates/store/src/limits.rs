@@ -55,7 +55,7 @@ pub const LAST_START_PAUSE: Duration = Duration::from_secs(16);
 
 // How the limits depend on each other, and on those of the rules.
 const _: () = {
-    use quietmeter_register::limits::{BENCH_UNREACHABLE, DEADLINE, MIN_HEDGE};
+    use quietmeter_store_core::limits::{BENCH_UNREACHABLE, DEADLINE, MIN_HEDGE};
     let cycle = CYCLE.as_millis() as u64;
     assert!(SHORTEST_CYCLE.as_millis() as u64 <= cycle);
     assert!(2 * cycle < MIN_HEDGE, "a node that only rests is not taken for slow");

@@ -2,7 +2,7 @@
 
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use quietmeter_disk::Usage;
-use quietmeter_register::{Fetched, PeerMessage};
+use quietmeter_store_core::{Fetched, PeerMessage};
 
 pub struct Metrics {
     pub requests: Counter,

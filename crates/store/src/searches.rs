@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quietmeter_disk::{Findings, SealedReads};
-use quietmeter_register::wide::{Queue, WideSearch};
+use quietmeter_store_core::wide::{Queue, WideSearch};
 use tokio::sync::mpsc;
 
 /// A search that has ended.

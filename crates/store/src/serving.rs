@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use quietmeter_disk::{Disk, Fatal, Room};
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{
+use quietmeter_shardmap::{NodeId, ShardMap};
+use quietmeter_store_core::{
     BATCHES_SINCE, Fetched, Node, Output, PROTOCOL_VERSION, PeerMessage, Question, Request, Tick,
 };
-use quietmeter_shardmap::{NodeId, ShardMap};
-use quietmeter_store_client::{Clock, Mesh, MeshEvent};
+use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Credentials, Rest};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, watch};

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use quietmeter_disk::{Config, Disk};
 use quietmeter_protocol::{Element, Money};
-use quietmeter_register::{Accepted, Ballot, Hold, Record, Slot, Storage, Terms};
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::{Accepted, Ballot, Hold, Record, Slot, Storage, Terms};
 
 use crate::engines::{Engine, Key, Value};
 use crate::{ACCEPTED, CLAIMED, DECIDED, value};
@@ -18,7 +18,7 @@ use crate::{ACCEPTED, CLAIMED, DECIDED, value};
 pub struct Ours {
     disk: Disk,
     /// A node keeps its open records in memory, and asks the disk only about the rest.
-    open: HashMap<quietmeter_register::Key, Record>,
+    open: HashMap<quietmeter_store_core::Key, Record>,
 }
 
 fn slot(key: &Key) -> Slot {

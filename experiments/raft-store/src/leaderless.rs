@@ -60,7 +60,7 @@ pub async fn start(
             listen: listen.clone(),
             deployment: deployment.id(),
             data_dir: directory.join(name),
-            scrub_interval: quietmeter_store::Config::SCRUB_INTERVAL,
+            scrub_interval: Duration::from_hours(24),
         };
         tokio::spawn(quietmeter_store::run(config, watch::Sender::new(false), wan.killed(index)));
     }

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
-use quietmeter_register::Locator;
 use quietmeter_shardmap::{Layout, NodeSpec, Topology};
+use quietmeter_store_core::Locator;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::traffic::{Call, Ending};
@@ -145,8 +145,10 @@ async fn measure(
     if store != Store::Leaderless {
         sleep(Duration::from_millis(500)).await;
         let locator = Locator::new(&STORE_KEY);
-        let keys =
-            calls.iter().filter(has_won).map(|call| locator.slot(&call.claim.nullifier, Layout::of(1)).key);
+        let keys = calls
+            .iter()
+            .filter(has_won)
+            .map(|call| locator.slot(&call.claim.nullifier, Layout::of(1)).key);
         raft::check_logs(options, directory, &keys.collect::<Vec<_>>())?;
     }
 

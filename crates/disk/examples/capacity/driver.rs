@@ -9,8 +9,10 @@ use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
 use quietmeter_disk::{Config, Disk, Seq};
 use quietmeter_protocol::{Element, Epoch, Money};
-use quietmeter_register::{Accepted, Ballot, Hold, Key, Record, Settlement, Slot, Storage, Terms};
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::{
+    Accepted, Ballot, Hold, Key, Record, Settlement, Slot, Storage, Terms,
+};
 
 use crate::measure::cpu_time;
 

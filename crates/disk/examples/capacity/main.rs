@@ -11,8 +11,8 @@ use clap::{Parser, Subcommand};
 use driver::{Driver, Figures};
 use hdrhistogram::Histogram;
 use quietmeter_disk::Config;
-use quietmeter_register::Storage;
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::Storage;
 
 const SAMPLES: u64 = 20_000;
 

@@ -1,7 +1,7 @@
 //! What a repair replaces is kept until the repair has finished, in case it was the last copy.
 
 use quietmeter_disk::{FileKind, FileName};
-use quietmeter_register::Storage;
+use quietmeter_store_core::Storage;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

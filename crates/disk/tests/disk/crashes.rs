@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quietmeter_disk::{Fatal, FileKind, FileName};
-use quietmeter_register::{Slot, Storage};
+use quietmeter_store_core::{Slot, Storage};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_disk::{Config, FileKind, LockedDirectory, OpenError};
-use quietmeter_register::{Damaged, Progress, Slot, Storage, Topic};
+use quietmeter_store_core::{Damaged, Progress, Slot, Storage, Topic};
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

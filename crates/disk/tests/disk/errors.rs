@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_disk::{Config, FileKind};
-use quietmeter_register::Storage;
+use quietmeter_store_core::Storage;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;

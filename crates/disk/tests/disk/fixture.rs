@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use quietmeter_disk::{Config, Directory, FileKind, FileName, LockedDirectory};
-use quietmeter_register::{Progress, Pruned, Slot, Storage};
 use quietmeter_shardmap::{NodeId, ShardId};
+use quietmeter_store_core::{Progress, Pruned, Slot, Storage};
 
 use crate::memory::Memory;
 use crate::model::{Model, Operation, open_record, read_all, summary_of, totals};

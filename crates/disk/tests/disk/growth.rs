@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use quietmeter_disk::{Config, FileKind};
-use quietmeter_register::{Slot, Storage};
+use quietmeter_store_core::{Slot, Storage};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use quietmeter_disk::Disk;
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{
+use quietmeter_shardmap::{NodeId, ShardId};
+use quietmeter_store_core::{
     Accepted, Ballot, Batches, Damaged, Hold, Key, Progress, Pruned, Record, Saved, Settlement,
     Slot, Storage, Terms, Totals,
 };
-use quietmeter_shardmap::{NodeId, ShardId};
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

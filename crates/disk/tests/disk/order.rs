@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quietmeter_disk::{Config, FileKind};
-use quietmeter_register::{Key, Storage};
+use quietmeter_store_core::{Key, Storage};
 
 use crate::memory::{Image, Memory};
 use crate::model::read_all;

@@ -1,7 +1,7 @@
 //! A log that has lost its last frames no longer names the files that they made.
 
 use quietmeter_disk::{FileKind, FileName};
-use quietmeter_register::{Damaged, Storage};
+use quietmeter_store_core::{Damaged, Storage};
 
 use crate::memory::{Image, Memory};
 use crate::model::totals;

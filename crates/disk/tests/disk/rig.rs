@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use quietmeter_disk::{Config, Directory, Disk, Fatal, OpenError};
 use quietmeter_protocol::{Element, Epoch, Money};
-use quietmeter_register::{Key, Settlement, Slot, Storage};
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::{Key, Settlement, Slot, Storage};
 
 use crate::memory::Memory;
 

@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use quietmeter_disk::{Config, FileKind};
 use quietmeter_protocol::Money;
-use quietmeter_register::{Key, Pruned, Settlement, Slot, Storage};
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::{Key, Pruned, Settlement, Slot, Storage};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

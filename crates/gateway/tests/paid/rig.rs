@@ -146,7 +146,7 @@ impl Rig {
                 listen: address.clone(),
                 deployment: deployment.id(),
                 data_dir: files.path().join(name),
-                scrub_interval: quietmeter_store::Config::SCRUB_INTERVAL,
+                scrub_interval: Duration::from_hours(24),
             };
             Node::start(&address, |ready, stop| quietmeter_store::run(config, ready, stop)).ready()
         });

@@ -76,7 +76,7 @@ impl Cluster {
             peers: Vec::new(),
 
             root_interval: Duration::from_millis(5),
-            replace_after: Config::REPLACE_AFTER,
+            replace_after: Duration::from_mins(5),
             deposits: Money::ZERO..=Money::MAX,
             scrub_interval: Duration::from_millis(500),
             billing: None,

@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use quietmeter_register::reopening::{Prospect, prospect};
 use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap};
+use quietmeter_store_core::reopening::{Prospect, prospect};
 
 use super::Operator;
 use crate::output::print;

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use quietmeter_deploy::{Name, NodeRole};
 use quietmeter_ledger_client::{Peer, message};
 use quietmeter_shardmap::majority;
-use quietmeter_store_client::wire;
+use quietmeter_store_link::wire;
 use quietmeter_transport::{Endpoint, Enforcement, Role, connect};
 
 use super::Operator;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::path::PathBuf;
 
-use quietmeter_register::{Key, Settlement};
+use quietmeter_store_core::{Key, Settlement};
 use rand::seq::SliceRandom;
 
 /// Standard deviations above shuffled records that count as a link. A run makes some 500 guesses.

@@ -12,8 +12,8 @@ use quietmeter_deploy::{Bundle, NodeRole};
 use quietmeter_disk::{Config, Disk};
 use quietmeter_lab::{CHAT, chat, eventually};
 use quietmeter_protocol::{Element, Money};
-use quietmeter_register::{Key, Locator, Settlement, Slot, Storage};
 use quietmeter_shardmap::{Layout, ShardId};
+use quietmeter_store_core::{Key, Locator, Settlement, Slot, Storage};
 use quietmeter_wallet::{Request, Wallet};
 use tempfile::TempDir;
 

@@ -2,8 +2,8 @@
 //! rolled back or wiped, and the source learns settlements in any order, batches and seals them.
 
 use quietmeter_protocol::{Element, Money};
-use quietmeter_register::rules::{Cursors, Span};
-use quietmeter_register::{Batches, Filed, Key, Settlement, Totals};
+use quietmeter_store_core::rules::{Cursors, Span};
+use quietmeter_store_core::{Batches, Filed, Key, Settlement, Totals};
 use stateright::{Model, Property};
 
 /// The bounds of one search.

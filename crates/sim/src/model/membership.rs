@@ -1,7 +1,7 @@
 //! The steps of S7 to S10: restarts, views, rejoins and the horizon.
 
-use quietmeter_register::{Trust, rules};
 use quietmeter_shardmap::majority;
+use quietmeter_store_core::{Trust, rules};
 
 use super::register::{Register, Restart, Step};
 use super::state::{At, Disk, HORIZON, Process, Read, State, View, subsets};

@@ -1,6 +1,6 @@
 //! Tries every order of events at a small size, on the production rules.
 //!
-//! The rules (`quietmeter_register::{rules, Record, Poll}`) are the production code. What surrounds
+//! The rules (`quietmeter_store_core::{rules, Record, Poll}`) are the production code. What surrounds
 //! them, such as who sends what when, is restated here with all timing left out. The simulator covers
 //! the production form of that.
 

@@ -1,8 +1,8 @@
 //! What is checked of one nullifier's register, in every state that it can reach.
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{Accepted, Trust, rules};
 use quietmeter_shardmap::majority;
+use quietmeter_store_core::{Accepted, Trust, rules};
 use stateright::{Model, Property};
 
 use super::state::{At, Breach, Client, HORIZON, Process, State, View, subsets};

@@ -7,7 +7,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{Accepted, Record, Settlement, Terms, Trust};
+use quietmeter_store_core::{Accepted, Record, Settlement, Terms, Trust};
 
 /// The one horizon that is ever announced.
 pub const HORIZON: Epoch = 2;

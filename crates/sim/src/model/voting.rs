@@ -1,9 +1,11 @@
 //! The steps of S1 to S6. Replicas answer by the production rules, and majorities are counted by them.
 
 use quietmeter_protocol::{Element, Money};
-use quietmeter_register::rules::{self, Undecided};
-use quietmeter_register::{Accepted, Answer, Ballot, Poll, Question, Settlement, Terms, Vote};
 use quietmeter_shardmap::NodeId;
+use quietmeter_store_core::rules::{self, Undecided};
+use quietmeter_store_core::{
+    Accepted, Ballot, Poll, Question, ReplicaAnswer, Settlement, Terms, Vote,
+};
 
 use super::register::{Register, Step};
 use super::state::{At, Attempt, Breach, Client, HORIZON, Process, Recoverer, Seat, State, Yes};
@@ -141,9 +143,9 @@ impl Register {
         };
         let tag = if let Client::Attempt(attempt) = client { attempt.into() } else { u64::MAX };
         let (answer, record) = rules::vote(undecided, tag, question);
-        let accepted = if let Answer::Promised(accepted) = answer { accepted } else { None };
+        let accepted = if let ReplicaAnswer::Promised(accepted) = answer { accepted } else { None };
         let yes = Yes { client, view: process.view, accepted };
-        let counts = counting && matches!(answer, Answer::Yes | Answer::Promised(_));
+        let counts = counting && matches!(answer, ReplicaAnswer::Yes | ReplicaAnswer::Promised(_));
         let record = record.or(process.disk.open);
         if record == process.disk.open && (!counts || state.seats[at.0].yeses.contains(&yes)) {
             return None;

@@ -1,7 +1,7 @@
 //! Breaks things, as far as the fault budget allows.
 
-use quietmeter_register::Tick;
 use quietmeter_shardmap::{Bench, Command, Member, NodeId, Outlook, ShardId, Standing};
+use quietmeter_store_core::Tick;
 
 use super::process::{Input, Pid};
 use super::{Event, World};

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::reopening::{Prospect, prospect};
-use quietmeter_register::{Node, Storage, Tick, Trust};
 use quietmeter_shardmap::{Bench, Command, NodeId, ShardId};
+use quietmeter_store_core::reopening::{Prospect, prospect};
+use quietmeter_store_core::{Node, Storage, Tick, Trust};
 
 use super::World;
 use super::network::Network;

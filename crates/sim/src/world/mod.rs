@@ -13,8 +13,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_register::{Job, Tick};
 use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap, Topology, Version};
+use quietmeter_store_core::{Job, Tick};
 use rustc_hash::FxHasher;
 
 use self::network::Network;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use quietmeter_register::Tick;
 use quietmeter_shardmap::{Command, NodeId};
+use quietmeter_store_core::Tick;
 
 use super::process::{Input, Pid};
 use super::{Event, World};

@@ -4,12 +4,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_register::limits::SEARCH_WAIT;
-use quietmeter_register::wide::WideSearch;
-use quietmeter_register::{
+use quietmeter_shardmap::{Command, NodeId, ShardMap, Version};
+use quietmeter_store_core::limits::SEARCH_WAIT;
+use quietmeter_store_core::wide::WideSearch;
+use quietmeter_store_core::{
     Barrier, Coordinator, Effect, Fetched, Node, Output, PeerMessage, Reply, Request, Tick,
 };
-use quietmeter_shardmap::{Command, NodeId, ShardMap, Version};
 
 use super::{Event, World};
 use crate::checker::Verdict;

@@ -1,10 +1,10 @@
 //! What wallets ask of gateways, honestly or not, and what becomes of it.
 
 use quietmeter_protocol::{Element, Epoch, Money};
-use quietmeter_register::{
+use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::{
     Coordinator, Job, Outcome, Permit, Settlement, Slot, Terms, Tick, Unavailable,
 };
-use quietmeter_shardmap::ShardId;
 
 use super::process::{Core, Pid};
 use super::{Event, World};

@@ -1,8 +1,8 @@
 //! S12 to S14, and S16: schedules that a simulator seldom reaches, each up to the step that would be fatal.
 
-use quietmeter_register::reopening::{Prospect, prospect};
-use quietmeter_register::{Outcome, Request};
 use quietmeter_shardmap::{Bench, Command, Member, NodeId, Outlook, Refusal, Seat};
+use quietmeter_store_core::reopening::{Prospect, prospect};
+use quietmeter_store_core::{Outcome, Request};
 
 use crate::stage::{A, B, Pid, SHARD, Stage, charged, proof, slot};
 

@@ -1,13 +1,13 @@
 //! What ordinary calls, rejoins and overload cost, counted in messages and records.
 
 use quietmeter_protocol::Money;
-use quietmeter_register::limits::{
+use quietmeter_shardmap::NodeId;
+use quietmeter_sim::Dice;
+use quietmeter_store_core::limits::{
     HEAD_START_MARGIN, HEARTBEAT, MAX_HEAD_START, MAX_HELD_REPLIES, PAGE_RECORDS, PULL_IDLE,
     SEALED_SEARCHES_PER_SECOND,
 };
-use quietmeter_register::{Answer, Effect, Outcome, Output, Question, Request, Tag, Tick};
-use quietmeter_shardmap::NodeId;
-use quietmeter_sim::Dice;
+use quietmeter_store_core::{Effect, Outcome, Output, Question, ReplicaAnswer, Request, Tag, Tick};
 
 use crate::stage::{A, Pid, Stage, accept, charged, prepare, proof, slot, terms};
 
@@ -229,7 +229,7 @@ fn a_disk_that_falls_behind_refuses_claims_and_goes_on_settling() {
         );
     }
     let early: Vec<Output> = node.outputs().collect();
-    assert!(matches!(&early[..], [Output::Reply(_, reply)] if reply.answer == Answer::Busy));
+    assert!(matches!(&early[..], [Output::Reply(_, reply)] if reply.answer == ReplicaAnswer::Busy));
 
     let question = accept(0, proof(A), charged(proof(A)));
     node.on_request(now, 0, Request::Ask { tag: 0, slot: slot(0), question });
@@ -237,9 +237,9 @@ fn a_disk_that_falls_behind_refuses_claims_and_goes_on_settling() {
     let synced = stage.outputs(0);
     assert_eq!(synced.len(), MAX_HELD_REPLIES + 1);
     assert!(
-        synced
-            .iter()
-            .all(|out| matches!(out, Output::Reply(_, reply) if reply.answer == Answer::Yes))
+        synced.iter().all(
+            |out| matches!(out, Output::Reply(_, reply) if reply.answer == ReplicaAnswer::Yes)
+        )
     );
 }
 
@@ -250,12 +250,12 @@ fn searches_of_many_sealed_epochs_are_limited_and_others_are_not() {
     (1..=EPOCHS).for_each(|epoch| file(&mut stage, &[0], epoch.into()..(epoch + 1).into(), epoch));
     (0..500).for_each(|_| stage.node(0).storage().seal_one());
     let mut wide = || stage.ask_as_peer(0, 0, slot(0), Question::LookUp(1..=EPOCHS));
-    let served = (0..1_000).take_while(|_| wide() == Answer::Nothing).count() as u64;
+    let served = (0..1_000).take_while(|_| wide() == ReplicaAnswer::Nothing).count() as u64;
     assert_eq!(served, 1 + 2 * SEALED_SEARCHES_PER_SECOND / u64::from(EPOCHS));
     assert!(stage.grants(0, A));
 
     stage.now += 100;
-    assert_ne!(stage.ask_as_peer(0, 0, slot(0), Question::LookUp(1..=EPOCHS)), Answer::Busy);
+    assert_ne!(stage.ask_as_peer(0, 0, slot(0), Question::LookUp(1..=EPOCHS)), ReplicaAnswer::Busy);
 }
 
 /// Every replica has one sealed file for each epoch up to `last`. None holds slot 0.
@@ -279,14 +279,14 @@ fn any_question_of_more_than_three_epochs_is_wide_unless_its_record_is_at_hand()
     assert!(questions(18).all(|question| stage.node(0).wide_reads(slot(0), &question) == 0));
     assert!(questions(17).all(|question| stage.node(0).wide_reads(slot(0), &question) == 4));
     let mut look_up = || stage.ask_as_peer(0, 0, slot(0), Question::LookUp(17..=20));
-    let served = (0..5_000).take_while(|_| look_up() == Answer::Nothing).count() as u64;
+    let served = (0..5_000).take_while(|_| look_up() == ReplicaAnswer::Nothing).count() as u64;
     assert_eq!(served, 1 + 2 * SEALED_SEARCHES_PER_SECOND / 4);
 
     assert!(stage.grants(0, A));
     assert!(questions(1).all(|question| stage.node(0).wide_reads(slot(0), &question) == 0));
     assert!(matches!(
         stage.ask_as_peer(0, 0, slot(0), Question::LookUp(1..=20)),
-        Answer::Open { .. }
+        ReplicaAnswer::Open { .. }
     ));
 }
 
@@ -295,12 +295,18 @@ fn ballots_that_need_a_wide_search_are_limited_too_but_after_look_ups() {
     const EPOCHS: u32 = 20;
     let mut stage = aged(EPOCHS);
     let renewal = terms(A, EPOCHS, 1);
-    while stage.ask_as_peer(0, 0, slot(0), Question::LookUp(1..=EPOCHS)) == Answer::Nothing {}
+    while stage.ask_as_peer(0, 0, slot(0), Question::LookUp(1..=EPOCHS)) == ReplicaAnswer::Nothing {
+    }
     let mut answer = |number, question| stage.ask_as_peer(0, 0, slot(number), question);
-    let promised = (100..1_000).take_while(|&n| answer(n, prepare(1, renewal)) != Answer::Busy);
+    let promised =
+        (100..1_000).take_while(|&n| answer(n, prepare(1, renewal)) != ReplicaAnswer::Busy);
     assert_eq!(promised.count() as u64, 2 * SEALED_SEARCHES_PER_SECOND / u64::from(EPOCHS));
-    assert_eq!(answer(99, accept(1, renewal, charged(renewal))), Answer::Busy);
-    assert_eq!(answer(100, accept(1, renewal, charged(renewal))), Answer::Yes, "it holds this one");
+    assert_eq!(answer(99, accept(1, renewal, charged(renewal))), ReplicaAnswer::Busy);
+    assert_eq!(
+        answer(100, accept(1, renewal, charged(renewal))),
+        ReplicaAnswer::Yes,
+        "it holds this one"
+    );
 }
 
 #[test]
@@ -315,8 +321,9 @@ fn replicas_that_are_asked_for_far_too_many_searches_choose_the_same_ones() {
         let tag = Tag::from_le_bytes(*random.first_chunk().unwrap());
         // Searches of one width would keep the replicas in step.
         let (first, width) = (usize::from(random[8]) % 3, EPOCHS - u32::from(random[9]) % 15);
-        let mut admits =
-            |pid| stage.ask_as_peer(pid, tag, slot(0), Question::LookUp(1..=width)) != Answer::Busy;
+        let mut admits = |pid| {
+            stage.ask_as_peer(pid, tag, slot(0), Question::LookUp(1..=width)) != ReplicaAnswer::Busy
+        };
         if admits(first) & admits((first + 1) % 3) {
             useful_reads += 2 * u64::from(width);
         }

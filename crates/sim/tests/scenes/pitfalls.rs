@@ -4,9 +4,9 @@
 use std::collections::VecDeque;
 
 use quietmeter_protocol::Money;
-use quietmeter_register::limits::{DEADLINE, LEASE};
-use quietmeter_register::{Answer, Effect, Outcome, Question, Record, Reply, Request};
 use quietmeter_shardmap::{Command, NodeId};
+use quietmeter_store_core::limits::{DEADLINE, LEASE};
+use quietmeter_store_core::{Effect, Outcome, Question, Record, ReplicaAnswer, Reply, Request};
 
 use crate::stage::{A, B, SHARD, Stage, accept, charged, prepare, proof, slot, terms};
 
@@ -78,9 +78,12 @@ fn the_same_accept_on_a_majority_is_not_a_decision() {
     let mut stage = Stage::new(3, 0);
     let (charge, refund) = (charged(proof(A)), proof(A).charged(Money::ZERO));
     assert!(stage.grants(X, A) && stage.grants(Y, A));
-    assert_eq!(stage.ask(X, 0, accept(0, proof(A), charge)).answer, Answer::Yes);
+    assert_eq!(stage.ask(X, 0, accept(0, proof(A), charge)).answer, ReplicaAnswer::Yes);
     for promiser in [Y, Z] {
-        assert_eq!(stage.ask(promiser, 0, prepare(1, proof(A))).answer, Answer::Promised(None));
+        assert_eq!(
+            stage.ask(promiser, 0, prepare(1, proof(A))).answer,
+            ReplicaAnswer::Promised(None)
+        );
     }
     // Now x and z both show the charge at ballot 0, though z never voted for it.
     let z = stage.restart(Z);
@@ -89,7 +92,7 @@ fn the_same_accept_on_a_majority_is_not_a_decision() {
 
     // The charge may be signed only because the look-up has shut out ballot 1, which chose a refund.
     for late in [X, z] {
-        assert_ne!(stage.ask(late, 0, accept(1, proof(A), refund)).answer, Answer::Yes);
+        assert_ne!(stage.ask(late, 0, accept(1, proof(A), refund)).answer, ReplicaAnswer::Yes);
     }
 }
 
@@ -99,7 +102,10 @@ fn a_recovery_that_dies_after_a_release_leaves_a_claim_to_recover() {
     assert!(stage.grants(X, B));
     stage.release(X, B);
     for promiser in [X, Y] {
-        assert_eq!(stage.ask(promiser, 0, prepare(1, proof(B))).answer, Answer::Promised(None));
+        assert_eq!(
+            stage.ask(promiser, 0, prepare(1, proof(B))).answer,
+            ReplicaAnswer::Promised(None)
+        );
     }
     assert!(!stage.grants(X, A) && !stage.grants(Y, A));
     assert_eq!(stage.refund(&[Y, Z]), Some(proof(B).charged(Money::ZERO)));
@@ -110,7 +116,7 @@ fn the_horizon_waits_for_a_renewal_whose_floor_is_behind_it() {
     let mut stage = Stage::new(3, 0);
     let renewal = terms(A, 5, 1);
     for granter in [X, Y] {
-        assert_eq!(stage.ask(granter, A, Question::Claim(renewal)).answer, Answer::Yes);
+        assert_eq!(stage.ask(granter, A, Question::Claim(renewal)).answer, ReplicaAnswer::Yes);
     }
     stage.map.apply(&Command::AnnounceHorizon(3)).unwrap();
     for _ in 0..20 {
@@ -124,7 +130,7 @@ fn the_horizon_waits_for_a_renewal_whose_floor_is_behind_it() {
     for accepter in [Y, Z] {
         assert_eq!(
             stage.ask(accepter, 0, accept(0, renewal, charged(renewal))).answer,
-            Answer::Yes
+            ReplicaAnswer::Yes
         );
     }
     stage.talk(&[X, Y, Z], 30_000);
@@ -140,11 +146,11 @@ fn a_refund_from_before_the_horizon_outlives_the_disk_that_knew_of_it() {
     // z finds nothing undecided on itself or on x, and stops taking the renewal's floor.
     stage.deaf = Some(X);
     stage.talk(&[X, Z], 5_000);
-    assert_eq!(stage.ask(Z, A, Question::Claim(renewal)).answer, Answer::Expired);
+    assert_eq!(stage.ask(Z, A, Question::Claim(renewal)).answer, ReplicaAnswer::Expired);
     for accepter in [X, Y] {
         assert_eq!(
             stage.ask(accepter, 0, accept(0, renewal, charged(renewal))).answer,
-            Answer::Yes
+            ReplicaAnswer::Yes
         );
     }
     stage.tell(X, Request::Decided { slot: slot(0), settlement: charged(renewal) });
@@ -170,7 +176,7 @@ fn a_refund_outlives_a_disk_that_is_lost_after_the_horizon_has_risen() {
     for accepter in [X, Y] {
         assert_eq!(
             stage.ask(accepter, 0, accept(0, renewal, charged(renewal))).answer,
-            Answer::Yes
+            ReplicaAnswer::Yes
         );
     }
     stage.tell(X, Request::Decided { slot: slot(0), settlement: charged(renewal) });
@@ -267,11 +273,12 @@ fn a_recovery_that_is_outbid_does_not_back_off_past_its_deadline() {
                 Effect::Send { .. } => continue,
             };
             let answer = match question {
-                _ if now >= DEADLINE * 4 / 5 => Answer::Decided(charged(proof(A))),
-                Question::Prepare { ballot, .. } => Answer::Outbid(ballot),
-                _ => {
-                    Answer::Open { record: Record::claim(None, A, proof(A)).into(), running: false }
-                }
+                _ if now >= DEADLINE * 4 / 5 => ReplicaAnswer::Decided(charged(proof(A))),
+                Question::Prepare { ballot, .. } => ReplicaAnswer::Outbid(ballot),
+                _ => ReplicaAnswer::Open {
+                    record: Record::claim(None, A, proof(A)).into(),
+                    running: false,
+                },
             };
             now += 20;
             gateway.on_reply(now, to, Reply { tag, view: 1, answer });

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use quietmeter_register::limits::FOLLOWERS;
-use quietmeter_register::wide::WideSearch;
-use quietmeter_register::{Answer, Output, Question, Request, Tag};
+use quietmeter_store_core::limits::FOLLOWERS;
+use quietmeter_store_core::wide::WideSearch;
+use quietmeter_store_core::{Output, Question, ReplicaAnswer, Request, Tag};
 
 use crate::costs::aged;
 use crate::stage::*;
@@ -12,7 +12,7 @@ use crate::stage::*;
 const EPOCHS: u32 = 20;
 
 /// What process 0 has asked its driver to search, and what it has answered.
-fn heard(stage: &mut Stage) -> (Vec<WideSearch>, Vec<(Tag, Answer)>) {
+fn heard(stage: &mut Stage) -> (Vec<WideSearch>, Vec<(Tag, ReplicaAnswer)>) {
     let (mut searches, mut answers) = (Vec::new(), Vec::new());
     for output in stage.raw_outputs(0) {
         match output {
@@ -40,12 +40,12 @@ fn rivals_share_one_search_and_only_the_first_is_granted() {
     let last = FOLLOWERS as Tag + 1;
     (0..=last).for_each(|tag| renew(&mut stage, tag));
     let (searches, answers) = heard(&mut stage);
-    assert_eq!((searches.len(), answers), (1, vec![(last, Answer::Busy)]));
+    assert_eq!((searches.len(), answers), (1, vec![(last, ReplicaAnswer::Busy)]));
 
     stage.search(0, &searches[0]);
     let (searches, answers) = heard(&mut stage);
-    let granted = answers.iter().filter(|(_, answer)| *answer == Answer::Yes);
-    assert!(granted.eq(&[(0, Answer::Yes)]) && searches.is_empty());
+    let granted = answers.iter().filter(|(_, answer)| *answer == ReplicaAnswer::Yes);
+    assert!(granted.eq(&[(0, ReplicaAnswer::Yes)]) && searches.is_empty());
     assert_eq!(answers.len(), FOLLOWERS + 1);
 }
 
@@ -59,7 +59,10 @@ fn a_follower_that_reaches_further_back_gets_a_search_of_its_own() {
     let (searches, _) = heard(&mut stage);
     stage.search(0, &searches[0]);
     let (searches, answers) = heard(&mut stage);
-    assert_eq!((searches[0].epochs.clone(), answers), (1..=EPOCHS, vec![(A, Answer::Nothing)]));
+    assert_eq!(
+        (searches[0].epochs.clone(), answers),
+        (1..=EPOCHS, vec![(A, ReplicaAnswer::Nothing)])
+    );
 }
 
 #[test]
@@ -76,7 +79,7 @@ fn a_mark_that_comes_during_a_search_is_learnt_before_the_claim_is_answered() {
             true => stage.search(0, &searches[0]),
             false => stage.node(0).on_searched(now, &searches[0], Duration::ZERO, None),
         }
-        let answer = if is_made { Answer::Decided(settlement) } else { Answer::Busy };
+        let answer = if is_made { ReplicaAnswer::Decided(settlement) } else { ReplicaAnswer::Busy };
         assert_eq!(heard(&mut stage).1, [(A, answer)]);
         assert_eq!(stage.holds(0, slot(0)), Some(settlement));
     }

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use quietmeter_protocol::Money;
-use quietmeter_register::{Answer, Effect, Outcome, Question, Reply, Request, Tag, Tick};
 use quietmeter_shardmap::NodeId;
 use quietmeter_sim::Dice;
+use quietmeter_store_core::{Effect, Outcome, Question, ReplicaAnswer, Reply, Request, Tag, Tick};
 
 use crate::stage::{Stage, proof, slot};
 
@@ -106,7 +106,11 @@ impl Scene {
         while now < END || !gateway.is_idle() {
             for (node, link) in (0..).zip(&mut links) {
                 while let Some((_, tag)) = link.answers.pop_front_if(|(at, _)| *at <= now) {
-                    gateway.on_reply(now, NodeId(node), Reply { tag, view, answer: Answer::Yes });
+                    gateway.on_reply(
+                        now,
+                        NodeId(node),
+                        Reply { tag, view, answer: ReplicaAnswer::Yes },
+                    );
                 }
             }
             if now < END && dice.between(0..=999) < self.rate {

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_protocol::{Element, Epoch, Money};
-use quietmeter_register::wide::WideSearch;
-use quietmeter_register::{
-    Accepted, Answer, Ballot, Coordinator, Effect, Fetched, Key, Node, Outcome, Output,
-    PeerMessage, Question, Reply, Request, Settlement, Slot, Storage, Tag, Terms, Tick,
-};
 use quietmeter_shardmap::{Command, NodeId, NodeSpec, ShardId, ShardMap, Topology};
 use quietmeter_sim::{Dice, SimDisk};
+use quietmeter_store_core::wide::WideSearch;
+use quietmeter_store_core::{
+    Accepted, Ballot, Coordinator, Effect, Fetched, Key, Node, Outcome, Output, PeerMessage,
+    Question, ReplicaAnswer, Reply, Request, Settlement, Slot, Storage, Tag, Terms, Tick,
+};
 
 pub const SHARD: ShardId = ShardId(0);
 pub const A: Tag = 1;
@@ -192,7 +192,7 @@ impl Stage {
                         Output::Ledger(command) if pids.contains(&pid) => {
                             _ = self.map.apply(&command)
                         }
-                        Output::Reply(_, Reply { answer: Answer::Audited(_), .. }) => {
+                        Output::Reply(_, Reply { answer: ReplicaAnswer::Audited(_), .. }) => {
                             self.audits += 1
                         }
                         _ => {}
@@ -233,7 +233,13 @@ impl Stage {
     }
 
     /// As a peer's sweep asks, whose wide searches a node makes on its serving thread.
-    pub fn ask_as_peer(&mut self, pid: Pid, tag: Tag, slot: Slot, question: Question) -> Answer {
+    pub fn ask_as_peer(
+        &mut self,
+        pid: Pid,
+        tag: Tag,
+        slot: Slot,
+        question: Question,
+    ) -> ReplicaAnswer {
         let (now, peer) = (self.now, NodeId(self.processes[pid].0.0 + 1));
         let request = PeerMessage::Request(Request::Ask { tag, slot, question });
         self.node(pid).on_peer(now, peer, request);
@@ -250,7 +256,7 @@ impl Stage {
     }
 
     pub fn grants(&mut self, pid: Pid, attempt: Tag) -> bool {
-        self.ask(pid, attempt, Question::Claim(proof(attempt))).answer == Answer::Yes
+        self.ask(pid, attempt, Question::Claim(proof(attempt))).answer == ReplicaAnswer::Yes
     }
 
     pub fn release(&mut self, pid: Pid, attempt: Tag) {
@@ -258,7 +264,7 @@ impl Stage {
     }
 
     pub fn votes(&mut self, pid: Pid) -> bool {
-        self.ask(pid, 0, Question::LookUp(0..=0)).answer != Answer::NotVoting
+        self.ask(pid, 0, Question::LookUp(0..=0)).answer != ReplicaAnswer::NotVoting
     }
 
     pub fn holds(&mut self, pid: Pid, slot: Slot) -> Option<Settlement> {

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use quietmeter_protocol::{Money, Refund};
-use quietmeter_register::{Accepted, Answer, Ballot, Locator, Question, Reply, Request, Terms};
 use quietmeter_shardmap::{Layout, ShardId};
-use quietmeter_store_client::wire::{Frame, PROTOCOL};
 use quietmeter_store_client::{ClaimOutcome, LookUp, Unavailable};
+use quietmeter_store_core::{
+    Accepted, Ballot, Locator, Question, ReplicaAnswer, Reply, Request, Terms,
+};
+use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_testkit::{eventually, until};
 use quietmeter_transport::{Endpoint, Role, connect};
 
@@ -185,12 +187,15 @@ async fn a_replica_takes_nothing_from_more_than_one_epoch_past_the_ledger_s() {
     let settlement = ahead.charged(money(1));
     link.sender.send(&Frame::Message(Request::Decided { slot, settlement })).unwrap();
     for (question, expected) in [
-        (Question::Claim(ahead), Answer::NotVoting),
-        (Question::Claim(Terms { floor: epoch + 2, ..terms }), Answer::NotVoting),
-        (Question::Prepare { ballot, terms: ahead, finishing: true }, Answer::NotVoting),
-        (Question::Accept { terms, accepted: Accepted { ballot, settlement } }, Answer::NotVoting),
-        (Question::LookUp(epoch..=epoch + 2), Answer::Nothing),
-        (Question::Claim(terms), Answer::Yes),
+        (Question::Claim(ahead), ReplicaAnswer::NotVoting),
+        (Question::Claim(Terms { floor: epoch + 2, ..terms }), ReplicaAnswer::NotVoting),
+        (Question::Prepare { ballot, terms: ahead, finishing: true }, ReplicaAnswer::NotVoting),
+        (
+            Question::Accept { terms, accepted: Accepted { ballot, settlement } },
+            ReplicaAnswer::NotVoting,
+        ),
+        (Question::LookUp(epoch..=epoch + 2), ReplicaAnswer::Nothing),
+        (Question::Claim(terms), ReplicaAnswer::Yes),
     ] {
         link.sender.send(&Frame::Message(Request::Ask { tag: 1, slot, question })).unwrap();
         let Ok(Frame::Message(Reply { answer, .. })) = link.receiver.receive().await else {

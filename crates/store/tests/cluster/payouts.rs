@@ -1,10 +1,10 @@
 //! A payout's flag: who can set it, where it is counted, and who is shown it (W1, W5).
 
 use quietmeter_protocol::{Claim, Money};
-use quietmeter_register::{Answer, Locator, Question, Request, Terms};
 use quietmeter_shardmap::Layout;
-use quietmeter_store_client::wire::{Frame, PROTOCOL};
 use quietmeter_store_client::{ClaimOutcome, LookUp, StoreClient, Unavailable};
+use quietmeter_store_core::{Locator, Question, ReplicaAnswer, Request, Terms};
+use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_testkit::eventually;
 use quietmeter_transport::{Endpoint, Protocol, Role, connect};
 
@@ -53,13 +53,13 @@ async fn a_gateway_of_the_last_release_is_told_to_try_elsewhere_and_keeps_its_li
     let slot = Locator::new(&[0; 32]).slot(&claim.nullifier, Layout::of(1));
     let terms = Terms { is_payout: true, ..Terms::from(&claim) };
     for (version, question, expected) in [
-        (PROTOCOL.version, Question::Claim(terms), Answer::Yes),
-        (PROTOCOL.oldest_version, Question::LookUp(1..=1), Answer::Busy),
+        (PROTOCOL.version, Question::Claim(terms), ReplicaAnswer::Yes),
+        (PROTOCOL.oldest_version, Question::LookUp(1..=1), ReplicaAnswer::Busy),
     ] {
         let protocol = Protocol { version, ..PROTOCOL };
         let mut link = connect(&credentials, &endpoint, protocol).await.unwrap();
         link.sender.send(&Frame::Message(Request::Ask { tag: 1, slot, question })).unwrap();
-        let reply: Frame<quietmeter_register::Reply> = link.receiver.receive().await.unwrap();
+        let reply: Frame<quietmeter_store_core::Reply> = link.receiver.receive().await.unwrap();
         assert!(matches!(reply, Frame::Message(reply) if reply.answer == expected));
     }
 }

@@ -6,7 +6,7 @@ use futures_util::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use quietmeter_register::{Attempt, Key, Settlement, Terms};
+use quietmeter_store_core::{Attempt, Key, Settlement, Terms};
 use rustc_hash::FxHashMap;
 
 use super::{Answer, Entry, LogId, Operation, Types};

@@ -17,8 +17,8 @@ use anyhow::{Result, ensure};
 use openraft::type_config::alias;
 use openraft::{EmptyNode, EntryPayload};
 use quietmeter_protocol::Money;
-use quietmeter_register::{Attempt, Key, Settlement, Terms};
 use quietmeter_shardmap::{NodeId, ShardMap};
+use quietmeter_store_core::{Attempt, Key, Settlement, Terms};
 use quietmeter_transport::{Authority, Endpoint, Protocol, Rest, Role};
 use serde::{Deserialize, Serialize};
 

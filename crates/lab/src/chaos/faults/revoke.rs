@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use quietmeter_deploy::Cluster;
 use quietmeter_deploy::NodeRole::{self, Gateway, Ledger, Store};
 use quietmeter_ledger_client::message;
-use quietmeter_store_client::wire;
+use quietmeter_store_link::wire;
 use quietmeter_transport::{Credentials, Endpoint, Role, connect};
 use tokio::time::sleep;
 

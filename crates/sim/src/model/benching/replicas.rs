@@ -1,6 +1,6 @@
 //! The store processes' rules: starts, stops, rejoins and covers (S7 to S10, S12 to S15).
 
-use quietmeter_register::rules;
+use quietmeter_store_core::rules;
 
 use super::setting::{Bug, Fault, Load, Setting};
 use super::state::{

@@ -89,12 +89,12 @@ pub enum Trust {
 
 impl Trust {
     /// What the production rule is given for a seat that has been read.
-    pub fn as_read(self) -> Option<quietmeter_register::Trust> {
+    pub fn as_read(self) -> Option<quietmeter_store_core::Trust> {
         match self {
             Self::Unread => None,
-            Self::Blank => Some(quietmeter_register::Trust::Blank),
-            Self::Whole => Some(quietmeter_register::Trust::Whole),
-            Self::Voting => Some(quietmeter_register::Trust::Voting),
+            Self::Blank => Some(quietmeter_store_core::Trust::Blank),
+            Self::Whole => Some(quietmeter_store_core::Trust::Whole),
+            Self::Voting => Some(quietmeter_store_core::Trust::Voting),
         }
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_register::Tick;
 use quietmeter_shardmap::{Incarnation, NodeId, ShardMap};
+use quietmeter_store_core::Tick;
 use quietmeter_transport::{Backoff, Credentials, Endpoint, Role, Sender, connect};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

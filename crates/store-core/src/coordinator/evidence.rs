@@ -2,7 +2,7 @@
 
 use quietmeter_shardmap::NodeId;
 
-use crate::{Accepted, Answer, Ballot, Hold, Record, Terms};
+use crate::{Accepted, Ballot, Hold, Record, ReplicaAnswer, Terms};
 
 #[derive(Default)]
 pub(super) struct Evidence {
@@ -16,20 +16,20 @@ pub(super) struct Evidence {
 }
 
 impl Evidence {
-    pub fn note(&mut self, from: NodeId, answer: &Answer) {
+    pub fn note(&mut self, from: NodeId, answer: &ReplicaAnswer) {
         match answer {
-            Answer::Open { record, running } => {
+            ReplicaAnswer::Open { record, running } => {
                 self.note_record(record);
                 self.running |= running;
                 self.holds.retain(|(node, _)| *node != from);
                 self.holds.push((from, record.hold));
             }
-            Answer::Promised(accepted) => {
+            ReplicaAnswer::Promised(accepted) => {
                 self.accepted = Accepted::latest(self.accepted, *accepted)
             }
-            Answer::Outbid(ballot) => self.highest = self.highest.max(*ballot),
-            Answer::Running => self.running = true,
-            Answer::Busy => self.busy = true,
+            ReplicaAnswer::Outbid(ballot) => self.highest = self.highest.max(*ballot),
+            ReplicaAnswer::Running => self.running = true,
+            ReplicaAnswer::Busy => self.busy = true,
             _ => {}
         }
     }

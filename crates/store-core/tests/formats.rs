@@ -2,15 +2,15 @@
 
 use proptest::prelude::*;
 use quietmeter_protocol::{Element, Money, Nullifier};
-use quietmeter_register::limits::{
+use quietmeter_shardmap::Layout;
+use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::limits::{
     MAX_LIFETIME, MAX_PRUNED_EPOCHS, MAX_RUNNING_PER_MESSAGE, PAGE_RECORDS, PAGE_SETTLEMENTS,
 };
-use quietmeter_register::{
+use quietmeter_store_core::{
     Accepted, Ballot, Filed, Hold, Key, Locator, Page, PeerMessage, Pruned, Record, Reply, Request,
     Slot, Terms, Totals,
 };
-use quietmeter_shardmap::Layout;
-use quietmeter_shardmap::ShardId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -14,7 +14,7 @@ use super::pull::Pull;
 use crate::limits::{DEADLINE, LEASE, MAX_SWEEPS, SWEEP_STAGGER};
 use crate::rules::{self, Undecided};
 use crate::{
-    Answer, Attempt, Coordinator, Damaged, Key, Progress, Pruned, Question, Record, Saved,
+    Attempt, Coordinator, Damaged, Key, Progress, Pruned, Question, Record, ReplicaAnswer, Saved,
     Settlement, Slot, Storage, Tag, Tick, Totals, Trust,
 };
 
@@ -169,13 +169,13 @@ impl Replica {
         key: Key,
         tag: Tag,
         question: &Question,
-    ) -> Result<Answer, Damaged> {
+    ) -> Result<ReplicaAnswer, Damaged> {
         let slot = self.slot(key);
         let held = self.open.get(&key);
         if held.is_none()
             && let Some(settlement) = io.storage.find(slot, question.epochs())?
         {
-            return Ok(Answer::Decided(settlement));
+            return Ok(ReplicaAnswer::Decided(settlement));
         }
         let undecided = Undecided {
             record: held.map(|open| open.record),

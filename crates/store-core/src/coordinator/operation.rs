@@ -12,8 +12,8 @@ use crate::limits::{
     DEADLINE, MARK_SLACK, MAX_REPLICAS, MAX_TIES, REASK, RESEND, SETTLE_DEADLINE, SETTLE_PATIENCE,
 };
 use crate::{
-    Accepted, Answer, Ballot, Job, Outcome, Permit, Poll, Question, Record, Request, Settlement,
-    Slot, Tag, Terms, Tick, Unavailable, Vote, rules,
+    Accepted, Ballot, Job, Outcome, Permit, Poll, Question, Record, ReplicaAnswer, Request,
+    Settlement, Slot, Tag, Terms, Tick, Unavailable, Vote, rules,
 };
 
 pub(super) enum Next {
@@ -24,7 +24,7 @@ pub(super) enum Next {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     /// A caller wants to know, and can ask again.
-    Answer,
+    Tell,
     /// The call has run, and its charge is lost if this gives up.
     Settle,
     Sweep,
@@ -83,11 +83,11 @@ impl Operation {
     }
 
     pub fn claim(wire: &mut Wire, job: Job, slot: Slot, terms: Terms) -> Self {
-        Self { job: Some(job), ..Self::new(wire, Purpose::Answer, slot, Question::Claim(terms)) }
+        Self { job: Some(job), ..Self::new(wire, Purpose::Tell, slot, Question::Claim(terms)) }
     }
 
     pub fn look_up(wire: &mut Wire, job: Job, slot: Slot, epochs: RangeInclusive<Epoch>) -> Self {
-        Self { job: Some(job), ..Self::new(wire, Purpose::Answer, slot, Question::LookUp(epochs)) }
+        Self { job: Some(job), ..Self::new(wire, Purpose::Tell, slot, Question::LookUp(epochs)) }
     }
 
     /// The winner owns ballot 0, below which there is nothing to ask about, so it skips phase 1.
@@ -143,22 +143,30 @@ impl Operation {
         wire: &mut Wire,
         from: NodeId,
         view: ViewNumber,
-        answer: Answer,
+        answer: ReplicaAnswer,
     ) -> Next {
         self.evidence.note(from, &answer);
         let sweeps = self.purpose == Purpose::Sweep;
         let seat = wire.map.shard(self.slot.shard).and_then(|shard| shard.seat_of(from));
         let is_void = seat.is_some_and(|seat| view < seat.seated);
         let vote = match (&self.question, answer) {
-            (_, Answer::Decided(settlement)) => return self.decided(wire, settlement, Some(from)),
+            (_, ReplicaAnswer::Decided(settlement)) => {
+                return self.decided(wire, settlement, Some(from));
+            }
             // Processes that a reopening has given up may still make a majority of an old view (S16).
-            (_, Answer::Yes | Answer::Promised(_) | Answer::Nothing) if is_void => Vote::Absent,
+            (_, ReplicaAnswer::Yes | ReplicaAnswer::Promised(_) | ReplicaAnswer::Nothing)
+                if is_void =>
+            {
+                Vote::Absent
+            }
             // A loser's stray claim has a lease too. It must not hold up a sweep that a majority allows.
-            (Question::LookUp(_), Answer::Open { running: true, .. }) if sweeps => Vote::No,
-            (Question::Claim(_) | Question::Accept { .. }, Answer::Yes)
-            | (Question::Prepare { .. }, Answer::Promised(_))
-            | (Question::LookUp(_), Answer::Nothing | Answer::Open { .. }) => Vote::Yes(view),
-            (_, Answer::Busy | Answer::NotVoting) => Vote::Absent,
+            (Question::LookUp(_), ReplicaAnswer::Open { running: true, .. }) if sweeps => Vote::No,
+            (Question::Claim(_) | Question::Accept { .. }, ReplicaAnswer::Yes)
+            | (Question::Prepare { .. }, ReplicaAnswer::Promised(_))
+            | (Question::LookUp(_), ReplicaAnswer::Nothing | ReplicaAnswer::Open { .. }) => {
+                Vote::Yes(view)
+            }
+            (_, ReplicaAnswer::Busy | ReplicaAnswer::NotVoting) => Vote::Absent,
             _ => Vote::No,
         };
         match vote {

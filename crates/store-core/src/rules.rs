@@ -6,7 +6,8 @@ use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::majority;
 
 use crate::{
-    Accepted, Answer, Batches, Filed, Question, Record, Settlement, Tag, Terms, Totals, Trust,
+    Accepted, Batches, Filed, Question, Record, ReplicaAnswer, Settlement, Tag, Terms, Totals,
+    Trust,
 };
 
 impl Question {
@@ -33,27 +34,27 @@ pub struct Undecided {
 }
 
 /// The answer to `question`, and the record that must be synced before it is sent, if any.
-pub fn vote(slot: Undecided, tag: Tag, question: &Question) -> (Answer, Option<Record>) {
+pub fn vote(slot: Undecided, tag: Tag, question: &Question) -> (ReplicaAnswer, Option<Record>) {
     let running = slot.running && slot.record.is_some_and(|record| record.accepted.is_none());
-    let open = |record| (Answer::Open { record: Box::new(record), running }, None);
+    let open = |record| (ReplicaAnswer::Open { record: Box::new(record), running }, None);
     match *question {
-        Question::LookUp(_) => slot.record.map_or((Answer::Nothing, None), open),
-        _ if *question.epochs().start() < slot.lowest_floor => (Answer::Expired, None),
+        Question::LookUp(_) => slot.record.map_or((ReplicaAnswer::Nothing, None), open),
+        _ if *question.epochs().start() < slot.lowest_floor => (ReplicaAnswer::Expired, None),
         Question::Claim(terms) => match Record::claim(slot.record, tag, terms) {
-            own if own.is_granted_to(tag) => (Answer::Yes, Some(own)),
+            own if own.is_granted_to(tag) => (ReplicaAnswer::Yes, Some(own)),
             other => open(other),
         },
-        Question::Prepare { finishing: false, .. } if running => (Answer::Running, None),
+        Question::Prepare { finishing: false, .. } if running => (ReplicaAnswer::Running, None),
         Question::Prepare { ballot, terms, .. } => {
             match Record::promise(slot.record, ballot, terms) {
-                Ok(record) => (Answer::Promised(record.accepted), Some(record)),
-                Err(higher) => (Answer::Outbid(higher), None),
+                Ok(record) => (ReplicaAnswer::Promised(record.accepted), Some(record)),
+                Err(higher) => (ReplicaAnswer::Outbid(higher), None),
             }
         }
         Question::Accept { terms, accepted } => {
             match Record::accept(slot.record, terms, accepted) {
-                Ok(record) => (Answer::Yes, Some(record)),
-                Err(higher) => (Answer::Outbid(higher), None),
+                Ok(record) => (ReplicaAnswer::Yes, Some(record)),
+                Err(higher) => (ReplicaAnswer::Outbid(higher), None),
             }
         }
     }

@@ -4,7 +4,7 @@ use quietmeter_shardmap::{NodeId, ShardId};
 
 use super::wire::Wire;
 use crate::limits::{AUDIT_DEADLINE, AUDIT_HEDGE, RESEND};
-use crate::{Answer, Job, Outcome, Request, Tag, Tick, Unavailable};
+use crate::{Job, Outcome, ReplicaAnswer, Request, Tag, Tick, Unavailable};
 
 pub(super) struct Audit {
     job: Job,
@@ -35,8 +35,8 @@ impl Audit {
         true
     }
 
-    pub fn on_answer(&mut self, now: Tick, wire: &mut Wire, answer: Answer) -> bool {
-        let Answer::Audited(audit) = answer else {
+    pub fn on_answer(&mut self, now: Tick, wire: &mut Wire, answer: ReplicaAnswer) -> bool {
+        let ReplicaAnswer::Audited(audit) = answer else {
             self.due = self.due.min(now + RESEND / 4);
             return true;
         };

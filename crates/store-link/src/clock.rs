@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quietmeter_register::Tick;
+use quietmeter_store_core::Tick;
 use tokio::time::Instant;
 
 #[derive(Clone, Copy, Debug)]

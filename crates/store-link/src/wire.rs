@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use quietmeter_register::{OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION};
+use quietmeter_store_core::{OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
 

@@ -80,11 +80,11 @@ pub struct Reply {
     pub tag: Tag,
     /// A majority is made of replies from one view (S7).
     pub view: ViewNumber,
-    pub answer: Answer,
+    pub answer: ReplicaAnswer,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Answer {
+pub enum ReplicaAnswer {
     /// The claim is granted, or the settlement accepted, and synced.
     Yes,
     /// The ballot is promised and synced.
@@ -111,7 +111,7 @@ pub enum Answer {
     Inspected(Box<Inspection>),
 }
 
-impl Answer {
+impl ReplicaAnswer {
     /// Whether it tells of a payout, or of a claim to one.
     pub fn shows_payout(&self) -> bool {
         let is_flagged = |it: &Option<Accepted>| it.is_some_and(|it| it.settlement.is_payout);

@@ -26,8 +26,8 @@ use crate::limits::{LEASE, PAUSE, PULL_BUSY, PULL_IDLE, REASK, SWEEP_INTERVAL};
 use crate::reopening::Inspection;
 use crate::wide::{Searches, WideSearch};
 use crate::{
-    Answer, Coordinator, Damaged, Effect, Fetch, Fetched, PeerMessage, Question, Reply, Request,
-    Slot, Storage, Tag, Tick,
+    Coordinator, Damaged, Effect, Fetch, Fetched, PeerMessage, Question, ReplicaAnswer, Reply,
+    Request, Slot, Storage, Tag, Tick,
 };
 
 /// The driver's name for a gateway's or operator's connection.
@@ -209,12 +209,14 @@ impl<S: Storage> Node<S> {
             }
             Request::Inspect { tag, shard } => {
                 let said = self.inspect(now, shard).map(Box::new);
-                let answer = said.map_or(Answer::NotVoting, Answer::Inspected);
+                let answer = said.map_or(ReplicaAnswer::NotVoting, ReplicaAnswer::Inspected);
                 self.io.send(asker.reply(Reply { tag, view: 0, answer }));
             }
             Request::Audit { tag, shard } => {
                 let replica = self.replicas.get_mut(&shard);
-                match replica.map_or(Some(Answer::NotVoting), |r| r.begin_audit(now, asker, tag)) {
+                match replica
+                    .map_or(Some(ReplicaAnswer::NotVoting), |r| r.begin_audit(now, asker, tag))
+                {
                     Some(answer) => self.io.send(asker.reply(Reply { tag, view: 0, answer })),
                     None => self.due = now,
                 }
@@ -235,13 +237,16 @@ impl<S: Storage> Node<S> {
             Some(replica) if replica.votes() => {
                 assert!(replica.seat.is_some(), "a process votes only in views that name it (S7)");
                 let admitted = self.admission.admits(io, replica, slot.key, tag, question);
-                let answer =
-                    if admitted { replica.ask(io, slot.key, tag, question)? } else { Answer::Busy };
+                let answer = if admitted {
+                    replica.ask(io, slot.key, tag, question)?
+                } else {
+                    ReplicaAnswer::Busy
+                };
                 (replica.view.view_number, answer)
             }
-            _ => (0, Answer::NotVoting),
+            _ => (0, ReplicaAnswer::NotVoting),
         };
-        let is_vote = matches!(answer, Answer::Yes | Answer::Promised(_));
+        let is_vote = matches!(answer, ReplicaAnswer::Yes | ReplicaAnswer::Promised(_));
         let output = asker.reply(Reply { tag, view, answer });
         if is_vote {
             io.send_when_synced(output);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::io::Asker;
 use super::{Caller, Node, Output};
 use crate::wide::{Pending, Queue, Queued, Waiter, WideSearch};
-use crate::{Answer, Question, Reply, Request, Slot, Storage, Tag, Tick};
+use crate::{Question, ReplicaAnswer, Reply, Request, Slot, Storage, Tag, Tick};
 
 impl<S: Storage> Node<S> {
     /// Takes a request from a gateway or an operator.
@@ -77,6 +77,6 @@ impl<S: Storage> Node<S> {
 
     /// A refusal is no vote, so it belongs to no view.
     fn refuse(&mut self, caller: Caller, tag: Tag) {
-        self.io.send(Output::Reply(caller, Reply { tag, view: 0, answer: Answer::Busy }));
+        self.io.send(Output::Reply(caller, Reply { tag, view: 0, answer: ReplicaAnswer::Busy }));
     }
 }

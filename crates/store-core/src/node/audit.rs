@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use super::io::{Asker, Io};
 use super::replica::Replica;
 use crate::limits::{AUDIT_DEADLINE, DEADLINE, MAX_AUDITS_PER_SHARD};
-use crate::{Answer, Coordinator, Damaged, Key, Record, Reply, ShardAudit, Storage, Tag, Tick};
+use crate::{
+    Coordinator, Damaged, Key, Record, ReplicaAnswer, Reply, ShardAudit, Storage, Tag, Tick,
+};
 
 pub(super) struct Audit {
     asker: Asker,
@@ -19,9 +21,9 @@ pub(super) struct Audit {
 
 impl Replica {
     /// Returns the refusal, if any.
-    pub fn begin_audit(&mut self, now: Tick, asker: Asker, tag: Tag) -> Option<Answer> {
+    pub fn begin_audit(&mut self, now: Tick, asker: Asker, tag: Tag) -> Option<ReplicaAnswer> {
         if !self.votes() {
-            return Some(Answer::NotVoting);
+            return Some(ReplicaAnswer::NotVoting);
         }
         if let Some(audit) = self.audits.iter_mut().find(|audit| audit.tag == tag) {
             audit.asker = asker;
@@ -29,7 +31,7 @@ impl Replica {
             let (demand, deadline) = (self.raise_demand(now), now + AUDIT_DEADLINE);
             self.audits.push(Audit { asker, tag, demand, deadline, undecided: None, swept: now });
         } else {
-            return Some(Answer::Busy);
+            return Some(ReplicaAnswer::Busy);
         }
         None
     }
@@ -81,7 +83,7 @@ impl Replica {
         epochs
             .extend(io.storage.filed(self.id).into_iter().map(|(epoch, filed)| (epoch, filed.all)));
         let counted = ShardAudit { epochs, open_claims: undecided.len() as u64 };
-        let (view, answer) = (self.view.view_number, Answer::Audited(Box::new(counted)));
+        let (view, answer) = (self.view.view_number, ReplicaAnswer::Audited(Box::new(counted)));
         io.send(audit.asker.reply(Reply { tag: audit.tag, view, answer }));
         Ok(true)
     }
