@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -17,10 +17,17 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use crate::limits::GATHERED_BYTES;
+use crate::limits::{GATHER_TIME, GATHERED_BYTES};
+use crate::load::pace;
 
 /// The time from one tick to the next.
 const GATHER_TICK: Duration = Duration::from_millis(4);
+
+/// A gateway with so many open streams gathers on all threads.
+const GATHERING_STREAMS: usize = 200;
+
+/// How many streams of this process have a [`Gather`].
+static STREAMS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     static CLOCK: Arc<Clock> = Clock::start();
@@ -44,6 +51,7 @@ impl Gather {
     pub async fn new() -> Self {
         let task = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
         let booking = Booking { task, clock: CLOCK.with(Arc::clone), ticks: 0.into() };
+        STREAMS.fetch_add(1, Relaxed);
         Self { began: Instant::now(), booking: booking.into() }
     }
 
@@ -54,6 +62,18 @@ impl Gather {
         self.booking.ticks.store(ticks, Relaxed);
         (ticks > 0).then(|| self.booking.clone().into())
     }
+}
+
+impl Drop for Gather {
+    fn drop(&mut self) {
+        STREAMS.fetch_sub(1, Relaxed);
+    }
+}
+
+/// The longest that events may wait at present. The thread's own load is not enough to go by: streams
+/// that are spread thinly over many threads would each cost the most.
+pub fn longest() -> Duration {
+    if STREAMS.load(Relaxed) < GATHERING_STREAMS { pace::gather_time() } else { GATHER_TIME }
 }
 
 /// Runs `read`, which wakes `waker` in place of its task.

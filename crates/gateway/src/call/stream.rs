@@ -11,7 +11,6 @@ use super::refunds::Payment;
 use crate::front::{Caller, Ending};
 use crate::http::header;
 use crate::limits;
-use crate::load::pace;
 use crate::refusal::Refusal;
 use crate::upstream::Answer;
 
@@ -119,7 +118,7 @@ impl<C: Caller> Forward<'_, C> {
             let had_left = self.reads_on_until.is_some();
             let on_hang_up = if had_left { meter.on_hang_up() } else { HangUp::Cancel };
             let gather = gather.as_ref().filter(|_| !had_left);
-            let later = gather.and_then(|it| it.waker(meter.events(), bytes, pace::gather_time()));
+            let later = gather.and_then(|it| it.waker(meter.events(), bytes, gather::longest()));
             next = match self.attend(gather::waking(later, answer.next()), on_hang_up).await {
                 Err(Stop::HungUp) if !had_left => Ok(Vec::new()),
                 next => next,
