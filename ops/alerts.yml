@@ -209,8 +209,16 @@ groups:
           max(quietmeter_ledger_audit_failed * quietmeter_ledger_leader) > 0
         labels: {severity: critical}
         annotations:
-          summary: "More was charged than deposited"
+          summary: "More was charged and paid out than deposited, or redeemed than paid out"
           runbook: docs/runbook.md#auditfailed
+      - alert: PayoutsPaused
+        expr: >-
+          max(quietmeter_ledger_payouts_paused * quietmeter_ledger_leader) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Payouts are paused since a restore or a reopening"
+          runbook: docs/runbook.md#payoutspaused
       - alert: AuditOverdue
         expr: >-
           max(quietmeter_ledger_audit_age_seconds * quietmeter_ledger_leader) > 2 * 86400

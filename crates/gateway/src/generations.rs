@@ -11,7 +11,9 @@ use bytes::Bytes;
 use metrics::gauge;
 use quietmeter_credit::{PUBLIC_INPUTS, RefundKey};
 use quietmeter_ledger_client::{LedgerClient, Window};
-use quietmeter_protocol::{Deployment, Generation, Notices, Statement, store_key};
+use quietmeter_protocol::{
+    Deployment, Generation, Notices, Statement, VoucherKey, store_key, voucher_seed,
+};
 use quietmeter_store_client::StoreClient;
 use quietmeter_verifier::{Verifier, VerifyingKey};
 use tokio::sync::watch;
@@ -29,6 +31,7 @@ pub struct Generations {
 /// All that serving one generation takes.
 pub struct Era {
     pub refund_key: RefundKey,
+    pub voucher_key: VoucherKey,
     /// Under this generation's store key.
     pub store: StoreClient,
     spend: Verifier,
@@ -87,6 +90,7 @@ impl Generations {
         let seed = &self.seeds[number as usize];
         Ok(Era {
             refund_key: RefundKey::from_seed(seed),
+            voucher_key: VoucherKey::new(number, voucher_seed(seed)),
             store: store.under(&Zeroizing::new(store_key(seed))),
             spend: verifier(Statement::Spend)?.context("the generation is not announced")?,
             bridge: verifier(Statement::Bridge)?,

@@ -15,6 +15,7 @@ mod public;
 mod ready;
 mod refusal;
 mod stats;
+mod takings;
 mod upstream;
 
 use std::sync::Arc;
@@ -75,6 +76,7 @@ struct Gateway {
     pools: upstream::Pools,
     verifiers: call::Verifiers,
     refunds: call::Refunds,
+    payouts: call::Payouts,
     public: public::Public,
     budget: Arc<Budget>,
     heavy: Heavy,
@@ -134,9 +136,12 @@ pub async fn run(
 
     let (id, stats) = (deployment.id(), Arc::new(stats::Stats::new()));
     let threads = config.threads.max(1);
+    stats.takings.stock(&config.prices.borrow());
+    let payouts = ledger.clone().with_patience(limits::PAYOUT_PATIENCE);
     let gateway = Arc::new(Gateway {
         verifiers: call::Verifiers::start(threads, &loader.eras, &stats)?,
-        refunds: call::Refunds::new(loader.eras.clone(), id, window.clone()),
+        refunds: call::Refunds::new(loader.eras.clone(), id, window.clone(), payouts.clone()),
+        payouts: call::Payouts::new(payouts),
         deployment,
         id,
         prices: config.prices,

@@ -191,3 +191,10 @@ pub const REPEAT_PAUSE: Duration = Duration::from_secs(2);
 pub const PROMPT_PROOFS: usize = BATCH;
 /// While both queues have work, the second gets one batch in so many.
 pub const SECOND_QUEUE_SHARE: usize = 4;
+
+/// A payout's request, in which a payee's every byte may be escaped.
+pub const PAYOUT_BODY_BYTES: usize = 1024;
+/// For a question to the ledger about payouts.
+pub const PAYOUT_PATIENCE: Duration = Duration::from_secs(2);
+/// A model's money and tokens are shown for so many calls together.
+pub const CALLS_PER_TAKING: u32 = 20;

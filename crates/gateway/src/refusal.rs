@@ -49,6 +49,13 @@ impl Refusal {
         Self::new(Code::Overloaded, message)
     }
 
+    pub fn no_ledger() -> Self {
+        Self::new(
+            Code::ShardUnavailable,
+            "this gateway cannot reach the ledger, which payouts need",
+        )
+    }
+
     pub fn in_progress() -> Self {
         Self::new(Code::InProgress, "a call with this ticket is still running; ask again later")
     }

@@ -11,6 +11,8 @@ use quietmeter_protocol::api::Code;
 use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 
+use crate::takings::Takings;
+
 /// The upper bounds, in milliseconds, by which admissions are counted.
 const ADMISSION_MS: [u64; 6] = [5, 10, 25, 100, 250, 1000];
 /// The same for each stage of a call.
@@ -66,6 +68,7 @@ pub struct Stats {
     pub claim: Waits,
     /// From there until the head of the backend's reply.
     pub backend: Waits,
+    pub takings: Takings,
     calls: [Counter; Basis::ALL.len()],
     capped: Counter,
     refusals: [Counter; Code::ALL.len()],
@@ -97,6 +100,7 @@ impl Stats {
             verify: Waits::of_stage("verify"),
             claim: Waits::of_stage("claim"),
             backend: Waits::of_stage("backend"),
+            takings: Takings::default(),
             calls: Basis::ALL.map(calls),
             capped: counter!("quietmeter_gateway_capped_charges_total"),
             refusals: Code::ALL.map(refusals),
@@ -114,12 +118,14 @@ impl Stats {
         self.refusals[code as usize].increment(1);
     }
 
-    /// Keeps a number current that is the same at gateways with the same prices. It never returns.
+    /// Keeps a number current that is the same at gateways with the same prices, and a till for each model.
+    /// It never returns.
     pub async fn follow_prices(&self, mut prices: watch::Receiver<Arc<PriceTable>>) {
         loop {
             let hash = Sha256::digest(prices.borrow_and_update().to_json_v2());
             let id = u32::from_le_bytes(*hash.first_chunk().expect("a hash is longer"));
             gauge!("quietmeter_gateway_prices_id").set(id);
+            self.takings.stock(&prices.borrow());
             if prices.changed().await.is_err() {
                 return std::future::pending().await;
             }

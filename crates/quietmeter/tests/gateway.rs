@@ -12,8 +12,9 @@ use quietmeter::fetch;
 use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::Credit;
 use quietmeter_lab::{CHAT, Lane, Terms, Testbed, chat, eventually};
-use quietmeter_protocol::api::{Code, HEADS_PATH, REFUNDS_PATH};
-use quietmeter_protocol::{Head, Money, ROOT_WINDOW, SignedHead};
+use quietmeter_protocol::api::{Code, ErrorBody, HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH};
+use quietmeter_protocol::{Claim, Head, Money, PayoutReply, ROOT_WINDOW, SignedHead};
+use serde_json::json;
 
 use common::until_gateways_are_current;
 
@@ -274,5 +275,67 @@ async fn a_rush_of_deposits_leaves_an_earlier_root_in_the_window() -> Result<()>
     assert!(roots as f64 <= intervals + 2.0, "{roots} roots in {intervals} intervals");
     until_gateways_are_current(&testbed).await?;
     assert_eq!(attempt(&testbed, &mut lane, &gateways[0], before).await?, None);
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.operator.open_payouts().await?;
+    let (gateways, mut lanes) = (testbed.gateways(), testbed.lanes(66).await?);
+    until_gateways_are_current(&testbed).await?;
+    let (head, mut paid_out) = (testbed.head().await?, 0);
+    let send = async |gateway: usize, claim: Claim, target: &str, body: String| {
+        let spend = testbed.mint.spend(claim, &head, target, body.as_bytes());
+        loop {
+            let url = format!("{}{target}", gateways[gateway]);
+            let request = http::Request::post(url).header("content-type", "application/json");
+            let request = request.header("authorization", spend.to_authorization());
+            let reply = fetch::send(request.body(body.clone().into())?).await?;
+            match serde_json::from_slice::<ErrorBody>(reply.body()).map(|it| it.error.code) {
+                Ok(code) if code.retryable() => tokio::task::yield_now().await,
+                code => return anyhow::Ok((code.ok(), reply.into_body())),
+            }
+        }
+    };
+    for (number, lane) in lanes.iter_mut().enumerate() {
+        let terms = Terms { head, reserve: "1".parse()?, split: false };
+        let claim = lane.spend(&testbed.mint, terms, CHAT, b"").claim;
+        let call = || send(0, claim, CHAT, chat("hello"));
+        let cash = |claim| send(1, claim, PAYOUT_PATH, json!({"payee": "p"}).to_string());
+        let (called, cashed) = match number % 3 {
+            0 => (call().await?, cash(claim).await?),
+            1 => tokio::try_join!(call(), cash(claim))?,
+            _ => cash(claim).await.map(async |cashed| anyhow::Ok((call().await?, cashed)))?.await?,
+        };
+        if called.0.is_none() {
+            assert_eq!((cashed.0, number % 3 < 2), (Some(Code::AlreadySpent), true));
+            continue;
+        }
+        assert_eq!((called.0, cashed.0, number % 3 > 0), (Some(Code::PaidOut), None, true));
+        let larger = cash(Claim { reserve: "900".parse()?, salt: 1, ..claim }).await?;
+        assert_eq!(larger, cashed, "the amount is the record's");
+        let PayoutReply { voucher } = serde_json::from_slice(&cashed.1)?;
+        paid_out += u128::from(voucher.amount().nanos());
+    }
+    assert_eq!(testbed.operator.audit().await?.paid_out, paid_out);
+
+    // Only the calls were charged, and the counters have yet to show the last few of them.
+    let (name, audit) =
+        ("quietmeter_gateway_charged_nano_dollars_total", testbed.operator.audit().await?);
+    let served = u128::from(audit.spends) - paid_out / 1_000_000_000;
+    let shown = testbed.metric("gateway-0", &format!("{name}{{model=\"sim\"}}")).await?;
+    assert_eq!(shown as u128, audit.charged / served * (served / 20 * 20));
+
+    let claim = testbed.spend(&mut testbed.lanes(1).await?[0], "").await?.claim;
+    let odd = Claim { reserve: "0.015".parse()?, ..claim };
+    let refused = send(0, odd, PAYOUT_PATH, json!({"payee": "p"}).to_string()).await?;
+    assert_eq!(refused.0, Some(Code::InvalidRequest));
+    let spend = testbed.mint.spend(claim, &head, PAYOUT_PATH, br#"{"payee":"mine"}"#);
+    let stolen = http::Request::post(format!("{}{PAYOUT_PATH}", gateways[0]))
+        .header("content-type", "application/json")
+        .header("authorization", spend.to_authorization());
+    assert_eq!(fetch::send(stolen.body(r#"{"payee":"thief"}"#.into())?).await?.status(), 400);
+    assert_eq!(testbed.operator.audit().await?.paid_out, paid_out);
     Ok(())
 }

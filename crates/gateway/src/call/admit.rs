@@ -1,6 +1,6 @@
 //! The checks on a spend's root, epoch, floor and generation (C8, K3), which come before any costly work.
 
-use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, PAYOUT_PATH};
 use quietmeter_protocol::{Deployment, Epoch, Generation, Head, Root, Schedule, Spend, Statement};
 
 /// What a spend is offered for.
@@ -10,6 +10,7 @@ pub enum Purpose {
     Call,
     Noop,
     Bridge,
+    Payout,
 }
 
 impl Purpose {
@@ -18,6 +19,7 @@ impl Purpose {
         match target {
             BUILT_IN_PATH => Self::Noop,
             BRIDGE_PATH => Self::Bridge,
+            PAYOUT_PATH => Self::Payout,
             _ => Self::Call,
         }
     }
@@ -64,10 +66,10 @@ pub fn check(
     let is_ended = generation < schedule.of(newest.epoch);
     let mut floors = schedule.floors(deployment, generation, claim.epoch);
     let is_on_offer = match purpose {
-        Purpose::Call if is_ended => return Err(Unfit::Ended),
+        Purpose::Call | Purpose::Payout if is_ended => return Err(Unfit::Ended),
         // An older floor makes replicas search their sealed files, so ordinary calls may not use one.
         Purpose::Call => floors.next() == Some(claim.floor),
-        Purpose::Noop => floors.any(|floor| floor == claim.floor),
+        Purpose::Noop | Purpose::Payout => floors.any(|floor| floor == claim.floor),
         Purpose::Bridge => {
             schedule.bridge_floor(deployment, generation, claim.epoch) == Some(claim.floor)
         }

@@ -8,6 +8,7 @@ mod batches;
 mod forward;
 mod gather;
 mod models;
+mod payouts;
 mod plain;
 mod refunds;
 mod rounds;
@@ -28,6 +29,7 @@ use tokio::time::Instant;
 pub use admit::Unfit;
 use admit::{Admitted, Purpose};
 use forward::{Expected, Forward};
+pub use payouts::Payouts;
 use refunds::Payment;
 pub use refunds::Refunds;
 use signer::Signer;
@@ -38,6 +40,7 @@ use crate::http::header;
 use crate::load::holder::{Holder, Paying};
 use crate::load::pace;
 use crate::refusal::{JSON, Refusal};
+use crate::takings::Till;
 use crate::upstream::{Kept, Outgoing, Pool};
 use crate::{Gateway, limits};
 
@@ -47,6 +50,7 @@ struct Cleared<'a> {
     pool: &'a Pool,
     expected: Expected,
     tariff: Tariff,
+    till: &'static Till,
     /// `None` on a free route.
     claimed: Option<(Claimed, Paying)>,
 }
@@ -83,9 +87,9 @@ pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller
             return refusal.send(gateway, caller).await;
         }
     };
-    let Cleared { request, pool, expected, tariff, claimed } = cleared;
+    let Cleared { request, pool, expected, tariff, till, claimed } = cleared;
     let (claimed, _paying) = claimed.unzip();
-    let payment = Payment { signer, stats: &gateway.stats, holder, claimed, tariff };
+    let payment = Payment { signer, stats: &gateway.stats, till, holder, claimed, tariff };
     let forward = Forward { gateway, kept, holder, caller, reads_on_until: None };
     if expected.kind == Kind::BuiltIn {
         drop(request);
@@ -115,6 +119,10 @@ async fn clear<'a>(
     }
     if spend.is_some() && pace::is_swamped().await {
         return Err(Refusal::overloaded("time"));
+    }
+    if purpose == Purpose::Payout {
+        let spend = spend.map(|spend| Ok(spend?));
+        return Box::pin(payouts::answer(gateway, request, spend, caller)).await.map(|()| None);
     }
     let (mut request, quote, digest) =
         quote(gateway, request, spend.as_ref().and_then(|it| it.as_deref().ok())).await?;
@@ -171,10 +179,11 @@ async fn clear<'a>(
         return Ok(None);
     }
     let in_path = path.strip_prefix(models::PATH).and_then(|rest| rest.strip_prefix('/'));
+    let till = gateway.stats.takings.of(model.as_deref());
     let pool = gateway.pools.choose(model.as_deref().or(in_path), path);
     let expected =
         Expected { kind, added_cap, unlisted_calls: unlisted_calls.map(Box::new), units_at };
-    Ok(Some(Cleared { request, pool, expected, tariff, claimed }))
+    Ok(Some(Cleared { request, pool, expected, tariff, till, claimed }))
 }
 
 /// The request's price and its digest (C7).
@@ -280,8 +289,13 @@ async fn pay(
                     paying.won();
                     return Ok((quote, (claimed, paying)));
                 }
-                Ok(ClaimOutcome::InProgress | ClaimOutcome::PaidOut(_)) => {
-                    return Err(Refusal::in_progress());
+                Ok(ClaimOutcome::InProgress) => return Err(Refusal::in_progress()),
+                Ok(ClaimOutcome::PaidOut(payout)) => {
+                    drop(paying);
+                    let closed = gateway.refunds.close(admitted.generation, payout, holder);
+                    return Err(Box::pin(closed)
+                        .await
+                        .map_or_else(|it| it, Refusal::already_spent));
                 }
                 Ok(ClaimOutcome::Settled(refund)) => {
                     drop(paying);

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Instant;
 
-use quietmeter_ledger_client::Window;
+use quietmeter_ledger_client::{Fate, LedgerClient, Window};
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
     Claim, DeploymentId, Epoch, Generation, Nullifier, Refund, RefundTicket,
 };
-use quietmeter_store_client::{Claimed, Haste, LookUp};
+use quietmeter_store_client::{Claimed, Haste, LookUp, Payout};
 use tokio::sync::watch;
 
 use super::Unfit;
@@ -22,11 +22,13 @@ use crate::load::holder::Holder;
 use crate::load::quota::{Quota, Rate, Share};
 use crate::refusal::Refusal;
 use crate::stats::Stats;
+use crate::takings::Till;
 
 pub struct Refunds {
     eras: Arc<Eras>,
     deployment: DeploymentId,
     window: watch::Receiver<Arc<Window>>,
+    ledger: LedgerClient,
     look_ups: Quota,
     wide_look_ups: Quota,
     wide_epochs: Rate,
@@ -37,11 +39,12 @@ impl Refunds {
         eras: Arc<Eras>,
         deployment: DeploymentId,
         window: watch::Receiver<Arc<Window>>,
+        ledger: LedgerClient,
     ) -> Self {
         let look_ups = Quota::new(limits::UNPAID_IN_FLIGHT);
         let wide_look_ups = Quota::new(limits::WIDE_IN_FLIGHT);
         let wide_epochs = Rate::per_second(limits::LOOK_UP_EPOCHS);
-        Self { eras, deployment, window, look_ups, wide_look_ups, wide_epochs }
+        Self { eras, deployment, window, ledger, look_ups, wide_look_ups, wide_epochs }
     }
 
     /// The generation that is current in `epoch`, which the gateway must have seen.
@@ -93,23 +96,57 @@ impl Refunds {
     ) -> Result<Option<RefundTicket>, Refusal> {
         let is_seen = *epochs.end() <= self.window.borrow().newest().epoch;
         let generation = generation.unwrap_or_else(|| self.generation_of(*epochs.start()));
+        match self.search(generation, nullifier, epochs, holder).await? {
+            LookUp::NotFound if is_seen => Ok(None),
+            // A switch may lie ahead, and this would then be said of the wrong generation (K4).
+            LookUp::NotFound => Err(Unfit::Unseen("epoch").into()),
+            LookUp::InProgress => Err(Refusal::in_progress()),
+            LookUp::Settled(refund) => self.sign(generation, &refund).map(Some),
+            LookUp::PaidOut(payout) => {
+                Box::pin(self.close(generation, payout, holder)).await.map(Some)
+            }
+        }
+    }
+
+    /// A payout's ticket, which it has only once the ledger has closed its id (W1, W3).
+    pub async fn close(
+        &self,
+        generation: Generation,
+        payout: Payout,
+        holder: &Holder,
+    ) -> Result<RefundTicket, Refusal> {
+        let (id, _room) =
+            (self.era(generation)?.voucher_key.id(payout.nullifier()), self.room(holder)?);
+        match self.ledger.fate(generation, id).await.map_err(|_| Refusal::no_ledger())? {
+            Fate::Open => Err(Refusal::new(Code::PaidOut, "this ticket was paid out as a voucher")),
+            Fate::Redeemed => self.sign(generation, &payout.redeemed()),
+            Fate::Lapsed => self.sign(generation, &payout.lapsed()),
+        }
+    }
+
+    /// What `generation`'s part of the store has in `epochs`, within the limits on look-ups.
+    pub async fn search(
+        &self,
+        generation: Generation,
+        nullifier: Nullifier,
+        epochs: RangeInclusive<Epoch>,
+        holder: &Holder,
+    ) -> Result<LookUp, Refusal> {
         let store = &self.era(generation)?.store;
         let span = (epochs.end() - epochs.start()).saturating_add(1);
         let held = &holder.source().look_ups;
         let wide_room = (span > 2).then(|| self.admit_wide(span, held)).transpose()?;
-        let room =
-            self.look_ups.one(held).ok_or_else(|| Refusal::overloaded("room for look-ups"))?;
+        let room = self.room(holder)?;
         let found = store.look_up(nullifier, epochs).await;
         drop((wide_room, room));
         // The store answers in bursts, and a signature is dear.
         holder.turn().await;
-        match found? {
-            LookUp::NotFound if is_seen => Ok(None),
-            // A switch may lie ahead, and this would then be said of the wrong generation (K4).
-            LookUp::NotFound => Err(Unfit::Unseen("epoch").into()),
-            LookUp::InProgress | LookUp::PaidOut(_) => Err(Refusal::in_progress()),
-            LookUp::Settled(refund) => self.sign(generation, &refund).map(Some),
-        }
+        Ok(found?)
+    }
+
+    fn room<'a>(&'a self, holder: &'a Holder) -> Result<Share<'a>, Refusal> {
+        let room = self.look_ups.one(&holder.source().look_ups);
+        room.ok_or_else(|| Refusal::overloaded("room for look-ups"))
     }
 
     fn admit_wide<'a>(&'a self, span: Epoch, held: &'a AtomicUsize) -> Result<Share<'a>, Refusal> {
@@ -146,6 +183,7 @@ fn as_signed(window: &Window, generation: Generation, decided: &Refund) -> Optio
 pub struct Payment<'a> {
     pub signer: &'a Signer,
     pub stats: &'a Stats,
+    pub till: &'static Till,
     pub holder: &'a Holder,
     /// `None` on a free route.
     pub claimed: Option<Claimed>,
@@ -178,6 +216,7 @@ impl<'a> Payment<'a> {
             let Claim { reserve, floor, .. } = *claimed.claim();
             stats.charged(charge, reserve);
             let amount = charge.amount.min(reserve);
+            self.till.add(amount, charge.tokens);
             (claimed.settle_with(amount, haste), floor)
         });
         self.holder.settled();
