@@ -49,3 +49,9 @@ fn a_reopened_shard_forgets_nothing_outside_its_window() {
         assert!(report[figure].as_u64() > Some(0), "{figure}: {report}");
     }
 }
+
+#[test]
+fn the_refund_key_is_rotated_amid_faults() {
+    let report = chaos("--duration 10s --faults rotations");
+    assert!(report["fault_kinds"].to_string().contains("Rotate"), "{report}");
+}

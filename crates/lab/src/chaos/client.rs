@@ -15,7 +15,7 @@ use quietmeter_deploy::Bundle;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::api::{BUILT_IN_PATH, ErrorBody, REFUND_COMMENT, REFUNDS_PATH};
 use quietmeter_protocol::{
-    Claim, Epoch, Head, Height, Money, Nullifier, ROOT_WINDOW, RefundTicket,
+    Chain, Claim, Epoch, Head, Height, Money, Nullifier, ROOT_WINDOW, RefundTicket, SignedHead,
 };
 use serde_json::{Value, json};
 
@@ -66,7 +66,10 @@ impl Client {
         let mint = Mint::open(&operator.cluster)?;
         let prices =
             Bundle::open(&operator.cluster.bundle_path(&ways.gateways[0].name))?.prices()?;
-        let head = operator.ledger.head().await?;
+        let window =
+            operator.ledger.watch_heads(&operator.cluster.deployment).await.borrow().clone();
+        let head = *window.newest();
+        mint.learn(window.notices())?;
         Ok(Self {
             base_fee: prices.quote("POST", BUILT_IN_PATH, b"")?.price,
             prefix: format!("c{:08x}x", rand::random::<u32>()),
@@ -80,13 +83,26 @@ impl Client {
         })
     }
 
-    pub fn learn(&self, head: Head) {
+    /// As a wallet does, it uses no head before it knows the switch to that head's generation.
+    pub async fn learn(&self, signed: &SignedHead) -> Result<()> {
+        let (head, known) = (*signed.head(), self.mint.schedule());
+        if known.of(head.epoch) < signed.generation() {
+            let chain = self.operator.ledger.offer_notices(&Chain::default()).await?;
+            let notices = chain.verify(&self.operator.cluster.deployment)?;
+            tokio::task::block_in_place(|| self.mint.learn(&notices))?;
+            let schedule = notices.schedule();
+            let news =
+                (known.newest() + 1..).map_while(|generation| schedule.first_epoch(generation));
+            news.for_each(|epoch| self.history.record(Event::Switch(epoch)));
+            ensure!(schedule.of(head.epoch) == signed.generation(), "the ledger lacks a switch");
+        }
         let mut heads = self.heads.lock();
         let known = heads.entry(head.height).or_insert(head);
         known.epoch = known.epoch.max(head.epoch);
         if heads.len() > ROOT_WINDOW {
             heads.pop_first();
         }
+        Ok(())
     }
 
     pub fn newest(&self) -> Head {
@@ -104,15 +120,20 @@ impl Client {
     /// Proves the lane's ticket, or returns `None` if it has outlived its lifetime.
     ///
     /// A forged proof can show any floor, so this keeps to C5 as the circuit would: the floor is never
-    /// above the ticket's first use. Where that takes an old floor, the call is the built-in one.
+    /// above the ticket's first use, and is of that use's generation. Where that takes an old floor or an
+    /// ended generation, the call is the built-in one.
     pub fn offer(&self, lane: &mut Lane, wish: Wish) -> Result<Option<Paid>> {
         let head = self.some_head();
         let first_use = lane.offered().map_or(head.epoch, |(first, _)| first);
-        let mut floors = self.operator.cluster.deployment.floors(head.epoch).enumerate();
+        let schedule = self.mint.schedule();
+        let (deployment, generation) = (&self.operator.cluster.deployment, schedule.of(first_use));
+        let last_epoch = schedule.last_epoch(generation).filter(|last| *last < head.epoch);
+        let mut floors = schedule.floors(deployment, generation, head.epoch).enumerate();
         let Some((rank, floor)) = floors.find(|(_, floor)| *floor <= first_use) else {
             return Ok(None);
         };
-        let (mark, for_backend) = (self.marks.fetch_add(1, Ordering::Relaxed), rank == 0);
+        let (mark, for_backend) =
+            (self.marks.fetch_add(1, Ordering::Relaxed), rank == 0 && last_epoch.is_none());
         let (target, body, text, price) = match for_backend {
             true => self.chat(mark, wish)?,
             false => (BUILT_IN_PATH, Bytes::new(), String::new(), self.base_fee),
@@ -122,7 +143,7 @@ impl Client {
         let authorization = self.mint.spend(claim, &head, target, &body).to_authorization();
         let (height, price) = (head.height, price.nanos());
         let asks_to_fail = wish.directive.starts_with("fail");
-        let offer = Offer { mark, claim, height, price, for_backend, asks_to_fail };
+        let offer = Offer { mark, claim, height, price, for_backend, asks_to_fail, last_epoch };
         self.history.record(Event::Offer(offer));
         Ok(Some(Paid { offer, target, authorization, body, text }))
     }

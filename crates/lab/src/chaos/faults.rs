@@ -9,6 +9,7 @@ mod relays;
 mod reopen;
 mod restore;
 mod revoke;
+mod rotate;
 
 use std::collections::HashSet;
 use std::process;
@@ -46,6 +47,8 @@ pub enum Scope {
     Backends,
     /// Certificates of gateways and store nodes, amid free faults
     Revocations,
+    /// The refund key, in each round, amid free faults, revocations and restores of the ledger
+    Rotations,
     /// A majority of a shard's disks, once, amid free faults. `reopen` must report what is lost
     Reopen,
 }
@@ -74,6 +77,7 @@ pub struct Faults {
     /// The nodes whose disks have been touched since the cluster was last at rest.
     damaged: HashSet<String>,
     has_grown: bool,
+    rotates: bool,
 }
 
 impl Faults {
@@ -81,6 +85,7 @@ impl Faults {
         let (random, free) = (StdRng::seed_from_u64(seed), Deck::free());
         let damaging = match scope {
             Scope::Revocations => Deck::revoking(),
+            Scope::Rotations => Deck::around_switches(),
             _ => Deck::damaging(),
         };
         let (struck, terminated, damaged) = Default::default();
@@ -97,6 +102,7 @@ impl Faults {
             terminated,
             damaged,
             has_grown: false,
+            rotates: matches!(scope, Scope::Rotations),
         }
     }
 
@@ -120,6 +126,9 @@ impl Faults {
                 Some(Kind::Revoke(role)) => revoked = Some(self.revoke(role, history).await?),
                 Some(kind) => drained = self.damage(kind, history).await?,
                 None => {}
+            }
+            if self.rotates {
+                self.rotate_amid_faults(history, watch).await?;
             }
             for _ in 0..self.random.random_range(1..=2) {
                 self.episode(history, watch).await?;

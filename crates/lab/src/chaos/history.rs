@@ -50,6 +50,8 @@ pub enum Event {
         span: Span,
         head: Head,
     },
+    /// A generation begins with this epoch.
+    Switch(Epoch),
     /// A gateway's list of heads. `unseen` are those that it had not listed before.
     Window {
         gateway: String,
@@ -118,6 +120,9 @@ pub struct Offer {
     /// Whether the request tells the backend to fail.
     #[serde(default)]
     pub asks_to_fail: bool,
+    /// The last epoch of its generation, if it was made after that had ended.
+    #[serde(default)]
+    pub last_epoch: Option<Epoch>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

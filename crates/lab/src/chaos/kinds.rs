@@ -35,6 +35,10 @@ pub enum Kind {
     /// A node runs on with a revoked certificate, and gets a new one after the episodes.
     Revoke(NodeRole),
     KillBackend,
+    /// The refund key is replaced, with the next epoch or at once.
+    Rotate {
+        at_once: bool,
+    },
     /// A majority of a shard's disks is lost, which is over the budget, and the operator reopens it.
     Reopen,
 }
@@ -83,6 +87,9 @@ const DAMAGING: [Kind; 17] = {
 
 const REVOKING: [Kind; 2] = [Kind::Revoke(Gateway), Kind::Revoke(Store)];
 
+/// What a switch has to outlast, apart from free faults.
+const AROUND_SWITCHES: [Kind; 2] = [Kind::Restore, Kind::Revoke(Gateway)];
+
 const FOR_RELAYS: [Kind; 6] = {
     use Kind::*;
     [KillRelay, KillRelay, PauseRelay, TerminateRelay, CutRelayFromGateways, CutRelayFromCallers]
@@ -105,6 +112,10 @@ impl Deck {
 
     pub fn revoking() -> Self {
         Self { all: &REVOKING, left: Vec::new() }
+    }
+
+    pub fn around_switches() -> Self {
+        Self { all: &AROUND_SWITCHES, left: Vec::new() }
     }
 
     pub fn for_relays() -> Self {

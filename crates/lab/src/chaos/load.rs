@@ -81,7 +81,8 @@ impl Load {
         };
         while last.ticket.is_none() {
             sleep(RETRY_AFTER).await;
-            let is_stale = last.answer == Ending::Refused(Code::StaleRoot);
+            let is_stale =
+                matches!(last.answer, Ending::Refused(Code::StaleRoot | Code::GenerationEnded));
             if is_stale || rand::random_ratio(1, 8) {
                 let Some(again) = client.offer(lane, wish)? else { return Ok(None) };
                 offers.push(again);

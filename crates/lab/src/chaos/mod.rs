@@ -170,7 +170,9 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
             return until_at_rest(&operator).await;
         };
         match args.faults {
-            Scope::All | Scope::Revocations => faults.run(&history, &watch, end).await,
+            Scope::All | Scope::Revocations | Scope::Rotations => {
+                faults.run(&history, &watch, end).await
+            }
             Scope::Reopen => faults.run_with_reopening(&history, &watch, &load, end).await,
             Scope::Backends => faults.run_on_backends(&history, end).await,
             Scope::Relays => faults.run_on_relays(&history, end).await,

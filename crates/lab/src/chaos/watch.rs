@@ -10,9 +10,10 @@ use quietmeter::fetch;
 use quietmeter::operator::Operator;
 use quietmeter_credit::WalletSecret;
 use quietmeter_deploy::NodeRole;
+use quietmeter_ledger_client::message::{Answer, Request};
 use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal, Error, Receipt};
 use quietmeter_protocol::api::HEADS_PATH;
-use quietmeter_protocol::{DepositCode, Head, Money, SignedHead};
+use quietmeter_protocol::{DepositCode, Generation, Head, Money, SignedHead};
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -48,9 +49,20 @@ impl Watch {
     pub async fn read_ledger(&self) {
         let Client { history, operator, .. } = &*self.client;
         let from = history.now();
-        if let Ok(Ok(head)) = timeout(PATIENCE, operator.ledger.head()).await {
+        let answer = timeout(PATIENCE, operator.ledger.call(&Request::WatchHeads(None))).await;
+        if let Ok(Ok(Answer::Heads { newest: head, signed })) = answer {
             history.record(Event::Ledger { span: history.since(from), head });
-            self.client.learn(head);
+            self.learn(&signed[signed.len().saturating_sub(SignedHead::BYTES)..]).await;
+        }
+    }
+
+    /// If that needs the ledger and it is away, a later head will do as well.
+    async fn learn(&self, head: &[u8]) {
+        let deployment = &self.client.operator.cluster.deployment;
+        if let Ok(signed) =
+            SignedHead::verify(head, &self.client.mint.deployment, &deployment.head_key)
+        {
+            _ = timeout(PATIENCE, self.client.learn(&signed)).await;
         }
     }
 
@@ -86,7 +98,7 @@ impl Watch {
                 newest,
                 unseen,
             });
-            self.client.learn(newest);
+            self.learn(&reply.body[reply.body.len() - SignedHead::BYTES..]).await;
         }
     }
 
@@ -153,6 +165,10 @@ impl Watch {
     /// The newest that the ledger or a gateway has shown.
     pub fn newest(&self) -> Head {
         self.client.newest()
+    }
+
+    pub fn generation_of(&self, head: &Head) -> Generation {
+        self.client.mint.schedule().of(head.epoch)
     }
 
     pub fn deposits(&self) -> Vec<Deposit> {

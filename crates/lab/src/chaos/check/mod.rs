@@ -119,8 +119,8 @@ impl Story<'_> {
     fn winner(&self) -> Option<&Offer> {
         let refund = self.settled()?.1.refund;
         let signed = (refund.nullifier, refund.salt, refund.state, refund.epoch);
-        self.offers.iter().copied().find(|Offer { claim, .. }| {
-            (claim.nullifier, claim.salt, claim.state, claim.epoch) == signed
+        self.offers.iter().copied().find(|Offer { claim, last_epoch, .. }| {
+            (claim.nullifier, claim.salt, claim.state, last_epoch.unwrap_or(claim.epoch)) == signed
         })
     }
 
@@ -153,6 +153,7 @@ pub struct Index<'a> {
     ledger: Vec<(Span, Head)>,
     outages: Vec<(Span, Option<&'a str>)>,
     calms: Vec<Span>,
+    switches: Vec<Epoch>,
     downs: Vec<(Span, &'a str)>,
     backend_deaths: Vec<Span>,
     /// For each reopening, from the time that it reported until the disks were lost.
@@ -190,6 +191,7 @@ impl<'a> Index<'a> {
                 }
                 Event::Ledger { span, head } => index.ledger.push((*span, *head)),
                 Event::Outage { span, gateway } => index.outages.push((*span, gateway.as_deref())),
+                Event::Switch(epoch) => index.switches.push(*epoch),
                 Event::Calm(span) => index.calms.push(*span),
                 Event::Down { span, relay } => index.downs.push((*span, relay)),
                 Event::BackendDied(span) => index.backend_deaths.push(*span),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quietmeter_protocol::Epoch;
 use quietmeter_protocol::api::Code;
 
 use super::super::history::{Ask, Ending, Exchange, Micros, Offer, Span, micros};
@@ -105,6 +106,13 @@ fn answer(
         (Ask::Pay(mark), Ending::Refused(Code::StaleRoot)) => {
             require(!is_fresh(index, index.offers[mark], exchange), Promise::RootWindow);
         }
+        (Ask::Pay(mark), Ending::Refused(Code::GenerationEnded)) => {
+            let (offer, now) = (index.offers[mark], index.ledger_after(span.to));
+            let ends_it = |first: &Epoch| {
+                offer.claim.floor < *first && now.is_none_or(|it| *first <= it.epoch)
+            };
+            require(offer.for_backend && index.switches.iter().any(ends_it), Promise::RightAnswer);
+        }
         (Ask::Pay(mark), Ending::Refused(Code::RootUnknown)) => {
             require(!is_overdue(index, index.offers[mark], exchange), Promise::RootInTime);
         }
@@ -132,7 +140,7 @@ fn answer(
 pub fn shows_forgetting(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> bool {
     let denies = match (exchange.ask, &exchange.answer) {
         (Ask::LookUp(_), Ending::Refused(Code::NotSpent)) => true,
-        (Ask::Pay(mark), Ending::Refused(Code::StaleRoot)) => {
+        (Ask::Pay(mark), Ending::Refused(Code::StaleRoot | Code::GenerationEnded)) => {
             story.winner().is_some_and(|winner| winner.mark == mark)
         }
         _ => false,

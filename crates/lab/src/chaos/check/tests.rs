@@ -39,7 +39,15 @@ fn offer(mark: Mark) -> Offer {
         epoch: EPOCH,
         floor: EPOCH - 1,
     };
-    Offer { mark, claim, height: HEIGHT, price: PRICE, for_backend: true, asks_to_fail: false }
+    Offer {
+        mark,
+        claim,
+        height: HEIGHT,
+        price: PRICE,
+        for_backend: true,
+        asks_to_fail: false,
+        last_epoch: None,
+    }
 }
 
 fn ticket(mark: Mark, charge: u64) -> Option<RefundTicket> {
@@ -119,6 +127,15 @@ fn with<const N: usize>(more: [Event; N]) -> Vec<Promise> {
 fn a_sound_history_passes() {
     let replay = exchange(12, Ask::Pay(1), Ending::Refused(Code::AlreadySpent), ticket(0, PRICE));
     assert_eq!(with([replay]), []);
+}
+
+#[test]
+fn a_generation_is_called_ended_only_after_its_switch_and_never_to_the_spend_that_won() {
+    let ended = |mark| refused(15, mark, Code::GenerationEnded);
+    assert_eq!(with([Event::Switch(EPOCH + 1), ended(1)]), []);
+    assert_eq!(with([ended(1)]), [RightAnswer]);
+    assert_eq!(with([Event::Switch(EPOCH + 2), ended(1)]), [RightAnswer]);
+    assert_eq!(with([Event::Switch(EPOCH + 1), ended(0)]), [NeverForgotten]);
 }
 
 #[test]

@@ -96,8 +96,15 @@ impl Faults {
         deposits[..shuffled].shuffle(&mut self.random);
         fs::write(&records, Billing::body(&deposits))?;
         // The checker reads heads from the ledger itself, so it may have seen one before any gateway.
-        let (bundle, id) = (cluster.bundle_path(node), cluster.deployment.id());
-        fs::write(&heads, Bundle::open(&bundle)?.head_key()?.sign(&id, watch.newest()).to_bytes())?;
+        let (bundle, id, head) =
+            (cluster.bundle_path(node), cluster.deployment.id(), watch.newest());
+        fs::write(
+            &heads,
+            Bundle::open(&bundle)?
+                .head_key()?
+                .sign_in(&id, head, watch.generation_of(&head))
+                .to_bytes(),
+        )?;
 
         let mut restore = self.quietmeter("restore");
         restore.arg("--bundle").arg(bundle).arg("--data").arg(&self.cluster.process(node).data_dir);
