@@ -52,7 +52,7 @@ impl<T> Batches<T> {
         let (oldest, waiting) = (self.jobs.front()?.1, self.jobs.len());
         let size = self.size().max((waiting / 4).min(LEAST_FROM_A_BACKLOG));
         let batches = ((waiting + size / 2) / size).max(waiting.div_ceil(BATCH)).max(1);
-        let proofs = waiting.div_ceil(batches).next_multiple_of(SIDE_BY_SIDE).min(waiting);
+        let proofs = (waiting / batches).next_multiple_of(SIDE_BY_SIDE).min(waiting);
         Some((oldest, self.jobs.drain(..proofs).map(|(job, _)| job).collect()))
     }
 
