@@ -438,3 +438,27 @@ The simulated crates are the same in the last two commits. Five replicas, TLS an
 `planted` caught all 60 bugs on 2bacba8, and **missed one of 62** on e4147dc: "a cover keeps its own grant". The first seed to catch it had been 10,204, and none
 of the 20,000 does now. A scene was added, which fails with that bug and passes without. `planted` was not run again. Three other bugs are first caught after seed
 6,000, one of them at 16,874, so the next change to the simulator may lose those too.
+
+## Backends, revocation and reopening
+
+| Promise | How chaos holds it | Why so |
+|---|---|---|
+| A backend's death fails only the calls that it was running | `pool_serves`. The backend's proxy dies in its place | A killed backend would forget what it had run, and `runs_once` needs that across a failover |
+| A revoked certificate is refused within 3 s, also by nodes that return | A revoked gateway is an outage from 3 s on, through kills and partitions of the others. Each revoked certificate is also tried at every node after every episode | The first is what clients see. The second covers store nodes' certificates, and disks that are rolled back later |
+| Only spends inside the reported window are forgotten | The window is read from what `reopen` prints. A spend inside it may run or be ticketed once more, and the audit may miss it | One loss in a run, or nearly every spend would be inside some window |
+
+**The first three runs with `reopen` forgot nothing,** so they showed nothing. The survivor had been among the replicas that gateways asked, or had already copied. It is now out of their reach for a second
+before the loss, and all spends are replayed straight after. In the next run 62 of 2,949 spends inside the window were forgotten, and none of the 15,240 before it.
+
+**The window can be over two minutes,** and in one run it took in every spend. Under load a replica reads most peers through another, which dates nothing, and reads them itself only every two minutes. Reading each
+every 30 s narrowed the window, but broke the scene which holds that a settlement crosses each link once, and it would not have changed what is lost. So it was taken out, and the manual says two minutes. The run above still had it. A short
+run of chaos restarts the store nodes before the loss. Without that, its test failed for having no spend before the window.
+
+Development builds with `--tls`, each once, on a busy machine. None had a violation.
+
+| Run | Spends | Faults |
+|---|---|---|
+| `--seed 1 --faults backends --duration 40s` | 6,582 | 5 |
+| `--seed 1 --faults revocations --duration 90s` | 8,372 | 27, with 5 revocations |
+| `--seed 1 --faults reopen --duration 100s --lanes 400` | 31,790 | 13 |
+| `--seed 2 --duration 6m` | 32,157 | 113, with 12 dead backends and 1 revocation |

@@ -1,6 +1,6 @@
 # A replica that is slow, not dead
 
-**Every figure in the tables is simulated.** The change has not been timed on real machines.
+The options were compared in simulation. The choice was then [timed on real processes](#on-real-processes) of one machine, and not on several.
 
 ## The problem
 
@@ -56,6 +56,25 @@ D was run with twelve seeds, and the others with one. In one of the ten seeds th
   coordinator now works out when the shared write is due.
 - **That C was done.** It passed on its first seed. On one of three others, loss gave 62 ms where the goal is 52. With all replicas near, a claim
   ends before the doubted one counts as late, so its stalls go unseen, the doubt lapses, and two more stumbles were needed each time. The test keeps that seed.
+
+## On real processes
+
+[The experiment](../experiments/slow-replica) runs a release build with store nodes 1, 12 and 24 ms away, behind a tunnel that delays and drops real packets.
+It offers 500 short calls a second, and strikes the middle node. The goal is twice the usual p99, plus 12 ms. Each cell is the median of each second's p99 to the first byte, in ms: before the
+fault, and from 2 s after it. Both builds ran side by side, three times, on 32 cores under a load of 35 to 120. No call failed.
+
+| Fault | This build | 0.2.0 |
+|---|---|---|
+| Each sync takes 100 ms more | 41 to 58, 27 to 53, 53 to 64 | 53 to 58, 22 to 54, 41 to 68 |
+| 1% loss each way | 43 to 46, 34 to 35, 51 to 52 | 34 to 51, 34 to 40, 49 to 67 |
+| 150 ms more delay | 25 to 38, 31 to 45, 52 to 61 | 21 to 33, 29 to 43, 48 to 60 |
+
+All nine runs meet the goal by their medians. By the worst single second they meet it too: the closest was 64 ms, where 66 was allowed.
+**So does 0.2.0 by its medians,** and only loss tells the builds apart. With replicas this near, the simulation had shown no difference for a long delay or very slow syncs either. The cases that
+were bad on real machines had far replicas and a higher rate, and have not been run again.
+
+The slow disk seemed to cost more than the delay, and I looked for a cause in the coordinator. The machine's load had simply moved between the runs. Run at the same moment, no fault gave 33 ms, the slow disk 45, and the
+delay 44, which is the 12 ms to the next replica. That run had single seconds of 80 and 71 ms, against 46 with no fault.
 
 ## Not tried
 

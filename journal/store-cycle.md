@@ -108,10 +108,27 @@ steps above:
 So a stream's first byte now waits as long as it would at full load, and its ticket up to 25 ms more. An idle node's cost
 was left alone, at about a thousandth of a core.
 
+## A second try at the fixed cost
+
+At 204 nodes over half of a node's cost comes with each cycle, whatever it serves. **That was not cut.** In a profile at a full-size node's rate, the write and the sync were 28% of the serving thread,
+socket reads and writes about 22%, and going to sleep about 8%. A cycle sleeps three times: for the rest, the write and the flush. The virtual disk has a write cache and no forced unit access, so the last two cannot be made one.
+
+Variants ran side by side with `--stores 6 --gateways 6 --rate 7800 --batch 13`, under a load of 70 to 90. A crowded machine never idles, so it understates what a wake-up costs, and `call_cost` now counts them too.
+
+| Variant | Serving thread, µs a call | Its wake-ups a call | Claim p99, ms | Kept |
+|---|---|---|---|---|
+| A cycle of 6 ms, then 8 | 56, 57, 58 to 50, 51, 48 | 0.48 to 0.38 | 13.6, 14.4, 15.1 to 14.3, 14.9, 16.2 | No. A call has one budget of waiting, and the gateway's round makes better use of those 2 ms |
+| Sync 5 ms after the first vote comes, with no rest otherwise. With `--round-trips 0,30,60` | 49, 46 to 45, 43 | 0.42, 0.39 to 0.39, 0.37 | 55, 54 to 59, 56 | No. It is a longer cycle by another name, with one more wake-up in each |
+| The client never rests, at the same distances | The client: 30, 27 to 29, 31 | The client: 0.37 to 0.78 | No change | No |
+
+Telling the node which votes are urgent was worked out and not built. At full size about 300 urgent bursts reach a node each second, so five cycles in six would still have one, and about 7% of the syncs would go.
+What is left is fewer and larger nodes.
+
+The waits for long calls were shortened instead. A sync for settlements alone starts no rest at a low rate, and one for claims starts 3 ms in place of 6. The client rests by the rate alone while a first byte waits.
+With `--stores 3 --gateways 2 --rate 600 --batch 1 --backend 4000`, a claim's median fell from 6.7 to 3.9 ms and its p99 from 13.5 to 12.3. The price was 518 µs a call for nodes and client, against 425.
+
 ## Not tried
 
-- **Telling the node which votes are urgent.** With streams it could skip over half its syncs. At the full rate every
-  cycle has an urgent vote. It needs a new version of the protocol.
 - **Fewer bare acknowledgements.** They are a quarter to a third of a node's packets to gateways. Linux sends one whenever
   more than a segment is unacknowledged, and I know of no socket option against that.
 - **One map of undecided records,** where the rules and the disk each keep their own. The profile promises 1 or 2 µs.

@@ -64,19 +64,7 @@ impl Run {
     }
 
     fn cut_after_each<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Result<(), String> {
-        let (mut device, mut confirmed) = (Device::default(), 0);
-        let mut rng = ChaCha8Rng::seed_from_u64(1);
-        for (index, step) in steps.enumerate() {
-            device.take(step);
-            if let Step::Confirmed(count) = step {
-                confirmed = *count;
-            }
-            for luck in [0.0, 0.6, 1.0] {
-                let checked = self.check(device.after_power_cut(luck, &mut rng), confirmed);
-                checked.map_err(|why| format!("after step {index}, luck {luck}: {why}"))?;
-            }
-        }
-        Ok(())
+        Device::cut_after_each(steps, |image, confirmed| self.check(image, confirmed))
     }
 
     fn steps(&self) -> Vec<Step> {

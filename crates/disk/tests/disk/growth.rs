@@ -4,8 +4,6 @@ use std::time::{Duration, Instant};
 
 use quietmeter_disk::{Config, FileKind};
 use quietmeter_store_core::{Slot, Storage};
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
 
 use crate::memory::{Device, Image, Memory, Step};
 use crate::rig::{Rig, SHARD, record, small};
@@ -57,18 +55,11 @@ fn held(image: Image) -> Option<usize> {
 #[test]
 fn a_power_cut_while_the_log_grows_loses_nothing_that_was_confirmed() {
     let steps = std::mem::take(&mut grown().inside().steps);
-    let (mut device, mut confirmed) = (Device::default(), 0);
-    let mut rng = ChaCha8Rng::seed_from_u64(1);
-    for (index, step) in steps.iter().enumerate() {
-        device.take(step);
-        if let Step::Confirmed(count) = step {
-            confirmed = *count;
-        }
-        for luck in [0.0, 0.6, 1.0] {
-            let held = held(device.after_power_cut(luck, &mut rng));
-            assert!(held >= Some(confirmed), "{held:?} after step {index}, luck {luck}");
-        }
-    }
+    let check = |image, confirmed| match held(image) {
+        held if held >= Some(confirmed) => Ok(()),
+        held => Err(format!("it holds {held:?}")),
+    };
+    Device::cut_after_each(steps.iter(), check).unwrap();
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use quietmeter_disk::{Directory, File, FileKind, FileName, Space};
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
 
@@ -103,6 +103,33 @@ impl Device {
             }
         }
         left.image()
+    }
+
+    /// Cuts the power after each step, with no luck, some and all. `check` gets what is left, and the
+    /// last count that was confirmed. Most steps change neither, and no case is checked twice in a row.
+    pub fn cut_after_each<'a>(
+        steps: impl Iterator<Item = &'a Step>,
+        mut check: impl FnMut(Image, usize) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let (mut device, mut confirmed) = (Self::default(), 0);
+        let (mut rng, mut checked) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
+        for (index, step) in steps.enumerate() {
+            device.take(step);
+            if let Step::Confirmed(count) = step {
+                confirmed = *count;
+                checked.clear();
+            }
+            let before = std::mem::take(&mut checked);
+            for luck in [0.0, 0.6, 1.0] {
+                let image = device.after_power_cut(luck, &mut rng);
+                if !before.contains(&image) && !checked.contains(&image) {
+                    let outcome = check(image.clone(), confirmed);
+                    outcome.map_err(|why| format!("after step {index}, luck {luck}: {why}"))?;
+                }
+                checked.push(image);
+            }
+        }
+        Ok(())
     }
 
     /// Leaves out files that no name can lead to any more.

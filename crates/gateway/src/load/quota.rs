@@ -35,21 +35,19 @@ impl Drop for Share<'_> {
     }
 }
 
-/// So many events a second, with a burst of one second's worth.
-pub struct Rate {
-    gap: Duration,
-    /// When the events so far would have ended, had each taken a whole gap.
-    busy_until: Mutex<Instant>,
-}
+/// So many events a second, with a burst of one second's worth, for threads to share.
+pub struct Rate(Mutex<quietmeter_rate::Rate<Instant>>);
 
 impl Rate {
+    const BURST: Duration = Duration::from_secs(1);
+
     pub fn per_second(events: u32) -> Self {
-        Self { gap: Duration::from_secs(1) / events, busy_until: Mutex::new(Instant::now()) }
+        Self(Mutex::new(quietmeter_rate::Rate::per_second(events.into())))
     }
 
     /// Whether it allows as much as a new one would.
     pub fn is_rested(&self, now: Instant) -> bool {
-        *self.busy_until.lock() <= now
+        self.0.lock().backlog(now).is_zero()
     }
 
     pub fn allows(&self, now: Instant) -> bool {
@@ -58,35 +56,18 @@ impl Rate {
 
     /// How long an event must wait for its turn. One that would wait over `longest` takes no turn.
     pub fn queue(&self, now: Instant, longest: Duration) -> Duration {
-        let mut busy_until = self.busy_until.lock();
-        let end = now.max(*busy_until) + self.gap;
-        let wait = end.saturating_duration_since(now + Duration::from_secs(1));
+        let mut rate = self.0.lock();
+        let wait = (rate.backlog(now) + rate.cost(1)).saturating_sub(Self::BURST);
         if wait <= longest {
-            *busy_until = end;
+            rate.spend(now, 1);
         }
         wait.min(longest)
     }
 
-    /// Whether it would allow one more. Several may be told so before any is [counted](Self::count).
-    pub fn has_room(&self, now: Instant) -> bool {
-        self.allows_many(now, 0)
-    }
-
-    /// Counts an event that has happened, even if that leaves a debt.
-    pub fn count(&self, now: Instant) {
-        let mut busy_until = self.busy_until.lock();
-        *busy_until = now.max(*busy_until) + self.gap;
-    }
-
-    /// Room for one is room for all, or a stream of small requests would keep out every large one.
     pub fn allows_many(&self, now: Instant, events: u32) -> bool {
-        let mut busy_until = self.busy_until.lock();
-        let from = now.max(*busy_until);
-        let allowed = from + self.gap <= now + Duration::from_secs(1);
-        if allowed {
-            *busy_until = from + self.gap * events;
-        }
-        allowed
+        let mut rate = self.0.lock();
+        let burst = Self::BURST - rate.cost(1);
+        rate.admit(now, events.into(), burst)
     }
 }
 
