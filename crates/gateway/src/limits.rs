@@ -139,11 +139,8 @@ pub const QUEUE_TIME: Duration = Duration::from_millis(250);
 /// Unpaid requests that wait for the store or the ledger, so that they cannot crowd out paid ones.
 /// One source gets half.
 pub const UNPAID_IN_FLIGHT: usize = 2048;
-/// Those of them that are look-ups of more than two epochs, which may wait longer (S6).
+/// Those of them that are wide look-ups, which may wait longer (S6).
 pub const WIDE_IN_FLIGHT: usize = UNPAID_IN_FLIGHT / 2;
-/// The epochs that such look-ups span, each second, and the most that one of them counts as.
-pub const LOOK_UP_EPOCHS: u32 = 20_000;
-pub const WIDEST_LOOK_UP: u32 = 400;
 /// Spends of an ended generation, each second, from one source. Whoever stole its key pays their fees
 /// with forged credit, so nothing else keeps him from filling the store (K3).
 pub const ENDED_SPENDS: u32 = 500;

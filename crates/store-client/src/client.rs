@@ -38,8 +38,9 @@ pub enum LookUp {
     PaidOut(Payout),
 }
 
+/// Whether a settlement may wait to share a write with other messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Haste {
+pub enum Urgency {
     /// A reply's first byte waits for the refund.
     Now,
     Unhurried,
@@ -224,17 +225,17 @@ impl Claimed {
     ///
     /// If `charge` is above the reserve (C9).
     pub fn settle(self, charge: Money) -> Pending<Refund> {
-        self.settle_with(charge, Haste::Unhurried)
+        self.settle_with(charge, Urgency::Unhurried)
     }
 
-    /// As [`settle`](Self::settle), but with [`Haste::Now`] it does not wait.
-    pub fn settle_with(mut self, charge: Money, haste: Haste) -> Pending<Refund> {
+    /// As [`settle`](Self::settle), but with [`Urgency::Now`] it does not wait.
+    pub fn settle_with(mut self, charge: Money, urgency: Urgency) -> Pending<Refund> {
         assert!(charge <= self.claim.reserve, "the meter caps the charge at the reserve");
         let permit = self.permit.take().expect("only settling and dropping take the permit");
         let (responder, result) = oneshot::channel();
-        let command = Command::Settle(self.claim.nullifier, permit, charge, haste, responder);
+        let command = Command::Settle(self.claim.nullifier, permit, charge, urgency, responder);
         let _ = self.commands.send(vec![command]);
-        if haste == Haste::Now {
+        if urgency == Urgency::Now {
             self.rest.interrupt();
         }
         Pending(result)
@@ -291,7 +292,7 @@ mod tests {
         let until = Instant::now() + Duration::from_secs(60);
         rest.until(until);
         let claimed = Claimed::new(claim, win(&claim), commands, rest.clone());
-        drop(claimed.settle_with(Money::MAX, Haste::Now));
+        drop(claimed.settle_with(Money::MAX, Urgency::Now));
         let nap = async { tokio::time::sleep(Duration::from_millis(20)).await };
         rest.runtime().unwrap().block_on(nap);
         assert!(Instant::now() < until);

@@ -18,7 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::limits::{CROWD, FIRST_CONTACT, FULL_RATE, POLL_GAP, SETTLE_SLACK, URGENT_POLL_GAP};
-use crate::{ClaimOutcome, Claimed, Config, Haste, LookUp};
+use crate::{ClaimOutcome, Claimed, Config, LookUp, Urgency};
 
 pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
 
@@ -27,7 +27,7 @@ pub enum Command {
     Claim(Slot, Claim, OwnedSemaphorePermit, Responder<ClaimOutcome>),
     LookUp(Slot, Nullifier, RangeInclusive<Epoch>, OwnedSemaphorePermit, Responder<LookUp>),
     PayOut(Slot, Claim, OwnedSemaphorePermit, Responder<LookUp>),
-    Settle(Nullifier, Permit, Money, Haste, Responder<Refund>),
+    Settle(Nullifier, Permit, Money, Urgency, Responder<Refund>),
     Abandon(Permit),
     Audit(ShardId, Responder<ShardAudit>),
     Drain(oneshot::Sender<()>),
@@ -48,7 +48,7 @@ enum Waiter {
     },
     Settle {
         nullifier: Nullifier,
-        haste: Haste,
+        urgency: Urgency,
         responder: Responder<Refund>,
     },
     Audit(Responder<ShardAudit>),
@@ -210,14 +210,14 @@ impl Driver {
                 );
                 Waiter::LookUp { nullifier: claim.nullifier, responder, _room }
             }
-            Command::Settle(nullifier, permit, charge, haste, responder) => {
-                let slack = match haste {
-                    Haste::Now => Duration::ZERO,
-                    Haste::Unhurried => self.if_busy(SETTLE_SLACK),
+            Command::Settle(nullifier, permit, charge, urgency, responder) => {
+                let slack = match urgency {
+                    Urgency::Now => Duration::ZERO,
+                    Urgency::Unhurried => self.if_busy(SETTLE_SLACK),
                 };
                 self.coordinator.settle(tick, job, permit, charge, slack.as_millis() as Tick);
-                self.can_wait += usize::from(haste == Haste::Unhurried);
-                Waiter::Settle { nullifier, haste, responder }
+                self.can_wait += usize::from(urgency == Urgency::Unhurried);
+                Waiter::Settle { nullifier, urgency, responder }
             }
             Command::Audit(shard, responder) => {
                 self.coordinator.audit(tick, job, shard);
@@ -258,8 +258,8 @@ impl Driver {
                 };
                 let _ = responder.send(result);
             }
-            Waiter::Settle { nullifier, haste, responder } => {
-                self.can_wait -= usize::from(haste == Haste::Unhurried);
+            Waiter::Settle { nullifier, urgency, responder } => {
+                self.can_wait -= usize::from(urgency == Urgency::Unhurried);
                 // Only a shard that has lost its records can decide a payout for a call's permit.
                 let refund =
                     decided(nullifier, outcome).and_then(|it| it.or(Err(Unavailable::NoMajority)));

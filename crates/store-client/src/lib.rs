@@ -11,6 +11,6 @@ mod inspect;
 mod limits;
 
 pub use audit::{Audit, AuditError, Totals, audit};
-pub use client::{ClaimOutcome, Claimed, Config, Haste, LookUp, Pending, StoreClient};
+pub use client::{ClaimOutcome, Claimed, Config, LookUp, Pending, StoreClient, Urgency};
 pub use inspect::inspect;
-pub use quietmeter_store_core::{Payout, Unavailable};
+pub use quietmeter_store_core::{Payout, Unavailable, wide};

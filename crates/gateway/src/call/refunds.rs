@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use quietmeter_ledger_client::{Fate, LedgerClient, Window};
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
     Claim, DeploymentId, Epoch, Generation, Nullifier, Refund, RefundTicket,
 };
-use quietmeter_store_client::{Claimed, Haste, LookUp, Payout};
+use quietmeter_store_client::{Claimed, LookUp, Payout, Urgency, wide};
 use tokio::sync::watch;
 
 use super::Unfit;
@@ -19,7 +20,7 @@ use super::signer::Signer;
 use crate::generations::{Era, Eras};
 use crate::limits;
 use crate::load::holder::Holder;
-use crate::load::quota::{Quota, Rate, Share};
+use crate::load::quota::{Quota, Share};
 use crate::refusal::Refusal;
 use crate::stats::Stats;
 use crate::takings::Till;
@@ -31,7 +32,8 @@ pub struct Refunds {
     ledger: LedgerClient,
     look_ups: Quota,
     wide_look_ups: Quota,
-    wide_epochs: Rate,
+    wide_epochs: Mutex<wide::LookUps>,
+    started: Instant,
 }
 
 impl Refunds {
@@ -43,8 +45,9 @@ impl Refunds {
     ) -> Self {
         let look_ups = Quota::new(limits::UNPAID_IN_FLIGHT);
         let wide_look_ups = Quota::new(limits::WIDE_IN_FLIGHT);
-        let wide_epochs = Rate::per_second(limits::LOOK_UP_EPOCHS);
-        Self { eras, deployment, window, ledger, look_ups, wide_look_ups, wide_epochs }
+        let wide_epochs = Mutex::default();
+        let started = Instant::now();
+        Self { eras, deployment, window, ledger, look_ups, wide_look_ups, wide_epochs, started }
     }
 
     /// The generation that is current in `epoch`, which the gateway must have seen.
@@ -133,9 +136,9 @@ impl Refunds {
         holder: &Holder,
     ) -> Result<LookUp, Refusal> {
         let store = &self.era(generation)?.store;
-        let span = (epochs.end() - epochs.start()).saturating_add(1);
         let held = &holder.source().look_ups;
-        let wide_room = (span > 2).then(|| self.admit_wide(span, held)).transpose()?;
+        let wide_room =
+            wide::is_wide(&epochs).then(|| self.admit_wide(&epochs, held)).transpose()?;
         let room = self.room(holder)?;
         let found = store.look_up(nullifier, epochs).await;
         drop((wide_room, room));
@@ -149,10 +152,14 @@ impl Refunds {
         room.ok_or_else(|| Refusal::overloaded("room for look-ups"))
     }
 
-    fn admit_wide<'a>(&'a self, span: Epoch, held: &'a AtomicUsize) -> Result<Share<'a>, Refusal> {
-        let cost = span.min(limits::WIDEST_LOOK_UP);
+    fn admit_wide<'a>(
+        &'a self,
+        epochs: &RangeInclusive<Epoch>,
+        held: &'a AtomicUsize,
+    ) -> Result<Share<'a>, Refusal> {
+        let now = self.started.elapsed().as_millis() as u64;
         let room = self.wide_look_ups.one(held);
-        room.filter(|_| self.wide_epochs.allows_many(Instant::now(), cost))
+        room.filter(|_| self.wide_epochs.lock().admit(now, epochs))
             .ok_or_else(|| Refusal::new(Code::RateLimited, "too many look-ups of many epochs"))
     }
 
@@ -198,17 +205,17 @@ impl<'a> Payment<'a> {
     /// Settling starts at once and goes on even if the result is dropped. Without a ticket the
     /// caller still gets its answer, and fetches the ticket later from any gateway.
     pub fn settle(self, charge: Charge) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
-        self.settle_by(Haste::Unhurried, charge)
+        self.settle_by(Urgency::Unhurried, charge)
     }
 
     /// For a reply whose first byte waits for the ticket. It costs the store more.
     pub async fn settle_now(self, charge: Charge) -> Option<RefundTicket> {
-        self.settle_by(Haste::Now, charge).await
+        self.settle_by(Urgency::Now, charge).await
     }
 
     fn settle_by(
         self,
-        haste: Haste,
+        urgency: Urgency,
         charge: Charge,
     ) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
         let (signer, stats) = (self.signer, self.stats);
@@ -217,12 +224,12 @@ impl<'a> Payment<'a> {
             stats.charged(charge, reserve);
             let amount = charge.amount.min(reserve);
             self.till.add(amount, charge.tokens);
-            (claimed.settle_with(amount, haste), floor)
+            (claimed.settle_with(amount, urgency), floor)
         });
         self.holder.settled();
         async move {
             let (refund, floor) = settling?;
-            let ticket = signer.ticket(refund, floor, haste).await;
+            let ticket = signer.ticket(refund, floor, urgency).await;
             if ticket.is_none() {
                 stats.late_refunds.increment(1);
             }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quietmeter_protocol::{Epoch, Refund, RefundTicket};
-use quietmeter_store_client::{Haste, Pending};
+use quietmeter_store_client::{Pending, Urgency};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
@@ -27,7 +27,7 @@ struct Order<R> {
     refund: R,
     /// Of the spend, and so its generation.
     floor: Epoch,
-    haste: Haste,
+    urgency: Urgency,
     caller: oneshot::Sender<RefundTicket>,
 }
 
@@ -49,10 +49,10 @@ impl Signer {
         &self,
         refund: Settling,
         floor: Epoch,
-        haste: Haste,
+        urgency: Urgency,
     ) -> Option<RefundTicket> {
         let (caller, ticket) = oneshot::channel();
-        self.0.send(Order { refund, floor, haste, caller }).ok()?;
+        self.0.send(Order { refund, floor, urgency, caller }).ok()?;
         ticket.await.ok()
     }
 }
@@ -66,12 +66,12 @@ async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<
             Some(first) = waiting.next() => {
                 let others = iter::from_fn(|| waiting.next().now_or_never().flatten());
                 decided.extend(iter::once(first).chain(others).flatten());
-                pace::is_busy() && decided.iter().all(|order| order.haste == Haste::Unhurried)
+                pace::is_busy() && decided.iter().all(|order| order.urgency == Urgency::Unhurried)
             }
             () = &mut alarm, if held > 0 => false,
             order = orders.recv() => {
-                let Some(Order { refund, floor, haste, caller }) = order else { return };
-                waiting.push(refund.map(move |refund| Some(Order { refund: refund.ok()?, floor, haste, caller })));
+                let Some(Order { refund, floor, urgency, caller }) = order else { return };
+                waiting.push(refund.map(move |refund| Some(Order { refund: refund.ok()?, floor, urgency, caller })));
                 continue;
             }
         };

@@ -51,7 +51,7 @@ impl Rate {
     }
 
     pub fn allows(&self, now: Instant) -> bool {
-        self.allows_many(now, 1)
+        self.admit(now, 1)
     }
 
     /// How long an event must wait for its turn. One that would wait over `longest` takes no turn.
@@ -64,10 +64,20 @@ impl Rate {
         wait.min(longest)
     }
 
-    pub fn allows_many(&self, now: Instant, events: u32) -> bool {
+    /// Whether it would allow one more. Several may be told so before any is [counted](Self::count).
+    pub fn has_room(&self, now: Instant) -> bool {
+        self.admit(now, 0)
+    }
+
+    /// Counts an event that has happened, even if that leaves a debt.
+    pub fn count(&self, now: Instant) {
+        self.0.lock().spend(now, 1);
+    }
+
+    fn admit(&self, now: Instant, events: u64) -> bool {
         let mut rate = self.0.lock();
         let burst = Self::BURST - rate.cost(1);
-        rate.admit(now, events.into(), burst)
+        rate.admit(now, events, burst)
     }
 }
 
@@ -100,13 +110,5 @@ mod tests {
         (0..30).for_each(|_| rate.count(start));
         let room = [2000, 2100].map(|ms| rate.has_room(start + Duration::from_millis(ms)));
         assert_eq!(room, [false, true]);
-    }
-
-    #[test]
-    fn a_rate_counts_each_request_by_its_size() {
-        for (size, expected) in [(4, 250), (100, 10), (5000, 1)] {
-            let (rate, now) = (Rate::per_second(1000), Instant::now());
-            assert_eq!((0..1000).filter(|_| rate.allows_many(now, size)).count(), expected);
-        }
     }
 }

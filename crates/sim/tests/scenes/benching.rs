@@ -85,6 +85,21 @@ fn a_cover_pins_a_grant_that_meets_another_claim() {
     assert!(!stage.grants(Y, B));
 }
 
+/// Were Z covered now, an emptied Y would be rebuilt from X alone, which never heard of A.
+#[test]
+fn a_cover_waits_until_a_majority_has_copied() {
+    let mut stage = Stage::new(3, 0);
+    assert!(stage.grants(Y, A) && stage.grants(Z, A));
+    stage.bench(Z);
+    stage.deaf = Some(X);
+    stage.talk(&[X, Y], A_WHILE);
+    assert!(stage.seat(Y).1.has_copied && stage.bench_of(Z) == Bench::Benched);
+
+    let y = stage.wipe(Y);
+    stage.talk(&[X, y], A_WHILE);
+    assert!(!stage.grants(y, B));
+}
+
 #[test]
 fn a_cover_waits_for_a_peer_that_is_rejoining() {
     let mut stage = Stage::new(5, 0);
