@@ -10,7 +10,7 @@ it serves, a restore of the ledger forgets none, and certificates of 0.2.0 are c
 
 | Option | Why not |
 |---|---|
-| A list of serial numbers, as in a CRL | Every `provision` issues a new certificate for every node and 0.2.0 wrote none down, so the leaked one's number is unknown |
+| A list of serial numbers, as in a CRL | On 0.2.0 every `provision` issued a new certificate for every node and wrote none down, so the leaked one's number is unknown |
 | A counter for each name, in the certificate | Free of clocks, but an offline `provision` would have to know the ledger's counter |
 | Banning the name | Billing has one name, and a store node would have to be drained to get another |
 | **The name and the last time of issue** | Chosen. Every certificate since 0.1.0 is dated exactly a day before its issue |

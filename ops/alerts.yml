@@ -58,6 +58,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks a root that is over a minute old"
           runbook: docs/runbook.md#gatewaybehind
+      - alert: GatewayLacksGeneration
+        expr: >-
+          quietmeter_gateway_generation < scalar(max(quietmeter_ledger_generation))
+          or quietmeter_gateway_newest_seed < scalar(max(quietmeter_ledger_generation))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has not followed a rotation of the refund key"
+          runbook: docs/runbook.md#gatewaylacksgeneration
       - alert: CallsRefused
         expr: >-
           sum by (instance, code) (rate(quietmeter_gateway_refusals_total{code=~"overloaded|shard_unavailable"}[5m]))

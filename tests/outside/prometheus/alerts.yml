@@ -63,3 +63,19 @@ tests:
       - {series: 'quietmeter_gateway_calls_total{basis="built_in"}', values: 0+900x60}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing", alertname="ChargesEstimated"})', eval_time: 40m, exp_samples: [{value: 1}]}
+
+  - name: after a rotation, one gateway has not heard of it and another lacks its seed
+    interval: 1m
+    input_series:
+      - {series: 'quietmeter_ledger_leader{instance="l"}', values: 1x20}
+      - {series: 'quietmeter_ready{instance="g"}', values: 1x20}
+      - {series: 'quietmeter_info{instance="g",role="gateway"}', values: 1x20}
+      - {series: 'quietmeter_ledger_generation{instance="l"}', values: 0x5 1x15}
+      - {series: 'quietmeter_gateway_generation{instance="g"}', values: 0x10 1x10}
+      - {series: 'quietmeter_gateway_newest_seed{instance="g"}', values: 1x20}
+      - {series: 'quietmeter_gateway_generation{instance="h"}', values: 0x5 1x15}
+      - {series: 'quietmeter_gateway_newest_seed{instance="h"}', values: 0x10 1x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 9m, exp_samples: [{labels: '{alertname="GatewayLacksGeneration"}', value: 2}]}
+      - {expr: *firing, eval_time: 15m, exp_samples: []}
