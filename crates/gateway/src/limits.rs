@@ -87,11 +87,11 @@ pub const NEWS_TIME: Duration = Duration::from_millis(500);
 /// How often the gateway looks whether fewer I/O threads could take its requests,
 pub const NARROWING_PERIOD: Duration = Duration::from_millis(500);
 /// each working for this share of the time.
-pub const THREAD_SHARE: Range<f64> = 0.45..0.6;
+pub const THREAD_SHARE: Range<f64> = 0.6..0.75;
 /// All of them take requests once one has worked this long without a pause,
-pub const STRAINED_AFTER: Duration = Duration::from_millis(8);
+pub const STRAINED_AFTER: Duration = Duration::from_millis(16);
 /// or runs this many calls. A stream cannot change threads, and its cost comes later.
-pub const STRAINING_CALLS: usize = 2048;
+pub const STRAINING_CALLS: usize = 8192;
 /// So many calls of one connection go to the same other thread, to be opened together there.
 pub const STREAMS_IN_A_ROW: usize = 8;
 /// Reads a second from which an I/O thread counts as busy.
@@ -129,8 +129,8 @@ pub const ROUND: Range<Duration> = Duration::from_millis(4)..Duration::from_mill
 pub const CROWDED_RATE: u32 = 400;
 /// How long a round's proofs wait for those of a thread that is still opening requests.
 pub const OPENING_TIME: Duration = Duration::from_millis(4);
-/// What one batch should take.
-pub const VERIFYING_TIME: Duration = Duration::from_millis(7);
+/// The processor time that all but a few batches should keep within.
+pub const VERIFYING_TIME: Duration = Duration::from_millis(8);
 /// Proofs that wait to be verified, for each verifier thread.
 pub const QUEUED_PROOFS: usize = 8 * BATCH;
 /// Once the oldest of them has waited this long, a new one is better off at another gateway.

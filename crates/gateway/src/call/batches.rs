@@ -2,6 +2,7 @@
 //!
 //! A batch has a fixed cost of about ten proofs, so a larger one is cheaper. But all of it waits for
 //! its last proof, so several threads share a round that would take one of them too long.
+//! What is too long shows only in the doing: a false proof makes its batch several times slower.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -9,25 +10,24 @@ use std::time::{Duration, Instant};
 use super::rounds::{Round, Rounds};
 use crate::limits::{BATCH, QUEUE_TIME, VERIFYING_TIME};
 
-/// Below this, a batch's fixed cost is most of its time, and a smaller one is hardly quicker.
-const LEAST: usize = 12;
 /// Without this, a machine that is short of time would pick smaller batches and fall further behind.
 const LEAST_FROM_A_BACKLOG: usize = 32;
 /// The verifier works on so many proofs side by side, or on twice as many, and pays for empty places.
 const SIDE_BY_SIDE: usize = 4;
-/// How many proofs the mean cost spans.
-const SPAN: u32 = 2 * BATCH as u32;
+/// What the size is multiplied by after a batch that took too long, and after a full one that did
+/// not. They balance when one in 17 takes too long.
+const SHRINK: f32 = 0.85;
+const GROW: f32 = 1.01;
 
 pub struct Batches<T> {
     jobs: VecDeque<(T, Round)>,
     capacity: usize,
-    /// The mean time to verify one proof.
-    cost: Duration,
+    size: f32,
 }
 
 impl<T> Batches<T> {
     pub fn new(capacity: usize) -> Self {
-        Self { jobs: VecDeque::new(), capacity, cost: Duration::from_micros(300) }
+        Self { jobs: VecDeque::new(), capacity, size: LEAST_FROM_A_BACKLOG as f32 }
     }
 
     /// Whether a sleeping verifier should look again, or `None` if there is no room.
@@ -57,12 +57,19 @@ impl<T> Batches<T> {
     }
 
     pub fn verified(&mut self, proofs: usize, time: Duration) {
-        self.cost = (self.cost * (SPAN - proofs as u32) + time) / SPAN;
+        let fullness = proofs as f32 / self.size;
+        // A backlog's batch is larger than it should be, and a light load's shows nothing either.
+        let change = match time > VERIFYING_TIME {
+            true if fullness < 2.0 => SHRINK,
+            false if fullness >= 0.75 => GROW,
+            _ => 1.0,
+        };
+        self.size = (self.size * change).clamp(SIDE_BY_SIDE as f32, BATCH as f32);
     }
 
     /// The proofs that one thread verifies in [`VERIFYING_TIME`].
     pub fn size(&self) -> usize {
-        (VERIFYING_TIME.div_duration_f32(self.cost) as usize).clamp(LEAST, BATCH)
+        self.size as usize
     }
 
     /// A burst does not wait for its round.
@@ -81,7 +88,7 @@ mod tests {
     fn queue(cost: Duration, jobs: usize) -> (Batches<()>, Round) {
         let (mut queue, began) = (Batches::new(1000), Instant::now());
         let round = Round { began, ends: began + Duration::from_millis(8) };
-        (0..5000).for_each(|_| queue.verified(1, cost));
+        (0..5000).for_each(|_| queue.verified(queue.size(), cost * queue.size() as u32));
         (0..jobs).for_each(|_| _ = queue.push((), round, began));
         (queue, round)
     }
@@ -105,8 +112,22 @@ mod tests {
         let rounds = Rounds::new(round.began);
         assert_eq!(queue.due(&rounds), Some(round.ends));
         let woken_at = (2..).find(|_| queue.push((), round, round.began) == Some(true));
-        assert_eq!(woken_at, Some(2 * LEAST));
+        assert_eq!(woken_at, Some(2 * queue.size()));
         assert_eq!(queue.due(&rounds), Some(round.began));
+    }
+
+    #[test]
+    fn batches_shrink_at_once_when_some_turn_slow_and_grow_back_afterwards() {
+        let (cost, mut queue) = (MICROSECOND * 300, queue(MICROSECOND * 300, 0).0);
+        let mut run = |batches: u32, every_third: u32| {
+            for batch in 0..batches {
+                let slowness = if batch % 3 == 0 { every_third } else { 1 };
+                queue.verified(queue.size(), cost * queue.size() as u32 * slowness);
+            }
+            queue.size()
+        };
+        assert!(run(40, 4) <= 7);
+        assert!((22..=27).contains(&run(200, 1)));
     }
 
     #[test]

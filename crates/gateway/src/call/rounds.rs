@@ -77,12 +77,12 @@ impl Rounds {
         self.length
     }
 
-    /// A new round lasts no longer than a `batch` of calls takes to arrive, and no time at all if calls are rare.
+    /// A new round is shorter if a `batch` of calls arrives sooner, and takes no time at all if calls are rare.
     fn running(&mut self, now: Instant, batch: usize) -> Round {
         if now >= self.newest.ends {
             self.arrivals.count(now, 0);
             let to_fill = Duration::from_secs_f64(batch as f64 / self.arrivals.rate().max(1.0));
-            let length = self.arrivals.scale(self.length).min(to_fill);
+            let length = self.arrivals.scale(self.length).min(to_fill.max(ROUND.start));
             let is_worth_a_timer = length >= Duration::from_millis(1);
             self.newest = Round { began: now, ends: now + length * u32::from(is_worth_a_timer) };
         }
@@ -143,8 +143,8 @@ mod tests {
 
     #[test]
     fn a_round_ends_once_a_batch_has_had_time_to_arrive() {
-        let round = length(steady(64_000, |_| MILLISECOND).1);
-        assert!(round.abs_diff(MILLISECOND * 2) < MILLISECOND / 10);
+        let round = length(steady(16_000, |_| MILLISECOND).1);
+        assert!(round.abs_diff(MILLISECOND * 8) < MILLISECOND / 10);
     }
 
     #[test]

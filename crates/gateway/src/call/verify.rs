@@ -23,6 +23,7 @@ use super::batches::Batches;
 use super::rounds::{Round, Rounds};
 use crate::generations::Eras;
 use crate::limits::{PROMPT_PROOFS, QUEUED_PROOFS, SECOND_QUEUE_SHARE};
+use crate::load::pace::time_worked;
 use crate::load::source::Source;
 use crate::refusal::Refusal;
 use crate::stats::Stats;
@@ -82,9 +83,9 @@ impl Verifiers {
             let (queue, eras, stats) = (verifiers.queue.clone(), eras.clone(), stats.clone());
             thread::Builder::new().name("verify".into()).spawn(move || {
                 while let Some((which, batch)) = next_batch(&queue) {
-                    let (proofs, started) = (batch.1.len(), Instant::now());
+                    let (proofs, started) = (batch.1.len(), time_worked());
                     check_each_kind(&eras, &stats, batch);
-                    queue.lock().batches[which].verified(proofs, started.elapsed());
+                    queue.lock().batches[which].verified(proofs, time_worked() - started);
                 }
             })?;
         }

@@ -73,7 +73,7 @@ pub async fn is_swamped() -> bool {
 }
 
 /// By the wall clock, a stall of the machine would look like work.
-fn time_worked() -> Duration {
+pub fn time_worked() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is never negative")
 }
 

@@ -59,7 +59,7 @@ mod tests {
     #[test]
     fn the_width_follows_the_load_and_ignores_small_swings() {
         let spread = Spread::new(8);
-        let widths = [0.0, 1.3, 1.1, 1.3, 0.6, 8.0].map(|busy_threads| {
+        let widths = [0.0, 1.6, 1.3, 1.6, 0.8, 8.0].map(|busy_threads| {
             spread.review(busy_threads);
             used(&spread)
         });
