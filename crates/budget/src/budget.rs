@@ -249,7 +249,8 @@ impl<S: Source> Search<'_, S> {
             if lacking > 0 && held > stock.sixteenths(if is_new { 4 } else { 1 }) {
                 (lacking, held) = (lacking.saturating_sub(holds), held - holds);
                 let grace = if self.is_urgent { limits::GRACE_TIME } else { limits::NEW_TIME };
-                let is_overtaken = self.is_rushed && who.lag(self.now) >= limits::RUSHED_GRACE_TIME;
+                let is_overtaken =
+                    self.is_rushed && who.rushed_lag(self.now) >= limits::RUSHED_GRACE_TIME;
                 self.evict(
                     who,
                     is_overtaken || waited(who, self.now) >= grace,

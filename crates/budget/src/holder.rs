@@ -95,6 +95,13 @@ impl<S> Account<S> {
         self.lag(now).max(self.age(now) / 32)
     }
 
+    /// Its lag, as far as that counts in a rush of connections. A request that may pay is not blamed
+    /// then while the server holds it up, nor once it has sent much: the usual grace covers those.
+    pub fn rushed_lag(&self, now: Duration) -> Duration {
+        let is_spared = self.held_up.load(Relaxed) != 0 || self.is_large();
+        if is_spared && self.may_pay.load(Relaxed) { Duration::ZERO } else { self.lag(now) }
+    }
+
     /// A little of the server's own delay does count, or uploads that wait for each other's memory
     /// would wait for good.
     fn excuse(&self, now: u64) -> u64 {

@@ -98,3 +98,19 @@ async fn a_gateway_that_is_full_of_paid_calls_says_so_and_gets_everything_back()
     assert!(!budget.is_exhausted() && budget.accounts.lock().is_empty());
     assert_eq!(budget.memory.used.load(Relaxed) + budget.connections.used.load(Relaxed), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rush_shortens_the_grace_but_not_for_an_upload_that_may_pay() {
+    let budget = start(32);
+    let upload = connect(&budget);
+    upload.may_pay(true);
+    let upload = hold(upload, 2 * MIB, Standing::Unpaid);
+    sleep(Duration::from_millis(1)).await;
+    budget.rush.store(limits::RUSHING_CONNECTIONS, Relaxed);
+    let began = Instant::now();
+    for _ in 0..40 {
+        assert!(budget.room_to_connect().await);
+        hold(connect(&budget), 0, Standing::Unpaid);
+    }
+    assert!(began.elapsed() < limits::GRACE_TIME && !upload.is_finished());
+}
