@@ -22,7 +22,7 @@ pub const MULTIPLEXING: quietmeter_mux::Settings = quietmeter_mux::Settings {
     window: 256 << 10,
     idle: IDLE_TIME,
     silence: WRITE_TIME,
-    gather: Duration::from_millis(5),
+    gather: Duration::from_millis(1),
 };
 /// Chunk sizes, their extensions and trailers, beyond eight bytes for each byte of content.
 pub const FRAMING_BYTES: usize = HEAD_BYTES;
@@ -99,7 +99,11 @@ pub const BUSY_READS: u32 = 4000;
 /// How often a busy I/O thread polls its sockets, if it has run out of work.
 pub const POLL_GAP: Duration = Duration::from_millis(1);
 /// How long a busy I/O thread lets a stream's events gather. Text still moves 20 times a second.
-pub const GATHER_TIME: Duration = Duration::from_millis(45);
+pub const GATHER_TIME: Duration = Duration::from_millis(48);
+/// A gateway with so many open streams does so on all threads.
+pub const GATHERING_STREAMS: usize = 200;
+/// Gathered events are passed on at the ticks of a clock, together.
+pub const GATHER_TICK: Duration = Duration::from_millis(4);
 /// So much of a stream is worth a write of its own.
 pub const GATHERED_BYTES: usize = 16 << 10;
 /// TLS handshakes that an I/O thread begins before it turns to its running calls again.

@@ -17,14 +17,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use crate::limits::{GATHER_TIME, GATHERED_BYTES};
+use crate::limits::{GATHER_TICK, GATHER_TIME, GATHERED_BYTES, GATHERING_STREAMS};
 use crate::load::pace;
-
-/// The time from one tick to the next.
-const GATHER_TICK: Duration = Duration::from_millis(4);
-
-/// A gateway with so many open streams gathers on all threads.
-const GATHERING_STREAMS: usize = 200;
 
 /// How many streams of this process have a [`Gather`].
 static STREAMS: AtomicUsize = AtomicUsize::new(0);
