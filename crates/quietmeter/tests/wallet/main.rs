@@ -5,6 +5,7 @@ mod apps;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
+mod crossing;
 mod damage;
 mod false_relay;
 mod faults;

@@ -1,0 +1,314 @@
+//! Wallets whose provider changes its refund key.
+
+use futures_util::future::try_join_all;
+use quietmeter::local::Shape;
+use quietmeter_deploy::Bundle;
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, NOTICES_PATH, key_path};
+use quietmeter_protocol::{Generation, Notices, Statement};
+use quietmeter_wallet::{Error, Options};
+
+use super::stand_in::{Act, StandIn, spend_in};
+use super::*;
+
+async fn rotate(testbed: &Testbed, options: &[&str]) -> Result<()> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quietmeter"));
+    command.args(["rotate", "--cluster"]).arg(testbed.directory()).args(options);
+    let output = command.kill_on_drop(true).output().await?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+/// Returns once wallets can see the switch.
+async fn rotate_now(testbed: &Testbed) -> Result<()> {
+    rotate(testbed, &["--now"]).await?;
+    until_gateways_are_current(testbed).await
+}
+
+/// The wallet's saved state.
+fn state(dir: &Path) -> Result<Value> {
+    let text = std::fs::read_to_string(dir.join("state"))?;
+    Ok(serde_json::from_str(text.splitn(3, '\n').last().context("it is empty")?)?)
+}
+
+/// Waits until the wallet in `dir` has seen a head of `generation`, and returns its balance.
+async fn balance_in(generation: Generation, dir: &Path) -> Result<u64> {
+    let wallet = Wallet::open(dir)?;
+    eventually("the wallet sees the switch", async || {
+        let balance = wallet.balance().await?;
+        let switches = state(dir)?["state"]["schedule"].as_array().context("no schedule")?.len();
+        Ok((switches == generation as usize).then_some(balance.balance))
+    })
+    .await
+}
+
+/// Has the wallet cross and pay, and checks that `expected` base fees were all that it lost. Only the
+/// current generation pays for calls, so a call that needs the whole balance shows that all has crossed.
+async fn assert_crosses(
+    generation: Generation,
+    dir: &Path,
+    held: u64,
+    expected: usize,
+) -> Result<u64> {
+    assert_eq!(balance_in(generation, dir).await?, held, "{dir:?}");
+    let wallet = Wallet::open(dir)?;
+    let before = fees(&wallet).await?;
+    let charge = pay(&wallet, "after the switch").await?.charge.nanos();
+    wallet.upkeep().await?;
+    assert_eq!(fees(&wallet).await? - before, expected, "{dir:?}");
+    let (balance, saved) = (wallet.balance().await?, state(dir)?);
+    assert_eq!(balance.balance, held - charge - expected as u64 * FEE, "{dir:?}");
+    assert_eq!((balance.pending, balance.expired, balance.out_of_reach), (0, 0, 0), "{dir:?}");
+    let switch = &saved["state"]["schedule"][generation as usize - 1];
+    for lane in saved["state"]["lanes"]["lanes"].as_object().context("no lanes")?.values() {
+        let has_crossed = lane["born"].as_u64() >= switch.as_u64() && !lane["carried"].is_null();
+        assert!(has_crossed, "{dir:?} still has {lane}");
+    }
+    Ok(balance.balance)
+}
+
+async fn top_up(testbed: &Testbed, wallet: &Wallet, amount: &str) -> Result<()> {
+    let before = wallet.balance().await?.balance;
+    fund(testbed, wallet, amount).await?;
+    let has_grown = async || Ok((wallet.balance().await?.balance > before).then_some(()));
+    eventually("the top-up is seen", has_grown).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_an_emergency_every_wallet_has_its_balance_less_the_fees() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let dir = |name| testbed.scratch(name);
+    let names = ["sleeper", "lost", "late"];
+    let [sleeper, lost, late] =
+        &try_join_all(names.map(|name| testbed.wallet(name, "1"))).await?[..]
+    else {
+        unreachable!()
+    };
+    let slept_with = DOLLAR - pay(sleeper, "goodnight").await?.charge.nanos();
+    copy(&dir("lost"), &dir("backup"))?;
+    top_up(&testbed, lost, "2").await?;
+    let lost_with = 3 * DOLLAR - pay(lost, "after the backup").await?.charge.nanos();
+    let (just_before, just_after) = (late.deposit_code().await?, late.deposit_code().await?);
+
+    testbed.operator.deposit(just_before, "2".parse()?).await?;
+    rotate_now(&testbed).await?;
+
+    // Two fees merge the two deposits, and two take each of them through its gate.
+    let late_has = assert_crosses(1, &dir("late"), 3 * DOLLAR, 6).await?;
+    testbed.operator.deposit(just_after, "4".parse()?).await?;
+    let has_it = async || Ok((late.balance().await?.balance > late_has).then_some(()));
+    eventually("the old code's deposit is seen", has_it).await?;
+    let late_has = assert_crosses(1, &dir("late"), late_has + 4 * DOLLAR, 2).await?;
+    let lost_has = assert_crosses(1, &dir("lost"), lost_with, 6).await?;
+    let new = testbed.wallet("new", "1").await?;
+    let new_has = DOLLAR - pay(&new, "never in generation 0").await?.charge.nanos();
+
+    rotate_now(&testbed).await?;
+    let mut left = assert_crosses(2, &dir("sleeper"), slept_with, 4).await?;
+    // The backup knows nothing of the top-up, of either switch, or of the gates that were used.
+    left += assert_crosses(2, &dir("backup"), lost_has, 6).await?;
+    left += assert_crosses(2, &dir("new"), new_has, 2).await?;
+    // Nor does the secret alone.
+    std::fs::create_dir(dir("secret"))?;
+    std::fs::copy(dir("late").join("wallet"), dir("secret").join("wallet"))?;
+    Wallet::repair(&dir("secret"), Options::default()).await?;
+    left += assert_crosses(2, &dir("secret"), late_has, 10).await?;
+    let audit = testbed.operator.audit().await?;
+    assert_eq!(u128::from(left) + audit.charged, audit.deposited);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn several_deposits_in_64_lanes_cross_although_the_wallet_is_killed_again_and_again()
+-> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let (wallet, cli) =
+        (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
+    for amount in ["20", "5"] {
+        top_up(&testbed, &wallet, amount).await?;
+    }
+    // A spend that is signed and never sent keeps its lane.
+    while wallet.balance().await?.lanes < 64 {
+        let request = Request::post(CHAT, chat("never sent"))?;
+        try_join_all((0..8).map(|_| wallet.sign(&request))).await?;
+    }
+    let before = wallet.balance().await?;
+    let paid = fees(&wallet).await?;
+    rotate_now(&testbed).await?;
+
+    // Each process dies at a spend of its own: before that arrives, or before its refund does.
+    let (mut kills, mut gates_cut, mut said) = (0, 0, String::new());
+    let done = loop {
+        let (arrived, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
+        let (mut spends, cuts_a_gate) = (0, gates_cut < 3);
+        stand_in.rule(move |request| {
+            spends += usize::from(spend_in(request).is_some());
+            let is_gate = request.uri() == BRIDGE_PATH;
+            let is_due = spends > 24 && request.uri() == BUILT_IN_PATH || is_gate && cuts_a_gate;
+            if !is_due {
+                return Act::Pass;
+            }
+            let _ = arrived.send(is_gate);
+            if kills % 2 == 0 { Act::Freeze } else { Act::LoseReply }
+        });
+        let mut renew = cli.command(&["renew"]).stderr(Stdio::piped()).spawn()?;
+        let mut stderr = renew.stderr.take().unwrap();
+        let ended = tokio::select! {
+            status = renew.wait() => Some(status?),
+            Some(is_gate) = arrivals.recv() => {
+                renew.kill().await?;
+                (kills, gates_cut) = (kills + 1, gates_cut + usize::from(is_gate));
+                None
+            }
+        };
+        tokio::io::AsyncReadExt::read_to_string(&mut stderr, &mut said).await?;
+        if let Some(status) = ended {
+            break status;
+        }
+    };
+    assert!(done.success() && kills >= 6 && gates_cut == 3, "{kills} kills: {said}");
+    for words in
+        ["changed its refund key", "lanes", "the bridge to generation 1 cannot leak", "has moved"]
+    {
+        assert!(said.contains(words), "`{words}` is not in: {said}");
+    }
+    stand_in.rule(|_| Act::Pass);
+    let held = before.balance + before.pending - (fees(&wallet).await? - paid) as u64 * FEE;
+    assert_crosses(1, &cli.0, held, 0).await?;
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crossing_waits_for_a_running_call_and_voids_a_signed_one() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let (request, gateway) = (Request::post(CHAT, chat("signed"))?, &testbed.gateways()[0]);
+    let send = async |spend: quietmeter_wallet::Spend| {
+        let authorization = spend.to_authorization();
+        anyhow::Ok(
+            post(gateway, &chat("signed"), &[("authorization", &authorization)]).await?.status(),
+        )
+    };
+    let stale = wallet.sign(&request).await?;
+    // At a fixed price, so that hanging up ends the call.
+    let (caller, stuck) = (wallet.clone(), Request::post("/echo", "[sim mark=long delay=9m]")?);
+    let long = tokio::spawn(async move { caller.call(&stuck).await.map(drop) });
+    until_runs(&testbed, "long", 1).await?;
+    rotate_now(&testbed).await?;
+    assert_eq!(send(stale).await?, 410);
+
+    balance_in(1, &testbed.scratch("w")).await?;
+    wallet.upkeep().await?;
+    assert!(state(&testbed.scratch("w"))?["state"]["lanes"].get("used_gates").is_none());
+    long.abort();
+    assert_eq!(send(wallet.sign(&request).await?).await?, 200);
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_finds_the_deposits_of_its_original_before_it_picks_a_gate() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let echo = async |wallet: &Wallet| {
+        let mut answer = wallet.call(&Request::post("/echo", "all of it")?).await?;
+        answer.bytes().await?;
+        anyhow::Ok(answer.receipt().await?.charge.nanos())
+    };
+    let price = echo(&testbed.wallet("other", "1").await?).await?;
+    let dollars = |nanos: u64| format!("0.{nanos:09}");
+    // The snapshot has a large gate and no lane, so no spend of its own would show that it is old.
+    let (wallet, dir) = (testbed.wallet("w", &dollars(price)).await?, testbed.scratch("w"));
+    echo(&wallet).await?;
+    let known = wallet.deposit_code().await?;
+    // A hard link keeps the very file, with its inode and birth time, as a snapshot does.
+    let snapshot = testbed.scratch("snapshot");
+    std::fs::hard_link(dir.join("state"), &snapshot)?;
+    top_up(&testbed, &wallet, &dollars(price / 2)).await?;
+    // After so many deposits, a wallet no longer looks for other copies' codes as a routine.
+    testbed.lanes(quietmeter_wallet::limits::ROUTINE_LEAVES as usize + 1).await?;
+    rotate_now(&testbed).await?;
+    balance_in(1, &dir).await?;
+    assert_eq!(wallet.upkeep().await?, 2);
+
+    std::fs::rename(&snapshot, dir.join("state"))?;
+    testbed.operator.deposit(known, dollars(price / 4).parse()?).await?;
+    let wallet = Wallet::open(&dir)?;
+    let has_crossed = async || {
+        wallet.balance().await?;
+        Ok((wallet.upkeep().await? > 0).then_some(()))
+    };
+    eventually("the late deposit crosses", has_crossed).await?;
+    assert_eq!(wallet.balance().await?.balance, price / 2 + price / 4 - 4 * FEE);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn paths_that_an_earlier_release_dropped_are_found_by_a_scan() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, dir) = (testbed.wallet("w", "1").await?, testbed.scratch("w"));
+    let mut held = DOLLAR;
+    for amount in [3, 2] {
+        top_up(&testbed, &wallet, &amount.to_string()).await?;
+        held += amount * DOLLAR;
+    }
+    // Release 0.2.0 kept the oldest path, and had no name for a lane but its 48 bits.
+    let mut saved = state(&dir)?;
+    let deposits = &mut saved["state"]["deposits"];
+    deposits["paths"].as_array_mut().unwrap().truncate(1);
+    deposits["tracker"]["deposits"].as_array_mut().unwrap().truncate(1);
+    let lanes = saved["state"]["lanes"]["lanes"].as_object_mut().unwrap();
+    *lanes =
+        lanes.values().map(|lane| (lane["ticket"]["lane"].to_string(), lane.clone())).collect();
+    let body = saved.to_string();
+    let sum = blake3::hash(format!("state 1\n{body}").as_bytes());
+    std::fs::write(dir.join("state"), format!("quietmeter-wallet 1 {sum}\n{body}"))?;
+    std::fs::remove_file(dir.join("state.spare"))?;
+
+    rotate_now(&testbed).await?;
+    assert_crosses(1, &dir, held, 10).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_key_is_checked_and_a_rival_notice_halts_the_wallet() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let (wallet, dir) = (wallet_via(&testbed, "w", &[&stand_in.url]).await?, testbed.scratch("w"));
+    let held = DOLLAR - pay(&wallet, "before").await?.charge.nanos();
+    let get = async |path: &str| {
+        anyhow::Ok(
+            fetch::get(&format!("{}{path}", testbed.gateways()[0])).await?.into_body().to_vec(),
+        )
+    };
+    let before = get(NOTICES_PATH).await?;
+    rotate_now(&testbed).await?;
+
+    stand_in.replace(NOTICES_PATH, before);
+    let stale = pay(&Wallet::open(&dir)?, "stale").await.unwrap_err().downcast::<Error>()?;
+    assert!(matches!(stale, Error::NoNotice(1)) && stale.is_transient(), "{stale}");
+
+    let cluster = &testbed.operator.cluster;
+    let head_key = Bundle::open(&cluster.bundle_path("ledger-0"))?.head_key()?;
+    let rival = Notices::begin(&cluster.deployment, &head_key, head_key.public(), [2; 32])?;
+    stand_in.replace(NOTICES_PATH, rival.to_bytes());
+    assert_fails_with(pay(&Wallet::open(&dir)?, "rival").await, "two different notices");
+    stand_in.rule(|_| Act::Pass);
+    assert_fails_with(pay(&Wallet::open(&dir)?, "halted").await, "has stopped spending");
+    assert_eq!(std::fs::read_to_string(dir.join("notices.rival"))?.lines().count(), 2);
+    Wallet::repair(&dir, Options::default()).await?;
+
+    let (bridge, other) =
+        (key_path(1, Statement::Bridge), get(&key_path(1, Statement::Spend)).await?);
+    stand_in.rule(move |request| match request.uri() == &*bridge {
+        true => Act::Reply(200, other.clone().into()),
+        false => Act::Pass,
+    });
+    assert_fails_with(pay(&Wallet::open(&dir)?, "another key").await, "the proving key is refused");
+    assert!(!dir.join("bridge-key-1").exists());
+    stand_in.rule(|_| Act::Pass);
+    let held = assert_crosses(1, &dir, held - FEE, 1).await?;
+
+    // Both can be fetched again, so neither needs a repair.
+    for name in ["proving-key-1", "notices"] {
+        std::fs::write(dir.join(name), "damaged")?;
+    }
+    assert_crosses(1, &dir, held, 0).await.map(drop)
+}
