@@ -4,8 +4,10 @@ use std::time::Duration;
 
 /// Lanes that hold money. At this many, idle ones are merged before another is opened.
 pub const LANES: usize = 512;
-/// A lane for paid calls gets this fraction of the balance, or two reserves if that is more.
-pub const WORKING_SHARE: u64 = 256;
+/// The lanes for paid calls share this fraction of the balance, unless they need more to be of use.
+pub const WORKING_SHARE: u64 = 3;
+/// The most reserves that one of them is given.
+pub const WORKING_RESERVES: u64 = 64;
 /// Proofs of one ticket that are remembered in full.
 pub const ATTEMPTS: usize = 16;
 /// Earlier proofs of one request that are kept in short. An older one that is settled looks like another copy's.
@@ -123,7 +125,25 @@ pub const ROUTINE_EPOCHS: u32 = 32;
 /// Tiles fetched side by side.
 pub const TILE_FETCHES: usize = 8;
 
-/// Reserve tiers for which a proof is kept ready.
+/// Spends that may be waiting for their proofs before no more lanes are opened.
+pub const PROOF_BACKLOG: usize = 4;
+/// Money is set aside for at most this many new lanes for each that is in use.
+pub const LANE_GROWTH: usize = 4;
+/// The most calls at once that proofs are kept ready for.
+pub const READY_PROOFS: usize = 32;
+/// Proofs after which the prover stores multiples of its bases.
+pub const PRECOMPUTE_AFTER: usize = 24;
+/// The most threads that make proofs ahead.
+pub const SPARE_THREADS: usize = 8;
+/// A caller who comes this soon after a call's end is given one more lane, to alternate with.
+pub const HURRY: Duration = Duration::from_millis(300);
+/// How long calls that overlapped or hurried are expected to do so again.
+pub const BURST_MEMORY: Duration = Duration::from_secs(120);
+/// How long after a call a proof is kept ready for its reserve,
+pub const CALL_MEMORY: Duration = Duration::from_secs(300);
+/// unless this many calls with other reserves come first.
+pub const PASSED_OVER: usize = 8;
+/// Reserve tiers for which proofs are kept ready.
 pub const PREPARED_TIERS: usize = 3;
 /// History entries kept in the state file before they move to the history file.
 pub const RECENT_HISTORY: usize = 32;

@@ -23,6 +23,13 @@ pub(crate) fn boot_id() -> Option<String> {
     Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
 }
 
+/// Lets every ordinary thread go before this one. Outside Linux that could only be done to the
+/// whole process.
+pub(crate) fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(10);
+}
+
 /// Tells a file from a copy of it: its inode, and its time of birth where that is known.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileId(u64, Option<SystemTime>);

@@ -9,6 +9,7 @@ use std::mem::take;
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use ff::Field;
 use group::Group;
+use parking_lot::Mutex;
 use quietmeter_credit::{RefundPublicKey, random_scalar, to_scalar};
 use quietmeter_curve::{Engine, FixedBases};
 use quietmeter_protocol::{Claim, Element};
@@ -38,6 +39,7 @@ pub struct Prover {
     /// Over the private variables and then the quotient: one long sum costs less than two.
     c: RunningSum<G1Affine>,
     c_per_digest: RunningSum<G1Affine>,
+    precomputing: Mutex<()>,
 }
 
 /// A proof that lacks only its request. It cannot be copied, because two proofs finished from one
@@ -77,12 +79,14 @@ impl Prover {
             b: RunningSum::new(FixedBases::new(engine, &key.b)),
             c: in_g1(&[key.c, key.quotient].concat()),
             c_per_digest: in_g1(&key.digest),
+            precomputing: Mutex::new(()),
         }
     }
 
-    /// Spends about ten proofs' time and 50 MB on making later proofs cheaper. It goes by what has
+    /// Spends about six proofs' time and 50 MB on making later proofs cheaper. It goes by what has
     /// changed from one proof to the next so far, so call it after several. Proofs can go on meanwhile.
     pub fn precompute(&self) {
+        let Some(_alone) = self.precomputing.try_lock() else { return };
         [&self.c, &self.a, &self.c_per_digest].into_iter().for_each(RunningSum::precompute);
         self.b.precompute();
     }

@@ -6,6 +6,7 @@
 
 pub mod delivery;
 pub mod deposits;
+pub mod forecast;
 pub mod heads;
 pub mod keyring;
 pub mod lanes;

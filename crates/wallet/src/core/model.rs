@@ -167,6 +167,7 @@ struct Task {
     goal: Option<Goal>,
     phase: Phase,
     leases: Vec<(LaneId, Busy)>,
+    job: Option<Job>,
     /// If the goal is a call that the wallet sends itself.
     call: Option<(Element, Call)>,
 }
@@ -190,6 +191,7 @@ pub struct World {
     pub verdicts: Vec<(Element, Verdict)>,
     /// The generation in which this process has caught up in order to cross.
     may_cross_in: Option<Generation>,
+    pub works_ahead: bool,
 }
 
 impl World {
@@ -209,6 +211,7 @@ impl World {
             has_hostile_relay: false,
             verdicts: Vec::new(),
             may_cross_in: None,
+            works_ahead: false,
         }
     }
 
@@ -262,6 +265,7 @@ impl World {
             goal: Some(goal),
             phase: Phase::Planning,
             leases: vec![],
+            job: None,
             call,
         });
     }
@@ -288,6 +292,7 @@ impl World {
             busy,
             schedule: schedule.clone(),
             leaves: deposits.iter().map(|(ticket, amount)| (*ticket, money(*amount))).collect(),
+            works_ahead: self.works_ahead,
             may_cross: self.may_cross_in == Some(schedule.of(self.epoch)),
         }
     }
@@ -380,6 +385,7 @@ impl World {
             goal: None,
             phase,
             leases: job.lanes(),
+            job: Some(job),
             call: None,
         });
     }
@@ -472,7 +478,7 @@ impl World {
             return None;
         }
         match settled.hold {
-            Some(hold) => Some(self.draft(Step::Merge(hold), scene)),
+            Some(hold) => Some(self.draft(task.job.expect("only jobs merge").finish(hold), scene)),
             None => self.go_on(task, &message.draft, scene, |call| call.decided(&settled)),
         }
     }

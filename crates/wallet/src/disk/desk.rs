@@ -1,29 +1,45 @@
 //! Who is using which lane: tasks of this process by a table, and other processes by file locks.
+//! Calls that have no lane yet queue here.
 //!
 //! The system releases the locks of a killed process, so nothing here needs cleaning up.
 
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::Money;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
+use crate::clock::now;
+use crate::core::forecast::{Expected, Forecast, Use};
 use crate::core::lanes::{Busy, LaneId};
+use crate::core::{Millis, elapsed};
 use crate::disk::files::{Files, failed, open_private};
 use crate::error::{Error, Result};
 use crate::limits;
 
 pub(crate) struct Desk {
     files: Files,
-    /// Each lane in use here, with the reserve of its paid call.
-    leased: Mutex<BTreeMap<LaneId, (Busy, Money)>>,
-    queue: AtomicUsize,
-    reported_at: Mutex<Option<Instant>>,
+    table: Mutex<Table>,
     changed: watch::Sender<()>,
+}
+
+#[derive(Default)]
+struct Table {
+    leased: BTreeMap<LaneId, Use>,
+    /// The calls that need a lane, by reserve and then in order of arrival.
+    queue: BTreeMap<(Money, u64), Queued>,
+    arrivals: u64,
+    forecast: Forecast,
+    reported_at: Option<Millis>,
+}
+
+struct Queued {
+    /// The planner has told it, or an earlier call with its reserve, to wait.
+    is_parked: bool,
+    turn: Arc<Notify>,
 }
 
 /// The sole use of one lane, until it is dropped.
@@ -34,18 +50,33 @@ pub(crate) struct Lease {
 }
 
 /// A call's place among those that need a lane.
-pub(crate) struct Place(Arc<Desk>);
+///
+/// Of the parked calls with one reserve only the oldest asks the planner again. So they are served
+/// in order, and a long queue costs no more than a short one.
+pub(crate) struct Place {
+    desk: Arc<Desk>,
+    key: (Money, u64),
+    turn: Arc<Notify>,
+    changes: watch::Receiver<()>,
+}
+
+impl Table {
+    fn with_tier(&self, tier: Money) -> impl Iterator<Item = (&(Money, u64), &Queued)> {
+        self.queue.range((tier, 0)..=(tier, u64::MAX))
+    }
+
+    fn first_parked(&self, tier: Money) -> Option<(&(Money, u64), &Queued)> {
+        self.with_tier(tier).find(|(_, queued)| queued.is_parked)
+    }
+
+    fn uses(&self) -> Vec<Use> {
+        self.leased.values().copied().collect()
+    }
+}
 
 impl Desk {
     pub fn new(files: Files) -> Self {
-        let changed = watch::Sender::new(());
-        Self {
-            files,
-            leased: Mutex::default(),
-            queue: AtomicUsize::new(0),
-            reported_at: Mutex::default(),
-            changed,
-        }
+        Self { files, table: Mutex::default(), changed: watch::Sender::new(()) }
     }
 
     pub fn notify(&self) {
@@ -57,27 +88,62 @@ impl Desk {
     }
 
     pub fn busy(&self) -> BTreeMap<LaneId, Busy> {
-        self.leased.lock().iter().map(|(lane, (busy, _))| (*lane, *busy)).collect()
+        self.table.lock().leased.iter().map(|(lane, it)| (*lane, it.busy)).collect()
     }
 
     pub fn reserved(&self) -> u64 {
-        self.leased.lock().values().map(|(_, reserve)| reserve.nanos()).sum()
+        self.table.lock().leased.values().map(|it| it.reserve.nanos()).sum()
     }
 
     pub fn queue(&self) -> usize {
-        self.queue.load(Ordering::Relaxed)
+        self.table.lock().queue.len()
+    }
+
+    /// See [`Forecast::lanes_to_find`].
+    pub fn lanes_to_find(&self, tier: Money) -> usize {
+        let table = self.table.lock();
+        table.forecast.lanes_to_find(
+            tier,
+            table.with_tier(tier).count().max(1),
+            &table.uses(),
+            now(),
+        )
+    }
+
+    /// See [`Forecast::expected`].
+    pub fn expected(&self) -> Vec<Expected> {
+        let table = self.table.lock();
+        table.forecast.expected(&table.uses(), now())
     }
 
     /// True for one caller now and then, so that a long queue is reported once.
     pub fn is_due_news(&self) -> bool {
-        let mut reported_at = self.reported_at.lock();
-        reported_at.take_if(|at| at.elapsed() > limits::QUEUE_NEWS);
-        reported_at.is_none().then(|| *reported_at = Some(Instant::now())).is_some()
+        let reported_at = &mut self.table.lock().reported_at;
+        reported_at.take_if(|at| elapsed(*at, now()) > limits::QUEUE_NEWS);
+        reported_at.is_none().then(|| *reported_at = Some(now())).is_some()
     }
 
-    pub fn join_queue(self: &Arc<Self>) -> Result<Place> {
-        let (before, place) = (self.queue.fetch_add(1, Ordering::Relaxed), Place(self.clone()));
-        if before < limits::QUEUE { Ok(place) } else { Err(Error::QueueFull) }
+    pub fn join_queue(self: &Arc<Self>, tier: Money) -> Result<Place> {
+        let mut table = self.table.lock();
+        if table.queue.len() >= limits::QUEUE {
+            return Err(Error::QueueFull);
+        }
+        table.arrivals += 1;
+        let (key, turn) = ((tier, table.arrivals), Arc::new(Notify::new()));
+        let is_parked = table.first_parked(tier).is_some();
+        table.queue.insert(key, Queued { is_parked, turn: turn.clone() });
+        let running = table.leased.values().filter(|it| it.reserve == tier).count();
+        let at_once = running + table.with_tier(tier).count();
+        table.forecast.called(tier, at_once, now());
+        Ok(Place { desk: self.clone(), key, turn, changes: self.changes() })
+    }
+
+    /// The spend of a leased lane is leaving, so the cores are free for the next proof.
+    pub fn left(&self, lane: LaneId) {
+        if let Some(it) = self.table.lock().leased.get_mut(&lane) {
+            it.left = Some(now());
+        }
+        self.notify();
     }
 
     fn lock_path(&self, lane: LaneId) -> std::path::PathBuf {
@@ -96,7 +162,7 @@ impl Desk {
     }
 
     pub fn lease(self: &Arc<Self>, lane: LaneId, lock: File, busy: Busy, reserve: Money) -> Lease {
-        self.leased.lock().insert(lane, (busy, reserve));
+        self.table.lock().leased.insert(lane, Use { busy, reserve, since: now(), left: None });
         Lease { desk: self.clone(), lane, lock: Some(lock) }
     }
 
@@ -106,19 +172,56 @@ impl Desk {
     }
 }
 
+impl Place {
+    /// Returns when this call should ask the planner. If it is parked, that is once no older one is.
+    pub async fn turn(&mut self) {
+        let must_wait = || {
+            let table = self.desk.table.lock();
+            let first = table.first_parked(self.key.0).map(|(key, _)| *key);
+            table.queue[&self.key].is_parked && first != Some(self.key)
+        };
+        while must_wait() {
+            self.turn.notified().await;
+        }
+        self.changes.mark_unchanged();
+    }
+
+    /// Waits for a change. Other processes give no sign of theirs, so it does not wait long.
+    pub async fn park(&mut self) {
+        self.set_parked(true);
+        let _ = timeout(limits::POLL, self.changes.changed()).await;
+    }
+
+    /// Lets the next call ask, while this one does something else.
+    pub fn step_aside(&self) {
+        self.set_parked(false);
+    }
+
+    fn set_parked(&self, is_parked: bool) {
+        let mut table = self.desk.table.lock();
+        table.queue.get_mut(&self.key).expect("a place stays until it is dropped").is_parked =
+            is_parked;
+        if let Some((_, next)) = table.first_parked(self.key.0).filter(|_| !is_parked) {
+            next.turn.notify_one();
+        }
+    }
+}
+
 impl Drop for Lease {
     fn drop(&mut self) {
-        let mut leased = self.desk.leased.lock();
+        let mut table = self.desk.table.lock();
         // Unlock explicitly: a child process forked meanwhile shares the open file.
         let _ = self.lock.take().map(|lock| lock.unlock());
-        leased.remove(&self.lane);
-        drop(leased);
+        let ended = table.leased.remove(&self.lane).expect("a lane is leased once");
+        table.forecast.ended(ended, now());
+        drop(table);
         self.desk.notify();
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.0.queue.fetch_sub(1, Ordering::Relaxed);
+        self.step_aside();
+        self.desk.table.lock().queue.remove(&self.key);
     }
 }

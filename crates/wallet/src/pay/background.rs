@@ -3,13 +3,11 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use quietmeter_credit::TicketId;
-use quietmeter_protocol::Element;
 use tokio::time::sleep;
 
-use super::{call, jobs};
+use super::{ahead, jobs};
 use crate::clock::wall;
-use crate::core::lanes::{Demand, Millis, Plan, Purpose, Step};
+use crate::core::Millis;
 use crate::error::Result;
 use crate::generations::crossing;
 use crate::limits;
@@ -31,7 +29,7 @@ pub(crate) async fn run(wallet: &Wallet) -> Infallible {
         never = follow_schedule(wallet) => never,
         never = keep_up(wallet) => never,
         never = keep_reading(wallet) => never,
-        never = keep_proofs_ready(wallet) => never,
+        never = work_ahead(wallet) => never,
         never = crossing::look_ahead(wallet) => never,
     }
 }
@@ -76,50 +74,20 @@ async fn keep_reading(wallet: &Wallet) -> Infallible {
     }
 }
 
-async fn keep_proofs_ready(wallet: &Wallet) -> Infallible {
+async fn work_ahead(wallet: &Wallet) -> Infallible {
     let (mut changes, mut complaint) = (wallet.home.desk.changes(), None);
+    complain(wallet, &mut complaint, wallet.proofs.provers.current().await.map(drop));
     loop {
         changes.mark_unchanged();
-        let prepared = prepare_expected(wallet).await;
-        complain(wallet, &mut complaint, prepared);
-        let _ = changes.changed().await;
-    }
-}
-
-/// Prepares the proof that the next call would need, for each reserve that was used lately.
-async fn prepare_expected(wallet: &Wallet) -> Result<()> {
-    wallet.proofs.provers.current().await?;
-    let mut wanted = Vec::new();
-    for tier in wallet.proofs.expected() {
-        // Calls that are waiting now need the cores more.
-        if wallet.home.desk.queue() > 0 || !wallet.ledger.is_fresh() {
-            return Ok(());
+        let worked = ahead::work(wallet).await;
+        match worked {
+            Ok(true) => {}
+            Ok(false) => drop(changes.changed().await),
+            // A job that fails also signals a change, which must not bring on the next try.
+            Err(_) => sleep(limits::REST).await,
         }
-        let fee = wallet.up_to_date().await?.base_fee();
-        let state = wallet.home.state.snapshot().await?;
-        let scene = jobs::scene(wallet, &state, fee);
-        let (digest, prepared) = (Element::default(), Vec::new());
-        let demand = Demand {
-            price: tier,
-            tier,
-            digest,
-            since: scene.now,
-            shares: wallet.home.options.parallel,
-            queue: 1,
-            prepared,
-        };
-        let Ok(Plan::Pay { lane, reserve }) = call::decide(wallet, &state, &scene, &demand) else {
-            continue;
-        };
-        let step = Step::Pay { lane, reserve, purpose: Purpose::Call };
-        if let Some(draft) = state.lanes.draft(step, &scene, TicketId::random_lane(scene.epoch)) {
-            wanted
-                .push(wallet.proofs.prepare_ahead(&state, wallet.ledger.fallback(), &draft).await?);
-        }
+        complain(wallet, &mut complaint, worked.map(drop));
     }
-    let busy = wallet.home.desk.busy();
-    wallet.proofs.keep(&wanted, |lane| busy.contains_key(&lane));
-    Ok(())
 }
 
 /// Reports a failure once, until it changes.

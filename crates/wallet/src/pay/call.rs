@@ -6,7 +6,7 @@ use std::time::Instant;
 use quietmeter_meter::{PriceTable, Quote};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Element, Money, Spend};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::answer::Answer;
 use super::deliver::{IfRunning, Outcome, Signed, spend};
@@ -15,7 +15,7 @@ use super::pacing::{Patience, Tally};
 use crate::clock::now;
 use crate::core::delivery::{Call, Move, Verdict};
 use crate::core::lanes::{Demand, LaneId, Plan, Purpose, Scene, Step, Totals};
-use crate::disk::desk::Lease;
+use crate::disk::desk::{Lease, Place};
 use crate::disk::state::State;
 use crate::error::{Error, Result, Shortfall};
 use crate::limits;
@@ -173,30 +173,46 @@ impl<'a> Payer<'a> {
         Ok((cost, fee))
     }
 
+    /// Calls that are queued behind `place` do not wait for its failures to pass.
+    async fn quote_patiently(&mut self, place: Option<&Place>) -> Result<(Cost, Money)> {
+        loop {
+            let failure = match self.quote().await {
+                Ok(quoted) => return Ok(quoted),
+                Err(failure) => failure,
+            };
+            place.inspect(|place| place.step_aside());
+            self.patience.endure(failure).await?;
+        }
+    }
+
     /// Splits, merges, renews and waits until a lane can pay.
     async fn find_lane(&mut self) -> Result<Held> {
         let (wallet, digest, home) = (self.wallet, self.digest, &self.wallet.home);
-        let _place = home.desk.join_queue()?;
-        let (began, since, mut changes) = (Instant::now(), now(), home.desk.changes());
+        let (began, since) = (Instant::now(), now());
+        let mut place =
+            home.desk.join_queue(reserve_for(wallet, self.quote_patiently(None).await?.0)?)?;
         let mut shares = home.options.parallel || self.purpose == Purpose::Signed;
         let (mut search, mut tally) = (Search::NotBegun, Tally::default());
         while began.elapsed() < limits::QUEUE_TIME {
-            let (cost, fee) = match self.quote().await {
-                Ok(quoted) => quoted,
-                Err(cause) => {
-                    self.patience.endure(cause).await?;
-                    continue;
-                }
-            };
+            place.turn().await;
+            let (cost, fee) = self.quote_patiently(Some(&place)).await?;
             let (price, tier, own) = (cost.price, reserve_for(wallet, cost)?, wallet.clone());
-            let demand =
-                Demand { price, tier, digest, since, shares, queue: 0, prepared: Vec::new() };
-            changes.mark_unchanged();
-            match jobs::next(wallet, fee, move |state, scene| decide(&own, state, scene, &demand))
-                .await?
-            {
+            let plan = move |state: &State, scene: &Scene| {
+                let (queue, prepared) =
+                    (own.home.desk.lanes_to_find(tier), own.proofs.lanes_ready(tier));
+                decide(
+                    &own,
+                    state,
+                    scene,
+                    Demand { price, tier, digest, since, shares, queue, prepared },
+                )
+            };
+            let next = jobs::next(wallet, fee, plan).await?;
+            if !matches!(next, Next::Wait) {
+                place.step_aside();
+            }
+            match next {
                 Next::Pay { lane, reserve, lease } => {
-                    wallet.proofs.expect(tier);
                     return Ok(Held { lane, reserve, fee, lease });
                 }
                 Next::Run(jobs) => {
@@ -215,7 +231,7 @@ impl<'a> Payer<'a> {
                         home.options
                             .say(format_args!("calls waiting for money to come free: {queue}"));
                     }
-                    let _ = timeout(limits::POLL, changes.changed()).await;
+                    place.park().await;
                 }
                 Next::Nothing => {
                     match search {
@@ -249,11 +265,12 @@ fn reserve_for(wallet: &Wallet, Cost { price, is_mostly_output }: Cost) -> Resul
     Ok(wallet.home.identity.deployment.tier_for(price).filter(is_allowed).unwrap_or(price))
 }
 
+/// The lanes' plan, within the owner's cap for the day.
 pub(crate) fn decide(
     wallet: &Wallet,
     state: &State,
     scene: &Scene,
-    demand: &Demand,
+    demand: Demand,
 ) -> Result<Plan> {
     let mut tier = demand.tier;
     if let Some(cap) = wallet.home.options.max_day {
@@ -271,8 +288,7 @@ pub(crate) fn decide(
             return Ok(Plan::Wait);
         }
     }
-    let (queue, prepared) = (wallet.home.desk.queue().max(1), wallet.proofs.lanes_ready(tier));
-    Ok(state.lanes.plan(&Demand { tier, queue, prepared, ..*demand }, scene))
+    Ok(state.lanes.plan(&Demand { tier, ..demand }, scene))
 }
 
 fn shortfall(wallet: &Wallet, state: &State, Cost { price, is_mostly_output }: Cost) -> Error {

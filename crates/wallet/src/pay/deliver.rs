@@ -14,7 +14,7 @@ use super::answer::{Reply, is_event_stream};
 use super::{jobs, settlement};
 use crate::clock::now;
 use crate::core::delivery::{Delivery, Heard};
-use crate::core::lanes::{Draft, Lanes, Settled, Step};
+use crate::core::lanes::{Draft, Lanes, Settled, Step, lane_of};
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::limits;
@@ -253,8 +253,7 @@ impl Courier<'_> {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
         }
         self.delivery.lock().leaves(hop.relay.is_some());
-        // While this call runs, a proof can be prepared on another lane for the next.
-        wallet.home.desk.notify();
+        wallet.home.desk.left(lane_of(self.signed.draft.ticket));
         let (pulse, sector) = (channel.pulse(), spend.claim.nullifier.sector());
         let reply = tokio::select! {
             biased;

@@ -50,6 +50,7 @@ pub(crate) fn scene(wallet: &Wallet, state: &State, fee: Money) -> Scene {
         busy,
         schedule: state.schedule.clone(),
         leaves: if generation == 0 { Vec::new() } else { state.deposits.leaves() },
+        works_ahead: wallet.ledger.is_scheduled() && wallet.home.options.parallel,
         may_cross: wallet.crossing.is_ready_in(generation),
     }
 }
@@ -181,7 +182,7 @@ async fn run_one(wallet: &Wallet, job: Job, fee: Money) -> Result<Vec<Purpose>> 
         let purpose = settled.own.map(|(attempt, _)| attempt.purpose);
         paid.extend(purpose.filter(|purpose| !purpose.is_call()));
         match settled.hold {
-            Some(hold) => step = Step::Merge(hold),
+            Some(hold) => step = job.finish(hold),
             None => return Ok(paid),
         }
     }

@@ -1,5 +1,6 @@
 //! Paying: carries out what the core decides, with proofs, the disk and the network.
 
+mod ahead;
 pub mod answer;
 pub mod background;
 pub mod call;
@@ -9,5 +10,6 @@ pub mod events;
 pub mod free;
 pub mod jobs;
 pub mod pacing;
+mod pool;
 pub mod proofs;
 pub mod settlement;

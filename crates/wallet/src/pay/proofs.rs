@@ -1,25 +1,28 @@
 //! Proofs, made on demand or kept ready for the next call.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
-use quietmeter_circuit::{Prepared, Witness};
+use quietmeter_circuit::{Prepared, ProveError, Prover, Witness};
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Element, Epoch, Height, Money, Spend, Statement};
-use tokio::sync::Semaphore;
+use tokio::time::sleep;
 
+use super::pool::{Pool, in_spare_time, start_in_spare_time};
+use crate::core::deposits::Deposits;
 use crate::core::heads::Fallback;
 use crate::core::lanes::{Draft, LaneId, lane_of};
 use crate::disk::files::Name;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::generations::provers::Provers;
-use crate::home::{Home, blocking};
+use crate::home::Home;
 use crate::limits;
 
 /// All that a prepared proof has fixed.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Key {
+struct Key {
     ticket: TicketId,
     has_incoming: bool,
     reserve: Money,
@@ -42,48 +45,46 @@ type Slot = Arc<tokio::sync::Mutex<Option<Prepared>>>;
 pub(crate) struct Proofs {
     home: Home,
     pub provers: Provers,
-    /// Each proof uses every core. More at once would only delay them all.
-    turns: Arc<Semaphore>,
+    /// The proofs begun so far.
+    made: AtomicUsize,
+    pool: Pool,
     ready: Mutex<Vec<(Key, Slot)>>,
-    /// The reserves of the latest calls, newest first.
-    tiers: Mutex<Vec<Money>>,
 }
 
 impl Proofs {
     pub fn new(home: Home) -> Self {
-        let turns = Arc::new(Semaphore::new(rayon::current_num_threads().max(2)));
         Self {
             provers: Provers::new(home.clone()),
             home,
-            turns,
+            made: AtomicUsize::new(0),
+            pool: Pool::new(),
             ready: Mutex::default(),
-            tiers: Mutex::default(),
         }
     }
 
-    pub fn expect(&self, tier: Money) {
-        let mut tiers = self.tiers.lock();
-        tiers.retain(|other| *other != tier);
-        tiers.insert(0, tier);
-        tiers.truncate(limits::PREPARED_TIERS);
-    }
-
-    pub fn expected(&self) -> Vec<Money> {
-        self.tiers.lock().clone()
+    /// Whether no spend is waiting for a proof to be made.
+    pub fn is_idle(&self) -> bool {
+        self.pool.is_idle()
     }
 
     pub fn lanes_ready(&self, tier: Money) -> Vec<LaneId> {
         let ready = self.ready.lock();
-        ready
-            .iter()
-            .filter(|(key, _)| key.reserve == tier)
-            .map(|(key, _)| lane_of(key.ticket))
-            .collect()
+        let of_tier = ready.iter().filter(|(key, _)| key.reserve == tier);
+        of_tier.map(|(key, _)| lane_of(key.ticket)).collect()
     }
 
-    /// Drops the proofs that are neither `wanted` nor about to be taken by a call on their lane.
-    pub fn keep(&self, wanted: &[Key], in_use: impl Fn(LaneId) -> bool) {
-        self.ready.lock().retain(|(key, _)| wanted.contains(key) || in_use(lane_of(key.ticket)));
+    /// Drops the proofs whose ticket is spent, or whose root or epoch has passed.
+    pub fn drop_stale(
+        &self,
+        State { lanes, deposits, .. }: &State,
+        fallback: Option<Arc<Fallback>>,
+    ) {
+        let heights = heights(deposits, fallback.as_deref());
+        self.ready.lock().retain(|(key, _)| {
+            lanes.is_next(key.ticket)
+                && key.epoch == deposits.epoch()
+                && heights.contains(&key.height)
+        });
     }
 
     fn take(&self, wanted: &[Key]) -> Option<(Key, Slot)> {
@@ -132,33 +133,36 @@ impl Proofs {
         Ok((height, witness))
     }
 
-    async fn prepare(&self, draft: &Draft, witness: Witness) -> Result<Prepared> {
+    /// Call once for each proof. A wallet that has made many is likely to make enough more to repay
+    /// precomputing.
+    async fn prover_for(&self, draft: &Draft) -> Result<Arc<Prover>> {
         let statement = if draft.is_gate { Statement::Bridge } else { Statement::Spend };
         let prover = self.provers.get(draft.generation, statement).await?;
-        let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
-        blocking(move || {
-            let _turn = turn;
-            prover.prepare(&witness).map_err(|cause| Error::Proof(cause.to_string()))
-        })
-        .await
+        if (self.made.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(limits::PRECOMPUTE_AFTER)
+        {
+            let prover = prover.clone();
+            start_in_spare_time(move || prover.precompute());
+        }
+        Ok(prover)
     }
 
-    /// Has a proof of `draft` ready for whichever request comes.
-    pub async fn prepare_ahead(
+    /// Has a proof of `draft` ready for whichever request comes. Returns whether it had to make one.
+    pub async fn prepare(
         &self,
         state: &State,
         fallback: Option<Arc<Fallback>>,
         draft: &Draft,
-    ) -> Result<Key> {
-        let (height, witness) = self.witness(state, fallback, draft, true)?;
-        let (key, slot) = (Key::new(draft, height), Slot::default());
-        if self.ready.lock().iter().any(|(other, _)| *other == key) {
-            return Ok(key);
+    ) -> Result<bool> {
+        let wanted = keys(state, fallback.as_deref(), draft);
+        if self.ready.lock().iter().any(|(key, _)| wanted.contains(key)) {
+            return Ok(false);
         }
+        let (height, witness) = self.witness(state, fallback, draft, true)?;
+        let (prover, slot) = (self.prover_for(draft).await?, Slot::default());
         let mut filling = slot.lock().await;
-        self.ready.lock().push((key, slot.clone()));
-        *filling = Some(self.prepare(draft, witness).await?);
-        Ok(key)
+        self.ready.lock().push((Key::new(draft, height), slot.clone()));
+        *filling = Some(in_spare_time(move || prover.prepare(&witness)).await.map_err(unprovable)?);
+        Ok(true)
     }
 
     /// Each prepared proof is used once: two requests under one would reveal its randomness.
@@ -169,23 +173,41 @@ impl Proofs {
         draft: &Draft,
         digest: Element,
     ) -> Result<Spend> {
-        let wanted: Vec<_> = match &fallback {
-            Some(fallback) => vec![Key::new(draft, fallback.head.height)],
-            None => state.deposits.heights().map(|at| Key::new(draft, at)).collect(),
+        let ready = self.take(&keys(state, fallback.as_deref(), draft));
+        let finish = async {
+            let (key, slot) = ready.as_ref()?;
+            Some((key.height, slot.lock().await.take()?.finish(digest)))
         };
-        let ready = match self.take(&wanted) {
-            Some((key, slot)) => slot.lock().await.take().map(|prepared| (key.height, prepared)),
-            None => None,
-        };
-        let (height, prepared) = match ready {
-            Some(ready) => ready,
-            None => {
-                let (height, witness) = self.witness(state, fallback, draft, false)?;
-                (height, self.prepare(draft, witness).await?)
+        let anew = async {
+            // On a busy machine, work at a low priority could take any time to end.
+            if ready.is_some() {
+                sleep(2 * self.pool.usual_time()).await;
             }
+            let (prover, (height, witness)) =
+                (self.prover_for(draft).await?, self.witness(state, fallback, draft, false)?);
+            let proved = self.pool.run(move || prover.prove(&witness, digest)).await;
+            proved.map(|proved| (height, proved)).map_err(unprovable)
         };
-        let (claim, proof) = prepared.finish(digest);
+        let (height, (claim, proof)) = tokio::select! {
+            biased;
+            Some(finished) = finish => finished,
+            proved = anew => proved?,
+        };
         // It is filed under today's epoch, even if its proof names an earlier one (K3).
         Ok(Spend { height, claim: Claim { epoch: draft.epoch, ..claim }, proof })
     }
+}
+
+/// The roots that a spend may name now.
+fn heights(deposits: &Deposits, fallback: Option<&Fallback>) -> Vec<Height> {
+    fallback.map_or_else(|| deposits.heights().collect(), |fallback| vec![fallback.head.height])
+}
+
+/// Those of the prepared proofs that would do for `draft`.
+fn keys(state: &State, fallback: Option<&Fallback>, draft: &Draft) -> Vec<Key> {
+    heights(&state.deposits, fallback).into_iter().map(|height| Key::new(draft, height)).collect()
+}
+
+fn unprovable(cause: ProveError) -> Error {
+    Error::Proof(cause.to_string())
 }

@@ -7,6 +7,7 @@ mod crossing;
 #[cfg(test)]
 mod crossing_tests;
 mod plan;
+pub mod rehearsal;
 mod spend;
 #[cfg(test)]
 mod tests;
@@ -64,6 +65,9 @@ pub(crate) struct Lanes {
     /// The epoch of the newest spend known.
     #[serde(default)]
     last_spent: Epoch,
+    /// The lane and reserve of the last call, if its wallet was getting another lane ready meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    gives_way: Option<(LaneId, Money)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -196,6 +200,8 @@ pub(crate) struct Scene {
     pub fee: Money,
     pub now: Millis,
     pub busy: BTreeMap<LaneId, Busy>,
+    /// This process prepares proofs while its calls run.
+    pub works_ahead: bool,
     pub schedule: Schedule,
     /// The ticket and the amount of each deposit whose path is known. Only crossing reads them.
     pub leaves: Vec<(TicketId, Money)>,
@@ -427,6 +433,11 @@ impl Lanes {
     pub fn was_just_found(&self, id: LaneId, now: Millis) -> bool {
         let recent = |lane: &Lane| lane.unchecked && elapsed(lane.used_at, now) < limits::REST;
         self.news_in_pass && self.lanes.get(&id).is_some_and(recent)
+    }
+
+    /// Whether `ticket` is the one that its lane would spend now.
+    pub fn is_next(&self, ticket: TicketId) -> bool {
+        self.lanes.get(&lane_of(ticket)).is_some_and(|lane| lane.ticket == ticket)
     }
 
     pub fn contains(&self, id: LaneId) -> bool {

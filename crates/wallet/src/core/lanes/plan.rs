@@ -1,10 +1,10 @@
 //! What to do next so that a call can be paid.
 //!
 //! A paid call locks its whole lane. So the largest lane, the bulk, is kept for built-in calls, and
-//! calls are paid from small lanes split off it. For a burst the bulk sends out what is lacking in
+//! calls are paid from small lanes split off it, and refilled from it when they are worn down. For a burst the bulk sends out what is lacking in
 //! large pieces, and those are halved side by side, so the number of lanes doubles in each round.
 //!
-//! When nothing is in flight, the next call spends from the [`sentinel`]. So an old copy of the
+//! When nothing is in flight, the next call spends from the [sentinel](Lanes::sentinel). So an old copy of the
 //! wallet can learn that it is old from one look-up.
 
 use std::cmp::Reverse;
@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use quietmeter_protocol::{Element, Money};
 
 use super::crossing::Pace;
+use super::spend::Hold;
 use super::{Busy, Lane, LaneId, Lanes, Millis, Purpose, Scene, Status, Step, elapsed};
 use crate::limits;
 
@@ -26,7 +27,7 @@ pub(crate) struct Demand {
     pub since: Millis,
     /// Other calls are expected, so it is worth a fee to leave the bulk free.
     pub shares: bool,
-    /// The calls in this process that need a lane, this one included.
+    /// The calls that are worth opening a lane for, should none be idle. It may be none.
     pub queue: usize,
     /// Lanes for which a proof with this tier is ready.
     pub prepared: Vec<LaneId>,
@@ -49,6 +50,12 @@ pub(crate) enum Job {
         target: LaneId,
         source: LaneId,
     },
+    /// A merge that leaves the rest in its source.
+    Refill {
+        target: LaneId,
+        source: LaneId,
+        amount: Money,
+    },
     /// Sends to a gate.
     Cross {
         lane: LaneId,
@@ -70,9 +77,19 @@ impl Job {
             Self::Look { lane } => Start::Look(lane),
             Self::Turn { lane, purpose } => Start::Spend(Step::Turn { lane, purpose }),
             Self::Split { lane, amount } => Start::Spend(Step::Split { lane, amount }),
-            Self::Merge { target, source } => Start::Spend(Step::Hold { target, source }),
+            Self::Merge { target, source } | Self::Refill { target, source, .. } => {
+                Start::Spend(Step::Hold { target, source })
+            }
             Self::Cross { lane } => Start::Spend(Step::Cross { lane }),
             Self::CatchUp => Start::CatchUp,
+        }
+    }
+
+    /// The second half of a merge or a refill.
+    pub fn finish(self, hold: Hold) -> Step {
+        match self {
+            Self::Refill { amount, .. } => Step::Merge(hold.limited_to(amount)),
+            _ => Step::Merge(hold),
         }
     }
 
@@ -83,6 +100,9 @@ impl Job {
             }
             Self::Split { lane, .. } => vec![(lane, Busy::Splitting)],
             Self::Merge { target, source } => [target, source].map(|id| (id, Busy::Tending)).into(),
+            Self::Refill { target, source, .. } => {
+                vec![(target, Busy::Tending), (source, Busy::Splitting)]
+            }
             Self::CatchUp => Vec::new(),
         }
     }
@@ -147,16 +167,26 @@ fn money(nanos: u64) -> Money {
     Money::from_nanos(nanos).expect("it is part of one lane's value")
 }
 
-/// The largest of the `idle` lanes after the bulk, or else the bulk. It must depend on the lanes
-/// alone, so that every copy of a wallet names the same one.
-pub(super) fn sentinel<'a>(
-    idle: impl Iterator<Item = &'a Lane>,
-    scene: &Scene,
-) -> Option<&'a Lane> {
-    let mut lanes: Vec<_> =
-        idle.filter(|lane| lane.attempts.is_empty() && lane.is_worth_moving(scene)).collect();
-    lanes.sort_by_key(|lane| Reverse((lane.value(), lane.id())));
-    lanes.get(1).or(lanes.first()).copied()
+impl Lanes {
+    /// The largest of the `idle` lanes after the bulk, or else the bulk. It must depend on the lanes
+    /// alone, so that every copy of a wallet names the same one.
+    ///
+    /// The lane that has just paid gives way to another that could have, whose proof is ready by now.
+    pub(super) fn sentinel<'a>(
+        &self,
+        idle: impl Iterator<Item = &'a Lane>,
+        scene: &Scene,
+    ) -> Option<&'a Lane> {
+        let mut lanes: Vec<_> =
+            idle.filter(|lane| lane.attempts.is_empty() && lane.is_worth_moving(scene)).collect();
+        lanes.sort_by_key(|lane| Reverse((lane.value(), lane.id())));
+        let takes_over = |lane: &&&Lane| {
+            self.gives_way.is_some_and(|(last, reserve)| {
+                lane.id() != last && lane.value() >= reserve.nanos() + scene.fee.nanos()
+            })
+        };
+        lanes.iter().skip(1).find(takes_over).or(lanes.get(1)).or(lanes.first()).copied()
+    }
 }
 
 impl<'a> Planner<'a> {
@@ -222,7 +252,9 @@ impl<'a> Planner<'a> {
 
     /// The lane that must be spent from now, if nothing is in flight.
     fn sentinel(&self) -> Option<&'a Lane> {
-        sentinel(self.with(&[Status::Idle]), self.scene).filter(|_| self.scene.busy.is_empty())
+        self.all
+            .sentinel(self.with(&[Status::Idle]), self.scene)
+            .filter(|_| self.scene.busy.is_empty())
     }
 
     /// The lane to pay from. A lane that this very request was offered on comes first:
@@ -260,46 +292,69 @@ impl<'a> Planner<'a> {
         let may_open = self.all.lanes.values().filter(|lane| self.is_worth_moving(lane)).count()
             + self.scene.busy.values().filter(|busy| **busy == Busy::Splitting).count()
             < limits::LANES;
-        let size = self.working_size(need, free().map(Lane::value).sum());
+        let size = self.working_size(need, bulk, free().map(Lane::value).sum());
+        let payer = self.best(idle().filter(small), need);
 
-        if lacking && may_open {
+        if lacking && may_open && too_small.is_none() {
             let largest = idle().filter(small).max_by_key(|lane| lane.value());
             if let Some(job) = largest.and_then(|lane| self.halve(lane, size, need)) {
                 return Some(job.into());
             }
         }
-        if let Some(lane) = self.best(idle().filter(small), need) {
-            return Some(self.pay(lane, reserve));
-        }
-        if !self.fits(bulk, need) {
-            return None;
-        }
-        if !lacking || self.scene.busy.contains_key(&bulk.id()) {
-            return Some(Plan::Wait);
-        }
+        let renew = too_small.map(|lane| Job::Turn { lane: lane.id(), purpose: Purpose::Renew });
         // Splitting is pointless when the call needs nearly all that there is.
         let least = need + need / 8 + self.fee();
-        if bulk.value() < least + need / 8 + 2 * self.fee() + 1 {
-            return Some(self.pay(bulk, reserve));
+        let can_spare = bulk.value() > least + need / 8 + 2 * self.fee();
+        match (payer, renew) {
+            (Some(lane), None) => return Some(self.pay(lane, reserve)),
+            (Some(_), Some(renew)) if !can_spare => return Some(renew.into()),
+            (Some(_), Some(_)) => {}
+            (None, _) if !self.fits(bulk, need) => return None,
+            (None, _) if !lacking || self.scene.busy.contains_key(&bulk.id()) => {
+                return Some(Plan::Wait);
+            }
+            (None, _) if !can_spare => return Some(self.pay(bulk, reserve)),
+            (None, _) => {}
+        }
+
+        let on_the_way: u64 =
+            free().filter(small).filter(|lane| self.fits(lane, need)).map(Lane::value).sum();
+        let wanted = size.saturating_mul(self.demand.queue as u64).saturating_sub(on_the_way);
+        let amount = (wanted / 2).max(size).min(bulk.value() / 2).max(least);
+        // A new lane would leave the rest of a worn one to be merged some day, which costs more.
+        let worn = idle()
+            .filter(small)
+            .filter(|lane| !self.fits(lane, need) && self.is_worth_moving(lane));
+        if let Some(worn) = too_small.or_else(|| worn.max_by_key(|lane| lane.value()))
+            && (amount <= size.max(least) || !may_open)
+        {
+            let amount = money(amount + self.fee() - worn.value());
+            return Some(Job::Refill { target: worn.id(), source: bulk.id(), amount }.into());
         }
         if !may_open {
             let merge = Lanes::merge_smallest(idle().filter(small), self.scene);
             return Some(merge.map_or_else(|| self.pay(bulk, reserve), Plan::from));
         }
-        let on_the_way: u64 =
-            free().filter(small).filter(|lane| self.fits(lane, need)).map(Lane::value).sum();
-        let wanted = size.saturating_mul(self.demand.queue as u64).saturating_sub(on_the_way);
-        let amount = (wanted / 2).max(size).min(bulk.value() / 2).max(least);
         let split = Job::Split { lane: bulk.id(), amount: money(amount) };
-        let turn = too_small.map(|lane| Job::Turn { lane: lane.id(), purpose: Purpose::Renew });
-        Some(Plan::Run([split].into_iter().chain(turn).collect()))
+        Some(Plan::Run([split].into_iter().chain(renew).collect()))
     }
 
-    /// Large enough for many calls, unless the queue needs the money spread thinner.
-    fn working_size(&self, need: u64, free: u64) -> u64 {
+    /// Large enough for many calls, for as long as most of the money stays in the `bulk`.
+    fn working_size(&self, need: u64, bulk: &Lane, free: u64) -> u64 {
         let all: u64 = self.lanes.iter().map(|(lane, _)| lane.value()).sum();
-        let each = free / (self.demand.queue as u64 + 1);
-        (all / limits::WORKING_SHARE).max(2 * need).min(each).max(need + self.fee()).max(1)
+        let (share, queue) = (all / limits::WORKING_SHARE, self.demand.queue.max(1) as u64);
+        let in_use = self.with(&[Status::Paying]).count() as u64 + queue;
+        let fair = (share / in_use.max(2)).min(share.saturating_sub(all - bulk.value()) / queue);
+        let least = if self.with(&[Status::Open, Status::Promised]).count() > 2 {
+            // Signed spends are piling up, and each locks all of its lane for minutes.
+            need
+        } else if in_use <= 2 {
+            (4 * need).min(all / 4).max(2 * need)
+        } else {
+            2 * need
+        };
+        let size = fair.min(limits::WORKING_RESERVES * need).max(least);
+        size.min(free / (queue + 1)).max(need + self.fee()).max(1)
     }
 
     fn halve(&self, lane: &Lane, size: u64, need: u64) -> Option<Job> {

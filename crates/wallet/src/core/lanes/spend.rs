@@ -16,6 +16,14 @@ use crate::limits;
 pub(crate) struct Hold {
     source: TicketId,
     target: TicketId,
+    /// What to send, if not all.
+    amount: Option<Money>,
+}
+
+impl Hold {
+    pub(super) fn limited_to(self, amount: Money) -> Self {
+        Self { amount: Some(amount), ..self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +47,7 @@ pub(crate) enum Step {
         target: LaneId,
         source: LaneId,
     },
-    /// The second half, which empties the source.
+    /// The second half, which empties the source unless the hold is limited.
     Merge(Hold),
     /// Sends as much as it can to the largest gate that is left (K7).
     Cross {
@@ -66,6 +74,7 @@ pub(crate) struct Draft {
     pub send: Option<(TicketId, Money)>,
     pub purpose: Purpose,
     then_hold: Option<TicketId>,
+    works_ahead: bool,
 }
 
 impl Draft {
@@ -131,11 +140,17 @@ impl Lanes {
             // A lane that ends up empty is forgotten, so it must not be a target.
             Step::Hold { .. } if rest == Money::ZERO => return None,
             Step::Hold { source, .. } => (None, Some(self.lanes.get(&source)?.ticket)),
-            Step::Merge(Hold { source, target }) => {
+            Step::Merge(Hold { source, target, amount }) => {
                 let held = self.lanes.get(&lane_of(target))?;
                 let intact =
                     (lane.ticket, held.ticket, held.held_for) == (source, target, Some(source));
-                (Some(intact.then_some((target, rest))?), None)
+                (
+                    Some(
+                        intact
+                            .then_some((target, amount.map_or(rest, |amount| amount.min(rest))))?,
+                    ),
+                    None,
+                )
             }
             Step::Cross { .. } => (Some(self.next_gate(lane, scene)?), None),
         };
@@ -154,6 +169,7 @@ impl Lanes {
             send,
             purpose,
             then_hold,
+            works_ahead: scene.works_ahead,
         })
     }
 
@@ -194,6 +210,10 @@ impl Lanes {
             earlier: Vec::new(),
         });
         (lane.look, lane.left_behind) = (None, false);
+        if purpose.is_call() || purpose == Purpose::Renew {
+            let gives_way = purpose == Purpose::Call && draft.works_ahead;
+            self.gives_way = gives_way.then_some((lane_of(draft.ticket), draft.reserve));
+        }
         true
     }
 
@@ -334,7 +354,7 @@ impl Lanes {
             ..Lane::new(spent.next().ok_or(Mismatch)?, refund.epoch, used_at)
         };
         let hold = next.held_for.filter(|_| just_sent);
-        let hold = hold.map(|source| Hold { source, target: next.ticket });
+        let hold = hold.map(|source| Hold { source, target: next.ticket, amount: None });
 
         if next.own == Money::ZERO {
             self.lanes.remove(&next.id());

@@ -3,7 +3,6 @@
 use quietmeter_protocol::Money;
 
 use super::crossing::Pace;
-use super::plan::sentinel;
 use super::{Busy, Job, Lane, Lanes, Millis, Plan, Purpose, Scene, Status, elapsed};
 use crate::limits;
 
@@ -84,7 +83,7 @@ impl Lanes {
         let asked = |lane: &Lane| lane.attempts.is_empty() && lane.was_asked_about(since, scene);
         match self.collect(since, scene) {
             Plan::Nothing if !self.lanes.values().any(asked) => {
-                let lane = sentinel(self.with_status(Status::Idle, scene), scene);
+                let lane = self.sentinel(self.with_status(Status::Idle, scene), scene);
                 lane.map_or(Plan::Nothing, |lane| Job::Look { lane: lane.id() }.into())
             }
             plan => plan,

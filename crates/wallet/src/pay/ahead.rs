@@ -1,0 +1,67 @@
+//! Getting ready for the calls that are expected: lanes are opened and proofs prepared while no
+//! call is waiting.
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Element, Money};
+
+use super::call::decide;
+use super::jobs::{self, Next};
+use crate::core::forecast::Expected;
+use crate::core::lanes::rehearsal::{Asked, payers};
+use crate::core::lanes::{Demand, Plan, Purpose, Scene, Step};
+use crate::disk::state::State;
+use crate::error::Result;
+use crate::wallet::Wallet;
+
+/// Makes one proof or does one job, and returns false if none is due.
+pub(crate) async fn work(wallet: &Wallet) -> Result<bool> {
+    let (desk, proofs) = (&wallet.home.desk, &wallet.proofs);
+    let expected = desk.expected();
+    // Calls that are waiting now need the cores more.
+    if expected.is_empty() || desk.queue() > 0 || !proofs.is_idle() || !wallet.ledger.is_fresh() {
+        return Ok(false);
+    }
+    let fee = wallet.up_to_date().await?.base_fee();
+    if open_a_lane(wallet, fee, expected.clone()).await? {
+        return Ok(true);
+    }
+    let state = wallet.home.state.snapshot().await?;
+    let scene = jobs::scene(wallet, &state, fee);
+    proofs.drop_stale(&state, wallet.ledger.fallback());
+    for Expected { tier, calls } in expected {
+        for (lane, reserve) in payers(calls, &scene, planner(wallet, &state, tier)) {
+            let step = Step::Pay { lane, reserve, purpose: Purpose::Call };
+            let draft = state.lanes.draft(step, &scene, TicketId::random_lane(scene.epoch));
+            if let Some(draft) = draft
+                && proofs.prepare(&state, wallet.ledger.fallback(), &draft).await?
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+async fn open_a_lane(wallet: &Wallet, fee: Money, expected: Vec<Expected>) -> Result<bool> {
+    let own = wallet.clone();
+    let first = move |state: &State, scene: &Scene| {
+        let mut plans = expected
+            .iter()
+            .filter(|_| own.home.options.parallel)
+            .map(|it| state.lanes.head_start(it.calls, scene, planner(&own, state, it.tier)));
+        Ok(plans.find(|plan| *plan != Plan::Nothing).unwrap_or(Plan::Nothing))
+    };
+    match jobs::next(wallet, fee, first).await? {
+        Next::Run(jobs) => Ok(!jobs::run(wallet, jobs, fee).await?.is_empty()),
+        _ => Ok(false),
+    }
+}
+
+fn planner(wallet: &Wallet, state: &State, tier: Money) -> impl Asked {
+    let (digest, shares) = (Element::default(), wallet.home.options.parallel);
+    move |queue, scene: &Scene| {
+        let (since, prepared) = (scene.now, Vec::new());
+        let demand = Demand { price: tier, tier, digest, since, shares, queue, prepared };
+        decide(wallet, state, scene, demand).unwrap_or(Plan::Nothing)
+    }
+}
