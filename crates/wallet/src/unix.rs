@@ -1,13 +1,18 @@
 //! All that is particular to Unix.
 
 use std::fs::{self, File, Metadata};
+use std::io::{self, IsTerminal};
 pub(crate) use std::os::unix::fs::FileExt;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use rustix::process::{Pid, Signal, kill_process};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use tokio::process::Child;
+use tokio::signal::unix::{SignalKind, signal};
 
 /// It runs on while the machine sleeps.
 pub(crate) fn since_boot() -> Duration {
@@ -52,4 +57,50 @@ impl Version {
     pub fn at(path: &Path) -> Option<Self> {
         fs::metadata(path).ok().as_ref().map(Self::of)
     }
+}
+
+/// The signals that ask a process to end.
+pub(crate) struct Signals([tokio::signal::unix::Signal; 2]);
+
+impl Signals {
+    pub fn catch() -> io::Result<Self> {
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    pub async fn next(&mut self) -> Signal {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            _ = interrupt.recv() => Signal::INT,
+            _ = terminate.recv() => Signal::TERM,
+        }
+    }
+
+    /// Leaves it to `child` whether a signal ends it, since many take Ctrl-C and go on calling.
+    pub async fn attend(&mut self, child: &mut Child) -> io::Result<i32> {
+        // A terminal has sent its Ctrl-C to the child too.
+        let has_terminal = io::stdin().is_terminal() || io::stderr().is_terminal();
+        loop {
+            tokio::select! {
+                ended = child.wait() => {
+                    return ended.map(|it| it.code().unwrap_or(128 + it.signal().unwrap_or(0)));
+                }
+                signal = self.next() => {
+                    let pid = child.id().and_then(|id| Pid::from_raw(id as i32));
+                    if let Some(pid) = pid.filter(|_| signal != Signal::INT || !has_terminal) {
+                        let _ = kill_process(pid, signal);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Ends when SIGINT and SIGTERM have come `count` times between them.
+pub(crate) fn nth_signal(count: usize) -> io::Result<impl Future<Output = ()>> {
+    let mut signals = Signals::catch()?;
+    Ok(async move {
+        for _ in 0..count {
+            signals.next().await;
+        }
+    })
 }

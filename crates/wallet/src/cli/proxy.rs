@@ -1,16 +1,14 @@
 //! `wallet serve` and `wallet run`: the proxy, for as long as a signal or a command allows.
 
 use std::ffi::OsString;
-use std::io::{self, ErrorKind, IsTerminal};
-use std::os::unix::process::ExitStatusExt;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use rustix::process::{Pid, Signal, kill_process};
-use tokio::process::{Child, Command};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::process::Command;
 
 use super::{print, say, upkeep};
+use crate::unix::{Signals, nth_signal};
 use crate::{Access, Proxy, Wallet};
 
 /// The SDKs insist on a key. This one also takes the place of a real key, which the app could
@@ -114,50 +112,4 @@ fn environment(url: &str) -> Vec<(&'static str, String)> {
         None => set(&names, "127.0.0.1"),
     }
     all
-}
-
-/// The signals that ask a process to end.
-struct Signals([tokio::signal::unix::Signal; 2]);
-
-impl Signals {
-    fn catch() -> io::Result<Self> {
-        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
-    }
-
-    async fn next(&mut self) -> Signal {
-        let [interrupt, terminate] = &mut self.0;
-        tokio::select! {
-            _ = interrupt.recv() => Signal::INT,
-            _ = terminate.recv() => Signal::TERM,
-        }
-    }
-
-    /// Leaves it to `child` whether a signal ends it, since many take Ctrl-C and go on calling.
-    async fn attend(&mut self, child: &mut Child) -> io::Result<i32> {
-        // A terminal has sent its Ctrl-C to the child too.
-        let has_terminal = io::stdin().is_terminal() || io::stderr().is_terminal();
-        loop {
-            tokio::select! {
-                ended = child.wait() => {
-                    return ended.map(|it| it.code().unwrap_or(128 + it.signal().unwrap_or(0)));
-                }
-                signal = self.next() => {
-                    let pid = child.id().and_then(|id| Pid::from_raw(id as i32));
-                    if let Some(pid) = pid.filter(|_| signal != Signal::INT || !has_terminal) {
-                        let _ = kill_process(pid, signal);
-                    }
-                }
-            }
-        }
-    }
-}
-
-/// Ends when SIGINT and SIGTERM have come `count` times between them.
-fn nth_signal(count: usize) -> io::Result<impl Future<Output = ()>> {
-    let mut signals = Signals::catch()?;
-    Ok(async move {
-        for _ in 0..count {
-            signals.next().await;
-        }
-    })
 }

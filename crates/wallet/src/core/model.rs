@@ -148,6 +148,8 @@ impl Store {
 #[derive(Clone)]
 pub enum Goal {
     Pay(Demand, Purpose),
+    /// Opens the lanes for so many calls with this reserve.
+    Ahead(Money, usize),
     Upkeep,
     Cancel(Millis),
     Check(Millis),
@@ -191,7 +193,11 @@ pub struct World {
     pub verdicts: Vec<(Element, Verdict)>,
     /// The generation in which this process has caught up in order to cross.
     may_cross_in: Option<Generation>,
+    /// Each call makes the wallet get ready for one more than it has.
     pub works_ahead: bool,
+    /// It does so even while calls are waiting, as when they come just after it has looked.
+    pub races_ahead: bool,
+    pub jobs_ahead: usize,
 }
 
 impl World {
@@ -212,6 +218,8 @@ impl World {
             verdicts: Vec::new(),
             may_cross_in: None,
             works_ahead: false,
+            races_ahead: false,
+            jobs_ahead: 0,
         }
     }
 
@@ -275,6 +283,10 @@ impl World {
         let demand =
             Demand { price, tier, digest, since: self.now, shares, queue: 0, prepared: vec![] };
         self.start(Goal::Pay(demand, purpose));
+        if self.works_ahead {
+            let calls = self.tasks.iter().filter(|task| task.call.is_some()).count();
+            self.start(Goal::Ahead(tier, calls + 1));
+        }
     }
 
     pub fn tasks(&self) -> usize {
@@ -343,6 +355,19 @@ impl World {
         let (plan, purpose) = match task.goal.clone()? {
             Goal::Pay(demand, purpose) => {
                 (self.lanes.plan(&Demand { queue, ..demand }, scene), Some(purpose))
+            }
+            Goal::Ahead(..) if queue > 0 && !self.races_ahead => (Plan::Wait, None),
+            Goal::Ahead(tier, calls) => {
+                let (digest, since, prepared) = (Element::default(), scene.now, vec![]);
+                let demand =
+                    Demand { price: tier, tier, digest, since, shares: true, queue, prepared };
+                let paying = scene.busy.values().filter(|busy| **busy == Busy::Paying).count();
+                let plan =
+                    self.lanes.head_start(calls.saturating_sub(paying), scene, |queue, scene| {
+                        self.lanes.plan(&Demand { queue, ..demand.clone() }, scene)
+                    });
+                self.jobs_ahead += usize::from(plan != Plan::Nothing);
+                (plan, None)
             }
             Goal::Upkeep => (self.lanes.upkeep(true, scene), None),
             Goal::Check(since) => (self.lanes.check(since, scene), None),

@@ -3,6 +3,8 @@
 //! A spend goes through [`Lanes::draft`], [`Lanes::begin`] and [`Lanes::settle`]. The caller saves
 //! the lanes after `begin` and before it sends anything (C11).
 
+#[cfg(test)]
+mod ahead_tests;
 mod crossing;
 #[cfg(test)]
 mod crossing_tests;
@@ -65,9 +67,9 @@ pub(crate) struct Lanes {
     /// The epoch of the newest spend known.
     #[serde(default)]
     last_spent: Epoch,
-    /// The lane and reserve of the last call, if its wallet was getting another lane ready meanwhile.
+    /// The ticket and reserve of the last call, if its wallet was getting another lane ready meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    gives_way: Option<(LaneId, Money)>,
+    gives_way: Option<(TicketId, Money)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use quietmeter_protocol::{Element, Money};
 
 use super::crossing::Pace;
+use super::lane_of;
 use super::spend::Hold;
 use super::{Busy, Lane, LaneId, Lanes, Millis, Purpose, Scene, Status, Step, elapsed};
 use crate::limits;
@@ -182,7 +183,7 @@ impl Lanes {
         lanes.sort_by_key(|lane| Reverse((lane.value(), lane.id())));
         let takes_over = |lane: &&&Lane| {
             self.gives_way.is_some_and(|(last, reserve)| {
-                lane.id() != last && lane.value() >= reserve.nanos() + scene.fee.nanos()
+                lane.id() != lane_of(last) && lane.value() >= reserve.nanos() + scene.fee.nanos()
             })
         };
         lanes.iter().skip(1).find(takes_over).or(lanes.get(1)).or(lanes.first()).copied()
@@ -294,8 +295,14 @@ impl<'a> Planner<'a> {
             < limits::LANES;
         let size = self.working_size(need, bulk, free().map(Lane::value).sum());
         let payer = self.best(idle().filter(small), need);
+        // A new lane would leave the rest of a worn one to be merged some day, which costs more.
+        let worn = idle()
+            .filter(small)
+            .filter(|lane| !self.fits(lane, need) && self.is_worth_moving(lane));
+        let worn = too_small.or_else(|| worn.max_by_key(|lane| lane.value()));
+        let lacks_only_a_refill = worn.is_some() && self.demand.queue == supply + 1;
 
-        if lacking && may_open && too_small.is_none() {
+        if lacking && may_open && too_small.is_none() && !lacks_only_a_refill {
             let largest = idle().filter(small).max_by_key(|lane| lane.value());
             if let Some(job) = largest.and_then(|lane| self.halve(lane, size, need)) {
                 return Some(job.into());
@@ -321,11 +328,7 @@ impl<'a> Planner<'a> {
             free().filter(small).filter(|lane| self.fits(lane, need)).map(Lane::value).sum();
         let wanted = size.saturating_mul(self.demand.queue as u64).saturating_sub(on_the_way);
         let amount = (wanted / 2).max(size).min(bulk.value() / 2).max(least);
-        // A new lane would leave the rest of a worn one to be merged some day, which costs more.
-        let worn = idle()
-            .filter(small)
-            .filter(|lane| !self.fits(lane, need) && self.is_worth_moving(lane));
-        if let Some(worn) = too_small.or_else(|| worn.max_by_key(|lane| lane.value()))
+        if let Some(worn) = worn
             && (amount <= size.max(least) || !may_open)
         {
             let amount = money(amount + self.fee() - worn.value());
@@ -349,7 +352,7 @@ impl<'a> Planner<'a> {
             // Signed spends are piling up, and each locks all of its lane for minutes.
             need
         } else if in_use <= 2 {
-            (4 * need).min(all / 4).max(2 * need)
+            (8 * need).min(all / 4).max(2 * need)
         } else {
             2 * need
         };

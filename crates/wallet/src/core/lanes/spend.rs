@@ -212,7 +212,7 @@ impl Lanes {
         (lane.look, lane.left_behind) = (None, false);
         if purpose.is_call() || purpose == Purpose::Renew {
             let gives_way = purpose == Purpose::Call && draft.works_ahead;
-            self.gives_way = gives_way.then_some((lane_of(draft.ticket), draft.reserve));
+            self.gives_way = gives_way.then_some((draft.ticket, draft.reserve));
         }
         true
     }

@@ -13,9 +13,14 @@ pub(super) const CENT: u64 = DOLLAR / 100;
 ///
 /// With `switches`, a third of the epochs begin a generation, and codes are funded late.
 pub(super) fn run_with_faults(seed: u64, switches: bool) -> World {
+    run_with_faults_in(seed, switches, |_| {})
+}
+
+pub(super) fn run_with_faults_in(seed: u64, switches: bool, prepare: fn(&mut World)) -> World {
     let restores = seed.is_multiple_of(2);
     let mut world = World::new(seed, if restores { 1000 } else { 6 });
     world.deposit(DOLLAR);
+    prepare(&mut world);
     let mut backups = vec![world.backup()];
     for _ in 0..3000 {
         world.now += world.rng.random_range(0..40);
