@@ -14,6 +14,7 @@ pub mod roots;
 pub mod soak;
 pub mod streams;
 mod testbed;
+pub mod wallet;
 
 pub use billing::Billing;
 pub use lane::{Lane, Redeemed, Terms};

@@ -129,6 +129,8 @@ pub const TILE_FETCHES: usize = 8;
 pub const PROOF_BACKLOG: usize = 4;
 /// Money is set aside for at most this many new lanes for each that is in use.
 pub const LANE_GROWTH: usize = 4;
+/// While calls end at least this often, the money is not spread over all that are waiting.
+pub const TURNOVER: Duration = Duration::from_secs(1);
 /// The most calls at once that proofs are kept ready for.
 pub const READY_PROOFS: usize = 32;
 /// Proofs after which the prover stores multiples of its bases.

@@ -109,6 +109,12 @@ impl Forecast {
         lacking.min(limits::LANE_GROWTH * uses.len().max(1))
     }
 
+    /// How many of the `waiting` calls may have to run at once: all, unless such calls keep ending.
+    pub fn crowd(&self, tier: Money, waiting: usize, now: Millis) -> usize {
+        let ended = self.habits.iter().find(|habit| habit.tier == tier).and_then(|habit| habit.ended);
+        if ended.is_some_and(|at| elapsed(at, now) < limits::TURNOVER) { 1 } else { waiting }
+    }
+
     /// Newest first. It is empty once the wallet has been idle for a while.
     pub fn expected(&self, uses: &[Use], now: Millis) -> Vec<Expected> {
         let is_recent = |at| elapsed(at, now) <= limits::BURST_MEMORY;

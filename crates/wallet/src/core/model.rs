@@ -281,7 +281,7 @@ impl World {
     pub fn call(&mut self, price: u64, tier: u64, shares: bool, purpose: Purpose) {
         let (price, tier, digest) = (money(price), money(tier), self.rng.random::<u64>().into());
         let demand =
-            Demand { price, tier, digest, since: self.now, shares, queue: 0, prepared: vec![] };
+            Demand { price, tier, digest, since: self.now, shares, queue: 0, crowd: 1, prepared: vec![] };
         self.start(Goal::Pay(demand, purpose));
         if self.works_ahead {
             let calls = self.tasks.iter().filter(|task| task.call.is_some()).count();
@@ -354,13 +354,13 @@ impl World {
     fn plan(&mut self, task: &mut Task, scene: &Scene, queue: usize) -> Option<Phase> {
         let (plan, purpose) = match task.goal.clone()? {
             Goal::Pay(demand, purpose) => {
-                (self.lanes.plan(&Demand { queue, ..demand }, scene), Some(purpose))
+                (self.lanes.plan(&Demand { queue, crowd: queue, ..demand }, scene), Some(purpose))
             }
             Goal::Ahead(..) if queue > 0 && !self.races_ahead => (Plan::Wait, None),
             Goal::Ahead(tier, calls) => {
                 let (digest, since, prepared) = (Element::default(), scene.now, vec![]);
                 let demand =
-                    Demand { price: tier, tier, digest, since, shares: true, queue, prepared };
+                    Demand { price: tier, tier, digest, since, shares: true, queue, crowd: 1, prepared };
                 let paying = scene.busy.values().filter(|busy| **busy == Busy::Paying).count();
                 let plan =
                     self.lanes.head_start(calls.saturating_sub(paying), scene, |queue, scene| {

@@ -99,15 +99,11 @@ impl Desk {
         self.table.lock().queue.len()
     }
 
-    /// See [`Forecast::lanes_to_find`].
-    pub fn lanes_to_find(&self, tier: Money) -> usize {
+    /// [`Forecast::lanes_to_find`] and [`Forecast::crowd`] for the calls with this reserve.
+    pub fn demand(&self, tier: Money) -> (usize, usize) {
         let table = self.table.lock();
-        table.forecast.lanes_to_find(
-            tier,
-            table.with_tier(tier).count().max(1),
-            &table.uses(),
-            now(),
-        )
+        let (forecast, waiting) = (&table.forecast, table.with_tier(tier).count().max(1));
+        (forecast.lanes_to_find(tier, waiting, &table.uses(), now()), forecast.crowd(tier, waiting, now()))
     }
 
     /// See [`Forecast::expected`].

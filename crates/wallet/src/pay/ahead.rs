@@ -61,7 +61,7 @@ fn planner(wallet: &Wallet, state: &State, tier: Money) -> impl Asked {
     let (digest, shares) = (Element::default(), wallet.home.options.parallel);
     move |queue, scene: &Scene| {
         let (since, prepared) = (scene.now, Vec::new());
-        let demand = Demand { price: tier, tier, digest, since, shares, queue, prepared };
+        let demand = Demand { price: tier, tier, digest, since, shares, queue, crowd: 1, prepared };
         decide(wallet, state, scene, demand).unwrap_or(Plan::Nothing)
     }
 }

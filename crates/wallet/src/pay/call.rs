@@ -198,13 +198,13 @@ impl<'a> Payer<'a> {
             let (cost, fee) = self.quote_patiently(Some(&place)).await?;
             let (price, tier, own) = (cost.price, reserve_for(wallet, cost)?, wallet.clone());
             let plan = move |state: &State, scene: &Scene| {
-                let (queue, prepared) =
-                    (own.home.desk.lanes_to_find(tier), own.proofs.lanes_ready(tier));
+                let ((queue, crowd), prepared) =
+                    (own.home.desk.demand(tier), own.proofs.lanes_ready(tier));
                 decide(
                     &own,
                     state,
                     scene,
-                    Demand { price, tier, digest, since, shares, queue, prepared },
+                    Demand { price, tier, digest, since, shares, queue, crowd, prepared },
                 )
             };
             let next = jobs::next(wallet, fee, plan).await?;

@@ -30,6 +30,8 @@ pub(crate) struct Demand {
     pub shares: bool,
     /// The calls that are worth opening a lane for, should none be idle. It may be none.
     pub queue: usize,
+    /// The calls that may all have to run at once, so that the money must go round them.
+    pub crowd: usize,
     /// Lanes for which a proof with this tier is ready.
     pub prepared: Vec<LaneId>,
 }
@@ -293,7 +295,8 @@ impl<'a> Planner<'a> {
         let may_open = self.all.lanes.values().filter(|lane| self.is_worth_moving(lane)).count()
             + self.scene.busy.values().filter(|busy| **busy == Busy::Splitting).count()
             < limits::LANES;
-        let size = self.working_size(need, bulk, free().map(Lane::value).sum());
+        let unlocked = free().map(Lane::value).sum();
+        let size = self.working_size(need, bulk, unlocked);
         let payer = self.best(idle().filter(small), need);
         // A new lane would leave the rest of a worn one to be merged some day, which costs more.
         let worn = idle()
@@ -307,6 +310,12 @@ impl<'a> Planner<'a> {
             if let Some(job) = largest.and_then(|lane| self.halve(lane, size, need)) {
                 return Some(job.into());
             }
+        }
+        // A call that took a large lane would lock money that the others need.
+        let crowd = self.demand.crowd;
+        let is_scarce = crowd > supply && unlocked / (crowd as u64) < 4 * need;
+        if let Some(large) = payer.filter(|lane| is_scarce && may_open && lane.value() >= 2 * size + self.fee()) {
+            return Some(Job::Split { lane: large.id(), amount: money(size) }.into());
         }
         let renew = too_small.map(|lane| Job::Turn { lane: lane.id(), purpose: Purpose::Renew });
         // Splitting is pointless when the call needs nearly all that there is.
@@ -357,7 +366,7 @@ impl<'a> Planner<'a> {
             2 * need
         };
         let size = fair.min(limits::WORKING_RESERVES * need).max(least);
-        size.min(free / (queue + 1)).max(need + self.fee()).max(1)
+        size.min(free / (queue.max(self.demand.crowd as u64) + 1)).max(need + self.fee()).max(1)
     }
 
     fn halve(&self, lane: &Lane, size: u64, need: u64) -> Option<Job> {
