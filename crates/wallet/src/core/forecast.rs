@@ -111,7 +111,8 @@ impl Forecast {
 
     /// How many of the `waiting` calls may have to run at once: all, unless such calls keep ending.
     pub fn crowd(&self, tier: Money, waiting: usize, now: Millis) -> usize {
-        let ended = self.habits.iter().find(|habit| habit.tier == tier).and_then(|habit| habit.ended);
+        let ended =
+            self.habits.iter().find(|habit| habit.tier == tier).and_then(|habit| habit.ended);
         if ended.is_some_and(|at| elapsed(at, now) < limits::TURNOVER) { 1 } else { waiting }
     }
 

@@ -280,8 +280,16 @@ impl World {
 
     pub fn call(&mut self, price: u64, tier: u64, shares: bool, purpose: Purpose) {
         let (price, tier, digest) = (money(price), money(tier), self.rng.random::<u64>().into());
-        let demand =
-            Demand { price, tier, digest, since: self.now, shares, queue: 0, crowd: 1, prepared: vec![] };
+        let demand = Demand {
+            price,
+            tier,
+            digest,
+            since: self.now,
+            shares,
+            queue: 0,
+            crowd: 1,
+            prepared: vec![],
+        };
         self.start(Goal::Pay(demand, purpose));
         if self.works_ahead {
             let calls = self.tasks.iter().filter(|task| task.call.is_some()).count();
@@ -359,8 +367,16 @@ impl World {
             Goal::Ahead(..) if queue > 0 && !self.races_ahead => (Plan::Wait, None),
             Goal::Ahead(tier, calls) => {
                 let (digest, since, prepared) = (Element::default(), scene.now, vec![]);
-                let demand =
-                    Demand { price: tier, tier, digest, since, shares: true, queue, crowd: 1, prepared };
+                let demand = Demand {
+                    price: tier,
+                    tier,
+                    digest,
+                    since,
+                    shares: true,
+                    queue,
+                    crowd: 1,
+                    prepared,
+                };
                 let paying = scene.busy.values().filter(|busy| **busy == Busy::Paying).count();
                 let plan =
                     self.lanes.head_start(calls.saturating_sub(paying), scene, |queue, scene| {

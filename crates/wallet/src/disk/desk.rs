@@ -103,7 +103,10 @@ impl Desk {
     pub fn demand(&self, tier: Money) -> (usize, usize) {
         let table = self.table.lock();
         let (forecast, waiting) = (&table.forecast, table.with_tier(tier).count().max(1));
-        (forecast.lanes_to_find(tier, waiting, &table.uses(), now()), forecast.crowd(tier, waiting, now()))
+        (
+            forecast.lanes_to_find(tier, waiting, &table.uses(), now()),
+            forecast.crowd(tier, waiting, now()),
+        )
     }
 
     /// See [`Forecast::expected`].

@@ -314,7 +314,9 @@ impl<'a> Planner<'a> {
         // A call that took a large lane would lock money that the others need.
         let crowd = self.demand.crowd;
         let is_scarce = crowd > supply && unlocked / (crowd as u64) < 4 * need;
-        if let Some(large) = payer.filter(|lane| is_scarce && may_open && lane.value() >= 2 * size + self.fee()) {
+        if let Some(large) =
+            payer.filter(|lane| is_scarce && may_open && lane.value() >= 2 * size + self.fee())
+        {
             return Some(Job::Split { lane: large.id(), amount: money(size) }.into());
         }
         let renew = too_small.map(|lane| Job::Turn { lane: lane.id(), purpose: Purpose::Renew });
