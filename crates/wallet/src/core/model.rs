@@ -198,6 +198,8 @@ pub struct World {
     /// It does so even while calls are waiting, as when they come just after it has looked.
     pub races_ahead: bool,
     pub jobs_ahead: usize,
+    /// The most lanes that are sought at once, as when the prover is busy.
+    pub most_opened: usize,
 }
 
 impl World {
@@ -220,6 +222,7 @@ impl World {
             works_ahead: false,
             races_ahead: false,
             jobs_ahead: 0,
+            most_opened: usize::MAX,
         }
     }
 
@@ -361,9 +364,13 @@ impl World {
 
     fn plan(&mut self, task: &mut Task, scene: &Scene, queue: usize) -> Option<Phase> {
         let (plan, purpose) = match task.goal.clone()? {
-            Goal::Pay(demand, purpose) => {
-                (self.lanes.plan(&Demand { queue, crowd: queue, ..demand }, scene), Some(purpose))
-            }
+            Goal::Pay(demand, purpose) => (
+                self.lanes.plan(
+                    &Demand { queue: queue.min(self.most_opened), crowd: queue, ..demand },
+                    scene,
+                ),
+                Some(purpose),
+            ),
             Goal::Ahead(..) if queue > 0 && !self.races_ahead => (Plan::Wait, None),
             Goal::Ahead(tier, calls) => {
                 let (digest, since, prepared) = (Element::default(), scene.now, vec![]);

@@ -87,6 +87,21 @@ fn most_of_the_money_stays_in_one_lane_however_calls_pile_up() {
 }
 
 #[test]
+fn money_that_barely_goes_round_does_so_however_slowly_lanes_are_opened() {
+    for (most_opened, cents) in
+        [1, 2, 3, 4, 8, 30].into_iter().flat_map(|most| (90..130).map(move |cents| (most, cents)))
+    {
+        let mut world = funded(cents * CENT);
+        world.most_opened = most_opened;
+        world.call(CENT, CENT, true, Purpose::Call);
+        rounds_until_running(&mut world, 1);
+        (0..63).for_each(|_| world.call(CENT, CENT, true, Purpose::Call));
+        (0..500).for_each(|_| world.round(false));
+        assert_eq!(world.store.running().len(), 64, "{most_opened} at once from {cents} cents");
+    }
+}
+
+#[test]
 fn signed_spends_lock_little_more_than_their_reserves() {
     let mut world = funded(100 * DOLLAR);
     for _ in 0..500 {

@@ -314,8 +314,8 @@ impl<'a> Planner<'a> {
         // A call that took a large lane would lock money that the others need.
         let crowd = self.demand.crowd;
         let is_scarce = crowd > supply && unlocked / (crowd as u64) < 4 * need;
-        if let Some(large) =
-            payer.filter(|lane| is_scarce && may_open && lane.value() >= 2 * size + self.fee())
+        if let Some(large) = payer
+            .filter(|lane| is_scarce && may_open && lane.value() >= size + need + 2 * self.fee())
         {
             return Some(Job::Split { lane: large.id(), amount: money(size) }.into());
         }
@@ -338,7 +338,9 @@ impl<'a> Planner<'a> {
         let on_the_way: u64 =
             free().filter(small).filter(|lane| self.fits(lane, need)).map(Lane::value).sum();
         let wanted = size.saturating_mul(self.demand.queue as u64).saturating_sub(on_the_way);
-        let amount = (wanted / 2).max(size).min(bulk.value() / 2).max(least);
+        // Whole lanes and the fees for parting them, so that nothing is left over.
+        let lanes = ((wanted / 2).min(bulk.value() / 2) / size).max(1);
+        let amount = (lanes * (size + self.fee()) - self.fee()).min(bulk.value() / 2).max(least);
         if let Some(worn) = worn
             && (amount <= size.max(least) || !may_open)
         {
