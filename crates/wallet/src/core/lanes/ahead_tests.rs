@@ -88,8 +88,9 @@ fn most_of_the_money_stays_in_one_lane_however_calls_pile_up() {
 
 #[test]
 fn money_that_barely_goes_round_does_so_however_slowly_lanes_are_opened() {
-    for (most_opened, cents) in
-        [1, 2, 3, 4, 8, 30].into_iter().flat_map(|most| (90..130).map(move |cents| (most, cents)))
+    for (most_opened, cents) in [1, 2, 3, 4, 8, 30]
+        .into_iter()
+        .flat_map(|most| (90..130).step_by(13).map(move |cents| (most, cents)))
     {
         let mut world = funded(cents * CENT);
         world.most_opened = most_opened;

@@ -325,6 +325,10 @@ impl<'a> Planner<'a> {
         let can_spare = bulk.value() > least + need / 8 + 2 * self.fee();
         match (payer, renew) {
             (Some(lane), None) => return Some(self.pay(lane, reserve)),
+            // Only a lane that has given way waits for the sentinel. A renewal ends that, so it cannot repeat.
+            (Some(lane), _) if self.all.gives_way.is_none() => {
+                return Some(self.pay(lane, reserve));
+            }
             (Some(_), Some(renew)) if !can_spare => return Some(renew.into()),
             (Some(_), Some(_)) => {}
             (None, _) if !self.fits(bulk, need) => return None,
