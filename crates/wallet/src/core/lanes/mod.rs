@@ -89,6 +89,9 @@ struct Lane {
     look: Option<Look>,
     /// Another copy of the wallet may have spent `ticket`.
     unchecked: bool,
+    /// Another copy's spend issued `ticket`, perhaps as the first half of a merge.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_anothers: bool,
     /// Its value has been counted as out of reach.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     untraceable: bool,
@@ -250,6 +253,7 @@ impl Lane {
             attempts: Vec::new(),
             look: None,
             unchecked: false,
+            is_anothers: false,
             untraceable: false,
             left_behind: false,
             used_at,
@@ -478,7 +482,9 @@ impl Lanes {
     fn is_held(&self, lane: &Lane, scene: &Scene) -> bool {
         let may_send =
             |source: &Lane| source.value() >= scene.fee.nanos() || source.may_be_claimed();
-        self.source_of(lane).is_some_and(may_send)
+        // Catching up does not wait for a lane with a call out, which may be that merge's source.
+        let may_be_a_target = lane.is_anothers && lane.incoming.is_none();
+        self.source_of(lane).is_some_and(may_send) || may_be_a_target && self.is_behind()
     }
 
     fn with_status(&self, status: Status, scene: &Scene) -> impl Iterator<Item = &Lane> {

@@ -351,6 +351,7 @@ impl Lanes {
             carried: Some(ticket),
             held_for: own.as_ref().and_then(|(attempt, _)| attempt.then_hold),
             unchecked,
+            is_anothers: own.is_none(),
             ..Lane::new(spent.next().ok_or(Mismatch)?, refund.epoch, used_at)
         };
         let hold = next.held_for.filter(|_| just_sent);

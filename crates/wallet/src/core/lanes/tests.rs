@@ -340,6 +340,27 @@ fn a_ticket_that_is_refused_again_and_again_rests_and_forgets_no_spend() {
 }
 
 #[test]
+fn another_copys_merge_is_not_lost_while_a_call_is_out_on_its_source() {
+    let mut world = funded(DOLLAR);
+    world.deposit(10 * CENT);
+    let with = |value| *world.lanes.lanes.iter().find(|(_, lane)| lane.value() == value).unwrap().0;
+    let (target, source, backup) = (with(DOLLAR), with(10 * CENT), world.backup());
+    let first_half = begun(&mut world, Step::Hold { target, source }, 1);
+    let hold = accepted(&mut world, &first_half).hold.unwrap();
+    let second_half = begun(&mut world, Step::Merge(hold), 2);
+    accepted(&mut world, &second_half);
+
+    world.restore(&backup);
+    begun(&mut world, Step::Pay { lane: source, reserve: money(CENT), purpose: Purpose::Call }, 3);
+    let scene = Scene { busy: [(source, Busy::Paying)].into(), ..world.scene() };
+    world.lanes.settle(world.store.ticket(first_half.draft.ticket).unwrap(), None, 0).unwrap();
+    let (ticket, _, search) = world.lanes.look_up(target, &scene).unwrap();
+    world.lanes.not_spent(ticket, search, &scene);
+    let renew = Step::Turn { lane: target, purpose: Purpose::Renew };
+    assert_eq!(world.lanes.draft(renew, &scene, TicketId::first(1, 0)), None);
+}
+
+#[test]
 fn a_higher_fee_does_not_free_the_target_of_a_merge_that_may_have_happened() {
     let mut world = funded(DOLLAR);
     world.deposit(CENT);
