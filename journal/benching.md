@@ -44,3 +44,11 @@ keeps the promises and costs most wallets everything, so the operator may choose
 - **The time of the last copy is only in memory.** Store nodes consult no calendar, and a stored time would help to date records.
 - **It also ends a restore that lacks witnesses.** One benched seat and one empty disk left a shard shut, with no way out. Counting the benched seat as a witness is
   a bug that the model finds, so nothing automatic will do. `node vouch` for the survivor is not enough either: its own seat can have moved while it slept. So the operator accepts that loss by name.
+
+## The model joins the others
+
+It began as an experiment that restated every rule, so no test ran it and no change to the product could fail it. It is now part of `quietmeter-lab model`, asks the production rule whether a rejoin has read
+enough, and has its 34 smallest searches in the ordinary tests. The other rules stay restated, because each needs a switch for its planted bugs, and production code has none.
+
+After wide searches joined the simulator, every seed took a new course, and `planted` missed two of 64 bugs. No seed found "one report covers a seat" any more, so it has a scene. The model had never been able to see "a recovery keeps a payout's flag",
+since it did not ask whose settlement was signed. It does now.

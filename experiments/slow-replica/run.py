@@ -116,7 +116,9 @@ def measure(build: Path, work: Path, fault: str, rate: str) -> str:
     summary = [f"median {statistics.median(part):.0f}, worst {max(part):.0f}" for part in (before, after)]
     failed = sum(second["failed"] for second in report["seconds"])
     each = " ".join(f"{p99:.0f}" for p99 in p99s)
-    return f"{fault}: before {summary[0]}; after {summary[1]}; {failed} failed, {report['wrong']} wrong ({each})"
+    return (
+        f"{fault}: before {summary[0]}; after {summary[1]}; {failed} failed, {report['wrong']} wrong ({each})"
+    )
 
 
 if __name__ == "__main__":

@@ -1,8 +1,8 @@
 //! What is checked of one nullifier's register, in every state that it can reach.
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Epoch, Money};
 use quietmeter_shardmap::majority;
-use quietmeter_store_core::{Accepted, Trust, rules};
+use quietmeter_store_core::{Accepted, Settlement, Trust, rules};
 use stateright::{Model, Property};
 
 use super::state::{At, Breach, Client, HORIZON, Process, State, View, subsets};
@@ -108,6 +108,11 @@ impl Model for Register {
                 state.breach != Some(Breach::NotFound)
             }),
             Property::always("any majority can produce the refund", Self::is_recoverable),
+            Property::always("only the winner takes anything", |model: &Self, state: &State| {
+                let won = state.winner().map(|winner| model.charge(winner).settlement);
+                let is_full_refund = |it: Settlement| it.refund == Money::MAX && !it.is_payout;
+                state.signed.is_none_or(is_full_refund) || state.signed == won
+            }),
             Property::always("a running call is not robbed", |model: &Self, state: &State| {
                 let charge = state.winner().map(|winner| model.charge(winner).settlement);
                 !model.leases

@@ -205,7 +205,7 @@ impl Gateway for Client {
                 let (job, answer) = job(slot, Operation::Settle(slot.key, charge), SETTLE_WITHIN);
                 let _ = jobs.send(vec![job]);
                 let refund = move |answer| match answer {
-                    Ok(Answer::Settled(settlement)) => Some(settlement.refund_for(nullifier)),
+                    Ok(Answer::Settled(settlement)) => settlement.refund_for(nullifier).ok(),
                     _ => None,
                 };
                 answer.map(refund).boxed()
@@ -214,7 +214,7 @@ impl Gateway for Client {
                 Ok(Answer::Won) => Outcome::Won(Box::new(settle)),
                 Ok(Answer::InProgress) => Outcome::InProgress,
                 Ok(Answer::Settled(settlement)) => {
-                    Outcome::Settled(settlement.refund_for(nullifier))
+                    Outcome::Settled(settlement.refund_for(nullifier).expect("no call is a payout"))
                 }
                 Ok(Answer::NotClaimed) | Err(_) => Outcome::Refused,
             });
