@@ -28,6 +28,8 @@ enum Lab {
     Deposits(quietmeter_lab::deposits::Args),
     /// The cost of each cryptographic step
     Micro(quietmeter_lab::micro::Args),
+    /// What a wallet costs its user in time, CPU, memory and fees, for any releases in turn
+    Wallet(quietmeter_lab::wallet::Args),
     /// As `quietmeter provision`, but keep the setup's trapdoor, so that the lab can forge proofs
     Provision {
         #[arg(long, value_name = "DIR")]
@@ -54,6 +56,7 @@ fn run(lab: Lab, program: Program) -> Result<()> {
         Lab::Streams(args) => quietmeter_lab::streams::run(args, program),
         Lab::Deposits(args) => quietmeter_lab::deposits::run(args, program),
         Lab::Micro(args) => quietmeter_lab::micro::run(args, program),
+        Lab::Wallet(args) => quietmeter_lab::wallet::run(args, program),
         Lab::Provision { cluster } => Mint::provision(&cluster),
         Lab::Quietmeter(cli) => cli.run(program),
     }
