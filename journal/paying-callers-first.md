@@ -62,12 +62,22 @@ run before the fourth fix, the turns for long replies and the halving of the bud
 
 A replayed proof and long trailers were run only at the usual size, where all were served.
 
+## A rush of connections, and false proofs from the same address
+
+The miss was the price of the 250 ms. A full gateway took in at most four times its limit each second, and the rest overflowed the kernel's queue of 4,096, which drops every
+address's packets alike.
+
+| Against the kernel's queue overflowing | Why not |
+|---|---|
+| A queue of our own | 15,000 connections do not fit in 5,000 descriptors either |
+| Close the heaviest address's newcomers at once | The payer may share that address |
+| **A grace of 25 ms while the queue never empties** | Taken. At first it closed a paid upload that was waiting for the gateway, so a request that may pay is spared while it is held up, or large |
+
+False proofs cannot be told apart before the work, but their refusals can be made to wait. An address whose spends mostly pay nothing gets 200 a second, and a connection that is waiting sends
+no more. Behind a relay, the wait also uses up the flooder's turns. Marking connections as suspect was the other option: a balancer's connections are shared, so that would punish strangers.
+
 ## What is left
 
-The miss is most likely the price of the 250 ms. A full gateway takes in at most four times its limit each second, and the rest wait in the kernel's queue of
-4,096. A flood of over seven times the limit overflows that queue, which drops every address's packets alike. With a limit of 9,000, and 15,000 connections, it did not show. A fix would
-accept at once and hold the heaviest address's newcomers in a queue of our own, using the descriptors that unpaid callers never need for a backend.
-
-False proofs still crowd out paid calls from their own address, which behind a balancer is everyone's. An upload that carries a false spend and keeps up its pace
+False proofs that do not wait for their refusal still crowd out paid calls from their own address, which behind a balancer is everyone's. An upload that carries a false spend and keeps up its pace
 cannot be told from a paying one. A paid stream that is read a byte at a time keeps its connection. The kernel's socket buffers are not counted.
 The cost of all this to an ordinary call was not measured.

@@ -100,3 +100,23 @@ a call is given up only if no ping sent after it was answered, and the connectio
 - **One lagging gateway stopped the heads.** Tiles were fetched from random gateways, and a batch succeeds only whole. With 20 new tiles and one gateway in two cut off from the ledger, that is one try in a million. They now come from where the newest head was seen.
 - **A provider's own relay could not reach gateways with TLS,** whose certificates name the public host and not the topology's address. It now accepts the certificates in its bundle, and their renewals.
 - **The provisioned nginx gave sealed calls four seconds,** like every other path of the gateway's own.
+
+## A budget of bytes
+
+Limits on connections and requests left one address about 3 GB, and many addresses more.
+
+| Option | Why not |
+|---|---|
+| Lower limits for each address | Addresses are cheap, and an office would suffer first |
+| Smaller windows | A proving key would take a distant wallet minutes |
+| Count the worst case for each connection | 768 KiB each is 1,300 wallets to the gigabyte |
+| **The gateway's budget, as a crate for both** | Taken |
+
+A relay knows of no payment. So a call counts as paid while the relay waits for its gateway, and as unpaid while it waits for its caller. A connection's buffers have a holder of
+their own, or one quiet call would shield them. The HTTP/2 code reports what it really holds, which showed a hole that no limit had covered: a `GET` could carry a body that nobody read.
+The kernel was another, with up to 4 MB unsent for each socket.
+
+## Out of CPU
+
+How late a timer fires does not show it, since the backlog waits in sockets. Threads that never pause do. That alone would let one flood of cheap requests get everybody refused,
+so an address that causes much of such a spell is paused first. The first version measured the spell by the wall clock, and one stall of the host refused 446 calls. It now counts the thread's CPU time.

@@ -1,9 +1,8 @@
-//! Paid calls while an unpaid caller does its worst to a gateway of two threads.
+//! Paid calls while an unpaid caller does its worst to a gateway of two threads, or to a relay.
 //!
 //! Each flood comes from one loopback address, and goes on until the paid calls are done.
 //! `QUIETMETER_FLOOD=10` makes each ten times as large, against the default memory budget.
 
-#[allow(dead_code, reason = "this suite starts its clusters under a limit on files")]
 mod common;
 
 use std::net::{IpAddr, SocketAddr};
@@ -22,6 +21,7 @@ use quietmeter_deploy::Memory;
 use quietmeter_lab::{CHAT, Lane, Terms, Testbed, chat, eventually};
 use quietmeter_protocol::api::{PRICES_PATH, PROVING_KEY_PATH, REFUNDS_PATH};
 use quietmeter_protocol::{Element, Spend};
+use quietmeter_wallet::Request;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
@@ -191,10 +191,7 @@ impl Siege {
         let each = began.elapsed() / calls as u32;
         assert_eq!(fetch::get(&format!("http://{}/readyz", node.admin)).await?.status(), 200);
 
-        let pid = self.testbed.process("gateway-0").pid().context("the gateway has died")?;
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-        let peak = peak.context("no peak")?.trim().parse::<usize>()? << 10;
+        let peak = peak_memory(&mut self.testbed, "gateway-0")?;
         let rounds = flood.rounds.load(Relaxed);
         println!(
             "{name}: {} served, {each:.0?} each; {} MiB at most; {rounds} rounds",
@@ -204,6 +201,13 @@ impl Siege {
         ensure!(peak <= self.memory, "{name}: the gateway took {} MiB", peak / MIB);
         Ok(())
     }
+}
+
+fn peak_memory(testbed: &mut Testbed, node: &str) -> Result<usize> {
+    let pid = testbed.process(node).pid().context("it has died")?;
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    Ok(peak.context("no peak")?.trim().parse::<usize>()? << 10)
 }
 
 fn many(count: usize, bytes: impl Into<Bytes>) -> Vec<Bytes> {
@@ -315,6 +319,47 @@ async fn streams_and_frames_of_http2_give_way_as_connections_do() -> Result<()> 
     siege.outlasts("unpaid streams", ELSEWHERE, Habit::Repeats, many(50, whole)).await?;
     let idle = frames(PRIORITY, 0, streams(1_000_000), &[0; 5]);
     siege.outlasts("idle frames", ELSEWHERE, Habit::Repeats, many(200, idle)).await
+}
+
+#[tokio::test]
+async fn a_relay_keeps_within_its_memory_however_many_addresses_fill_it() -> Result<()> {
+    const DATA: u8 = 0;
+    const HEADERS: u8 = 1;
+    quietmeter::process::raise_file_limit();
+    let memory = Memory::try_from("512MiB".to_owned()).unwrap();
+    let mut testbed = common::start(Shape { memory: Some(memory), ..Shape::default() }).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let relay = testbed.process("relay-0").node.address.to_string().parse()?;
+    // A page that is never read, and a body that the relay has no use for.
+    let path =
+        [&[0x82, 0x86, 4, PROVING_KEY_PATH.len() as u8], PROVING_KEY_PATH.as_bytes()].concat();
+    let streams = || (0..64).map(|number| 2 * number + 1);
+    let body = streams().flat_map(|stream| std::iter::repeat_n(stream, 1000));
+    let greeting = frames(0, 0, [].into_iter(), &[]).len();
+    let unwanted =
+        [&frames(HEADERS, 4, streams(), &path), &frames(DATA, 0, body, &[0; 250])[greeting..]];
+    let evictions = "quietmeter_relay_evictions_total{paid=\"false\"}";
+    for (name, senders) in [
+        ("unwanted bodies", many(16, unwanted.concat())),
+        ("unread keys", many(200, get(PROVING_KEY_PATH))),
+    ] {
+        let before = testbed.metric("relay-0", evictions).await?;
+        let flood = |last| Flood::start([127, 0, 1, last], relay, Habit::Holds, senders.clone());
+        let _floods = (1..=8).map(flood).collect::<Result<Vec<_>>>()?;
+        let is_short = async || {
+            Ok((testbed.metric("relay-0", evictions).await? > before + 50.0).then_some(()))
+        };
+        eventually("memory is short", is_short).await?;
+        for _ in 0..5 {
+            let mut answer = wallet.call(&Request::post(CHAT, chat("hello"))?).await?;
+            ensure!(answer.status == 200 && !answer.bytes().await?.is_empty(), "{name}");
+            answer.receipt().await?;
+        }
+        let peak = peak_memory(&mut testbed, "relay-0")?;
+        println!("{name}: {} MiB at most", peak / MIB);
+        ensure!(peak <= memory.bytes(), "{name}: the relay took {} MiB", peak / MIB);
+    }
+    Ok(())
 }
 
 /// Answers an embedding with 78 MiB, and anything else with a few bytes.

@@ -114,7 +114,8 @@ impl Shape {
                 let is_public = matches!(role, NodeRole::Gateway | NodeRole::Relay);
                 node.tls = self.tls.clone().filter(|_| is_public);
                 node.calls_per_address = self.calls_per_address.filter(|_| role == NodeRole::Relay);
-                node.memory = self.memory.filter(|_| role == NodeRole::Gateway);
+                node.memory =
+                    self.memory.filter(|_| matches!(role, NodeRole::Gateway | NodeRole::Relay));
                 nodes.push(node);
             }
         }
