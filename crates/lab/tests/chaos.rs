@@ -21,7 +21,8 @@ fn chaos(options: &str) -> Value {
 
 #[test]
 fn a_few_episodes_of_faults_break_no_promise() {
-    chaos("--duration 15s");
+    let report = chaos("--duration 15s");
+    assert!(report["payouts"]["Redeemed"].as_u64() > Some(0), "{report}");
 }
 
 #[test]

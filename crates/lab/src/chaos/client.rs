@@ -25,7 +25,7 @@ use crate::caller::{Reading, Reply};
 use crate::{CHAT, Lane, Mint, Terms};
 
 /// Longer than the longest call, and than most pauses, so that a woken gateway's answer is read.
-const SILENCE: Duration = Duration::from_secs(15);
+pub const SILENCE: Duration = Duration::from_secs(15);
 
 pub struct Client {
     pub history: Arc<Recorder>,
@@ -124,14 +124,7 @@ impl Client {
     /// ended generation, the call is the built-in one.
     pub fn offer(&self, lane: &mut Lane, wish: Wish) -> Result<Option<Paid>> {
         let head = self.some_head();
-        let first_use = lane.offered().map_or(head.epoch, |(first, _)| first);
-        let schedule = self.mint.schedule();
-        let (deployment, generation) = (&self.operator.cluster.deployment, schedule.of(first_use));
-        let last_epoch = schedule.last_epoch(generation).filter(|last| *last < head.epoch);
-        let mut floors = schedule.floors(deployment, generation, head.epoch).enumerate();
-        let Some((rank, floor)) = floors.find(|(_, floor)| *floor <= first_use) else {
-            return Ok(None);
-        };
+        let Some((floor, rank, last_epoch)) = self.floor_for(lane, &head) else { return Ok(None) };
         let (mark, for_backend) =
             (self.marks.fetch_add(1, Ordering::Relaxed), rank == 0 && last_epoch.is_none());
         let (target, body, text, price) = match for_backend {
@@ -146,6 +139,18 @@ impl Client {
         let offer = Offer { mark, claim, height, price, for_backend, asks_to_fail, last_epoch };
         self.history.record(Event::Offer(offer));
         Ok(Some(Paid { offer, target, authorization, body, text }))
+    }
+
+    /// The highest floor that a real proof of the lane's ticket could show, how many higher ones are on
+    /// offer, and the last epoch of its generation if that has ended.
+    pub fn floor_for(&self, lane: &Lane, head: &Head) -> Option<(Epoch, usize, Option<Epoch>)> {
+        let first_use = lane.offered().map_or(head.epoch, |(first, _)| first);
+        let schedule = self.mint.schedule();
+        let (deployment, generation) = (&self.operator.cluster.deployment, schedule.of(first_use));
+        let last_epoch = schedule.last_epoch(generation).filter(|last| *last < head.epoch);
+        let mut floors = schedule.floors(deployment, generation, head.epoch).enumerate();
+        let (rank, floor) = floors.find(|(_, floor)| *floor <= first_use)?;
+        Some((floor, rank, last_epoch))
     }
 
     fn chat(&self, mark: Mark, wish: Wish) -> Result<(&'static str, Bytes, String, Money)> {

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use quietmeter_ledger_client::Verdict;
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Claim, Epoch, Head, Height, Nullifier, RefundTicket};
+use quietmeter_protocol::{Claim, Epoch, Head, Height, Nullifier, RefundTicket, Voucher};
 use serde::{Deserialize, Serialize};
 
 pub const VERSION: u32 = 1;
@@ -102,6 +103,7 @@ pub enum Event {
         remembers_before_unix_ms: u64,
         lost_at: Micros,
     },
+    Payout(Cashing),
     /// The audit after healing.
     Audit(Totals),
     /// Seen directly: a crash, a cluster that does not heal, a secret in a file.
@@ -160,6 +162,26 @@ pub enum Ending {
     Garbled(String),
 }
 
+/// One step of a ticket that is offered as a payout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cashing {
+    Offered(Claim),
+    /// A rival proof of it was taken as a built-in call.
+    Served(Nullifier),
+    Voucher(Nullifier, Voucher),
+    /// The ledger's last word to billing.
+    Verdict(Voucher, Verdict),
+    Ticket(RefundTicket),
+    /// A look-up no longer finds it.
+    Forgotten {
+        nullifier: Nullifier,
+        at: Micros,
+    },
+    /// Billing has replayed its redemptions to a restored ledger.
+    Resumed,
+}
+
 /// What the ledger said of a deposit's code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -180,6 +202,10 @@ pub struct Totals {
     pub spends: u64,
     pub charged: u128,
     pub open_claims: u64,
+    #[serde(default)]
+    pub paid_out: u128,
+    #[serde(default)]
+    pub redeemed: u128,
 }
 
 /// Writes one line of JSON for each event.

@@ -8,6 +8,7 @@ mod history;
 mod kinds;
 mod load;
 mod network;
+mod payouts;
 mod report;
 mod search;
 mod watch;
@@ -35,6 +36,7 @@ use faults::{Faults, Scope};
 use history::{Event, Recorder};
 use load::Load;
 use network::Network;
+use payouts::Payouts;
 use report::Report;
 use watch::Watch;
 
@@ -139,6 +141,9 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     let direct = client.ways.relays.is_none();
     let mut wallet = HonestWallet::fund(&operator, &client.ways.gateways, direct, &wallet).await?;
     let lanes = Lane::funded(&operator, args.lanes, "1000".parse()?).await?;
+    // A reopened shard may rightly forget a payout.
+    let cashing = if matches!(args.faults, Scope::Reopen) { 0 } else { args.lanes.div_ceil(10) };
+    let cashing = Lane::funded(&operator, cashing, "1000".parse()?).await?;
     let (lifetime, before) =
         (operator.cluster.deployment.lifetime(), watch::audit(&operator).await?);
     let (version, base_fee) = (history::VERSION, client.base_fee.nanos());
@@ -154,6 +159,13 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     }
     let depositing = watch.clone().deposit(stop.clone());
     callers.spawn(futures_util::FutureExt::map(depositing, Ok));
+    if !cashing.is_empty() {
+        let payouts = Arc::new(Payouts::open(client.clone()).await?);
+        watchers.spawn(payouts.clone().resume_when_paused());
+        for lane in cashing {
+            callers.spawn(payouts.clone().withdraw(lane, stop.clone()));
+        }
+    }
     for (index, lane) in lanes.into_iter().enumerate() {
         callers.spawn(load.clone().pay(lane, GAP));
         if index % 3 == 0 {

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::check::{self, Index, Violation};
-use super::history::{Ask, Counts, Ending, Event, Standing};
+use super::history::{Ask, Cashing, Counts, Ending, Event, Standing};
 
 const MOST_EXAMPLES: usize = 3;
 
@@ -37,6 +37,8 @@ pub struct Report {
     forgotten: usize,
     fault_kinds: Counts,
     answers: Counts,
+    /// What billing was told of vouchers, the calls that beat a payout, and replays after a restore.
+    payouts: Counts,
     /// Tries of tickets that were already settled, by how old the settlement was.
     replays: Counts,
     /// The first few for each broken promise.
@@ -57,6 +59,14 @@ impl Report {
         for event in events {
             match event {
                 Event::Fault { kind, .. } => count(&mut report.fault_kinds, kind),
+                Event::Payout(Cashing::Verdict(_, Ok(it))) => {
+                    count(&mut report.payouts, &format!("{it:?}"))
+                }
+                Event::Payout(Cashing::Verdict(_, Err(it))) => {
+                    count(&mut report.payouts, &format!("{it:?}"))
+                }
+                Event::Payout(Cashing::Served(_)) => count(&mut report.payouts, "Served"),
+                Event::Payout(Cashing::Resumed) => count(&mut report.payouts, "Resumed"),
                 Event::Wallet { paid, failed, .. } => {
                     report.real_proofs += paid;
                     report.real_failed += failed;
@@ -135,6 +145,7 @@ impl fmt::Display for Report {
         writeln!(f, "deposits    {}", self.deposits)?;
         writeln!(f, "faults      {} ({})", self.faults, list(&self.fault_kinds))?;
         writeln!(f, "answers     {}", list(&self.answers))?;
+        writeln!(f, "payouts     {}", list(&self.payouts))?;
         writeln!(f, "replays     {}", list(&self.replays))?;
         if self.in_window > 0 {
             let Self { before_window, in_window, forgotten, .. } = self;

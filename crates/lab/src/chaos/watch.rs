@@ -206,7 +206,15 @@ impl Watch {
 }
 
 pub async fn audit(operator: &Operator) -> Result<Totals> {
-    let quietmeter::operator::Audit { deposits, deposited, spends, charged, open_claims, .. } =
-        operator.audit().await?;
-    Ok(Totals { deposits, deposited, spends, charged, open_claims })
+    let quietmeter::operator::Audit {
+        deposits,
+        deposited,
+        spends,
+        charged,
+        open_claims,
+        paid_out,
+        redeemed,
+        ..
+    } = operator.audit().await?;
+    Ok(Totals { deposits, deposited, spends, charged, open_claims, paid_out, redeemed })
 }

@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, HashMap};
 use quietmeter_protocol::Head;
 
 use super::super::history::{Event, Micros, Standing};
+use super::payouts::Sums;
 use super::{Findings, Index, Promise};
 
 const ROOTS: u64 = 64;
 
-pub(super) fn check(index: &Index<'_>, findings: &mut Findings) {
+pub(super) fn check(index: &Index<'_>, payouts: &Sums, findings: &mut Findings) {
     heads(index, findings);
     let deposits = deposits(index, findings);
-    audit(index, &deposits, findings);
+    audit(index, &deposits, payouts, findings);
 }
 
 fn heads(index: &Index<'_>, findings: &mut Findings) {
@@ -72,7 +73,7 @@ fn deposits<'a>(index: &Index<'a>, findings: &mut Findings) -> HashMap<&'a str, 
     codes
 }
 
-fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, findings: &mut Findings) {
+fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, payouts: &Sums, findings: &mut Findings) {
     let (before, mut after) = (index.before, None);
     let (kept, doubtful): (Vec<_>, Vec<_>) =
         index.stories.values().partition(|story| index.forgettings(story) == 0);
@@ -80,7 +81,7 @@ fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, findings: &mut Findings
     // What a reopened shard may have forgotten is counted once at most.
     let mut in_doubt: u128 = doubtful.iter().map(|it| u128::from(it.highest_charge())).sum();
     let mut spends = before.spends + charges.clone().count() as u64;
-    let mut charged = before.charged + charges.map(u128::from).sum::<u128>();
+    let mut charged = before.charged + payouts.charged + charges.map(u128::from).sum::<u128>();
     for event in index.events {
         match event {
             Event::Wallet { charged: more, .. } if !index.windows.is_empty() => in_doubt += more,
@@ -100,7 +101,12 @@ fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, findings: &mut Findings
         && after.open_claims == 0;
     let evidence = || format!("{after:?}, but {spends} tickets add up to {charged}");
     findings.require(is_exact, Promise::AuditExact, evidence);
-    let is_covered = after.charged <= after.deposited;
+    let paid = payouts.paid_out;
+    let is_paid =
+        (after.paid_out, after.redeemed) == (before.paid_out + paid, before.redeemed + paid);
+    findings
+        .require(is_paid, Promise::AuditExact, || format!("{after:?}, but billing paid {paid}"));
+    let is_covered = after.charged + after.paid_out <= after.deposited;
     findings.require(is_covered, Promise::AuditExact, || format!("{after:?} is overdrawn"));
 
     let total = |with_unconfirmed: bool| {

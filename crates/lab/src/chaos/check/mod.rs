@@ -1,6 +1,7 @@
 //! Holds a history against the promises. It calls no server code: it only compares what was recorded.
 
 mod ledger;
+mod payouts;
 mod spends;
 #[cfg(test)]
 mod tests;
@@ -37,6 +38,8 @@ pub enum Promise {
     NoStrandedRefund,
     HeadsNeverFork,
     DepositsKept,
+    /// A voucher is paid once or refunded, never both, and never for a served call.
+    PaidOnce,
     AuditExact,
     /// Heals by itself, never crashes, and stores nothing that names a payment.
     NoTrouble,
@@ -72,7 +75,8 @@ pub fn all(index: &Index<'_>) -> Vec<Violation> {
         }
     }
     spends::check(index, &mut findings);
-    ledger::check(index, &mut findings);
+    let payouts = payouts::check(index, &mut findings);
+    ledger::check(index, &payouts, &mut findings);
     findings.0
 }
 

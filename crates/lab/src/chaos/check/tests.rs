@@ -90,8 +90,15 @@ fn window(listed: usize, newest: Head) -> Event {
     Event::Window { gateway: "a".into(), listed, newest, unseen: Vec::new() }
 }
 
-const AUDIT: Totals =
-    Totals { deposits: 1, deposited: 500, spends: 1, charged: PRICE as u128, open_claims: 0 };
+const AUDIT: Totals = Totals {
+    deposits: 1,
+    deposited: 500,
+    spends: 1,
+    charged: PRICE as u128,
+    open_claims: 0,
+    paid_out: 0,
+    redeemed: 0,
+};
 
 /// One spend is served at second 10. Its root ages at second 30, and its credit expires at second 40.
 fn sound(served: Option<RefundTicket>) -> Vec<Event> {
@@ -294,6 +301,8 @@ fn the_audit_is_the_sum_of_the_tickets() {
         Totals { charged: AUDIT.charged + 1, ..AUDIT },
         Totals { spends: 0, ..AUDIT },
         Totals { open_claims: 1, ..AUDIT },
+        Totals { paid_out: 1, ..AUDIT },
+        Totals { redeemed: 1, ..AUDIT },
     ];
     for audit in doctored {
         assert_eq!(with([Event::Audit(audit)]), [AuditExact]);
