@@ -84,6 +84,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Adding to the ledger while old nodes run](ledger-formats.md)
 - [Restoring the ledger](restore.md)
 - [Revoking certificates](revocation.md)
+- [Giving money back](payouts.md)
 - [Generations on the servers](generations.md)
 - [One way to start a node](deployment.md)
 

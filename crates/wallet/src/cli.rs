@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use quietmeter_protocol::{DeploymentId, Money, Provider};
+use quietmeter_protocol::{AmountError, DeploymentId, Money, Payee, Provider};
 
 use self::call::{CallArgs, RequestArgs};
 use self::proxy::ServeArgs;
@@ -84,6 +84,18 @@ enum Command {
         #[command(flatten)]
         request: RequestArgs,
     },
+    /// Turn credit into a voucher for the provider to pay. Run it again to get the same voucher
+    Withdraw {
+        /// In dollars and whole cents, or `all`
+        #[arg(allow_negative_numbers = true, value_parser = amount_or_all)]
+        amount: std::option::Option<Money>,
+        /// The reference that the provider gave you for this payout
+        #[arg(long, value_name = "REFERENCE")]
+        payee: Payee,
+        /// Withdraw nothing more, and get a new voucher for the payout that had this reference
+        #[arg(long, value_name = "REFERENCE")]
+        instead_of: Option<Payee>,
+    },
     /// Take back spends that were signed and never arrived
     Cancel,
     /// Renew the credit that is past half of its lifetime
@@ -115,6 +127,10 @@ enum Command {
         #[command(flatten)]
         limits: LimitArgs,
     },
+}
+
+fn amount_or_all(text: &str) -> Result<Option<Money>, AmountError> {
+    if text.trim().eq_ignore_ascii_case("all") { Ok(None) } else { text.parse().map(Some) }
 }
 
 #[derive(Debug, clap::Args)]
@@ -227,6 +243,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             print(spend.map_err(|cause| explained(&wallet, cause))?.to_authorization())?;
             upkeep(&wallet).await;
             Ok(())
+        }
+        Command::Withdraw { amount, payee, instead_of } => {
+            let wallet = open(options)?;
+            if let Some(old) = instead_of {
+                wallet.change_payee(&old, &payee).await?;
+            }
+            print(wallet.withdraw(amount, &payee).await?)
         }
         Command::Cancel => {
             print(format_args!("spends taken back: {}", open(options)?.cancel().await?))

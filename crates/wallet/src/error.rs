@@ -171,6 +171,11 @@ pub enum Error {
         "the call ran and was charged {0}, but its answer was lost on the way. Sending it again pays again"
     )]
     AnswerLost(Money),
+    #[error(
+        "there is no voucher yet ({0}). No money is lost: run the same command again, with the same \
+         payee"
+    )]
+    NoVoucher(String),
     #[error("the answer broke off: {0}")]
     Interrupted(String),
     #[error(

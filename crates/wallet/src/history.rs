@@ -8,6 +8,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use quietmeter_protocol::Payee;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::wall;
@@ -48,6 +49,14 @@ pub enum Event {
     Unresolved,
     /// All that another copy of the wallet was charged, as found by catching up.
     OtherCopy,
+    /// Money that left as a voucher. The payee is unknown if another copy of the wallet chose it.
+    Payout {
+        payee: Option<Payee>,
+    },
+    /// Such money that came back, since its voucher can no longer be redeemed.
+    Lapsed {
+        payee: Option<Payee>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,7 +91,8 @@ impl History {
 
     fn enter(&mut self, entry: Entry, now: Millis) {
         let Entry { at, ref event, amount, .. } = entry;
-        self.net += if *event == Event::Deposit { amount as i64 } else { -(amount as i64) };
+        let is_credit = matches!(event, Event::Deposit | Event::Lapsed { .. });
+        self.net += if is_credit { amount as i64 } else { -(amount as i64) };
         if matches!(event, Event::Call { .. } | Event::Fee { .. }) {
             if now >= self.today.0 {
                 self.today = (now + DAY_MS - at % DAY_MS, 0);

@@ -46,7 +46,8 @@ pub use http;
 pub use quietmeter_meter::QuoteError;
 pub use quietmeter_protocol::api::{Code, ErrorDetail};
 pub use quietmeter_protocol::{
-    Checkout, DeploymentId, DepositCode, Dollars, Epoch, Money, Provider, RefundTicket, Spend,
+    Checkout, DeploymentId, DepositCode, Dollars, Epoch, Money, Payee, Provider, RefundTicket,
+    Spend, Voucher,
 };
 
 pub use crate::core::lanes::Purpose;

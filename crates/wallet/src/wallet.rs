@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use crate::clock::{now, wall};
 use crate::consent::Price;
 use crate::core::deposits::Rescan;
-use crate::core::lanes::{Plan, Purpose};
+use crate::core::lanes::{Plan, Purpose, Withdrawal};
 use crate::disk::identity::Identity;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
@@ -62,6 +62,8 @@ pub struct Balance {
     pub balance: u64,
     /// The reserves of open spends.
     pub pending: u64,
+    /// Payouts that have not lapsed.
+    pub withdrawn: u64,
     /// Credit that went unused for longer than its lifetime, or is too small to move to a new refund key.
     pub expired: u64,
     /// The reserves of spends whose refunds were not collected before their lanes expired. Each was
@@ -280,6 +282,11 @@ impl Wallet {
             }
             Err(cause) => return Err(cause),
         };
+        for Withdrawal { amount, payee, .. } in state.lanes.unfinished_withdrawals() {
+            self.home.options.say(format_args!(
+                "the payout of {amount} for {payee} has no voucher yet: run `withdraw` again with these"
+            ));
+        }
         let (deployment, epoch) = (&self.home.identity.deployment, state.deposits.epoch());
         let totals = state.lanes.totals(epoch, deployment.lifetime());
         let expires_at = totals.last_epoch.map(|last| {
@@ -289,6 +296,7 @@ impl Wallet {
         Ok(Balance {
             balance: totals.balance,
             pending: totals.pending,
+            withdrawn: state.lanes.withdrawn(),
             expired: totals.expired,
             unresolved: totals.unresolved,
             out_of_reach: totals.out_of_reach,
@@ -304,14 +312,19 @@ impl Wallet {
     }
 
     async fn collect(&self) -> Result<()> {
+        self.look_for_deposits().await?;
+        let since = now();
+        jobs::work_through(self, move |lanes, scene| lanes.check(since, scene)).await.map(drop)
+    }
+
+    pub(crate) async fn look_for_deposits(&self) -> Result<()> {
         let found = self.ledger.find_deposits().await?;
         if found == 0 && self.home.state.snapshot().await?.deposits.expects_one() {
             // The deposit may have been confirmed a moment ago, with its root still on the way.
             sleep(limits::DEPOSIT_MOMENT).await;
             self.ledger.refresh(Duration::ZERO).await?;
         }
-        let since = now();
-        jobs::work_through(self, move |lanes, scene| lanes.check(since, scene)).await.map(drop)
+        Ok(())
     }
 
     /// Makes the next command look up every lane and search for deposits, as a restored backup does.

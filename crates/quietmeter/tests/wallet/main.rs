@@ -14,6 +14,7 @@ mod lag;
 mod library;
 mod nginx;
 mod old_copies;
+mod payouts;
 mod prices;
 mod privacy;
 mod provider;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use quietmeter_protocol::{Dollars, Provider};
+use quietmeter_protocol::{Dollars, Payee, Provider};
 
 use super::{print, say};
 use crate::error::explain_expiry;
@@ -42,6 +42,9 @@ fn print_balance(balance: Balance, json: bool) -> anyhow::Result<()> {
     }
     print(format_args!("balance {}", Dollars(balance.balance.into())))?;
     print(format_args!("pending {}", Dollars(balance.pending.into())))?;
+    if balance.withdrawn > 0 {
+        print(format_args!("withdrawn {}", Dollars(balance.withdrawn.into())))?;
+    }
     if balance.expired > 0 {
         print(format_args!("expired {}", Dollars(balance.expired.into())))?;
     }
@@ -84,10 +87,14 @@ pub(super) fn show_prices(prices: &[Price], json: bool) -> anyhow::Result<()> {
 }
 
 pub(super) fn show_entry(entry: &Entry) -> anyhow::Result<()> {
+    let to =
+        |payee: &Option<Payee>| payee.as_ref().map_or(String::new(), |it| format!(" for {it}"));
     let (sign, what) = match &entry.event {
         Event::Deposit => ('+', "deposit".to_owned()),
         Event::Call { path } => ('-', format!("call {path}{}", basis(entry.estimated))),
         Event::Fee { purpose } => ('-', format!("fee {purpose:?}").to_lowercase()),
+        Event::Payout { payee } => ('-', format!("payout{}", to(payee))),
+        Event::Lapsed { payee } => ('+', format!("lapsed payout{}", to(payee))),
         Event::Expired => ('-', "expired".to_owned()),
         Event::Unresolved => ('-', "charged or expired".to_owned()),
         Event::OtherCopy => ('-', "spent by another copy of this wallet".to_owned()),

@@ -99,6 +99,8 @@ pub(crate) enum Found {
     NotSpent,
     InProgress,
     Settled(RefundTicket),
+    /// As a payout, which has no refund ticket yet.
+    PaidOut,
 }
 
 pub(crate) fn ticket_in(headers: &HeaderMap) -> Option<RefundTicket> {
@@ -389,6 +391,7 @@ impl Gateways {
             let refusal = refusal_in(reply.body()).ok_or_else(|| stranger(reply.status()))?;
             let pause = match refusal.code {
                 Code::NotSpent => return Ok(Found::NotSpent),
+                Code::PaidOut => return Ok(Found::PaidOut),
                 Code::InProgress => return Ok(Found::InProgress),
                 Code::RateLimited | Code::RootUnknown => Some(retry_after(reply.headers())),
                 _ => None,

@@ -14,7 +14,7 @@ use super::answer::{Reply, is_event_stream};
 use super::{jobs, settlement};
 use crate::clock::now;
 use crate::core::delivery::{Delivery, Heard};
-use crate::core::lanes::{Draft, Lanes, Settled, Step, lane_of};
+use crate::core::lanes::{Draft, Lanes, Purpose, Settled, Step, lane_of};
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::limits;
@@ -111,7 +111,7 @@ impl<'a> Signed<'a> {
         else {
             return Ok(None);
         };
-        if !draft.purpose.is_call() {
+        if !draft.purpose.is_call() && draft.purpose != Purpose::Payout {
             let prices = wallet.prices.get(Duration::MAX).await?;
             wallet.prices.consent.check_fee(&prices, fee, step, &draft).await?;
         }
@@ -188,6 +188,11 @@ impl Courier<'_> {
                     Found::Settled(ticket) => ticket,
                     _ => return Ok(Err(Miss::Refused(detail, None))),
                 }
+            }
+            Ok(Said::Refusal(detail, _)) if detail.code == Code::PaidOut => {
+                self.delivery.lock().heard(Heard::Spent, now());
+                let settled = settlement::paid_out(wallet, sent.ticket, None).await?;
+                return Ok(Ok(Outcome::Settled(settled)));
             }
             Ok(Said::Refusal(detail, _)) if !detail.retryable => {
                 return Err(Error::Refused(detail));
@@ -286,7 +291,9 @@ impl Courier<'_> {
     /// refusals and from the words of anything that is no gateway.
     async fn understand(&self, from: &Hop, reply: Response<Body>) -> Result<Said, String> {
         let (mut head, body) = reply.into_parts();
-        let is_authentic = head.extensions.get::<Authentic>().is_some();
+        // A voucher comes without a ticket, and has a signature of its own.
+        let is_authentic = head.extensions.get::<Authentic>().is_some()
+            || self.signed.draft.purpose == Purpose::Payout;
         let ticket = ticket_in(&head.headers);
         let ticket_follows =
             head.headers.contains_key(http::header::TRAILER) || is_event_stream(&head.headers);

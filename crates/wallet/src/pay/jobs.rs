@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::answer::Answer;
 use super::deliver::{IfRunning, Outcome, spend};
 use super::pacing::{Patience, Tally};
-use super::settlement::absorb;
+use super::settlement::{self, absorb};
 use crate::clock::now;
 use crate::core::lanes::{
     Busy, Job, LaneId, Lanes, Plan, Purpose, Scene, Search, Settled, Start, Step, lane_of,
@@ -245,24 +245,28 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
         Ok(Found::Settled(refund)) => {
             absorb(wallet, (ticket, generation), refund, None, false).await.map(drop)
         }
+        Ok(Found::PaidOut) => settlement::paid_out(wallet, ticket, None).await.map(drop),
         Ok(Found::InProgress) => {
             wallet.home.state.note(move |lanes| lanes.in_progress(ticket, now())).await?;
             Err(Error::InProgress)
         }
         Ok(Found::NotSpent) => {
-            let desk = wallet.home.desk.clone();
+            let own = wallet.clone();
             wallet
                 .home
                 .state
                 .change(move |state| {
                     let scene = Scene { now: now(), ..scene };
+                    if let Some(news) = state.lanes.payout_not_found(ticket, &scene) {
+                        settlement::record(&own, state, news);
+                    }
                     if let Some(lost) = state.lanes.not_spent(ticket, search, &scene) {
                         let parts =
                             [(Event::Expired, lost.expired), (Event::Unresolved, lost.unresolved)];
                         for (event, amount) in parts.into_iter().filter(|part| part.1 > 0) {
                             state.history.record(event, amount, now());
                         }
-                        desk.close(lane);
+                        own.home.desk.close(lane);
                     }
                     state.reconcile();
                     Ok(())

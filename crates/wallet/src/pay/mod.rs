@@ -13,3 +13,4 @@ pub mod pacing;
 mod pool;
 pub mod proofs;
 pub mod settlement;
+mod withdraw;

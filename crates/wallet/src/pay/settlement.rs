@@ -1,14 +1,14 @@
 //! Learning how the store has decided a spend, and saving that.
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Generation, RefundTicket, Salt};
+use quietmeter_protocol::{Dollars, Generation, RefundTicket, Salt, Voucher};
 use tokio::time::sleep;
 
 use super::deliver::Sent;
 use crate::clock::now;
 use crate::core::Millis;
 use crate::core::deposits::Rescan;
-use crate::core::lanes::{Settled, lane_of};
+use crate::core::lanes::{PayoutNews, Purpose, Settled, lane_of};
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::history::Event;
@@ -50,7 +50,7 @@ pub(crate) async fn until_over(
             .await
         {
             Ok(Found::NotSpent) => return "it did not act on the spend",
-            Ok(Found::Settled(_)) => {
+            Ok(Found::Settled(_) | Found::PaidOut) => {
                 sleep(limits::SILENCE / 2).await;
                 return "it did not send the answer";
             }
@@ -74,23 +74,61 @@ pub(crate) async fn absorb(
     let settle = move |state: &mut State| {
         let settled = state.lanes.settle((spent, ticket, opened), sent, now());
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
-        if let Some((attempt, charge)) = &settled.own {
+        let paid_for = settled.own.as_ref().filter(|(it, _)| it.purpose != Purpose::Payout);
+        if let Some((attempt, charge)) = paid_for {
             let event = match attempt.purpose {
                 purpose if purpose.is_call() => Event::Call { path: attempt.path.clone() },
                 purpose => Event::Fee { purpose },
             };
             state.history.record_charge(event, charge.nanos(), estimated, now());
         }
-        if settled.fell_behind {
-            own.home.options.say("another copy of this wallet has been spending: catching up");
-            state.deposits.ask_for(Rescan::Everything);
-            own.forget();
-        }
-        if !state.lanes.contains(lane_of(spent)) {
-            own.home.desk.close(lane_of(spent));
-        }
-        state.reconcile();
-        Ok(settled)
+        Ok(follow_up(&own, state, spent, settled))
     };
     wallet.home.state.change(settle).await
+}
+
+/// Saves that `spent` was paid out, together with its checked voucher if that has come.
+pub(crate) async fn paid_out(
+    wallet: &Wallet,
+    spent: TicketId,
+    voucher: Option<Voucher>,
+) -> Result<Settled> {
+    let own = wallet.clone();
+    let note = move |state: &mut State| {
+        voucher.iter().for_each(|voucher| state.lanes.keep_voucher(spent, voucher));
+        let settled = state.lanes.paid_out(spent, now());
+        Ok(follow_up(&own, state, spent, settled))
+    };
+    wallet.home.state.change(note).await
+}
+
+/// Enters a payout or its lapse in the history.
+pub(crate) fn record(wallet: &Wallet, state: &mut State, news: PayoutNews) {
+    let (event, amount) = match news {
+        PayoutNews::Made(payee, amount) => (Event::Payout { payee }, amount),
+        PayoutNews::Lapsed(payee, amount) => {
+            let sum = Dollars(amount.into());
+            wallet
+                .home
+                .options
+                .say(format_args!("a payout has lapsed: its {sum} is back in the balance"));
+            (Event::Lapsed { payee }, amount)
+        }
+    };
+    state.history.record(event, amount, now());
+}
+
+/// What the rest of the state must take from news of the ticket `spent`.
+fn follow_up(wallet: &Wallet, state: &mut State, spent: TicketId, settled: Settled) -> Settled {
+    settled.payout.iter().for_each(|news| record(wallet, state, news.clone()));
+    if settled.fell_behind {
+        wallet.home.options.say("another copy of this wallet has been spending: catching up");
+        state.deposits.ask_for(Rescan::Everything);
+        wallet.forget();
+    }
+    if !state.lanes.contains(lane_of(spent)) {
+        wallet.home.desk.close(lane_of(spent));
+    }
+    state.reconcile();
+    settled
 }

@@ -89,8 +89,9 @@ impl Lanes {
 
     /// `None` when nothing is left to cross.
     pub fn remainder(&self, scene: &Scene) -> Option<Remainder> {
-        let is_open =
-            |lane: &&Lane| matches!(self.status(lane, scene), Status::Paying | Status::Open);
+        let is_open = |lane: &&Lane| {
+            matches!(self.status(lane, scene), Status::Paying | Status::Open | Status::PaidOut)
+        };
         let remainder = Remainder {
             amount: self.to_cross(scene).map(Lane::value).sum(),
             lanes: self.to_cross(scene).count(),
@@ -198,7 +199,7 @@ impl Lanes {
             Pace::Leisurely => lane.is_due_a_look(scene),
         };
         match self.status(lane, scene) {
-            Status::Open => is_due,
+            Status::Open | Status::PaidOut => is_due,
             // Its refund may be waiting, and the next ticket still alive.
             Status::Expired => lane.look.is_none() || self.is_awaited(lane) && is_due,
             // The answer is what marks it as left behind.

@@ -8,6 +8,7 @@ mod ahead_tests;
 mod crossing;
 #[cfg(test)]
 mod crossing_tests;
+mod payouts;
 mod plan;
 pub mod rehearsal;
 mod spend;
@@ -22,6 +23,7 @@ use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, RefundTicket
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) use self::crossing::Remainder;
+pub(crate) use self::payouts::{PayoutNews, Withdrawal};
 pub(crate) use self::plan::{Demand, Job, Plan, Start};
 pub(crate) use self::spend::{Draft, Search, Settled, Step};
 pub(crate) use super::Millis;
@@ -48,6 +50,11 @@ pub(crate) struct Lanes {
     /// The gates that have been sent money, by any copy of the wallet. More would be lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     used_gates: BTreeSet<TicketId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    withdrawals: Vec<Withdrawal>,
+    /// The payouts whose lanes are gone, in nano-dollars.
+    #[serde(default)]
+    closed_payouts: u64,
     /// Transfers met while catching up, whose targets have not been reached yet.
     ahead: Vec<(TicketId, Transfer)>,
     /// A spend of another copy has been met since the lanes were last marked unchecked.
@@ -98,6 +105,9 @@ struct Lane {
     /// Its generation has ended, and the fees for crossing would take all of it. It counts as expired.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     left_behind: bool,
+    /// `ticket` was settled as a payout, and has no refund ticket yet (W1).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    paid_out: bool,
     /// When the lane was opened, or last paid for a call.
     used_at: Millis,
     /// When the shard of `ticket` could not be reached.
@@ -159,7 +169,7 @@ impl Attempt {
     }
 }
 
-/// What a spend is for. All but the first two go to the built-in route, for the base fee.
+/// What a spend is for. All but the first two and the last go to the built-in route, for the base fee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Purpose {
@@ -172,6 +182,8 @@ pub enum Purpose {
     Cancel,
     /// Sends to a gate, or spends one, after the provider has changed its refund key.
     Cross,
+    /// Turns its whole lane into a voucher.
+    Payout,
 }
 
 impl Purpose {
@@ -239,6 +251,8 @@ enum Status {
     Promised,
     Held,
     Expired,
+    /// Its money is a voucher's, unless that lapses.
+    PaidOut,
 }
 
 impl Lane {
@@ -256,6 +270,7 @@ impl Lane {
             is_anothers: false,
             untraceable: false,
             left_behind: false,
+            paid_out: false,
             used_at,
             failed_at: None,
         }
@@ -266,6 +281,11 @@ impl Lane {
     }
 
     fn value(&self) -> u64 {
+        if self.paid_out { 0 } else { self.funds() }
+    }
+
+    /// What a proof of `ticket` shows it to hold.
+    fn funds(&self) -> u64 {
         self.own.nanos() + self.incoming.map_or(0, |transfer| transfer.amount.nanos())
     }
 
@@ -274,7 +294,7 @@ impl Lane {
     }
 
     fn live_attempts(&self) -> impl Iterator<Item = &Attempt> {
-        self.attempts.iter().filter(|attempt| !attempt.refused)
+        self.attempts.iter().filter(|attempt| !attempt.refused && !self.paid_out)
     }
 
     fn pending(&self) -> u64 {
@@ -404,7 +424,7 @@ impl Lanes {
     pub fn totals(&self, epoch: Epoch, lifetime: Epoch) -> Totals {
         let Self { written_off: expired, unresolved, out_of_reach, .. } = *self;
         let mut totals = Totals { expired, unresolved, out_of_reach, ..Totals::default() };
-        for lane in self.lanes.values() {
+        for lane in self.lanes.values().filter(|lane| !lane.paid_out) {
             if lane.is_expired(epoch, lifetime) {
                 totals.expired += lane.loss().expired;
                 totals.unresolved += lane.loss().unresolved;
@@ -464,6 +484,7 @@ impl Lanes {
                 Status::Paying
             }
             Some(_) => Status::Returning,
+            None if lane.paid_out => Status::PaidOut,
             None if lane.may_be_claimed() => Status::Open,
             None if lane.is_expired(scene.epoch, scene.lifetime) => Status::Expired,
             None if lane.is_promised(scene) => Status::Promised,

@@ -4,7 +4,8 @@ use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, Refund, RefundTicket, Salt};
 
 use super::{
-    Attempt, Earlier, Lane, LaneId, Lanes, Look, Loss, Millis, Purpose, Scene, Transfer, lane_of,
+    Attempt, Earlier, Lane, LaneId, Lanes, Look, Loss, Millis, PayoutNews, Purpose, Scene,
+    Transfer, lane_of,
 };
 use crate::limits;
 
@@ -49,6 +50,10 @@ pub(crate) enum Step {
     },
     /// The second half, which empties the source unless the hold is limited.
     Merge(Hold),
+    /// Turns all of the lane into a voucher, or gets that again (W2).
+    PayOut {
+        lane: LaneId,
+    },
     /// Sends as much as it can to the largest gate that is left (K7).
     Cross {
         lane: LaneId,
@@ -93,6 +98,7 @@ pub(crate) struct Settled {
     /// This is the first sign that another copy has been spending.
     pub fell_behind: bool,
     pub hold: Option<Hold>,
+    pub payout: Option<PayoutNews>,
 }
 
 impl Settled {
@@ -116,10 +122,13 @@ impl Lanes {
             Step::Hold { target, .. } => (target, Purpose::Merge),
             Step::Merge(hold) => (lane_of(hold.source), Purpose::Merge),
             Step::Cross { lane } => (lane, Purpose::Cross),
+            Step::PayOut { lane } => (lane, Purpose::Payout),
         };
         let lane = self.lanes.get(&id)?;
         let generation = lane.generation(scene);
         let is_allowed = match step {
+            Step::PayOut { .. } => lane.is_current(scene),
+            _ if lane.paid_out => false,
             // A split in an ended generation would open a lane in the next, and lose what it sent.
             Step::Pay { .. } | Step::Split { .. } => lane.is_current(scene),
             Step::Hold { source, .. } => [lane, self.lanes.get(&source)?]
@@ -127,13 +136,15 @@ impl Lanes {
                 .all(|it| it.generation(scene) == generation && !it.is_gate()),
             Step::Turn { .. } | Step::Merge(_) | Step::Cross { .. } => true,
         };
+        let funds = Money::from_nanos(lane.funds())?;
         let (reserve, oldest) = match step {
             Step::Pay { reserve, .. } => (reserve, scene.epoch.saturating_sub(1)),
+            Step::PayOut { .. } => (funds, scene.epoch.saturating_sub(scene.lifetime)),
             _ => (scene.fee, scene.epoch.saturating_sub(scene.lifetime)),
         };
-        let rest = Money::from_nanos(lane.value())?.checked_sub(reserve)?;
+        let rest = funds.checked_sub(reserve)?;
         let (send, then_hold) = match step {
-            Step::Pay { .. } | Step::Turn { .. } => (None, None),
+            Step::Pay { .. } | Step::Turn { .. } | Step::PayOut { .. } => (None, None),
             Step::Split { amount, .. } => {
                 (Some((amount <= rest).then_some((new_lane, amount))?), None)
             }
@@ -254,7 +265,8 @@ impl Lanes {
         let epochs = || lane.attempts.iter().map(|attempt| attempt.claim.epoch);
         let ending = scene.epoch > lane.born.saturating_add(scene.lifetime);
         let seen_running = lane.look.is_some_and(|look| look.in_progress);
-        let search = match epochs().min().zip(epochs().max()) {
+        // A payout may be another copy's, and filed in any epoch.
+        let search = match epochs().min().zip(epochs().max()).filter(|_| !lane.paid_out) {
             Some((first, last)) if !lane.unchecked && !ending && !seen_running => {
                 Search::Between(first, last)
             }
@@ -265,7 +277,7 @@ impl Lanes {
 
     /// Takes in that a look-up in `scene` found nothing. Returns what expired with that.
     pub fn not_spent(&mut self, ticket: TicketId, search: Search, scene: &Scene) -> Option<Loss> {
-        let lane = self.lanes.get(&lane_of(ticket))?;
+        let lane = self.lanes.get(&lane_of(ticket)).filter(|lane| !lane.paid_out)?;
         let is_alive = scene.epoch <= lane.born.saturating_add(scene.lifetime);
         let left_behind = is_alive && !lane.is_current(scene) && !self.can_cross(lane, scene);
         let lane = self.at(ticket)?;
@@ -333,7 +345,7 @@ impl Lanes {
         if refund.epoch < lane.born {
             return Err(Mismatch);
         }
-        let was_searched_for = lane.value() == 0 && spent.index() == 0;
+        let was_searched_for = lane.funds() == 0 && spent.index() == 0;
         let own = match lane.attempts.iter().find(|attempt| attempt.claim.salt == refund.salt) {
             None => lane.folded_attempt(&refund, &state)?,
             Some(attempt) => {
@@ -356,6 +368,7 @@ impl Lanes {
         };
         let hold = next.held_for.filter(|_| just_sent);
         let hold = hold.map(|source| Hold { source, target: next.ticket, amount: None });
+        let payout = self.close_payout(spent, own.as_ref(), next.own);
 
         if next.own == Money::ZERO {
             self.lanes.remove(&next.id());
@@ -377,15 +390,15 @@ impl Lanes {
             self.fall_behind();
         }
         self.tidy_up();
-        Ok(Settled { own, fell_behind, hold })
+        Ok(Settled { own, fell_behind, hold, payout })
     }
 
-    fn at(&mut self, ticket: TicketId) -> Option<&mut Lane> {
+    pub(super) fn at(&mut self, ticket: TicketId) -> Option<&mut Lane> {
         self.lanes.get_mut(&lane_of(ticket)).filter(|lane| lane.ticket == ticket)
     }
 
     /// Delivers transfers to their targets, and ends the holds whose sources are decided.
-    fn tidy_up(&mut self) {
+    pub(super) fn tidy_up(&mut self) {
         for (to, transfer) in std::mem::take(&mut self.ahead) {
             match self.lanes.get_mut(&lane_of(to)) {
                 Some(lane) if lane.ticket == to => {

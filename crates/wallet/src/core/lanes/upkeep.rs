@@ -66,6 +66,7 @@ impl Lanes {
         let worth_asking = |lane: &&Lane| {
             let doubtful = match self.status(lane, scene) {
                 Status::Paying | Status::Returning => false,
+                Status::PaidOut => !lane.is_current(scene),
                 Status::Expired => lane.is_beyond_recall(scene) || lane.pending() > 0,
                 _ => lane.may_be_claimed() || lane.pending() > 0,
             };
@@ -93,7 +94,10 @@ impl Lanes {
     /// The lanes with no spend out that no gateway has called unspent from `since` on.
     pub fn unconfirmed(&self, since: Millis) -> usize {
         let confirmed = |lane: &Lane| lane.look.is_some_and(|look| look.at >= since);
-        self.lanes.values().filter(|lane| lane.pending() == 0 && !confirmed(lane)).count()
+        self.lanes
+            .values()
+            .filter(|lane| lane.pending() == 0 && !lane.paid_out && !confirmed(lane))
+            .count()
     }
 
     /// Whether a call is running that this copy of the wallet did not make.
