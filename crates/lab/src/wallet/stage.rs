@@ -16,15 +16,16 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::{Bundle, NodeRole, files};
+use quietmeter_wallet::{Setup, Wallet};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 use tokio_util::io::InspectReader;
 
-use crate::Testbed;
 use crate::bench::self_signed;
 use crate::caller::far::delay;
+use crate::{Testbed, eventually};
 
 pub const HALF_A_CENT: &str = "/half-a-cent";
 pub const TEN_DOLLARS: &str = "/ten-dollars";
@@ -71,6 +72,18 @@ impl Stage {
             anyhow::Ok(format!("https://{near}"))
         };
         let (gateway, relay) = (line_to(NodeRole::Gateway).await?, line_to(NodeRole::Relay).await?);
+        let ca_file = Some(certificate.clone());
+        let setup = Setup { ca_file, relays: vec![relay.clone()], ..Setup::new([&gateway]) };
+        let wallet = Wallet::init(&testbed.scratch("prices"), setup).await?;
+        eventually("the relay shows the new routes", async || {
+            Ok(wallet
+                .price_list(false)
+                .await?
+                .iter()
+                .find(|it| it.name.contains(TEN_DOLLARS))
+                .map(drop))
+        })
+        .await?;
         Ok(Self { testbed, cpus, certificate, gateway, relay, log, _keys: keys })
     }
 
