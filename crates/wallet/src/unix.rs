@@ -35,6 +35,15 @@ pub(crate) fn lower_priority() {
     let _ = rustix::process::nice(10);
 }
 
+/// Huge pages would add half to the memory of a process whose threads each prove now and then.
+/// A child process inherits the choice.
+pub(crate) fn allow_huge_pages(are_allowed: bool) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(!are_allowed);
+    #[cfg(not(target_os = "linux"))]
+    let _ = are_allowed;
+}
+
 /// Tells a file from a copy of it: its inode, and its time of birth where that is known.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileId(u64, Option<SystemTime>);

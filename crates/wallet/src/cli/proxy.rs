@@ -8,7 +8,7 @@ use anyhow::Context;
 use tokio::process::Command;
 
 use super::{print, say, upkeep};
-use crate::unix::{Signals, nth_signal};
+use crate::unix::{Signals, allow_huge_pages, nth_signal};
 use crate::{Access, Proxy, Wallet};
 
 /// The SDKs insist on a key. This one also takes the place of a real key, which the app could
@@ -66,6 +66,7 @@ fn token_in(file: &Path) -> anyhow::Result<String> {
 }
 
 async fn listen(wallet: Wallet, address: &str, access: &Access) -> anyhow::Result<(Proxy, String)> {
+    allow_huge_pages(false);
     wallet.proofs.provers.current().await?;
     let proxy = Proxy::bind_with(wallet, address, access).await?;
     let url = format!("http://{}", proxy.address());
@@ -78,7 +79,10 @@ pub(super) async fn run(wallet: Wallet, words: &[OsString]) -> anyhow::Result<i3
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(environment(&url));
     let mut signals = Signals::catch()?;
-    let mut child = match command.spawn() {
+    allow_huge_pages(true);
+    let spawned = command.spawn();
+    allow_huge_pages(false);
+    let mut child = match spawned {
         Ok(child) => child,
         Err(cause) => {
             say(&format!("error: cannot run {}: {cause}", words[0].display()));

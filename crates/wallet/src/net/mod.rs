@@ -65,7 +65,12 @@ impl Connector {
 
     /// A stream, and whether TLS has agreed on HTTP/2 for it.
     async fn reach(&self, to: &Address) -> Result<(Box<dyn Io>, bool), Miss> {
-        let stream = self.proxies.reach(to).await?;
+        let get_ready = async {
+            if to.tls {
+                self.tls.get_ready();
+            }
+        };
+        let stream = tokio::join!(biased; self.proxies.reach(to), get_ready).0?;
         if to.tls { self.tls.secure(stream, to).await } else { Ok((stream, false)) }
     }
 

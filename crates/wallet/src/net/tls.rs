@@ -69,6 +69,12 @@ impl Tls {
         })
     }
 
+    /// The first use reads the system's certificates and seeds a generator, which takes about as long
+    /// as TCP's handshake, and can be done during it.
+    pub fn get_ready(&self) {
+        let _ = self.connector().config().crypto_provider().secure_random.fill(&mut [0]);
+    }
+
     /// Also says whether HTTP/2 was agreed on.
     pub async fn secure(
         &self,

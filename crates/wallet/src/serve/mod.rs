@@ -181,8 +181,10 @@ impl Handler {
         })?;
         let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
         let target = as_sold(&*self.wallet.prices.get(Duration::MAX).await?, &head.method, target);
+        let is_encoded = head.headers.contains_key(http::header::CONTENT_ENCODING);
         let read = move || Request::new(head.method, &target, &head.headers, body.to_bytes());
-        blocking(read).await
+        // A thread for each request of a burst would cost more memory than its proofs.
+        if is_encoded { blocking(read).await } else { read() }
     }
 }
 
