@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use blstrs::Scalar;
 use ff::Field;
-use quietmeter_curve::scalar::ScalarLanes;
+use quietmeter_curve::scalar::SimdScalars;
 use quietmeter_protocol::Element;
 use zeroize::Zeroizing;
 
@@ -26,7 +26,7 @@ pub trait Linear:
     }
 }
 
-impl<L: ScalarLanes> Linear for L {
+impl<L: SimdScalars> Linear for L {
     #[inline(always)]
     fn plus_dot<const N: usize>(self, values: &[Self; N], weights: &[Scalar; N]) -> Self {
         self.plus_products(values, weights)

@@ -5,10 +5,10 @@
 
 mod field;
 pub mod hash;
-mod lanes;
 pub mod poseidon;
 pub mod schnorr;
 mod secret;
+mod simd;
 mod ticket;
 pub mod tree;
 

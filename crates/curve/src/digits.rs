@@ -59,8 +59,8 @@ pub(crate) struct Radix {
 
 /// A digit other than zero.
 pub(crate) struct Digit {
-    /// One less than the digit's size, so below [`Radix::slots`].
-    pub slot: usize,
+    /// One less than the digit's size, so below [`Radix::ranks`].
+    pub rank: usize,
     pub negative: bool,
 }
 
@@ -71,7 +71,7 @@ impl Radix {
         self.span.div_ceil(self.bits)
     }
 
-    pub fn slots(self) -> usize {
+    pub fn ranks(self) -> usize {
         1 << (self.bits - 1)
     }
 
@@ -79,7 +79,7 @@ impl Radix {
     pub fn recoder(self) -> impl Fn(Signed) -> Digits {
         let mut offset = Words::default();
         for at in (0..self.places()).map(|place| place * self.bits) {
-            let shifted = (self.slots() as u128 - 1) << (at % 64);
+            let shifted = (self.ranks() as u128 - 1) << (at % 64);
             offset[at / 64] |= shifted as u64;
             offset[at / 64 + 1] |= (shifted >> 64) as u64;
         }
@@ -95,7 +95,7 @@ impl Radix {
 
 type Words = [u64; 5];
 
-/// A scalar with `slots - 1` added in every place. That does all the carrying in advance, so each
+/// A scalar with `ranks - 1` added in every place. That does all the carrying in advance, so each
 /// digit can be read without those below it.
 pub(crate) struct Digits {
     raised: Words,
@@ -108,12 +108,12 @@ impl Digits {
     #[inline(always)]
     pub fn at(&self, place: usize) -> Option<Digit> {
         let bits = usize::from(self.bits);
-        let (word, shift, slots) = (place * bits / 64, place * bits % 64, 1 << (bits - 1));
+        let (word, shift, ranks) = (place * bits / 64, place * bits % 64, 1 << (bits - 1));
         let window =
             (u128::from(self.raised[word]) | u128::from(self.raised[word + 1]) << 64) >> shift;
-        let digit = (window as isize & (2 * slots - 1)) - (slots - 1);
-        let slot = digit.unsigned_abs().checked_sub(1)?;
-        Some(Digit { slot, negative: (digit < 0) != self.flipped })
+        let digit = (window as isize & (2 * ranks - 1)) - (ranks - 1);
+        let rank = digit.unsigned_abs().checked_sub(1)?;
+        Some(Digit { rank, negative: (digit < 0) != self.flipped })
     }
 }
 
@@ -125,8 +125,8 @@ mod tests {
 
     fn value(digits: &Digits, radix: Radix) -> Scalar {
         (0..radix.places()).rfold(Scalar::ZERO, |sum, place| {
-            let digit = digits.at(place).map_or(Scalar::ZERO, |Digit { slot, negative }| {
-                let size = Scalar::from(slot as u64 + 1);
+            let digit = digits.at(place).map_or(Scalar::ZERO, |Digit { rank, negative }| {
+                let size = Scalar::from(rank as u64 + 1);
                 if negative { -size } else { size }
             });
             sum * Scalar::from(1 << radix.bits) + digit

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Engine(Kind);
 
-/// The kinds with lanes are built only by [`Engine::avx2`] and [`Engine::ifma`], which ask the
+/// The kinds with slots are built only by [`Engine::avx2`] and [`Engine::ifma`], which ask the
 /// processor. Running their instructions is sound because of that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -49,7 +49,7 @@ impl Engine {
         *CHOICE
     }
 
-    /// For too little work to fill the lanes, where AVX2 does not beat blst.
+    /// For too little work to fill the slots, where AVX2 does not beat blst.
     pub fn unless_avx2(self) -> Self {
         if Some(self) == Self::avx2() { Self::PORTABLE } else { self }
     }
@@ -70,8 +70,8 @@ impl Engine {
     }
 
     /// How many points the engine works on for the price of one.
-    pub fn lanes(self) -> usize {
-        dispatch!(self, T => <T as crate::field::Tower>::LANES)
+    pub fn slots(self) -> usize {
+        dispatch!(self, T => <T as crate::field::Tower>::SLOTS)
     }
 
     pub(crate) fn kind(self) -> Kind {
@@ -89,12 +89,12 @@ macro_rules! dispatch {
             }
             #[cfg(target_arch = "x86_64")]
             $crate::engine::Kind::Avx2 => {
-                type $tower = $crate::lanes::Avx2;
+                type $tower = $crate::simd::Avx2;
                 $body
             }
             #[cfg(target_arch = "x86_64")]
             $crate::engine::Kind::Ifma => {
-                type $tower = $crate::lanes::Ifma;
+                type $tower = $crate::simd::Ifma;
                 $body
             }
         }

@@ -1,4 +1,4 @@
-//! What an engine must supply. A value holds one field element in each of its lanes.
+//! What an engine must supply. A value holds one field element in each of its slots.
 //!
 //! The tower is blst's: `Fp2 = Fp[u] / (u² + 1)` and `Fp12 = Fp2[w] / (w⁶ - ξ)`, with `ξ = 1 + u`.
 
@@ -6,18 +6,18 @@ use std::ops::{Add, Mul, Neg, Sub};
 
 use blst::{blst_fp, blst_fp2, blst_fp12};
 
-/// One bit for each lane.
+/// One bit for each slot.
 pub(crate) type Mask = u8;
 
-/// The lanes below `count` for which `chosen` holds.
+/// The slots below `count` for which `chosen` holds.
 #[inline(always)]
 pub(crate) fn mask_of(count: usize, mut chosen: impl FnMut(usize) -> bool) -> Mask {
-    (0..count).fold(0, |mask, lane| mask | Mask::from(chosen(lane)) << lane)
+    (0..count).fold(0, |mask, slot| mask | Mask::from(chosen(slot)) << slot)
 }
 
 #[inline(always)]
-pub(crate) fn has_lane(mask: Mask, lane: usize) -> bool {
-    mask >> lane & 1 == 1
+pub(crate) fn has_slot(mask: Mask, slot: usize) -> bool {
+    mask >> slot & 1 == 1
 }
 
 /// A field element as blst stores it.
@@ -44,9 +44,9 @@ impl Plain for blst_fp2 {
 pub(crate) trait Field:
     Copy + Sync + Add<Output = Self> + Sub<Output = Self> + Neg<Output = Self> + Mul<Output = Self>
 {
-    /// One lane.
+    /// One slot.
     type Plain: Plain;
-    const LANES: usize;
+    const SLOTS: usize;
 
     /// Compiles `formula` for the engine's instruction set. It affects speed alone, and needs the
     /// closure to be marked `#[inline(always)]`.
@@ -54,20 +54,20 @@ pub(crate) trait Field:
 
     fn zero() -> Self;
     fn one() -> Self;
-    fn load<'a>(lane: impl Fn(usize) -> &'a Self::Plain) -> Self;
-    /// The same value in every lane.
+    fn load<'a>(slot: impl Fn(usize) -> &'a Self::Plain) -> Self;
+    /// The same value in every slot.
     fn splat(value: &Self::Plain) -> Self;
-    fn store(&self, lane: impl FnMut(usize, Self::Plain));
+    fn store(&self, slot: impl FnMut(usize, Self::Plain));
 
     fn square(&self) -> Self;
     /// `a b + c d`.
     fn sum_of_products(a: &Self, b: &Self, c: &Self, d: &Self) -> Self;
-    /// Inverts every lane of every value. Changes nothing, and returns false, if any lane is zero.
+    /// Inverts every slot of every value. Changes nothing, and returns false, if any slot is zero.
     fn invert_nonzero(values: &mut [Self]) -> bool;
     /// The same value, as small as a fresh product.
     fn tidy(self) -> Self;
 
-    fn zero_lanes(&self) -> Mask;
+    fn zero_slots(&self) -> Mask;
     fn select(mask: Mask, if_set: &Self, if_clear: &Self) -> Self;
 
     #[inline(always)]
@@ -114,7 +114,7 @@ pub(crate) trait Field:
     }
 
     #[inline(always)]
-    fn negate_lanes(&mut self, mask: Mask) {
+    fn negate_slots(&mut self, mask: Mask) {
         *self = self.negate_where(mask);
     }
 
@@ -131,8 +131,8 @@ pub(crate) trait Quadratic<Fp>: Field<Plain = blst_fp2> {
 
 pub(crate) trait Dodecic<Fp2>: Copy {
     fn one() -> Self;
-    fn load<'a>(lane: impl Fn(usize) -> &'a blst_fp12) -> Self;
-    fn store(&self, lane: impl FnMut(usize, blst_fp12));
+    fn load<'a>(slot: impl Fn(usize) -> &'a blst_fp12) -> Self;
+    fn store(&self, slot: impl FnMut(usize, blst_fp12));
     fn square(&mut self);
     fn times(&self, other: &Self) -> Self;
     fn conjugate(&self) -> Self;
@@ -140,7 +140,7 @@ pub(crate) trait Dodecic<Fp2>: Copy {
     fn mul_by_line(&mut self, line: &[Fp2; 3]);
     /// Multiplies by `line[0] + line[1] w² + w³`.
     fn mul_by_monic_line(&mut self, line: &[Fp2; 2]);
-    /// Raises each lane to the power `3 (p¹² - 1) / r`, as blst does.
+    /// Raises each slot to the power `3 (p¹² - 1) / r`, as blst does.
     fn final_exponentiation(&self) -> Self;
 }
 
@@ -148,21 +148,21 @@ pub(crate) trait Tower {
     type Fp: Field<Plain = blst_fp>;
     type Fp2: Quadratic<Self::Fp>;
     type Fp12: Dodecic<Self::Fp2>;
-    const LANES: usize = Self::Fp::LANES;
+    const SLOTS: usize = Self::Fp::SLOTS;
 
     /// The final exponentiation of a single value.
     fn final_exponentiation(value: &blst_fp12) -> blst_fp12;
 }
 
-/// Inverts every lane of every value for the price of one inversion and three products each.
+/// Inverts every slot of every value for the price of one inversion and three products each.
 ///
-/// A zero lane stays zero and is reported, in one mask for each value. Left in the running product,
+/// A zero slot stays zero and is reported, in one mask for each value. Left in the running product,
 /// it would wipe out the inverses of all its neighbours.
 pub(crate) fn invert_all<F: Field>(values: &mut [F]) -> Vec<Mask> {
     if F::invert_nonzero(values) {
         return vec![0; values.len()];
     }
-    let zeros: Vec<Mask> = values.iter().map(F::zero_lanes).collect();
+    let zeros: Vec<Mask> = values.iter().map(F::zero_slots).collect();
     let fill = |values: &mut [F], with: F| {
         for (value, &mask) in values.iter_mut().zip(&zeros) {
             *value = F::select(mask, &with, value);

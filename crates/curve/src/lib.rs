@@ -1,8 +1,9 @@
 //! Arithmetic on BLS12-381 for many points at once: subgroup checks, pairings and sums of multiples.
 //!
 //! Each algorithm is written once, over the traits in `field`, and runs on one of three [`Engine`]s:
-//! blst's field arithmetic one element at a time, four elements side by side in AVX2 lanes, or eight
-//! in AVX-512 IFMA lanes. blst's own group and pairing code is the oracle that tests hold them against.
+//! blst's field arithmetic one element at a time, four elements side by side with AVX2, or eight with
+//! AVX-512 IFMA. Each of those places is a *slot*, which processor manuals call a lane: here that word is
+//! kept for a wallet's money. blst's own group and pairing code is the oracle that tests hold them against.
 //!
 //! [`x25519`] is another curve, and is here because it shares the engines. Only it and [`scalar`] run in
 //! constant time. A signing key or nonce must never pass through the rest.
@@ -10,9 +11,6 @@
 mod digits;
 mod engine;
 mod field;
-#[cfg(target_arch = "x86_64")]
-#[allow(unsafe_code)]
-mod lanes;
 mod miller;
 mod msm;
 mod pairing;
@@ -22,6 +20,9 @@ mod portable;
 mod randomizer;
 mod runs;
 pub mod scalar;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod simd;
 mod subgroup;
 mod table;
 #[allow(unsafe_code)]

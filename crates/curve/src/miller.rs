@@ -5,7 +5,7 @@ use blstrs::{G1Affine, G2Affine};
 use group::CurveAffine;
 
 use crate::engine::dispatch;
-use crate::field::{Dodecic, Field, Mask, Quadratic, Tower, has_lane, invert_all};
+use crate::field::{Dodecic, Field, Mask, Quadratic, Tower, has_slot, invert_all};
 use crate::point::{Affine, Projective, times_3b};
 use crate::portable::{FROBENIUS, Portable};
 use crate::{Engine, z_bit};
@@ -32,7 +32,7 @@ impl<F: Field<Plain = blst_fp2>> Walk<F> {
         Self { start, at: start.to_projective() }
     }
 
-    /// After the last step: the lanes that started in G2, and not at the identity.
+    /// After the last step: the slots that started in G2, and not at the identity.
     ///
     /// A point of the twist is in G2 exactly when `ψ(Q) = z Q` (Scott's test, which blst also uses),
     /// and the walk has just computed `-z Q`. `ψ` conjugates both coordinates and divides them by
@@ -44,7 +44,7 @@ impl<F: Field<Plain = blst_fp2>> Walk<F> {
         let Self { start, at } = self;
         let x = start.x.conjugate() * at.z - at.x * F::splat(&FROBENIUS[2]);
         let y = start.y.conjugate() * at.z + at.y * F::splat(&FROBENIUS[3]);
-        x.zero_lanes() & y.zero_lanes() & !at.z.zero_lanes()
+        x.zero_slots() & y.zero_slots() & !at.z.zero_slots()
     }
 
     /// Returns the step's line: its constant, and its coefficients of `x w²` and of `y w³`.
@@ -84,20 +84,20 @@ impl<F: Field<Plain = blst_fp2>> Walk<F> {
     }
 }
 
-/// One pair of points in each lane.
+/// One pair of points in each slot.
 pub(crate) struct Pairs<T: Tower> {
     p: Affine<T::Fp>,
     q: Walk<T::Fp2>,
 }
 
 impl<T: Tower> Pairs<T> {
-    /// Lanes past the last pair, and pairs whose first point is the identity, contribute a factor in
+    /// Slots past the last pair, and pairs whose first point is the identity, contribute a factor in
     /// Fp2, which the final exponentiation removes.
     pub fn load(pairs: &[(G1Affine, G2Affine)]) -> Self {
         let filler = (G1Affine::identity(), G2Affine::generator());
-        let pair = |lane: usize| pairs.get(lane).unwrap_or(&filler);
-        let q = Walk::new(Affine::load(T::LANES, |lane| &pair(lane).1));
-        Self { p: Affine::load(T::LANES, |lane| &pair(lane).0), q }
+        let pair = |slot: usize| pairs.get(slot).unwrap_or(&filler);
+        let q = Walk::new(Affine::load(T::SLOTS, |slot| &pair(slot).1));
+        Self { p: Affine::load(T::SLOTS, |slot| &pair(slot).0), q }
     }
 
     fn step(&mut self, step: Step) -> [T::Fp2; 3] {
@@ -110,7 +110,7 @@ impl<T: Tower> Pairs<T> {
         )
     }
 
-    /// After the loop: the lanes whose second point is in G2 and is not the identity.
+    /// After the loop: the slots whose second point is in G2 and is not the identity.
     pub fn in_g2(&self) -> Mask {
         self.q.in_g2::<T::Fp>()
     }
@@ -125,12 +125,12 @@ impl Engine {
 
 fn in_g2<T: Tower>(points: &[G2Affine]) -> Vec<bool> {
     let check = |group: &[G2Affine]| {
-        let mut walk = Walk::<T::Fp2>::new(Affine::load(group.len(), |lane| &group[lane]));
+        let mut walk = Walk::<T::Fp2>::new(Affine::load(group.len(), |slot| &group[slot]));
         steps().for_each(|step| _ = walk.step(step));
         let members = walk.in_g2();
-        (0..group.len()).map(move |lane| has_lane(members, lane))
+        (0..group.len()).map(move |slot| has_slot(members, slot))
     };
-    points.chunks(T::LANES).flat_map(check).collect()
+    points.chunks(T::SLOTS).flat_map(check).collect()
 }
 
 /// A point of G2 that many pairings share, with the lines of its Miller loop worked out.
@@ -155,16 +155,16 @@ impl Prepared {
     }
 }
 
-/// A point of G1 and a prepared point in each lane.
+/// A point of G1 and a prepared point in each slot.
 pub(crate) struct FixedPairs<'a, T: Tower> {
     x_over_y: T::Fp,
     one_over_y: T::Fp,
-    /// One for each lane.
+    /// One for each slot.
     prepared: Vec<&'a Prepared>,
 }
 
 impl<'a, T: Tower> FixedPairs<'a, T> {
-    /// Takes the pairs a row of lanes at a time. The identity, which also fills a short row, gives
+    /// Takes the pairs a row of slots at a time. The identity, which also fills a short row, gives
     /// zeros and so the line `w³`, which the final exponentiation removes.
     pub fn load_all<'r>(rows: impl Iterator<Item = &'r [FixedPair<'a>]>) -> Vec<Self>
     where
@@ -174,8 +174,8 @@ impl<'a, T: Tower> FixedPairs<'a, T> {
         let (mut all, mut inverses): (Vec<Self>, Vec<T::Fp>) = rows
             .map(|row| {
                 let p =
-                    Affine::load(T::LANES, |lane| row.get(lane).map_or(&identity, |pair| &pair.0));
-                let prepared = (0..T::LANES).map(|lane| row[lane % row.len()].1).collect();
+                    Affine::load(T::SLOTS, |slot| row.get(slot).map_or(&identity, |pair| &pair.0));
+                let prepared = (0..T::SLOTS).map(|slot| row[slot % row.len()].1).collect();
                 (Self { x_over_y: p.x, one_over_y: p.y, prepared }, p.y)
             })
             .unzip();
@@ -190,15 +190,15 @@ impl<'a, T: Tower> FixedPairs<'a, T> {
         T::Fp::kernel(
             #[inline(always)]
             || {
-                let constant = T::Fp2::load(|lane| &self.prepared[lane].lines[index][0]);
-                let of_x = T::Fp2::load(|lane| &self.prepared[lane].lines[index][1]);
+                let constant = T::Fp2::load(|slot| &self.prepared[slot].lines[index][0]);
+                let of_x = T::Fp2::load(|slot| &self.prepared[slot].lines[index][1]);
                 [constant.scale(&self.one_over_y), of_x.scale(&self.x_over_y)]
             },
         )
     }
 }
 
-/// In each lane, the product of the Miller values of that lane's pairs. They share the squarings.
+/// In each slot, the product of the Miller values of that slot's pairs. They share the squarings.
 pub(crate) fn miller_loop<T: Tower>(pairs: &mut [Pairs<T>], fixed: &[FixedPairs<T>]) -> T::Fp12 {
     let mut value = T::Fp12::one();
     for (index, step) in steps().enumerate() {

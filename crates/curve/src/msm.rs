@@ -48,7 +48,7 @@ impl<G: Base> FixedBases<G> {
             (2 * pair..).zip(Signed::new(&scalars[position]).halves())
         });
         let used: Vec<_> = halves.filter(|(_, half)| !half.is_zero()).collect();
-        let radix = cheapest(HALF_BITS, |radix| radix.places() * (used.len() + 3 * radix.slots()));
+        let radix = cheapest(HALF_BITS, |radix| radix.places() * (used.len() + 3 * radix.ranks()));
 
         let recode = radix.recoder();
         let terms: Vec<_> =
@@ -82,7 +82,7 @@ impl<G: Base> FixedBases<G> {
     pub fn shifted(&self, wanted: impl Fn(usize) -> bool) -> ShiftedBases<G> {
         let bases = self.positions.iter().copied().zip(self.points.iter().copied().step_by(2));
         let (positions, bases): (Vec<_>, Vec<_>) = bases.filter(|(at, _)| wanted(*at)).unzip();
-        let radix = cheapest(WHOLE_BITS, |radix| radix.places() * bases.len() + 3 * radix.slots());
+        let radix = cheapest(WHOLE_BITS, |radix| radix.places() * bases.len() + 3 * radix.ranks());
         let mut points = vec![G::identity(); bases.len() * radix.places()];
         let rows = points.par_chunks_mut(SHIFTED_TOGETHER * radix.places());
         rows.zip(bases.par_chunks(SHIFTED_TOGETHER)).for_each(|(rows, bases)| {
@@ -116,14 +116,14 @@ fn cheapest(span: usize, additions: impl Fn(&Radix) -> usize) -> Radix {
     Radix::BITS.map(|bits| Radix { bits, span }).min_by_key(additions).expect("not empty")
 }
 
-/// Slot `row * width + column` has the weight `row * width + column + 1`. Summing the rows and
+/// Rank `row * width + column` has the weight `row * width + column + 1`. Summing the rows and
 /// the columns first leaves few additions that must wait for one another.
 fn weighed<G: Base>(engine: Engine, points: &[G], buckets: &Runs, radix: Radix) -> G::Curve {
     let (buckets, column_bits) = (sums(engine, points, buckets), radix.bits / 2);
-    let (slots, width) = (radix.slots(), 1 << column_bits);
+    let (ranks, width) = (radix.ranks(), 1 << column_bits);
     let mut lines = Runs::default();
-    (0..width).for_each(|column| lines.push_points(&buckets, (column..slots).step_by(width)));
-    (width..slots).step_by(width).for_each(|row| lines.push_points(&buckets, row..row + width));
+    (0..width).for_each(|column| lines.push_points(&buckets, (column..ranks).step_by(width)));
+    (width..ranks).step_by(width).for_each(|row| lines.push_points(&buckets, row..row + width));
     let sums = sums(engine, &buckets, &lines);
     let (columns, rows) = sums.split_at(width);
     doubled(weighted(rows), column_bits) + weighted(columns)
@@ -153,16 +153,16 @@ fn sort_into_buckets<I: Iterator<Item = (usize, Digit)>>(
     digits: impl Fn() -> I,
     radix: Radix,
 ) -> Runs {
-    let mut ends = vec![0; radix.slots()];
-    digits().for_each(|(_, digit)| ends[digit.slot] += 1);
+    let mut ends = vec![0; radix.ranks()];
+    digits().for_each(|(_, digit)| ends[digit.rank] += 1);
     let mut total = 0;
     for end in &mut ends {
         (*end, total) = (total, total + *end);
     }
     let mut terms = vec![Term::default(); total];
     digits().for_each(|(point, digit)| {
-        terms[ends[digit.slot]] = Term::new(point, digit.negative);
-        ends[digit.slot] += 1;
+        terms[ends[digit.rank]] = Term::new(point, digit.negative);
+        ends[digit.rank] += 1;
     });
     Runs { terms, ends }
 }

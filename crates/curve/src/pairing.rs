@@ -9,14 +9,14 @@ use blst::blst_fp12;
 use blstrs::{G1Affine, G2Affine};
 
 use crate::engine::dispatch;
-use crate::field::{Dodecic, Tower, has_lane};
+use crate::field::{Dodecic, Tower, has_slot};
 use crate::miller::{FixedPairs, Pairs, miller_loop};
 use crate::{Engine, FixedPair};
 
-/// More would overflow the lanes' unreduced sums: see `mul_by_monic_line`.
+/// More would overflow the slots' unreduced sums: see `mul_by_monic_line`.
 const MAX_FIXED: usize = 3;
 
-/// Fewer products than this are finished sooner one after another, each spread over the lanes.
+/// Fewer products than this are finished sooner one after another, each spread over the slots.
 pub const WORTH_A_ROW: usize = 3;
 
 /// A product of pairings before its final exponentiation.
@@ -87,7 +87,7 @@ impl Engine {
             ..WORTH_A_ROW => row.iter().map(finish_one).collect(),
             _ => dispatch!(self, T => finish_row::<T>(row)),
         };
-        products.chunks(self.lanes()).flat_map(finish_row).collect()
+        products.chunks(self.slots()).flat_map(finish_row).collect()
     }
 }
 
@@ -95,30 +95,30 @@ fn miller_product<T: Tower>(
     pairs: &[(G1Affine, G2Affine)],
     fixed: &[FixedPair],
 ) -> Option<blst_fp12> {
-    // Spare lanes in the last row are free. A row of their own costs prepared points half as much.
-    let fits = pairs.len() + fixed.len() <= pairs.len().next_multiple_of(T::LANES);
+    // Spare slots in the last row are free. A row of their own costs prepared points half as much.
+    let fits = pairs.len() + fixed.len() <= pairs.len().next_multiple_of(T::SLOTS);
     let (as_ordinary, fixed) = fixed.split_at(if fits { fixed.len() } else { 0 });
     let pairs: Vec<_> =
         pairs.iter().copied().chain(as_ordinary.iter().map(|(p, q)| (*p, q.point))).collect();
-    let mut rows: Vec<_> = pairs.chunks(T::LANES).map(Pairs::<T>::load).collect();
+    let mut rows: Vec<_> = pairs.chunks(T::SLOTS).map(Pairs::<T>::load).collect();
 
     let mut product: Option<blst_fp12> = None;
-    miller_loop(&mut rows, &FixedPairs::load_all(fixed.chunks(T::LANES))).store(|lane, value| {
-        if lane < pairs.len().max(fixed.len()).max(1) {
+    miller_loop(&mut rows, &FixedPairs::load_all(fixed.chunks(T::SLOTS))).store(|slot, value| {
+        if slot < pairs.len().max(fixed.len()).max(1) {
             product = Some(product.map_or(value, |product| product * value));
         }
     });
-    product.filter(|_| rows.iter().all(|row| row.in_g2().count_ones() as usize == T::LANES))
+    product.filter(|_| rows.iter().all(|row| row.in_g2().count_ones() as usize == T::SLOTS))
 }
 
 fn miller_each<T: Tower>(pairs: &[(G1Affine, G2Affine)]) -> Vec<Option<MillerValue>> {
     let mut values = Vec::new();
-    for row in pairs.chunks(T::LANES) {
+    for row in pairs.chunks(T::SLOTS) {
         let mut row = Pairs::<T>::load(row);
         let value = miller_loop(slice::from_mut(&mut row), &[]);
         let members = row.in_g2();
-        value.store(|lane, value| {
-            values.push(has_lane(members, lane).then_some(MillerValue(value)))
+        value.store(|slot, value| {
+            values.push(has_slot(members, slot).then_some(MillerValue(value)))
         });
     }
     values.truncate(pairs.len());
@@ -128,7 +128,7 @@ fn miller_each<T: Tower>(pairs: &[(G1Affine, G2Affine)]) -> Vec<Option<MillerVal
 fn finish_row<T: Tower>(row: &[(MillerValue, [FixedPair; MAX_FIXED])]) -> Vec<Gt> {
     let columns: [Vec<_>; MAX_FIXED] = from_fn(|i| row.iter().map(|(_, fixed)| fixed[i]).collect());
     let fixed = miller_loop::<T>(&mut [], &FixedPairs::load_all(columns.iter().map(Vec::as_slice)));
-    let product = T::Fp12::load(|lane| &row[lane % row.len()].0.0).times(&fixed);
+    let product = T::Fp12::load(|slot| &row[slot % row.len()].0.0).times(&fixed);
     let mut values = Vec::new();
     product.final_exponentiation().store(|_, value| values.push(Gt(value)));
     values.truncate(row.len());

@@ -1,4 +1,4 @@
-//! Points of `y² = x³ + b` over either field, one in each lane.
+//! Points of `y² = x³ + b` over either field, one in each slot.
 
 use blst::{blst_fp, blst_fp2};
 use blstrs::{G1Affine, G2Affine, Scalar};
@@ -73,22 +73,22 @@ pub(crate) struct Jacobian<F> {
 }
 
 impl<F: Field> Affine<F> {
-    /// Lanes from `count` on repeat the last point.
+    /// Slots from `count` on repeat the last point.
     #[inline(always)]
     pub fn load<'a, G>(count: usize, point: impl Fn(usize) -> &'a G) -> Self
     where
         G: Coordinates<Plain = F::Plain> + 'a,
     {
-        let coordinate = |axis: usize| F::load(|lane| point(lane.min(count - 1)).xy()[axis]);
+        let coordinate = |axis: usize| F::load(|slot| point(slot.min(count - 1)).xy()[axis]);
         Self { x: coordinate(0), y: coordinate(1) }
     }
 
-    /// Appends one point for each lane.
+    /// Appends one point for each slot.
     pub fn store<G: Coordinates<Plain = F::Plain>>(&self, points: &mut Vec<G>) {
         let first = points.len();
-        points.resize(first + F::LANES, G::default());
-        self.x.store(|lane, x| *points[first + lane].xy_mut()[0] = x);
-        self.y.store(|lane, y| *points[first + lane].xy_mut()[1] = y);
+        points.resize(first + F::SLOTS, G::default());
+        self.x.store(|slot, x| *points[first + slot].xy_mut()[0] = x);
+        self.y.store(|slot, y| *points[first + slot].xy_mut()[1] = y);
     }
 
     /// The identity gives `z = 0`, but not a point that [`Projective::add`] knows.
@@ -97,7 +97,7 @@ impl<F: Field> Affine<F> {
         Projective {
             x: self.x,
             y: self.y,
-            z: F::select(self.y.zero_lanes(), &F::zero(), &F::one()),
+            z: F::select(self.y.zero_slots(), &F::zero(), &F::one()),
         }
     }
 }
@@ -118,7 +118,7 @@ impl<F: Field> Projective<F> {
     }
 
     /// The formulas of Renes, Costello and Batina, which hold for any two points of a curve of odd
-    /// order. Lanes cannot branch, and an attacker chooses the points.
+    /// order. Slots cannot branch, and an attacker chooses the points.
     pub fn add(&self, other: &Self) -> Self {
         F::kernel(
             #[inline(always)]
@@ -144,11 +144,11 @@ impl<F: Field> Projective<F> {
         Jacobian { x: self.x * self.z, y: self.y * self.z.square(), z: self.z }
     }
 
-    /// One point for each lane of each value, with one inversion in all. `z = 0` gives the identity.
+    /// One point for each slot of each value, with one inversion in all. `z = 0` gives the identity.
     pub fn normalize<G: Coordinates<Plain = F::Plain>>(values: &[Self]) -> Vec<G> {
         let mut inverses: Vec<F> = values.iter().map(|value| value.z).collect();
         invert_all(&mut inverses);
-        let mut points = Vec::with_capacity(values.len() * F::LANES);
+        let mut points = Vec::with_capacity(values.len() * F::SLOTS);
         for (value, inverse) in values.iter().zip(&inverses) {
             Affine { x: value.x * *inverse, y: value.y * *inverse }.store(&mut points);
         }
@@ -175,8 +175,8 @@ impl<F: Field> Jacobian<F> {
         );
     }
 
-    /// Takes the other's point in the lanes of `mask`.
-    pub fn take_lanes(&mut self, mask: Mask, other: &Self) {
+    /// Takes the other's point in the slots of `mask`.
+    pub fn take_slots(&mut self, mask: Mask, other: &Self) {
         F::kernel(
             #[inline(always)]
             || {
@@ -229,12 +229,12 @@ fn series<G: Coordinates, T: Tower, Next: FnMut() -> Projective<G::In<T>>>(
     successors: impl Fn(Projective<G::In<T>>) -> Next,
 ) -> Vec<G> {
     let mut all = Vec::with_capacity(points.len() * count);
-    for group in points.chunks(T::LANES) {
-        let start = Affine::load(group.len(), |lane| &group[lane]).to_projective();
+    for group in points.chunks(T::SLOTS) {
+        let start = Affine::load(group.len(), |slot| &group[slot]).to_projective();
         let later = std::iter::repeat_with(successors(start));
         let terms: Vec<_> = [start].into_iter().chain(later).take(count).collect();
         let terms: Vec<G> = Projective::normalize(&terms);
-        all.extend((0..group.len()).flat_map(|lane| terms[lane..].iter().step_by(T::LANES)));
+        all.extend((0..group.len()).flat_map(|slot| terms[slot..].iter().step_by(T::SLOTS)));
     }
     all
 }

@@ -1,4 +1,4 @@
-//! The engine with one lane: thin wrappers around blst's field arithmetic.
+//! The engine with one slot: thin wrappers around blst's field arithmetic.
 
 use std::mem::MaybeUninit;
 use std::ops::{Add, Mul, Neg, Sub};
@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use blst::*;
 
 use crate::field::{
-    Dodecic, Field, Mask, Plain, Quadratic, Tower, has_lane, invert_by_norms, invert_by_product,
+    Dodecic, Field, Mask, Plain, Quadratic, Tower, has_slot, invert_by_norms, invert_by_product,
 };
 
 /// Calls a blst function whose first parameter is its result.
@@ -77,7 +77,7 @@ macro_rules! wrap {
 
         impl Field for $name {
             type Plain = $plain;
-            const LANES: usize = 1;
+            const SLOTS: usize = 1;
 
             #[inline(always)]
             fn kernel<R>(formula: impl FnOnce() -> R) -> R {
@@ -92,16 +92,16 @@ macro_rules! wrap {
                 Self($one)
             }
             #[inline(always)]
-            fn load<'a>(lane: impl Fn(usize) -> &'a $plain) -> Self {
-                Self(*lane(0))
+            fn load<'a>(slot: impl Fn(usize) -> &'a $plain) -> Self {
+                Self(*slot(0))
             }
             #[inline(always)]
             fn splat(value: &$plain) -> Self {
                 Self(*value)
             }
             #[inline(always)]
-            fn store(&self, mut lane: impl FnMut(usize, $plain)) {
-                lane(0, self.0);
+            fn store(&self, mut slot: impl FnMut(usize, $plain)) {
+                slot(0, self.0);
             }
             #[inline(always)]
             fn square(&self) -> Self {
@@ -119,12 +119,12 @@ macro_rules! wrap {
                 self
             }
             #[inline(always)]
-            fn zero_lanes(&self) -> Mask {
+            fn zero_slots(&self) -> Mask {
                 Mask::from(self.0.is_zero())
             }
             #[inline(always)]
             fn select(mask: Mask, if_set: &Self, if_clear: &Self) -> Self {
-                *std::hint::select_unpredictable(has_lane(mask, 0), if_set, if_clear)
+                *std::hint::select_unpredictable(has_slot(mask, 0), if_set, if_clear)
             }
             #[inline(always)]
             fn triple(self) -> Self {
@@ -137,7 +137,7 @@ macro_rules! wrap {
             }
             #[inline(always)]
             fn negate_where(self, mask: Mask) -> Self {
-                Self(call!($cneg(&self.0, has_lane(mask, 0))))
+                Self(call!($cneg(&self.0, has_slot(mask, 0))))
             }
             #[inline(always)]
             fn multiply_by(&mut self, other: &Self) {
@@ -153,8 +153,8 @@ macro_rules! wrap {
                 unsafe { $sqr(&mut self.0, &of.0) }
             }
             #[inline(always)]
-            fn negate_lanes(&mut self, mask: Mask) {
-                update!($cneg(self.0, has_lane(mask, 0)));
+            fn negate_slots(&mut self, mask: Mask) {
+                update!($cneg(self.0, has_slot(mask, 0)));
             }
             #[inline(always)]
             fn times_quarter_b(self) -> Self {
@@ -222,12 +222,12 @@ impl Dodecic<Fp2> for blst_fp12 {
         Self::default()
     }
 
-    fn load<'a>(lane: impl Fn(usize) -> &'a Self) -> Self {
-        *lane(0)
+    fn load<'a>(slot: impl Fn(usize) -> &'a Self) -> Self {
+        *slot(0)
     }
 
-    fn store(&self, mut lane: impl FnMut(usize, blst_fp12)) {
-        lane(0, *self);
+    fn store(&self, mut slot: impl FnMut(usize, blst_fp12)) {
+        slot(0, *self);
     }
 
     fn square(&mut self) {

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use group::{Curve, Group};
 
-use crate::field::{Field, Mask, Tower, has_lane, invert_all, mask_of};
+use crate::field::{Field, Mask, Tower, has_slot, invert_all, mask_of};
 use crate::point::{Affine, Base, Projective};
 use crate::portable::prefetch;
 
@@ -17,9 +17,9 @@ pub(crate) const PIECES: usize = 1024;
 /// Up to this many additions, a round's inversion costs more than it saves.
 const FEW_ADDITIONS: usize = 32;
 
-/// Up to this many additions in a few runs, lanes do better with one long piece each and no inversions.
+/// Up to this many additions in a few runs, slots do better with one long piece each and no inversions.
 /// Affine additions would need many short pieces, each loaded and stored, and an inversion for each halving.
-const FEW_IN_LANES: usize = 3000;
+const FEW_IN_SLOTS: usize = 3000;
 
 /// An addition makes a coordinate larger by two products at most, and operands have a limit.
 const ROUNDS_BETWEEN_TIDYING: usize = 64;
@@ -82,9 +82,9 @@ pub(crate) fn sum_runs<G: Base, T: Tower>(points: &[G], runs: &[&[Term]]) -> Vec
     if additions <= FEW_ADDITIONS {
         return runs.iter().map(|run| sum_one(points, run)).collect();
     }
-    let is_projective = T::LANES > 1 && runs.len() <= 2 * T::LANES && additions <= FEW_IN_LANES;
+    let is_projective = T::SLOTS > 1 && runs.len() <= 2 * T::SLOTS && additions <= FEW_IN_SLOTS;
     let longest = match is_projective {
-        true => additions / (T::LANES - 1) + 1,
+        true => additions / (T::SLOTS - 1) + 1,
         // A piece costs about one more addition, to store and load, and a round's inversion about 25.
         false => (additions / PIECES).max((additions / 25).isqrt()) + 1,
     };
@@ -112,7 +112,7 @@ fn sum_one<G: Base>(points: &[G], run: &[Term]) -> G {
     }
 }
 
-/// The pieces of at least `shortest` terms, longest first, so that those still growing fill whole rows of lanes.
+/// The pieces of at least `shortest` terms, longest first, so that those still growing fill whole rows of slots.
 fn by_length<'a>(pieces: &[&'a [Term]], shortest: usize) -> (Vec<usize>, Vec<&'a [Term]>) {
     let mut order: Vec<usize> =
         (0..pieces.len()).filter(|&i| pieces[i].len() >= shortest).collect();
@@ -133,7 +133,7 @@ fn sum_projective<G: Base, F: Field<Plain = G::Plain>>(points: &[G], pieces: &[&
                 #[inline(always)]
                 || {
                     let identities = gather(points, growing, round, &mut addend);
-                    let adding = mask_of(growing.len(), |lane| !has_lane(identities, lane));
+                    let adding = mask_of(growing.len(), |slot| !has_slot(identities, slot));
                     let added = sum.add(&Projective { x: addend.x, y: addend.y, z: F::one() });
                     sum = Projective::select(adding, &added, &sum);
                 },
@@ -141,7 +141,7 @@ fn sum_projective<G: Base, F: Field<Plain = G::Plain>>(points: &[G], pieces: &[&
         }
         sum
     };
-    let rows: Vec<_> = sorted.chunks(F::LANES).map(sum_row).collect();
+    let rows: Vec<_> = sorted.chunks(F::SLOTS).map(sum_row).collect();
     let mut sums = vec![G::identity(); pieces.len()];
     order.into_iter().zip(Projective::normalize(&rows)).for_each(|(piece, sum)| sums[piece] = sum);
     sums
@@ -153,22 +153,22 @@ fn sum_pieces<G: Base, F: Field<Plain = G::Plain>>(points: &[G], pieces: &[&[Ter
 
     // A row fetches its next points straight after its addition, while it is still in the cache.
     let ahead = |pieces: &[&[Term]], row: usize, round| {
-        let later = pieces.iter().skip((row + ROWS_AHEAD) * F::LANES);
-        look_ahead(points, later.take(F::LANES), round);
+        let later = pieces.iter().skip((row + ROWS_AHEAD) * F::SLOTS);
+        look_ahead(points, later.take(F::SLOTS), round);
     };
-    let mut rows = Vec::with_capacity(sorted.len().div_ceil(F::LANES));
-    let mut differences = vec![F::one(); sorted.len().div_ceil(F::LANES)];
-    for (i, pieces) in sorted.chunks(F::LANES).enumerate() {
+    let mut rows = Vec::with_capacity(sorted.len().div_ceil(F::SLOTS));
+    let mut differences = vec![F::one(); sorted.len().div_ceil(F::SLOTS)];
+    for (i, pieces) in sorted.chunks(F::SLOTS).enumerate() {
         (0..2).for_each(|round| ahead(&sorted, i, round));
         rows.push(Row::<F>::start(points, pieces));
         rows[i].fetch(points, pieces, 1, &mut differences[i]);
     }
     for round in 1..sorted[0].len() {
         let growing = &sorted[..sorted.partition_point(|piece| piece.len() > round)];
-        differences.truncate(growing.len().div_ceil(F::LANES));
-        look_ahead(points, growing.iter().take(ROWS_AHEAD * F::LANES), round + 1);
+        differences.truncate(growing.len().div_ceil(F::SLOTS));
+        look_ahead(points, growing.iter().take(ROWS_AHEAD * F::SLOTS), round + 1);
         let zeros = invert_all(&mut differences);
-        for (i, pieces) in growing.chunks(F::LANES).enumerate() {
+        for (i, pieces) in growing.chunks(F::SLOTS).enumerate() {
             ahead(growing, i, round + 1);
             let row = &mut rows[i];
             row.spoiled |= zeros[i];
@@ -183,11 +183,11 @@ fn sum_pieces<G: Base, F: Field<Plain = G::Plain>>(points: &[G], pieces: &[&[Ter
         }
     }
 
-    let mut stored = Vec::with_capacity(rows.len() * F::LANES);
+    let mut stored = Vec::with_capacity(rows.len() * F::SLOTS);
     rows.iter().for_each(|row| row.sum.store(&mut stored));
     let mut ranks = vec![None; pieces.len()];
     for (rank, &piece) in order.iter().enumerate() {
-        ranks[piece] = (!has_lane(rows[rank / F::LANES].spoiled, rank % F::LANES)).then_some(rank);
+        ranks[piece] = (!has_slot(rows[rank / F::SLOTS].spoiled, rank % F::SLOTS)).then_some(rank);
     }
     let sum = |(rank, piece): (Option<usize>, &&[Term])| {
         rank.map_or_else(|| sum_one(points, piece), |rank| stored[rank])
@@ -203,11 +203,11 @@ fn look_ahead<'a, G>(points: &[G], pieces: impl Iterator<Item = &'a &'a [Term]>,
     }
 }
 
-/// One piece's running sum in each lane.
+/// One piece's running sum in each slot.
 struct Row<F> {
     sum: Affine<F>,
     addend: Affine<F>,
-    /// Lanes that met the identity, or two points with one `x`. The affine formula fails for both.
+    /// Slots that met the identity, or two points with one `x`. The affine formula fails for both.
     spoiled: Mask,
 }
 
@@ -237,7 +237,7 @@ impl<F: Field> Row<F> {
                 self.spoiled |= gather(points, pieces, round, &mut self.addend);
                 *difference = self.addend.x;
                 difference.subtract(&self.sum.x);
-                let idle = self.spoiled | mask_of(F::LANES, |lane| lane >= pieces.len());
+                let idle = self.spoiled | mask_of(F::SLOTS, |slot| slot >= pieces.len());
                 if idle != 0 {
                     *difference = F::select(idle, &F::one(), difference);
                 }
@@ -245,7 +245,7 @@ impl<F: Field> Row<F> {
         );
     }
 
-    fn add(&mut self, inverse: &F, lanes: usize) {
+    fn add(&mut self, inverse: &F, slots: usize) {
         F::kernel(
             #[inline(always)]
             || {
@@ -259,10 +259,10 @@ impl<F: Field> Row<F> {
                 y.subtract(&x);
                 y.multiply_by(slope);
                 y.subtract(&sum.y);
-                if lanes == F::LANES {
+                if slots == F::SLOTS {
                     *sum = Affine { x, y };
                 } else {
-                    let growing = mask_of(lanes, |_| true);
+                    let growing = mask_of(slots, |_| true);
                     *sum = Affine {
                         x: F::select(growing, &x, &sum.x),
                         y: F::select(growing, &y, &sum.y),
@@ -273,7 +273,7 @@ impl<F: Field> Row<F> {
     }
 }
 
-/// Loads each piece's term for this round, and returns the lanes in which it is the identity.
+/// Loads each piece's term for this round, and returns the slots in which it is the identity.
 #[inline(always)]
 fn gather<G: Base, F: Field<Plain = G::Plain>>(
     points: &[G],
@@ -281,15 +281,15 @@ fn gather<G: Base, F: Field<Plain = G::Plain>>(
     round: usize,
     target: &mut Affine<F>,
 ) -> Mask {
-    let mut lanes = [&points[0]; Mask::BITS as usize];
+    let mut slots = [&points[0]; Mask::BITS as usize];
     let (mut negative, mut identities) = (0, 0);
-    for (lane, piece) in pieces.iter().enumerate().take(F::LANES) {
-        lanes[lane] = &points[piece[round].index()];
-        negative |= Mask::from(piece[round].is_negative()) << lane;
-        identities |= Mask::from(lanes[lane].vartime_is_identity()) << lane;
+    for (slot, piece) in pieces.iter().enumerate().take(F::SLOTS) {
+        slots[slot] = &points[piece[round].index()];
+        negative |= Mask::from(piece[round].is_negative()) << slot;
+        identities |= Mask::from(slots[slot].vartime_is_identity()) << slot;
     }
-    *target = Affine::load(F::LANES, |lane| lanes[lane]);
-    target.y.negate_lanes(negative);
+    *target = Affine::load(F::SLOTS, |slot| slots[slot]);
+    target.y.negate_slots(negative);
     identities
 }
 

@@ -10,7 +10,7 @@ use blstrs::G1Affine;
 use group::{Curve, CurveAffine};
 
 use crate::engine::dispatch;
-use crate::field::{Field, Mask, Tower, has_lane, mask_of};
+use crate::field::{Field, Mask, Tower, has_slot, mask_of};
 use crate::point::{Affine, Coordinates, Jacobian, Projective};
 use crate::portable::Fp;
 use crate::randomizer::{BITS_PER_DIGIT, DIGITS_PER_HALF, Digit, LAMBDA, SHIFTS};
@@ -38,31 +38,31 @@ impl Engine {
 
 fn in_g1<F: Field<Plain = blst_fp>>(points: &[G1Affine]) -> Vec<bool> {
     let check = |group: &[G1Affine]| {
-        let members = members::<F>(&Affine::load(group.len(), |lane| &group[lane]), |_, _, _| ());
-        (0..group.len()).map(move |lane| has_lane(members, lane))
+        let members = members::<F>(&Affine::load(group.len(), |slot| &group[slot]), |_, _, _| ());
+        (0..group.len()).map(move |slot| has_slot(members, slot))
     };
-    points.chunks(F::LANES).flat_map(check).collect()
+    points.chunks(F::SLOTS).flat_map(check).collect()
 }
 
 fn check_and_scale<F: Field<Plain = blst_fp>>(
     points: &[(&G1Affine, &Randomizer)],
 ) -> Vec<Option<G1Affine>> {
     let (masks, scaled): (Vec<Mask>, Vec<Projective<F>>) = points
-        .chunks(F::LANES)
+        .chunks(F::SLOTS)
         .map(|group| {
             let mut sum = DigitSum::new();
-            let point = Affine::load(group.len(), |lane| group[lane].0);
+            let point = Affine::load(group.len(), |slot| group[slot].0);
             let members = members(&point, |half, bit, power| {
                 let (place, shift) = (bit / BITS_PER_DIGIT, bit % BITS_PER_DIGIT);
                 if place < DIGITS_PER_HALF && shift < SHIFTS {
-                    sum.offer(power, shift, group.len(), |lane| group[lane].1.halves[half][place]);
+                    sum.offer(power, shift, group.len(), |slot| group[slot].1.halves[half][place]);
                 }
             });
             (members, sum.finish())
         })
         .unzip();
     let scaled = Projective::normalize(&scaled).into_iter().take(points.len()).enumerate();
-    scaled.map(|(i, point)| has_lane(masks[i / F::LANES], i % F::LANES).then_some(point)).collect()
+    scaled.map(|(i, point)| has_slot(masks[i / F::SLOTS], i % F::SLOTS).then_some(point)).collect()
 }
 
 /// Runs the test, and on the way shows `visit` the point `|z|^half 2^bit point` for both halves and 64 bits.
@@ -87,17 +87,17 @@ fn members<F: Field<Plain = blst_fp>>(
         multiple = sum.expect("z is not zero");
     }
     let Projective { x, y, z } = multiple;
-    let same_x = (point.x * F::splat(&BETA_POWERS[1]) * z - x).zero_lanes();
-    let opposite_y = (point.y * z + y).zero_lanes();
+    let same_x = (point.x * F::splat(&BETA_POWERS[1]) * z - x).zero_slots();
+    let opposite_y = (point.y * z + y).zero_slots();
     // All zeros, which the identity turns into, would satisfy both equations.
-    same_x & opposite_y & !z.zero_lanes()
+    same_x & opposite_y & !z.zero_slots()
 }
 
 /// A sum of points, each times a digit. The factor `1 - λ` is applied once, at the end.
 struct DigitSum<F> {
     short: Projective<F>,
     long: Projective<F>,
-    /// In each lane, the point at the shift that its next digit asks for.
+    /// In each slot, the point at the shift that its next digit asks for.
     shifted: Jacobian<F>,
     beta_powers: [F; 3],
 }
@@ -114,19 +114,19 @@ impl<F: Field<Plain = blst_fp>> DigitSum<F> {
         &mut self,
         point: &Jacobian<F>,
         shift: usize,
-        lanes: usize,
+        slots: usize,
         digit: impl Fn(usize) -> Digit,
     ) {
-        self.shifted.take_lanes(mask_of(lanes, |lane| digit(lane).shift() == shift), point);
+        self.shifted.take_slots(mask_of(slots, |slot| digit(slot).shift() == shift), point);
         if shift == SHIFTS - 1 {
-            self.add(&self.shifted.to_projective(), lanes, digit);
+            self.add(&self.shifted.to_projective(), slots, digit);
         }
     }
 
-    fn add(&mut self, point: &Projective<F>, lanes: usize, digit: impl Fn(usize) -> Digit) {
-        let long = mask_of(lanes, |lane| digit(lane).is_long());
-        let negative = mask_of(lanes, |lane| digit(lane).is_negative());
-        let [once, twice] = [1, 2].map(|k| mask_of(lanes, |lane| digit(lane).rotation() == k));
+    fn add(&mut self, point: &Projective<F>, slots: usize, digit: impl Fn(usize) -> Digit) {
+        let long = mask_of(slots, |slot| digit(slot).is_long());
+        let negative = mask_of(slots, |slot| digit(slot).is_negative());
+        let [once, twice] = [1, 2].map(|k| mask_of(slots, |slot| digit(slot).rotation() == k));
         F::kernel(
             #[inline(always)]
             || {

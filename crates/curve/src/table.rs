@@ -12,7 +12,7 @@ pub struct Table<G> {
     engine: Engine,
     radix: Radix,
     bases: usize,
-    /// By base, then place, then slot.
+    /// By base, then place, then rank.
     multiples: Vec<G>,
 }
 
@@ -22,7 +22,7 @@ impl<G: Base> Table<G> {
         assert!(Radix::BITS.contains(&bits));
         let radix = Radix { bits, span: WHOLE_BITS };
         let multiples = dispatch!(engine, T => {
-            multiples::<G, T>(&shifted::<G, T>(bases, bits, radix.places()), radix.slots())
+            multiples::<G, T>(&shifted::<G, T>(bases, bits, radix.places()), radix.ranks())
         });
         Self { engine, radix, bases: bases.len(), multiples }
     }
@@ -38,7 +38,7 @@ impl<G: Base> Table<G> {
                 let digits = recode(Signed::new(scalar));
                 (0..radix.places()).filter_map(move |place| {
                     let (row, digit) = (base * radix.places() + place, digits.at(place)?);
-                    Some(Term::new(row * radix.slots() + digit.slot, digit.negative))
+                    Some(Term::new(row * radix.ranks() + digit.rank, digit.negative))
                 })
             }));
         }

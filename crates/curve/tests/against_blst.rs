@@ -19,7 +19,7 @@ fn members<G: Base>(count: usize, rng: &mut ChaCha8Rng) -> Vec<G> {
     walk.take(count).map(|point| point.to_affine()).collect()
 }
 
-/// Each outsider and the identity, with members between them so that every lane sees both kinds.
+/// Each outsider and the identity, with members between them so that every slot sees both kinds.
 fn mixed<G: Base>(outsiders: Vec<G>) -> Vec<G> {
     let members = members::<G>(2, &mut rng());
     let all = outsiders.into_iter().chain([G::identity()]);
@@ -54,7 +54,7 @@ fn g1_checks_and_scaling_agree() {
 }
 
 #[test]
-fn g2_checks_agree_and_an_outsider_spoils_only_its_own_lane() {
+fn g2_checks_agree_and_an_outsider_spoils_only_its_own_slot() {
     let points = mixed(outsiders::g2());
     let pairs: Vec<_> = members(points.len(), &mut rng()).into_iter().zip(points.clone()).collect();
     let member = |q: &G2Affine| bool::from(q.is_torsion_free() & !q.is_identity());

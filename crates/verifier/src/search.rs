@@ -31,23 +31,23 @@ impl Error for Gt {
 }
 
 /// Starts from sets of at most `set_size` members. `test` gives each sum's error, and takes as long
-/// for [`WORTH_A_ROW`] sums as for `lanes` of them.
+/// for [`WORTH_A_ROW`] sums as for `slots` of them.
 pub(crate) fn valid_members<M: Clone + for<'a> AddAssign<&'a M>, E: Error>(
     members: &[M],
     set_size: usize,
-    lanes: usize,
+    slots: usize,
     mut test: impl FnMut(&[M]) -> Vec<E>,
 ) -> Vec<bool> {
     let count = members.len();
-    let sets = if count <= lanes.max(MOMENTS) { count } else { count.div_ceil(set_size) };
+    let sets = if count <= slots.max(MOMENTS) { count } else { count.div_ceil(set_size) };
     let set = |range: Range<usize>| Set::new(range.start, &members[range]);
     let mut open: Vec<_> =
         (0..sets).map(|i| set(count * i / sets..count * (i + 1) / sets)).collect();
     let (mut valid, mut is_first_round) = (vec![true; count], true);
     while !open.is_empty() {
-        // Spare lanes go to moments that may turn out to be needed, which saves rounds.
-        let fills_row = take(&mut is_first_round) || open.len() % lanes >= WORTH_A_ROW;
-        let room = if fills_row { open.len().next_multiple_of(lanes) } else { open.len() };
+        // Spare slots go to moments that may turn out to be needed, which saves rounds.
+        let fills_row = take(&mut is_first_round) || open.len() % slots >= WORTH_A_ROW;
+        let room = if fills_row { open.len().next_multiple_of(slots) } else { open.len() };
         let turns = (0..open.len()).cycle().take(MOMENTS * open.len());
         let (owners, sums): (Vec<_>, Vec<_>) =
             turns.filter_map(|i| Some((i, open[i].next_sum()?))).take(room).unzip();
@@ -170,14 +170,14 @@ mod tests {
     }
 
     /// Checks the answer, and returns the cost in rows of tests.
-    fn rows(valid: &[bool], set_size: usize, lanes: usize, rng: &mut ChaCha8Rng) -> f64 {
+    fn rows(valid: &[bool], set_size: usize, slots: usize, rng: &mut ChaCha8Rng) -> f64 {
         let error = |&ok| Log(if ok { 0 } else { rng.random::<i64>().into() });
         let members: Vec<_> = valid.iter().map(error).collect();
         let (mut rows, mut tests) = (0.0, 0);
-        let found = valid_members(&members, set_size, lanes, |sums| {
+        let found = valid_members(&members, set_size, slots, |sums| {
             let cost =
-                |row: &[Log]| row.len().min(WORTH_A_ROW) as f64 / lanes.min(WORTH_A_ROW) as f64;
-            rows += sums.chunks(lanes).map(cost).sum::<f64>();
+                |row: &[Log]| row.len().min(WORTH_A_ROW) as f64 / slots.min(WORTH_A_ROW) as f64;
+            rows += sums.chunks(slots).map(cost).sum::<f64>();
             tests += sums.len();
             sums.to_vec()
         });
@@ -189,11 +189,11 @@ mod tests {
     #[test]
     fn every_pattern_of_a_small_batch_is_found() {
         let mut rng = ChaCha8Rng::seed_from_u64(2);
-        for (set_size, lanes) in [(SET_SIZE, 1), (SET_SIZE, 4), (SET_SIZE, 8), (1, 8)] {
+        for (set_size, slots) in [(SET_SIZE, 1), (SET_SIZE, 4), (SET_SIZE, 8), (1, 8)] {
             for count in 0..=16 {
                 for pattern in 0..1 << count {
                     let valid: Vec<_> = (0..count).map(|i| pattern >> i & 1 == 1).collect();
-                    rows(&valid, set_size, lanes, &mut rng);
+                    rows(&valid, set_size, slots, &mut rng);
                 }
             }
         }
@@ -202,15 +202,15 @@ mod tests {
     #[test]
     fn one_invalid_in_ten_takes_few_rows() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
-        for (count, lanes, at_most) in
+        for (count, slots, at_most) in
             [(32, 1, 8.6), (32, 4, 2.9), (16, 8, 1.15), (32, 8, 1.5), (64, 8, 2.7), (128, 8, 5.2)]
         {
             let batch = |_| {
                 let valid: Vec<_> = (0..count).map(|_| rng.random_bool(0.9)).collect();
-                rows(&valid, SET_SIZE, lanes, &mut rng)
+                rows(&valid, SET_SIZE, slots, &mut rng)
             };
             let mean = (0..1000).map(batch).sum::<f64>() / 1000.0;
-            println!("{count} proofs, {lanes} lanes: {mean} rows");
+            println!("{count} proofs, {slots} slots: {mean} rows");
             assert!(mean < at_most);
         }
     }

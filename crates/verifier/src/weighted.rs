@@ -7,7 +7,7 @@
 use std::ops::AddAssign;
 
 use blstrs::{G1Affine, G2Affine};
-use quietmeter_curve::scalar::ScalarLanes;
+use quietmeter_curve::scalar::SimdScalars;
 use quietmeter_curve::{MillerValue, Randomizer};
 
 use crate::equation::{Candidate, Equation, OUTSIDE_SUBGROUP, WeightedSum};
@@ -86,7 +86,7 @@ impl<'a> Weighted<'a> {
             let own = tests.iter().map(|test| test.own);
             engine.finish_each(&own.zip(self.equation.shared_pairs(&sums)).collect::<Vec<_>>())
         };
-        let valid = search::valid_members(&paired, set_size, engine.lanes(), errors);
+        let valid = search::valid_members(&paired, set_size, engine.slots(), errors);
         self.verdicts(members.iter().copied().zip(valid))
     }
 

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use blstrs::Scalar;
 use ff::{BatchInvert, Field, PrimeField};
-use quietmeter_curve::scalar::ScalarLanes;
+use quietmeter_curve::scalar::SimdScalars;
 use rayon::prelude::*;
 
 const TWOS: u32 = 12;

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use blstrs::Scalar;
 use ff::Field;
-use quietmeter_curve::scalar::ScalarLanes;
+use quietmeter_curve::scalar::SimdScalars;
 
 use self::grain::Parameters;
 use self::matrix::Matrix;
@@ -28,7 +28,7 @@ pub trait Sbox<T> {
 /// The S-box on plain field elements.
 pub struct Native;
 
-impl<L: ScalarLanes> Sbox<L> for Native {
+impl<L: SimdScalars> Sbox<L> for Native {
     #[inline(always)]
     fn fifth_power(&mut self, value: L) -> L {
         let square = value.times(value);

@@ -1,15 +1,15 @@
-//! The two costly steps of signing, done for as many signatures at once as the processor has lanes.
+//! The two costly steps of signing, done for as many signatures at once as the processor has SIMD slots.
 
 use blstrs::Scalar;
 use quietmeter_curve::Engine;
-use quietmeter_curve::scalar::{ScalarLanes, ScalarWork};
+use quietmeter_curve::scalar::{ScalarWork, SimdScalars};
 
 use super::generator;
 use super::table::Table;
-use crate::lanes::{for_lane, in_lanes};
 use crate::poseidon::{Native, Poseidon};
+use crate::simd::{for_slot, in_slots};
 
-/// Hides which kind of lanes is in use.
+/// Hides which kind of SIMD scalars is in use.
 pub trait Steps: Send + Sync {
     /// The generator times each nonce, as the `(u, z)` whose quotient is its `u` coordinate.
     fn nonce_points(&self, nonces: &[[u8; 32]]) -> (Vec<Scalar>, Vec<Scalar>);
@@ -24,30 +24,30 @@ pub fn steps(engine: Engine) -> Box<dyn Steps> {
     impl ScalarWork for Build {
         type Output = Box<dyn Steps>;
 
-        fn run<L: ScalarLanes>(self) -> Self::Output {
+        fn run<L: SimdScalars>(self) -> Self::Output {
             Box::new(Table::<L>::new(generator()))
         }
     }
 
-    engine.on_scalar_lanes(Build)
+    engine.on_simd_scalars(Build)
 }
 
-impl<L: ScalarLanes> Steps for Table<L> {
+impl<L: SimdScalars> Steps for Table<L> {
     fn nonce_points(&self, nonces: &[[u8; 32]]) -> (Vec<Scalar>, Vec<Scalar>) {
         let (mut points, mut scales) = (Vec::new(), Vec::new());
-        for nonces in nonces.chunks(L::LANES) {
+        for nonces in nonces.chunks(L::SLOTS) {
             let point = L::compiled(
                 #[inline(always)]
-                || self.multiply(|lane| for_lane(nonces, lane)),
+                || self.multiply(|slot| for_slot(nonces, slot)),
             );
-            points.extend(point.u.lanes().take(nonces.len()));
-            scales.extend(point.z.lanes().take(nonces.len()));
+            points.extend(point.u.slots().take(nonces.len()));
+            scales.extend(point.z.slots().take(nonces.len()));
         }
         (points, scales)
     }
 
     fn hashes(&self, poseidon: &Poseidon<5>, states: &[[Scalar; 5]]) -> Vec<Scalar> {
-        in_lanes(
+        in_slots(
             states,
             #[inline(always)]
             |state: [L; 5]| poseidon.permute(&mut Native, state)[1],
@@ -87,7 +87,7 @@ mod tests {
     }
 
     #[test]
-    fn hashes_in_lanes_agree_with_single_ones() {
+    fn hashes_in_slots_agree_with_single_ones() {
         let states: Vec<[_; 5]> = (0..301).map(|_| from_fn(|_| random_scalar())).collect();
         let single = |&[tag, point, nullifier, state, terms]: &[Scalar; 5]| {
             hash::challenge(&mut Native, tag, point, [nullifier, state, terms])

@@ -5,7 +5,7 @@ use std::array::from_fn;
 use blstrs::Scalar;
 use ff::Field;
 use jubjub::ExtendedPoint;
-use quietmeter_curve::scalar::{CHOICES, ScalarLanes};
+use quietmeter_curve::scalar::{CHOICES, SimdScalars};
 
 use super::{RESPONSE_BITS, coordinate};
 
@@ -21,7 +21,7 @@ pub struct Point<L> {
     t: L,
 }
 
-impl<L: ScalarLanes> Table<L> {
+impl<L: SimdScalars> Table<L> {
     pub fn new(mut place: ExtendedPoint) -> Self {
         let mut multiples = Vec::new();
         for _ in 0..RESPONSE_BITS.div_ceil(4) {
@@ -39,18 +39,18 @@ impl<L: ScalarLanes> Table<L> {
             .map(|[u, v]| [(v + u) * half, (v - u) * half, d * u * v])
             .collect();
         let column = |place: &[[Scalar; 3]], part: usize| {
-            place.chunks(L::LANES).map(|addends| L::from_fn(|lane| addends[lane][part])).collect()
+            place.chunks(L::SLOTS).map(|addends| L::from_fn(|slot| addends[slot][part])).collect()
         };
         Self(addends.chunks(CHOICES).map(|place| from_fn(|part| column(place, part))).collect())
     }
 
-    /// In each lane, the base times that lane's little-endian scalar.
+    /// In each slot, the base times that slot's little-endian scalar.
     #[inline(always)]
     pub fn multiply<'a>(&self, scalar: impl Fn(usize) -> &'a [u8; 32]) -> Point<L> {
         let (zero, one) = (L::from(Scalar::ZERO), L::from(Scalar::ONE));
         let mut point = Point { u: zero, v: one, z: one, t: zero };
         for (place, [sums, differences, products]) in self.0.iter().enumerate() {
-            let digit = |lane: usize| scalar(lane)[place / 2] >> (place % 2 * 4) & 15;
+            let digit = |slot: usize| scalar(slot)[place / 2] >> (place % 2 * 4) & 15;
             // The complete addition of Hisil, Wong, Carter and Dawson, for a curve with `a = -1`.
             let a = (point.v - point.u).times(L::select(differences, digit));
             let b = (point.v + point.u).times(L::select(sums, digit));

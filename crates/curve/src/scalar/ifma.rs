@@ -1,10 +1,10 @@
-//! Eight lanes on AVX-512 IFMA: each an element times 2^260, in five limbs of 52 bits.
+//! Eight slots on AVX-512 IFMA: each an element times 2^260, in five limbs of 52 bits.
 //!
 //! With `r` the modulus, 2^260 is 35.3 r. Every value that leaves a function here is below 1.4 r.
 //!
 //! # Safety
 //!
-//! [`Eight`] is named in one place outside this file: the arm of `on_scalar_lanes` for an engine that
+//! [`Eight`] is named in one place outside this file: the arm of `on_simd_scalars` for an engine that
 //! was built after AVX-512F and IFMA were detected. That is the argument for each `unsafe` call of a
 //! `#[target_feature]` function below.
 
@@ -16,10 +16,10 @@ use std::ops::{Add, Mul, Sub};
 use blst::blst_fr;
 use blstrs::Scalar;
 
-use super::ScalarLanes;
+use super::SimdScalars;
 use super::portable::{self, Limbs};
 
-const LANES: usize = 8;
+const SLOTS: usize = 8;
 const LIMB_MASK: u64 = (1 << 52) - 1;
 const MODULUS: [u64; 5] = split(portable::MODULUS, 0);
 const TWICE_MODULUS: [u64; 5] = split(portable::MODULUS, 1);
@@ -50,12 +50,12 @@ fn join([a, b, c, d, e]: [u64; 5]) -> Limbs {
     [a | b << 52, b >> 12 | c << 40, c >> 24 | d << 28, d >> 36 | e << 16]
 }
 
-fn vector(lanes: [u64; LANES]) -> __m512i {
+fn vector(slots: [u64; SLOTS]) -> __m512i {
     // SAFETY: both types are 64 bytes, and any bits are valid in either.
-    unsafe { transmute(lanes) }
+    unsafe { transmute(slots) }
 }
 
-fn lanes_of(vector: __m512i) -> [u64; LANES] {
+fn slots_of(vector: __m512i) -> [u64; SLOTS] {
     // SAFETY: as in `vector`.
     unsafe { transmute(vector) }
 }
@@ -174,21 +174,21 @@ fn select(low: &Vectors, high: &Vectors, indices: __m512i) -> Eight {
     Eight(chosen)
 }
 
-impl ScalarLanes for Eight {
-    const LANES: usize = LANES;
+impl SimdScalars for Eight {
+    const SLOTS: usize = SLOTS;
 
-    fn from_fn(lane: impl FnMut(usize) -> Scalar) -> Self {
-        let lanes = from_fn::<_, LANES, _>(lane).map(|scalar| split(portable::limbs(scalar), 4));
-        let limbs = from_fn(|i| vector(lanes.map(|limbs| limbs[i])));
+    fn from_fn(slot: impl FnMut(usize) -> Scalar) -> Self {
+        let slots = from_fn::<_, SLOTS, _>(slot).map(|scalar| split(portable::limbs(scalar), 4));
+        let limbs = from_fn(|i| vector(slots.map(|limbs| limbs[i])));
         // SAFETY: see the module's note.
         unsafe { add_and_reduce(&broadcast([0; 5]), &limbs) }
     }
 
-    fn lanes(self) -> impl Iterator<Item = Scalar> {
+    fn slots(self) -> impl Iterator<Item = Scalar> {
         // In blst's form this is 1/16, which turns the factor of 2^260 back into 2^256.
         let sixteenth = Scalar::from(blst_fr { l: [0, 0, 0, 1 << 60] });
-        let limbs = (self * sixteenth).0.map(lanes_of);
-        (0..LANES).map(move |lane| portable::reduce(join(limbs.map(|limb| limb[lane]))))
+        let limbs = (self * sixteenth).0.map(slots_of);
+        (0..SLOTS).map(move |slot| portable::reduce(join(limbs.map(|limb| limb[slot]))))
     }
 
     #[inline(always)]
@@ -205,7 +205,7 @@ impl ScalarLanes for Eight {
 
     #[inline(always)]
     fn select(table: &[Self], mut index: impl FnMut(usize) -> u8) -> Self {
-        let indices = vector(from_fn(|lane| index(lane).into()));
+        let indices = vector(from_fn(|slot| index(slot).into()));
         // SAFETY: see the module's note.
         unsafe { select(&table[0].0, &table[1].0, indices) }
     }
@@ -253,6 +253,6 @@ impl Mul<Scalar> for Eight {
     type Output = Self;
 
     fn mul(self, weight: Scalar) -> Self {
-        Self([vector([0; LANES]); 5]).plus_products(&[self], &[weight])
+        Self([vector([0; SLOTS]); 5]).plus_products(&[self], &[weight])
     }
 }

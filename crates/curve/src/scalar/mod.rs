@@ -1,7 +1,7 @@
 //! The scalar field, several elements at a time, for hashing and signing.
 //!
 //! Unlike the rest of this crate it runs in constant time: no branch or address depends on a value
-//! or on an index given to [`ScalarLanes::select`].
+//! or on an index given to [`SimdScalars::select`].
 
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
@@ -16,11 +16,11 @@ use blstrs::Scalar;
 
 use crate::engine::{Engine, Kind};
 
-/// The number of elements that [`ScalarLanes::select`] chooses from.
+/// The number of elements that [`SimdScalars::select`] chooses from.
 pub const CHOICES: usize = 16;
 
-/// Elements side by side. A [`Scalar`] is the case of one lane, and converts to all lanes equal.
-pub trait ScalarLanes:
+/// Elements side by side. A [`Scalar`] is the case of one slot, and converts to all slots equal.
+pub trait SimdScalars:
     Copy
     + Send
     + Sync
@@ -30,34 +30,34 @@ pub trait ScalarLanes:
     + Sub<Output = Self>
     + Mul<Scalar, Output = Self>
 {
-    const LANES: usize;
+    const SLOTS: usize;
 
-    fn from_fn(lane: impl FnMut(usize) -> Scalar) -> Self;
+    fn from_fn(slot: impl FnMut(usize) -> Scalar) -> Self;
 
-    fn lanes(self) -> impl Iterator<Item = Scalar>;
+    fn slots(self) -> impl Iterator<Item = Scalar>;
 
     fn times(self, other: Self) -> Self;
 
     /// `self` plus up to five products, which share one reduction.
     fn plus_products<const N: usize>(self, values: &[Self; N], weights: &[Scalar; N]) -> Self;
 
-    /// In each lane, the element of `table` that `index` names for it. The table's lanes, end to
+    /// In each slot, the element of `table` that `index` names for it. The table's slots, end to
     /// end, are [`CHOICES`] elements.
     fn select(table: &[Self], index: impl FnMut(usize) -> u8) -> Self;
 
-    /// Runs `formula` compiled for these lanes' instructions, so that their operations can inline.
+    /// Runs `formula` compiled for these slots' instructions, so that their operations can inline.
     fn compiled<R>(formula: impl FnOnce() -> R) -> R;
 }
 
-/// Work that can be done on any kind of lanes. It stands in for a closure, which cannot be generic.
+/// Work that can be done on any kind of SIMD scalars. It stands in for a closure, which cannot be generic.
 pub trait ScalarWork {
     type Output;
 
-    fn run<L: ScalarLanes>(self) -> Self::Output;
+    fn run<L: SimdScalars>(self) -> Self::Output;
 }
 
 impl Engine {
-    pub fn on_scalar_lanes<W: ScalarWork>(self, work: W) -> W::Output {
+    pub fn on_simd_scalars<W: ScalarWork>(self, work: W) -> W::Output {
         match self.kind() {
             Kind::Portable => work.run::<Scalar>(),
             #[cfg(target_arch = "x86_64")]

@@ -1,4 +1,4 @@
-//! One lane, in blst's representation: an element times 2^256, below the modulus.
+//! One slot, in blst's representation: an element times 2^256, below the modulus.
 //!
 //! It beats blst's assembly here because it inlines, and because a sum of products is reduced once.
 
@@ -8,7 +8,7 @@ use std::hint::black_box;
 use blst::blst_fr;
 use blstrs::Scalar;
 
-use super::ScalarLanes;
+use super::SimdScalars;
 
 pub(super) type Limbs = [u64; 4];
 
@@ -30,14 +30,14 @@ pub(super) fn reduce(number: Limbs) -> Scalar {
     blst_fr { l: subtract_if_possible(number, false, MODULUS) }.into()
 }
 
-impl ScalarLanes for Scalar {
-    const LANES: usize = 1;
+impl SimdScalars for Scalar {
+    const SLOTS: usize = 1;
 
-    fn from_fn(mut lane: impl FnMut(usize) -> Scalar) -> Self {
-        lane(0)
+    fn from_fn(mut slot: impl FnMut(usize) -> Scalar) -> Self {
+        slot(0)
     }
 
-    fn lanes(self) -> impl Iterator<Item = Scalar> {
+    fn slots(self) -> impl Iterator<Item = Scalar> {
         std::iter::once(self)
     }
 

@@ -1,4 +1,4 @@
-//! Every kind of lanes against blst's own arithmetic.
+//! Every kind of SIMD scalars against blst's own arithmetic.
 
 use std::array::from_fn;
 use std::iter::successors;
@@ -20,15 +20,15 @@ fn samples() -> Vec<Scalar> {
     edges.chain([Scalar::ONE, -Scalar::ONE]).chain(ordinary.take(200)).collect()
 }
 
-/// Lanes, beside what blst says that they hold.
+/// Slots, beside what blst says that they hold.
 #[derive(Clone)]
 struct Both<L>(L, Vec<Scalar>);
 
-impl<L: ScalarLanes> Both<L> {
-    fn checked(lanes: L, expected: impl Fn(usize) -> Scalar) -> Self {
-        let expected: Vec<_> = (0..L::LANES).map(expected).collect();
-        assert_eq!(lanes.lanes().collect::<Vec<_>>(), expected);
-        Self(lanes, expected)
+impl<L: SimdScalars> Both<L> {
+    fn checked(slots: L, expected: impl Fn(usize) -> Scalar) -> Self {
+        let expected: Vec<_> = (0..L::SLOTS).map(expected).collect();
+        assert_eq!(slots.slots().collect::<Vec<_>>(), expected);
+        Self(slots, expected)
     }
 
     fn plus_products<const N: usize>(&self, values: [&Self; N], weights: [Scalar; N]) -> Self {
@@ -43,11 +43,11 @@ struct Arithmetic;
 impl ScalarWork for Arithmetic {
     type Output = ();
 
-    fn run<L: ScalarLanes>(self) {
+    fn run<L: SimdScalars>(self) {
         let samples = samples();
         let sample = |at: usize| samples[at % samples.len()];
         let mut running = Both::checked(L::from(Scalar::ONE), |_| Scalar::ONE);
-        for first in (0..samples.len()).step_by(L::LANES) {
+        for first in (0..samples.len()).step_by(L::SLOTS) {
             let a = Both::checked(L::from_fn(|i| sample(first + i)), |i| sample(first + i));
             for (at, &weight) in samples.iter().enumerate() {
                 let b = Both::checked(L::from(weight), |_| weight);
@@ -71,23 +71,23 @@ struct Selection;
 impl ScalarWork for Selection {
     type Output = ();
 
-    fn run<L: ScalarLanes>(self) {
+    fn run<L: SimdScalars>(self) {
         let entry = |index: usize| -Scalar::from(index as u64 + 1);
-        let starts = (0..CHOICES).step_by(L::LANES);
-        let table: Vec<_> = starts.map(|start| L::from_fn(|lane| entry(start + lane))).collect();
+        let starts = (0..CHOICES).step_by(L::SLOTS);
+        let table: Vec<_> = starts.map(|start| L::from_fn(|slot| entry(start + slot))).collect();
         for first in 0..CHOICES {
-            let index = |lane: usize| (first + 5 * lane) % CHOICES;
-            Both::checked(L::select(&table, |lane| index(lane) as u8), |lane| entry(index(lane)));
+            let index = |slot: usize| (first + 5 * slot) % CHOICES;
+            Both::checked(L::select(&table, |slot| index(slot) as u8), |slot| entry(index(slot)));
         }
     }
 }
 
 #[test]
 fn arithmetic_agrees_with_blst() {
-    Engine::available().for_each(|engine| engine.on_scalar_lanes(Arithmetic));
+    Engine::available().for_each(|engine| engine.on_simd_scalars(Arithmetic));
 }
 
 #[test]
-fn each_lane_selects_its_own_entry() {
-    Engine::available().for_each(|engine| engine.on_scalar_lanes(Selection));
+fn each_slot_selects_its_own_entry() {
+    Engine::available().for_each(|engine| engine.on_simd_scalars(Selection));
 }

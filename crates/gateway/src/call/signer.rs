@@ -19,7 +19,7 @@ use crate::load::pace;
 use crate::{Gateway, limits};
 
 /// Tickets that are signed side by side.
-const LANES: usize = 8;
+const SLOTS: usize = 8;
 
 type Settling = Pending<Refund>;
 
@@ -75,7 +75,7 @@ async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<
                 continue;
             }
         };
-        let ready = decided.len() - if may_hold { decided.len() % LANES } else { 0 };
+        let ready = decided.len() - if may_hold { decided.len() % SLOTS } else { 0 };
         if may_hold && (held == 0 || ready > 0) {
             alarm.as_mut().reset(Instant::now() + limits::SIGNED_WITHIN);
         }

@@ -1,9 +1,9 @@
-//! The two hashes that a spend costs a wallet, for as many spends at once as there are scalar lanes.
+//! The two hashes that a spend costs a wallet, for as many spends at once as there are SIMD slots.
 
 use quietmeter_credit::poseidon::Native;
 use quietmeter_credit::{Scalar, State, TicketId, WalletSecret, hash, pack, to_element};
 use quietmeter_curve::Engine;
-use quietmeter_curve::scalar::{ScalarLanes, ScalarWork};
+use quietmeter_curve::scalar::{ScalarWork, SimdScalars};
 use quietmeter_protocol::{Element, Nullifier, Salt};
 
 pub(crate) struct Unhashed {
@@ -30,7 +30,7 @@ impl Unhashed {
 
 impl Hashes {
     pub fn of_all(spends: &[Unhashed]) -> Vec<Self> {
-        Engine::detect().on_scalar_lanes(All(spends))
+        Engine::detect().on_simd_scalars(All(spends))
     }
 
     pub fn seal(&self, state: &State) -> Element {
@@ -43,11 +43,11 @@ struct All<'a>(&'a [Unhashed]);
 impl ScalarWork for All<'_> {
     type Output = Vec<Hashes>;
 
-    fn run<L: ScalarLanes>(self) -> Vec<Hashes> {
+    fn run<L: SimdScalars>(self) -> Vec<Hashes> {
         let mut all = Vec::with_capacity(self.0.len());
-        for spends in self.0.chunks(L::LANES) {
+        for spends in self.0.chunks(L::SLOTS) {
             let gather = |part: fn(&Unhashed) -> Scalar| {
-                L::from_fn(|lane| spends.get(lane).map(part).unwrap_or_default())
+                L::from_fn(|slot| spends.get(slot).map(part).unwrap_or_default())
             };
             let (secret, salt) = (gather(|it| it.secret), gather(|it| it.salt.into()));
             let (ticket, next) =
@@ -61,7 +61,7 @@ impl ScalarWork for All<'_> {
                     )
                 },
             );
-            for ((spend, pad), next) in spends.iter().zip(pads.lanes()).zip(nexts.lanes()) {
+            for ((spend, pad), next) in spends.iter().zip(pads.slots()).zip(nexts.slots()) {
                 all.push(Hashes { salt: spend.salt, next: Nullifier(to_element(next)), pad });
             }
         }
@@ -81,7 +81,7 @@ mod tests {
             wallets.iter().map(|(secret, ticket)| Unhashed::new(secret, *ticket)).collect();
         let state = State { left: "3".parse().unwrap(), ..State::default() };
         for engine in Engine::available() {
-            let all = engine.on_scalar_lanes(All(&spends));
+            let all = engine.on_simd_scalars(All(&spends));
             assert_eq!(all.len(), wallets.len());
             for ((secret, ticket), hashes) in wallets.iter().zip(all) {
                 assert_eq!(hashes.seal(&state), secret.seal(*ticket, hashes.salt, &state));

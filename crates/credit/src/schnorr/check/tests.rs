@@ -1,7 +1,7 @@
 use std::cell::Cell;
 use std::ops::{Add, Mul, Sub};
 
-use quietmeter_curve::scalar::ScalarLanes;
+use quietmeter_curve::scalar::SimdScalars;
 use quietmeter_protocol::{Element, Money, Nullifier, Refund};
 
 use super::super::table::Table;
@@ -63,14 +63,14 @@ impl Mul<Scalar> for Defective {
     }
 }
 
-impl ScalarLanes for Defective {
-    const LANES: usize = 1;
+impl SimdScalars for Defective {
+    const SLOTS: usize = 1;
 
-    fn from_fn(mut lane: impl FnMut(usize) -> Scalar) -> Self {
-        Self(lane(0))
+    fn from_fn(mut slot: impl FnMut(usize) -> Scalar) -> Self {
+        Self(slot(0))
     }
 
-    fn lanes(self) -> impl Iterator<Item = Scalar> {
+    fn slots(self) -> impl Iterator<Item = Scalar> {
         [self.0].into_iter()
     }
 

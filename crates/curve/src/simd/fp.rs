@@ -1,4 +1,4 @@
-//! The base field in lanes.
+//! The base field in slots.
 
 use std::ops::{Add, Mul, Neg, Sub};
 
@@ -15,7 +15,7 @@ impl<L: Limbs> Add for Fp<L> {
     type Output = Self;
     #[inline(always)]
     fn add(self, other: Self) -> Self {
-        Self(lanes!(self.0.add(&other.0)))
+        Self(slots!(self.0.add(&other.0)))
     }
 }
 
@@ -23,7 +23,7 @@ impl<L: Limbs> Sub for Fp<L> {
     type Output = Self;
     #[inline(always)]
     fn sub(self, other: Self) -> Self {
-        Self(lanes!(self.0.sub(&other.0)))
+        Self(slots!(self.0.sub(&other.0)))
     }
 }
 
@@ -39,76 +39,76 @@ impl<L: Limbs> Mul for Fp<L> {
     type Output = Self;
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        Self(lanes!(L::multiply(&self.0, &other.0)))
+        Self(slots!(L::multiply(&self.0, &other.0)))
     }
 }
 
 impl<L: Limbs> Field for Fp<L> {
     type Plain = blst_fp;
-    const LANES: usize = L::LANES;
+    const SLOTS: usize = L::SLOTS;
 
     #[inline(always)]
     fn kernel<R>(formula: impl FnOnce() -> R) -> R {
-        lanes!(L::kernel(formula))
+        slots!(L::kernel(formula))
     }
 
     #[inline(always)]
     fn zero() -> Self {
-        Self(lanes!(L::zero()))
+        Self(slots!(L::zero()))
     }
 
     #[inline(always)]
     fn one() -> Self {
-        Self(lanes!(L::one()))
+        Self(slots!(L::one()))
     }
 
     #[inline(always)]
-    fn load<'a>(lane: impl Fn(usize) -> &'a blst_fp) -> Self {
-        Self(lanes!(L::load(lane)))
+    fn load<'a>(slot: impl Fn(usize) -> &'a blst_fp) -> Self {
+        Self(slots!(L::load(slot)))
     }
 
     #[inline(always)]
     fn splat(value: &blst_fp) -> Self {
-        Self(lanes!(L::splat(value)))
+        Self(slots!(L::splat(value)))
     }
 
     #[inline(always)]
-    fn store(&self, mut lane: impl FnMut(usize, blst_fp)) {
-        let values = lanes!(self.0.store());
-        values.as_ref().iter().enumerate().for_each(|(index, value)| lane(index, *value));
+    fn store(&self, mut slot: impl FnMut(usize, blst_fp)) {
+        let values = slots!(self.0.store());
+        values.as_ref().iter().enumerate().for_each(|(index, value)| slot(index, *value));
     }
 
     #[inline(always)]
     fn square(&self) -> Self {
-        Self(lanes!(L::square(&self.0)))
+        Self(slots!(L::square(&self.0)))
     }
 
     #[inline(always)]
     fn sum_of_products(a: &Self, b: &Self, c: &Self, d: &Self) -> Self {
-        Self(lanes!(L::dot(&a.0, &b.0, &c.0, &d.0)))
+        Self(slots!(L::dot(&a.0, &b.0, &c.0, &d.0)))
     }
 
-    /// The lanes share one inversion in blst, which is far cheaper than raising them to `p - 2`.
+    /// The slots share one inversion in blst, which is far cheaper than raising them to `p - 2`.
     fn invert_nonzero(values: &mut [Self]) -> bool {
         invert_by_product(values, |product| {
-            let mut lanes = Vec::with_capacity(L::LANES);
-            product.store(|_, value| lanes.push(portable::Fp(value)));
-            Field::invert_nonzero(&mut lanes).then(|| Self::load(|lane| &lanes[lane].0))
+            let mut slots = Vec::with_capacity(L::SLOTS);
+            product.store(|_, value| slots.push(portable::Fp(value)));
+            Field::invert_nonzero(&mut slots).then(|| Self::load(|slot| &slots[slot].0))
         })
     }
 
     #[inline(always)]
     fn tidy(self) -> Self {
-        Self(lanes!(self.0.tidy()))
+        Self(slots!(self.0.tidy()))
     }
 
-    fn zero_lanes(&self) -> Mask {
-        lanes!(self.0.zero_lanes())
+    fn zero_slots(&self) -> Mask {
+        slots!(self.0.zero_slots())
     }
 
     #[inline(always)]
     fn select(mask: Mask, if_set: &Self, if_clear: &Self) -> Self {
-        Self(lanes!(L::select(mask, &if_set.0, &if_clear.0)))
+        Self(slots!(L::select(mask, &if_set.0, &if_clear.0)))
     }
 
     #[inline(always)]

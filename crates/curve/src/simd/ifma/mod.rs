@@ -1,4 +1,4 @@
-//! The engine with eight lanes, on AVX-512 IFMA.
+//! The engine with eight slots, on AVX-512 IFMA.
 
 pub(super) mod constants;
 mod limbs;
@@ -15,7 +15,7 @@ use super::fp12::Fp12;
 use crate::field::{Mask, Tower};
 use limbs::{Factor, Wide, add_wide, no_columns, plus_product, products, reduce, sub_wide};
 
-const LANES: usize = 8;
+const SLOTS: usize = 8;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Ifma(limbs::Limbs);
@@ -34,7 +34,7 @@ impl super::Limbs for Ifma {
     type Factor = Factor;
     /// The real and imaginary parts.
     type Unreduced = [Wide; 2];
-    const LANES: usize = LANES;
+    const SLOTS: usize = SLOTS;
 
     #[target_feature(enable = "avx512f,avx512ifma")]
     unsafe fn kernel<R>(formula: impl FnOnce() -> R) -> R {
@@ -54,9 +54,9 @@ impl super::Limbs for Ifma {
     }
 
     #[inline(always)]
-    unsafe fn load<'a>(lane: impl Fn(usize) -> &'a blst_fp) -> Self {
-        let all = [lane(0), lane(1), lane(2), lane(3), lane(4), lane(5), lane(6), lane(7)];
-        Self(lanes!(limbs::load(all)))
+    unsafe fn load<'a>(slot: impl Fn(usize) -> &'a blst_fp) -> Self {
+        let all = [slot(0), slot(1), slot(2), slot(3), slot(4), slot(5), slot(6), slot(7)];
+        Self(slots!(limbs::load(all)))
     }
 
     #[inline]
@@ -97,8 +97,8 @@ impl super::Limbs for Ifma {
 
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    unsafe fn zero_lanes(&self) -> Mask {
-        limbs::zero_lanes(&self.0)
+    unsafe fn zero_slots(&self) -> Mask {
+        limbs::zero_slots(&self.0)
     }
 
     #[inline]
@@ -183,7 +183,7 @@ mod tests {
     use super::*;
     use crate::Engine;
     use crate::field::Field;
-    use crate::lanes::fp2::Shelf;
+    use crate::simd::fp2::Scratch;
 
     /// A thousand products, each with every limb at its bound. No value that can be loaded comes near.
     #[test]
@@ -194,7 +194,7 @@ mod tests {
         let extreme = |negative: bool| {
             let mut limbs = [(1 << 52) + (1 << 11); 8];
             limbs[7] = 10 * P[7];
-            let value = Fp(Ifma(lanes!(limbs::constant(&limbs.map(|limb| 1000 * limb)))));
+            let value = Fp(Ifma(slots!(limbs::constant(&limbs.map(|limb| 1000 * limb)))));
             if negative { -value } else { value }
         };
         for signs in 0..16 {
@@ -203,10 +203,12 @@ mod tests {
                 imaginary: extreme(signs & 2 == 2),
             });
             let (product, mut sum) = (a.tidy() * b.tidy(), Fp2::zero());
-            Shelf::with(|mut shelf| sum.set_dot(&[(shelf.factor(|| a), shelf.factor(|| b)); 6]));
+            Scratch::with(|mut scratch| {
+                sum.set_dot(&[(scratch.factor(|| a), scratch.factor(|| b)); 6])
+            });
             let square = a.tidy() * a.tidy();
             for error in [sum - product.triple().double(), a * b - product, a.square() - square] {
-                assert_eq!(error.zero_lanes(), Mask::MAX);
+                assert_eq!(error.zero_slots(), Mask::MAX);
             }
         }
     }

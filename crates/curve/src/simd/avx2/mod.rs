@@ -1,4 +1,4 @@
-//! The engine with four lanes, on AVX2.
+//! The engine with four slots, on AVX2.
 
 mod constants;
 mod limbs;
@@ -11,7 +11,7 @@ use super::fp12::Fp12;
 use crate::field::{Mask, Plain, Tower, mask_of};
 use limbs::{Factor, Wide, factor, karatsuba, plus_product, product, reduce};
 
-const LANES: usize = 4;
+const SLOTS: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Avx2(limbs::Limbs);
@@ -30,7 +30,7 @@ impl super::Limbs for Avx2 {
     type Factor = Factor;
     /// Karatsuba's three products.
     type Unreduced = [Wide; 3];
-    const LANES: usize = LANES;
+    const SLOTS: usize = SLOTS;
 
     #[target_feature(enable = "avx2")]
     unsafe fn kernel<R>(formula: impl FnOnce() -> R) -> R {
@@ -50,15 +50,15 @@ impl super::Limbs for Avx2 {
     }
 
     #[inline(always)]
-    unsafe fn load<'a>(lane: impl Fn(usize) -> &'a blst_fp) -> Self {
-        let all = [lane(0), lane(1), lane(2), lane(3)];
-        Self(lanes!(limbs::load(all)))
+    unsafe fn load<'a>(slot: impl Fn(usize) -> &'a blst_fp) -> Self {
+        let all = [slot(0), slot(1), slot(2), slot(3)];
+        Self(slots!(limbs::load(all)))
     }
 
     #[inline]
     #[target_feature(enable = "avx2")]
     unsafe fn splat(value: &blst_fp) -> Self {
-        Self(limbs::load([value; LANES]))
+        Self(limbs::load([value; SLOTS]))
     }
 
     #[inline]
@@ -93,9 +93,9 @@ impl super::Limbs for Avx2 {
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    unsafe fn zero_lanes(&self) -> Mask {
+    unsafe fn zero_slots(&self) -> Mask {
         let values = limbs::store(&self.0);
-        mask_of(LANES, |lane| values[lane].is_zero())
+        mask_of(SLOTS, |slot| values[slot].is_zero())
     }
 
     #[inline]
@@ -128,7 +128,7 @@ impl super::Limbs for Avx2 {
     #[target_feature(enable = "avx2")]
     unsafe fn complex_multiply(left: &Fp2<Self>, right: &Fp2<Self>) -> Fp2<Self> {
         let [reals, imaginaries, sums] =
-            &lanes!(Self::complex_product(&left.factor(), &right.factor()));
+            &slots!(Self::complex_product(&left.factor(), &right.factor()));
         let [real, imaginary] = &karatsuba(reals, imaginaries, sums);
         Fp2 { real: Fp(Self(reduce(real))), imaginary: Fp(Self(reduce(imaginary))) }
     }
@@ -160,7 +160,7 @@ impl super::Limbs for Avx2 {
         debug_assert!(pairs.len() + usize::from(start.is_some()) <= 3);
         let ((a, b), rest) = pairs.split_first().expect("there is a pair");
         let so_far = &match start {
-            None => lanes!(Self::complex_product(a, b)),
+            None => slots!(Self::complex_product(a, b)),
             Some([reals, imaginaries, sums]) => [
                 plus_product(reals, &a.real, &b.real),
                 plus_product(imaginaries, &a.imaginary, &b.imaginary),
@@ -168,7 +168,7 @@ impl super::Limbs for Avx2 {
             ],
         };
         if !rest.is_empty() {
-            return lanes!(Self::complex_dot(sum, Some(so_far), rest));
+            return slots!(Self::complex_dot(sum, Some(so_far), rest));
         }
         let [real, imaginary] = &karatsuba(&so_far[0], &so_far[1], &so_far[2]);
         sum.real.0.0 = reduce(real);
@@ -182,7 +182,7 @@ mod tests {
     use super::*;
     use crate::Engine;
     use crate::field::Field;
-    use crate::lanes::fp2::Shelf;
+    use crate::simd::fp2::Scratch;
 
     /// No value that can be loaded comes near the limit of a column, so these are made limb by limb.
     #[test]
@@ -193,7 +193,7 @@ mod tests {
         let extreme = |negative: bool| {
             let mut limbs = [HALF - 1; 14];
             limbs[13] = P[13] << 9;
-            Fp(Avx2(lanes!(limbs::constant(&limbs.map(|limb| if negative {
+            Fp(Avx2(slots!(limbs::constant(&limbs.map(|limb| if negative {
                 -limb
             } else {
                 limb
@@ -205,9 +205,11 @@ mod tests {
                 imaginary: extreme(signs & 2 == 2),
             });
             let mut sum = Fp2::zero();
-            Shelf::with(|mut shelf| sum.set_dot(&[(shelf.factor(|| a), shelf.factor(|| b)); 3]));
-            assert_eq!((sum - (a.tidy() * b.tidy()).triple()).zero_lanes(), 0b1111);
-            assert_eq!((a.square() - a.tidy() * a.tidy()).zero_lanes(), 0b1111);
+            Scratch::with(|mut scratch| {
+                sum.set_dot(&[(scratch.factor(|| a), scratch.factor(|| b)); 3])
+            });
+            assert_eq!((sum - (a.tidy() * b.tidy()).triple()).zero_slots(), 0b1111);
+            assert_eq!((a.square() - a.tidy() * a.tidy()).zero_slots(), 0b1111);
         }
     }
 }

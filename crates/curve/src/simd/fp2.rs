@@ -1,4 +1,4 @@
-//! The quadratic extension in lanes.
+//! The quadratic extension in slots.
 
 use std::mem::MaybeUninit;
 use std::ops::{Add, Mul, Neg, Sub};
@@ -25,20 +25,20 @@ pub(crate) struct Factor2<L: Limbs> {
 
 /// Room for the factors of one multiplication in Fp12. Each is over a kilobyte, so it is built in place and
 /// never moved.
-pub(super) struct Shelf<'a, L: Limbs>(slice::IterMut<'a, MaybeUninit<Factor2<L>>>);
+pub(super) struct Scratch<'a, L: Limbs>(slice::IterMut<'a, MaybeUninit<Factor2<L>>>);
 
-impl<'a, L: Limbs> Shelf<'a, L> {
+impl<'a, L: Limbs> Scratch<'a, L> {
     #[inline(always)]
-    pub fn with<R>(work: impl FnOnce(Shelf<L>) -> R) -> R {
-        work(Shelf([const { MaybeUninit::uninit() }; 12].iter_mut()))
+    pub fn with<R>(work: impl FnOnce(Scratch<L>) -> R) -> R {
+        work(Scratch([const { MaybeUninit::uninit() }; 12].iter_mut()))
     }
 
     #[inline(always)]
     pub fn factor(&mut self, value: impl FnOnce() -> Fp2<L>) -> &'a Factor2<L> {
-        let slot = self.0.next().expect("no product has more than twelve factors");
+        let place = self.0.next().expect("no product has more than twelve factors");
         Fp::<L>::kernel(
             #[inline(always)]
-            || &*slot.write(value().factor()),
+            || &*place.write(value().factor()),
         )
     }
 }
@@ -56,13 +56,13 @@ impl<L: Limbs> Fp2<L> {
 
     #[inline(always)]
     pub(super) fn factor(&self) -> Factor2<L> {
-        lanes!(L::complex_factor(&self.real.0, &self.imaginary.0))
+        slots!(L::complex_factor(&self.real.0, &self.imaginary.0))
     }
 
     /// Becomes the sum of the pairs' products.
     #[inline(always)]
     pub(super) fn set_dot(&mut self, pairs: &[(&Factor2<L>, &Factor2<L>)]) {
-        lanes!(L::complex_dot(self, None, pairs));
+        slots!(L::complex_dot(self, None, pairs));
     }
 
     #[inline(always)]
@@ -99,13 +99,13 @@ impl<L: Limbs> Mul for Fp2<L> {
     type Output = Self;
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        lanes!(L::complex_multiply(&self, &other))
+        slots!(L::complex_multiply(&self, &other))
     }
 }
 
 impl<L: Limbs> Field for Fp2<L> {
     type Plain = blst_fp2;
-    const LANES: usize = L::LANES;
+    const SLOTS: usize = L::SLOTS;
 
     #[inline(always)]
     fn kernel<R>(formula: impl FnOnce() -> R) -> R {
@@ -123,8 +123,8 @@ impl<L: Limbs> Field for Fp2<L> {
     }
 
     #[inline(always)]
-    fn load<'a>(lane: impl Fn(usize) -> &'a blst_fp2) -> Self {
-        Self { real: Fp::load(|i| &lane(i).fp[0]), imaginary: Fp::load(|i| &lane(i).fp[1]) }
+    fn load<'a>(slot: impl Fn(usize) -> &'a blst_fp2) -> Self {
+        Self { real: Fp::load(|i| &slot(i).fp[0]), imaginary: Fp::load(|i| &slot(i).fp[1]) }
     }
 
     #[inline(always)]
@@ -133,15 +133,15 @@ impl<L: Limbs> Field for Fp2<L> {
     }
 
     #[inline(always)]
-    fn store(&self, mut lane: impl FnMut(usize, blst_fp2)) {
-        let reals = lanes!(self.real.0.store());
+    fn store(&self, mut slot: impl FnMut(usize, blst_fp2)) {
+        let reals = slots!(self.real.0.store());
         self.imaginary
-            .store(|i, imaginary| lane(i, blst_fp2 { fp: [reals.as_ref()[i], imaginary] }));
+            .store(|i, imaginary| slot(i, blst_fp2 { fp: [reals.as_ref()[i], imaginary] }));
     }
 
     #[inline(always)]
     fn square(&self) -> Self {
-        lanes!(L::complex_square(self))
+        slots!(L::complex_square(self))
     }
 
     #[inline(always)]
@@ -160,8 +160,8 @@ impl<L: Limbs> Field for Fp2<L> {
         Self { real: self.real.tidy(), imaginary: self.imaginary.tidy() }
     }
 
-    fn zero_lanes(&self) -> Mask {
-        self.real.zero_lanes() & self.imaginary.zero_lanes()
+    fn zero_slots(&self) -> Mask {
+        self.real.zero_slots() & self.imaginary.zero_slots()
     }
 
     #[inline(always)]

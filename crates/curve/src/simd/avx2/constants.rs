@@ -1,6 +1,6 @@
 //! Constants in limbs of 29 bits, each from `-2^28` to `2^28`.
 
-use crate::lanes::ifma::constants::{self as wide, power_of_two};
+use crate::simd::ifma::constants::{self as wide, power_of_two};
 
 pub(super) const BITS: i32 = 29;
 pub(super) const MASK: i64 = (1 << BITS) - 1;

@@ -1,4 +1,4 @@
-//! Integers modulo p in four lanes of fourteen 29-bit limbs, in Montgomery form with `R = 2^406`.
+//! Integers modulo p in four slots of fourteen 29-bit limbs, in Montgomery form with `R = 2^406`.
 //!
 //! AVX2 multiplies signed 32-bit numbers, so both values and factors are signed. The bounds that make
 //! this exact:
@@ -16,7 +16,7 @@ use std::arch::x86_64::*;
 
 use blst::blst_fp;
 
-use super::LANES;
+use super::SLOTS;
 use super::constants::*;
 use crate::field::Mask;
 
@@ -29,10 +29,10 @@ pub(super) type Wide = [Limbs; 2];
 #[derive(Clone, Copy)]
 pub(crate) struct Factor(Limbs);
 
-static P_ROW: Limbs = in_every_lane([P])[0];
-static FOLD_ROWS: [Limbs; 12] = in_every_lane(FOLD);
+static P_ROW: Limbs = in_every_slot([P])[0];
+static FOLD_ROWS: [Limbs; 12] = in_every_slot(FOLD);
 
-const fn in_every_lane<const N: usize>(values: [Constant; N]) -> [Limbs; N] {
+const fn in_every_slot<const N: usize>(values: [Constant; N]) -> [Limbs; N] {
     let (mut rows, mut i) = ([[vector(0); 14]; N], 0);
     while i < 14 * N {
         rows[i / 14][i % 14] = vector(values[i / 14][i % 14]);
@@ -43,7 +43,7 @@ const fn in_every_lane<const N: usize>(values: [Constant; N]) -> [Limbs; N] {
 
 const fn vector(limb: i64) -> __m256i {
     // SAFETY: a vector is four 64-bit numbers, and every pattern of bits is valid for both.
-    unsafe { std::mem::transmute([limb; LANES]) }
+    unsafe { std::mem::transmute([limb; SLOTS]) }
 }
 
 /// The array of `$limb` for each of the fourteen values of `$i`.
@@ -285,7 +285,7 @@ pub(super) fn tidy(a: &Limbs) -> Limbs {
 
 /// blst's `R` is `2^384`, so a shift by 22 bits gives ours.
 #[target_feature(enable = "avx2")]
-pub(super) fn load([a, b, c, d]: [&blst_fp; LANES]) -> Limbs {
+pub(super) fn load([a, b, c, d]: [&blst_fp; SLOTS]) -> Limbs {
     tidy(&each!(i => {
         let mut limb = _mm256_setzero_si256();
         unroll!(j in [0 1 2 3 4 5] {
@@ -302,7 +302,7 @@ pub(super) fn load([a, b, c, d]: [&blst_fp; LANES]) -> Limbs {
 }
 
 #[target_feature(enable = "avx2")]
-pub(super) fn store(a: &Limbs) -> [blst_fp; LANES] {
+pub(super) fn store(a: &Limbs) -> [blst_fp; SLOTS] {
     let ripple = |mut a: Limbs| {
         for i in 0..13 {
             (a[i], a[i + 1]) =
@@ -314,11 +314,11 @@ pub(super) fn store(a: &Limbs) -> [blst_fp; LANES] {
     let negative = _mm256_cmpgt_epi64(_mm256_setzero_si256(), signed[13]);
     let canonical = ripple(each!(i => plus(signed[i], _mm256_and_si256(negative, splat(P[i])))));
     // SAFETY: a vector is four 64-bit numbers, and every pattern of bits is valid for both.
-    let limbs: [[u64; LANES]; 14] = unsafe { std::mem::transmute(canonical) };
-    std::array::from_fn(|lane| {
+    let limbs: [[u64; SLOTS]; 14] = unsafe { std::mem::transmute(canonical) };
+    std::array::from_fn(|slot| {
         let mut words = [0; 7];
         unroll!(i in 0..14 {
-            let shifted = u128::from(limbs[i][lane]) << (29 * i % 64);
+            let shifted = u128::from(limbs[i][slot]) << (29 * i % 64);
             words[29 * i / 64] |= shifted as u64;
             words[29 * i / 64 + 1] |= (shifted >> 64) as u64;
         });

@@ -1,4 +1,4 @@
-//! The engines with several lanes: eight on AVX-512 IFMA, and four on AVX2.
+//! The engines with several slots: eight on AVX-512 IFMA, and four on AVX2.
 //!
 //! Each supplies integer arithmetic through [`Limbs`]. The fields above that are written once.
 //!
@@ -6,12 +6,12 @@
 //!
 //! Everything here needs its engine's instruction set. The module's only exports are [`Ifma`] and
 //! [`Avx2`], which the rest of the crate names in one place: the arm of `dispatch!` for an engine that
-//! was built after that instruction set was detected. That is the argument for every call in `lanes!`.
+//! was built after that instruction set was detected. That is the argument for every call in `slots!`.
 
 /// Calls a function that needs the engine's instruction set.
-macro_rules! lanes {
+macro_rules! slots {
     ($call:expr) => {
-        // SAFETY: see the note on the `lanes` module.
+        // SAFETY: see the note on the `simd` module.
         unsafe { $call }
     };
 }
@@ -24,10 +24,10 @@ macro_rules! unroll {
     ($i:ident in [$($value:literal)*] $body:block) => { $({ let $i: usize = $value; $body })* };
 }
 
-/// Works `$value` out and puts its factor on the shelf, all in the engine's instruction set.
-macro_rules! shelve {
-    ($shelf:ident, $value:expr) => {
-        $shelf.factor(
+/// Works `$value` out and builds its factor in the scratch space, all in the engine's instruction set.
+macro_rules! factor_in {
+    ($scratch:ident, $value:expr) => {
+        $scratch.factor(
             #[inline(always)]
             || $value,
         )
@@ -50,7 +50,7 @@ pub(crate) use avx2::Avx2;
 use fp2::{Factor2, Fp2};
 pub(crate) use ifma::Ifma;
 
-/// One integer modulo p in each lane, in Montgomery form, with signed limbs whose carries are put
+/// One integer modulo p in each slot, in Montgomery form, with signed limbs whose carries are put
 /// off. The limit on sums is the one that `Field` states.
 ///
 /// # Safety
@@ -61,13 +61,13 @@ pub(crate) trait Limbs: Copy + Sync + 'static {
     type Factor: Copy;
     /// A product in Fp2, before its reductions.
     type Unreduced;
-    const LANES: usize;
+    const SLOTS: usize;
 
     unsafe fn kernel<R>(formula: impl FnOnce() -> R) -> R;
 
     unsafe fn zero() -> Self;
     unsafe fn one() -> Self;
-    unsafe fn load<'a>(lane: impl Fn(usize) -> &'a blst_fp) -> Self;
+    unsafe fn load<'a>(slot: impl Fn(usize) -> &'a blst_fp) -> Self;
     unsafe fn splat(value: &blst_fp) -> Self;
     unsafe fn store(&self) -> impl AsRef<[blst_fp]>;
 
@@ -75,7 +75,7 @@ pub(crate) trait Limbs: Copy + Sync + 'static {
     unsafe fn sub(&self, other: &Self) -> Self;
     unsafe fn select(mask: Mask, if_set: &Self, if_clear: &Self) -> Self;
     unsafe fn tidy(&self) -> Self;
-    unsafe fn zero_lanes(&self) -> Mask;
+    unsafe fn zero_slots(&self) -> Mask;
 
     unsafe fn complex_factor(real: &Self, imaginary: &Self) -> Factor2<Self>;
 

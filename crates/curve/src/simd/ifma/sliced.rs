@@ -1,39 +1,39 @@
-//! A single element of Fp12 with its six coefficients in six lanes.
+//! A single element of Fp12 with its six coefficients in six slots.
 //!
-//! A batch ends in one final exponentiation, which has no neighbours to share the lanes with.
+//! A batch ends in one final exponentiation, which has no neighbours to share the slots with.
 
 use std::array::from_fn;
 
 use blst::blst_fp12;
 
-use super::{Ifma, LANES, limbs};
+use super::{Ifma, SLOTS, limbs};
 use crate::field::{Field, Mask, Quadratic};
-use crate::lanes::final_exp::Exponentiable;
-use crate::lanes::fp::Fp;
-use crate::lanes::fp2::{self, Shelf};
 use crate::portable::{FROBENIUS, coefficient, invert_fp12};
+use crate::simd::final_exp::Exponentiable;
+use crate::simd::fp::Fp;
+use crate::simd::fp2::{self, Scratch};
 
 type Fp2 = fp2::Fp2<Ifma>;
 
 const ODD_POWERS: Mask = 0b10_1010;
 const HIGH_POWERS: Mask = 0b11_1000;
 
-/// Lane `k` holds the coefficient of `w^k`. The last two lanes are never read into the others.
+/// Slot `k` holds the coefficient of `w^k`. The last two slots are never read into the others.
 #[derive(Clone, Copy)]
 pub(super) struct Sliced(Fp2);
 
 impl Fp2 {
-    /// Lane `k` of the result is lane `from[k]`.
+    /// Slot `k` of the result is slot `from[k]`.
     #[inline(always)]
-    fn permute(&self, from: [i64; LANES]) -> Self {
-        let real = Fp(Ifma(lanes!(limbs::permute(&self.real.0.0, from))));
-        Self { real, imaginary: Fp(Ifma(lanes!(limbs::permute(&self.imaginary.0.0, from)))) }
+    fn permute(&self, from: [i64; SLOTS]) -> Self {
+        let real = Fp(Ifma(slots!(limbs::permute(&self.real.0.0, from))));
+        Self { real, imaginary: Fp(Ifma(slots!(limbs::permute(&self.imaginary.0.0, from)))) }
     }
 }
 
 impl Sliced {
     pub(super) fn load(value: &blst_fp12) -> Self {
-        Self(Fp2::load(|lane| coefficient(value, lane % 6)))
+        Self(Fp2::load(|slot| coefficient(value, slot % 6)))
     }
 
     pub(super) fn store(&self) -> blst_fp12 {
@@ -49,7 +49,7 @@ impl Sliced {
     /// Multiplies by `w^power`.
     #[inline(always)]
     fn rotate(&self, power: usize) -> Fp2 {
-        let moved = self.0.permute(from_fn(|lane| ((lane + 6 - power) % 6) as i64));
+        let moved = self.0.permute(from_fn(|slot| ((slot + 6 - power) % 6) as i64));
         Fp2::select((1 << power) - 1, &moved.times_xi(), &moved)
     }
 }
@@ -57,10 +57,10 @@ impl Sliced {
 impl Exponentiable for Sliced {
     fn times(&self, other: &Self) -> Self {
         let mut product = *self;
-        Shelf::with(|mut shelf| {
+        Scratch::with(|mut scratch| {
             product.0.set_dot(&from_fn::<_, 6, _>(|power| {
-                let coefficient = shelve!(shelf, self.0.permute([power as i64; LANES]));
-                (coefficient, shelve!(shelf, other.rotate(power)))
+                let coefficient = factor_in!(scratch, self.0.permute([power as i64; SLOTS]));
+                (coefficient, factor_in!(scratch, other.rotate(power)))
             }));
         });
         product
@@ -75,7 +75,7 @@ impl Exponentiable for Sliced {
     }
 
     fn frobenius(&self) -> Self {
-        Self(self.0.conjugate() * Fp2::load(|lane| &FROBENIUS[lane % 6]))
+        Self(self.0.conjugate() * Fp2::load(|slot| &FROBENIUS[slot % 6]))
     }
 
     /// The squaring in `fp12`, whose six products are one here.

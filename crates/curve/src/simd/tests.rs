@@ -1,4 +1,4 @@
-//! The lanes' field arithmetic against blst's, on the values where carries and bounds go wrong.
+//! The slots' field arithmetic against blst's, on the values where carries and bounds go wrong.
 
 use blst::{blst_fp, blst_fp2};
 use rand::{RngExt, SeedableRng};
@@ -9,7 +9,7 @@ use super::fp2::Fp2;
 use super::ifma::constants;
 use super::{Avx2, Ifma};
 use crate::Engine;
-use crate::field::{Field, Plain, has_lane, invert_all};
+use crate::field::{Field, Plain, has_slot, invert_all};
 use crate::portable;
 
 /// Raw words: small, next to the modulus, either side of every bit, and random.
@@ -53,39 +53,39 @@ fn formulas<F: Field>(a: F, b: F) -> Vec<Vec<F::Plain>> {
         (huge.tidy().shift(9) - b).tidy() * F::one(),
     ];
     let stored = |value: &F| {
-        let (mut lanes, zeros) = (Vec::new(), value.zero_lanes());
-        value.store(|lane, plain| {
-            assert_eq!(has_lane(zeros, lane), plain.is_zero());
-            lanes.push(plain);
+        let (mut slots, zeros) = (Vec::new(), value.zero_slots());
+        value.store(|slot, plain| {
+            assert_eq!(has_slot(zeros, slot), plain.is_zero());
+            slots.push(plain);
         });
-        lanes
+        slots
     };
     results.iter().chain(&inverses).chain([&(product - b * a)]).map(stored).collect()
 }
 
-fn agree<Lanes: Field, Oracle: Field<Plain = Lanes::Plain>>(
+fn agree<Slots: Field, Oracle: Field<Plain = Slots::Plain>>(
     engine: Option<Engine>,
-    values: &[Lanes::Plain],
+    values: &[Slots::Plain],
 ) {
     if engine.is_none() {
         return eprintln!("skipped: this processor lacks the instructions");
     }
     let mut rng = ChaCha8Rng::seed_from_u64(2);
-    for (index, a) in values.windows(Lanes::LANES).enumerate() {
+    for (index, a) in values.windows(Slots::SLOTS).enumerate() {
         let b = [(); 8].map(|()| values[rng.random_range(0..values.len())]);
         for b in [&b[..], a] {
-            let found = formulas(Lanes::load(|lane| &a[lane]), Lanes::load(|lane| &b[lane]));
-            for lane in 0..Lanes::LANES {
-                let expected = formulas(Oracle::splat(&a[lane]), Oracle::splat(&b[lane]));
+            let found = formulas(Slots::load(|slot| &a[slot]), Slots::load(|slot| &b[slot]));
+            for slot in 0..Slots::SLOTS {
+                let expected = formulas(Oracle::splat(&a[slot]), Oracle::splat(&b[slot]));
                 for (formula, (found, expected)) in found.iter().zip(expected).enumerate() {
                     assert!(
-                        found[lane] == expected[0],
-                        "formula {formula}, value {index} + {lane}"
+                        found[slot] == expected[0],
+                        "formula {formula}, value {index} + {slot}"
                     );
                 }
             }
         }
-        Lanes::splat(&a[0]).store(|_, plain| assert!(plain == a[0]));
+        Slots::splat(&a[0]).store(|_, plain| assert!(plain == a[0]));
     }
 }
 

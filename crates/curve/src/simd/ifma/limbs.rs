@@ -1,4 +1,4 @@
-//! Integers modulo p in eight lanes of eight 52-bit limbs, in Montgomery form with `R = 2^416`.
+//! Integers modulo p in eight slots of eight 52-bit limbs, in Montgomery form with `R = 2^416`.
 //!
 //! Limbs are signed and carries are put off, so that a sum or a difference is eight instructions.
 //! The bounds that make this exact:
@@ -16,7 +16,7 @@ use std::arch::x86_64::*;
 
 use blst::blst_fp;
 
-use super::LANES;
+use super::SLOTS;
 use super::constants::*;
 use crate::field::Mask;
 
@@ -94,17 +94,17 @@ pub(super) fn select(mask: Mask, if_set: &Limbs, if_clear: &Limbs) -> Limbs {
     each!(i => _mm512_mask_blend_epi64(mask, if_clear[i], if_set[i]))
 }
 
-/// Lane `k` of the result is lane `from[k]` of `a`.
+/// Slot `k` of the result is slot `from[k]` of `a`.
 #[inline]
 #[target_feature(enable = "avx512f")]
-pub(super) fn permute(a: &Limbs, from: [i64; LANES]) -> Limbs {
+pub(super) fn permute(a: &Limbs, from: [i64; SLOTS]) -> Limbs {
     let from = indices(from);
     each!(i => _mm512_permutexvar_epi64(from, a[i]))
 }
 
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn indices(i: [i64; LANES]) -> __m512i {
+fn indices(i: [i64; SLOTS]) -> __m512i {
     _mm512_setr_epi64(i[0], i[1], i[2], i[3], i[4], i[5], i[6], i[7])
 }
 
@@ -272,7 +272,7 @@ fn canonical(a: &Limbs) -> Limbs {
 }
 
 #[target_feature(enable = "avx512f,avx512ifma")]
-pub(super) fn zero_lanes(a: &Limbs) -> Mask {
+pub(super) fn zero_slots(a: &Limbs) -> Mask {
     let limbs = canonical(a);
     let mut zero = Mask::MAX;
     unroll!(i in 0..8 { zero &= _mm512_testn_epi64_mask(limbs[i], limbs[i]); });
@@ -317,9 +317,9 @@ fn from_words(words: &Limbs) -> Limbs {
 }
 
 #[target_feature(enable = "avx512f,avx512ifma")]
-pub(super) fn load(lanes: [&blst_fp; LANES]) -> Limbs {
+pub(super) fn load(slots: [&blst_fp; SLOTS]) -> Limbs {
     // SAFETY: the mask reads the six words that a `blst_fp` has, and no others.
-    let rows = each!(i => unsafe { _mm512_maskz_loadu_epi64(0x3f, lanes[i].l.as_ptr().cast()) });
+    let rows = each!(i => unsafe { _mm512_maskz_loadu_epi64(0x3f, slots[i].l.as_ptr().cast()) });
     from_words(&transpose(rows))
 }
 
@@ -329,11 +329,11 @@ pub(super) fn load_one(value: &blst_fp) -> Limbs {
 }
 
 #[target_feature(enable = "avx512f,avx512ifma")]
-pub(super) fn store(a: &Limbs) -> [blst_fp; LANES] {
+pub(super) fn store(a: &Limbs) -> [blst_fp; SLOTS] {
     let converted = reduce(|| plus_product(no_columns(), |i| a[i], |i| splat(TO_BLST[i])));
     let rows = transpose(recut::<52, 64, 0>(&canonical(&converted)));
-    let mut lanes = [blst_fp::default(); LANES];
+    let mut slots = [blst_fp::default(); SLOTS];
     // SAFETY: the mask writes the six words that a `blst_fp` has, and no others.
-    unroll!(i in 0..8 { unsafe { _mm512_mask_storeu_epi64(lanes[i].l.as_mut_ptr().cast(), 0x3f, rows[i]) } });
-    lanes
+    unroll!(i in 0..8 { unsafe { _mm512_mask_storeu_epi64(slots[i].l.as_mut_ptr().cast(), 0x3f, rows[i]) } });
+    slots
 }

@@ -1,4 +1,4 @@
-//! An element of Fp12 in each lane, as a polynomial in `w` modulo `w⁶ - ξ`.
+//! An element of Fp12 in each slot, as a polynomial in `w` modulo `w⁶ - ξ`.
 
 use std::array::from_fn;
 
@@ -6,7 +6,7 @@ use blst::blst_fp12;
 
 use super::Limbs;
 use super::final_exp::{self, Exponentiable};
-use super::fp2::{Fp2, Shelf};
+use super::fp2::{Fp2, Scratch};
 use crate::field::{Dodecic, Field, Quadratic};
 use crate::portable::{FROBENIUS, coefficient, invert_fp12};
 
@@ -25,12 +25,12 @@ fn convolve<L: Limbs, const N: usize, const M: usize>(
     powers: [usize; M],
     by: &[Fp2<L>; M],
 ) {
-    Shelf::with(|mut shelf| {
-        let factors: [_; N] = from_fn(|i| shelve!(shelf, value[i]));
-        let plain: [_; M] = from_fn(|j| shelve!(shelf, by[j]));
+    Scratch::with(|mut scratch| {
+        let factors: [_; N] = from_fn(|i| factor_in!(scratch, value[i]));
+        let plain: [_; M] = from_fn(|j| factor_in!(scratch, by[j]));
         let wrapped: [_; M] = from_fn(|j| match powers[j] {
             0 => plain[j],
-            _ => shelve!(shelf, by[j].times_xi()),
+            _ => factor_in!(scratch, by[j].times_xi()),
         });
         for (power, result) in value.iter_mut().enumerate() {
             result.set_dot(&from_fn::<_, M, _>(|j| match power.checked_sub(powers[j]) {
@@ -69,12 +69,12 @@ fn fp4_square<L: Limbs>(a: &Fp2<L>, b: &Fp2<L>) -> (Fp2<L>, Fp2<L>) {
 }
 
 impl<L: Limbs> Fp12<L> {
-    fn lanes(&self) -> Vec<blst_fp12> {
-        let mut lanes = vec![blst_fp12::default(); L::LANES];
+    fn slots(&self) -> Vec<blst_fp12> {
+        let mut slots = vec![blst_fp12::default(); L::SLOTS];
         for (power, value) in self.0.iter().enumerate() {
-            value.store(|lane, value| lanes[lane].fp6[power % 2].fp2[power / 2] = value);
+            value.store(|slot, value| slots[slot].fp6[power % 2].fp2[power / 2] = value);
         }
-        lanes
+        slots
     }
 
     /// The `a` and `b` of `a + b w`.
@@ -95,12 +95,12 @@ impl<L: Limbs> Dodecic<Fp2<L>> for Fp12<L> {
         Self(from_fn(|power| if power == 0 { Fp2::one() } else { Fp2::zero() }))
     }
 
-    fn load<'a>(lane: impl Fn(usize) -> &'a blst_fp12) -> Self {
-        Self(from_fn(|power| Fp2::load(|index| coefficient(lane(index), power))))
+    fn load<'a>(slot: impl Fn(usize) -> &'a blst_fp12) -> Self {
+        Self(from_fn(|power| Fp2::load(|index| coefficient(slot(index), power))))
     }
 
-    fn store(&self, mut lane: impl FnMut(usize, blst_fp12)) {
-        self.lanes().into_iter().enumerate().for_each(|(index, value)| lane(index, value));
+    fn store(&self, mut slot: impl FnMut(usize, blst_fp12)) {
+        self.slots().into_iter().enumerate().for_each(|(index, value)| slot(index, value));
     }
 
     fn square(&mut self) {
@@ -127,27 +127,28 @@ impl<L: Limbs> Dodecic<Fp2<L>> for Fp12<L> {
 
     /// Coefficients three places apart meet `line[0]` and `line[2]` crosswise, so they can share a product.
     fn mul_by_line(&mut self, [constant, second, third]: &[Fp2<L>; 3]) {
-        Shelf::with(|mut shelf| {
+        Scratch::with(|mut scratch| {
             let f = &mut self.0;
-            let factors: [_; 6] = from_fn(|i| shelve!(shelf, f[i]));
-            let common = shelve!(shelf, *constant);
-            let to_low = shelve!(shelf, third.times_xi() - *constant);
-            let to_high = shelve!(shelf, *third - *constant);
-            let (plain, wrapped) = (shelve!(shelf, *second), shelve!(shelf, second.times_xi()));
+            let factors: [_; 6] = from_fn(|i| factor_in!(scratch, f[i]));
+            let common = factor_in!(scratch, *constant);
+            let to_low = factor_in!(scratch, third.times_xi() - *constant);
+            let to_high = factor_in!(scratch, *third - *constant);
+            let (plain, wrapped) =
+                (factor_in!(scratch, *second), factor_in!(scratch, second.times_xi()));
             for low in 0..3 {
                 let high = low + 3;
                 let shared = Fp2::<L>::kernel(
                     #[inline(always)]
-                    || lanes!(L::complex_product(&(f[low] + f[high]).factor(), common)),
+                    || slots!(L::complex_product(&(f[low] + f[high]).factor(), common)),
                 );
                 let below = if low < 2 { (factors[low + 4], wrapped) } else { (factors[0], plain) };
-                lanes!(L::complex_dot(
+                slots!(L::complex_dot(
                     &mut f[low],
                     Some(&shared),
                     &[(factors[high], to_low), below]
                 ));
                 let below = (factors[low + 1], plain);
-                lanes!(L::complex_dot(
+                slots!(L::complex_dot(
                     &mut f[high],
                     Some(&shared),
                     &[(factors[low], to_high), below]
@@ -193,8 +194,8 @@ impl<L: Limbs> Exponentiable for Fp12<L> {
     }
 
     fn inverse(&self) -> Self {
-        let inverses: Vec<_> = self.lanes().iter().map(invert_fp12).collect();
-        Self::load(|lane| &inverses[lane])
+        let inverses: Vec<_> = self.slots().iter().map(invert_fp12).collect();
+        Self::load(|slot| &inverses[slot])
     }
 
     fn conjugated(&self) -> Self {
