@@ -17,7 +17,6 @@ mod disk;
 mod limits;
 mod members;
 mod node;
-mod pace;
 mod payment;
 mod payouts;
 mod peers;
@@ -31,6 +30,7 @@ mod scrub;
 mod sealing;
 mod serve;
 mod state;
+mod timers;
 mod upgrade;
 
 pub use backup::backup;

@@ -13,7 +13,7 @@ use crate::node::Node;
 use crate::recover::{self, recover};
 use crate::replica::Replica;
 use crate::{
-    Config, agree, billing, calendar, controller, pace, rejoin, scrub, sealing, serve, upgrade,
+    Config, agree, billing, calendar, controller, rejoin, scrub, sealing, serve, timers, upgrade,
 };
 
 /// Runs a ledger node on threads of its own until `shutdown`, or until its disk cannot be used at
@@ -130,10 +130,10 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
     let replica = node.replica.get_or_init(|| replica);
     let duties = async {
         tokio::join!(
-            pace::keep_in_touch(node, replica, ready),
-            pace::publish_roots(node, replica),
-            pace::mark_checkpoints(replica),
-            pace::keep_time(node, replica),
+            timers::keep_in_touch(node, replica, ready),
+            timers::publish_roots(node, replica),
+            timers::mark_checkpoints(replica),
+            timers::keep_time(node, replica),
             calendar::keep_dates(replica),
             agree::compare_states(replica),
             scrub::scrub(node, replica),

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::limits::{GATHER_TICK, GATHER_TIME, GATHERED_BYTES, GATHERING_STREAMS};
-use crate::load::pace;
+use crate::load::io_thread;
 
 /// How many streams of this process have a [`Gather`].
 static STREAMS: AtomicUsize = AtomicUsize::new(0);
@@ -67,7 +67,7 @@ impl Drop for Gather {
 /// The longest that events may wait at present. The thread's own load is not enough to go by: streams
 /// that are spread thinly over many threads would each cost the most.
 pub fn longest() -> Duration {
-    if STREAMS.load(Relaxed) < GATHERING_STREAMS { pace::gather_time() } else { GATHER_TIME }
+    if STREAMS.load(Relaxed) < GATHERING_STREAMS { io_thread::gather_time() } else { GATHER_TIME }
 }
 
 /// Runs `read`, which wakes `waker` in place of its task.

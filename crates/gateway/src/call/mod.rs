@@ -38,7 +38,7 @@ pub use verify::Verifiers;
 use crate::front::{Caller, Opener, ReplyHead, Request};
 use crate::http::header;
 use crate::load::holder::{Holder, Paying};
-use crate::load::pace;
+use crate::load::io_thread;
 use crate::refusal::{JSON, Refusal};
 use crate::takings::Till;
 use crate::upstream::{Kept, Outgoing, Pool};
@@ -117,7 +117,7 @@ async fn clear<'a>(
         let Request { head, .. } = { request };
         return gateway.public.answer(gateway, &head, caller).await.map(|()| None);
     }
-    if spend.is_some() && pace::is_swamped().await {
+    if spend.is_some() && io_thread::is_swamped().await {
         return Err(Refusal::overloaded("time"));
     }
     if purpose == Purpose::Payout {

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::load::pace;
+use crate::load::io_thread;
 use crate::{Gateway, limits};
 
 /// Tickets that are signed side by side.
@@ -66,7 +66,7 @@ async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<
             Some(first) = waiting.next() => {
                 let others = iter::from_fn(|| waiting.next().now_or_never().flatten());
                 decided.extend(iter::once(first).chain(others).flatten());
-                pace::is_busy() && decided.iter().all(|order| order.urgency == Urgency::Unhurried)
+                io_thread::is_busy() && decided.iter().all(|order| order.urgency == Urgency::Unhurried)
             }
             () = &mut alarm, if held > 0 => false,
             order = orders.recv() => {

@@ -23,7 +23,7 @@ use super::batches::Batches;
 use super::rounds::{Round, Rounds};
 use crate::generations::Eras;
 use crate::limits::{PROMPT_PROOFS, QUEUED_PROOFS, SECOND_QUEUE_SHARE};
-use crate::load::pace::time_worked;
+use crate::load::io_thread::time_worked;
 use crate::load::source::Source;
 use crate::refusal::Refusal;
 use crate::stats::Stats;

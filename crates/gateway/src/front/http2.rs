@@ -11,7 +11,7 @@ use crate::call::Context;
 use crate::http::{Fault, RequestHead, Wire, as_headers, takes_trailers};
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
-use crate::load::pace;
+use crate::load::io_thread;
 use crate::refusal::Refusal;
 
 /// A stream's opening event and its first token never wait for other calls' bytes.
@@ -61,7 +61,7 @@ impl Exchange {
         let mut rest = if self.takes_body { piece } else { &[] };
         // An empty piece sends the head, which has left already.
         self.pieces = self.pieces.saturating_add((!rest.is_empty()).into());
-        let may_wait = self.pieces > PROMPT_PIECES && pace::is_busy();
+        let may_wait = self.pieces > PROMPT_PIECES && io_thread::is_busy();
         while !self.stream.try_send(&mut rest, ends, may_wait)? {
             // Boxed, or a timer would count in the size of every stream's task.
             let room = Box::pin(timeout(limits::WRITE_TIME, self.stream.room(rest.len())));
@@ -82,7 +82,7 @@ impl Upload for Exchange {
 
     async fn read(&mut self, body: &mut Vec<u8>, deadline: Instant) -> Result<(), Fault> {
         timeout_at(deadline, self.stream.read(body)).await.map_err(|_| Fault::TimedOut)??;
-        pace::count_read();
+        io_thread::count_read();
         self.on_its_way.set(if self.is_read() { 0 } else { limits::MULTIPLEXING.window as usize });
         Ok(())
     }

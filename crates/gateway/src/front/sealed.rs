@@ -11,7 +11,7 @@ use crate::call::{self, Context};
 use crate::http::{Fault, Header, RequestHead, header, takes_trailers};
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
-use crate::load::pace;
+use crate::load::io_thread;
 use crate::refusal::{NO_STORE, Refusal};
 
 /// All that a relay sees of any reply, refusals included. The last two ask it not to buffer.
@@ -60,7 +60,7 @@ async fn open(
     if holder.source().is_suspect() {
         holder.turn().await;
     }
-    if pace::is_swamped().await {
+    if io_thread::is_swamped().await {
         return Err(Refusal::overloaded("time"));
     }
     let key = key_id(&sealed).and_then(|id| gateway.keys.with_id(id).ok_or(Error::Altered));

@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::http::Socket;
-use crate::load::pace;
+use crate::load::io_thread;
 
 /// Clones share one certificate, so [`PublicTls::renew`] reaches a running gateway.
 #[derive(Clone)]
@@ -66,7 +66,7 @@ impl PublicTls {
     ) -> std::io::Result<Socket> {
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         turn.await?;
-        pace::count_read();
+        io_thread::count_read();
         let config = self.0.load().for_groups(hello.client_hello().named_groups().unwrap_or(&[]));
         let stream = hello.into_stream(config).await?;
         Ok(Socket::Right(Box::new(stream.into())))

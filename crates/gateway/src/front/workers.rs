@@ -23,7 +23,7 @@ use super::{http2, idle};
 use crate::http::{Following, Socket, Wire};
 use crate::load::holder::Holder;
 use crate::load::spread::Spread;
-use crate::load::{pace, turns};
+use crate::load::{io_thread, turns};
 use crate::refusal::Refusal;
 use crate::{Gateway, PublicTls, call, limits};
 
@@ -65,7 +65,7 @@ impl Workers {
     ) -> io::Result<Self> {
         let draining = CancellationToken::new();
         let start_one = |_| {
-            let runtime = pace::runtime()?;
+            let runtime = io_thread::runtime()?;
             let worker = Worker {
                 context: call::Context::start(gateway, runtime.handle()).into(),
                 runtime: runtime.handle().clone(),
@@ -120,7 +120,7 @@ impl Workers {
 
     /// Called on the thread of `worker`.
     fn notice_strain(&self, worker: &Worker) {
-        if pace::time_without_pause() > limits::STRAINED_AFTER
+        if io_thread::time_without_pause() > limits::STRAINED_AFTER
             || Arc::strong_count(&worker.calls) > limits::STRAINING_CALLS
         {
             self.spread.widen();

@@ -15,7 +15,7 @@ use tokio_util::either::Either;
 
 use super::{Alarm, Body, Fault, Socket, socket};
 use crate::limits;
-use crate::load::pace;
+use crate::load::io_thread;
 
 thread_local! {
     static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; limits::READ_BYTES]);
@@ -224,7 +224,7 @@ impl Wire {
         LANDING.with_borrow_mut(|landing| {
             let mut landing = ReadBuf::new(&mut landing[..most]);
             let read = ready!(Pin::new(&mut self.socket).poll_read(cx, &mut landing));
-            pace::count_read();
+            io_thread::count_read();
             self.unread.extend_from_slice(landing.filled());
             let got_bytes = read.is_ok() && !landing.filled().is_empty();
             Poll::Ready(if got_bytes { Ok(()) } else { Err(Fault::Closed) })

@@ -3,7 +3,7 @@
 pub mod budget;
 pub mod heavy;
 pub mod holder;
-pub mod pace;
+pub mod io_thread;
 pub mod quota;
 pub mod source;
 pub mod spread;

@@ -16,7 +16,7 @@ use quietmeter_protocol::api::Code;
 use tokio::sync::Semaphore;
 
 use super::quota::Rate;
-use super::{pace, turns};
+use super::{io_thread, turns};
 use crate::limits;
 
 pub struct Source {
@@ -83,12 +83,12 @@ impl quietmeter_budget::Source for Source {
     }
 
     fn paid(&self) {
-        pace::count_paid(1);
+        io_thread::count_paid(1);
         _ = self.waste.fetch_update(Relaxed, Relaxed, |waste| waste.checked_sub(1));
     }
 
     fn finished(&self) {
-        pace::count_paid(-1);
+        io_thread::count_paid(-1);
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
-use super::pace;
+use super::io_thread;
 use super::source::Source;
 use crate::limits;
 
@@ -25,11 +25,11 @@ thread_local! {
 
 /// Returns when a piece of unpaid work may be done, which is at once on a thread that has time.
 pub async fn for_work(source: &Source) {
-    if pace::time_without_pause() > limits::TURNS_AFTER {
-        pace::count_unpaid(limits::UNPAID_READ);
+    if io_thread::time_without_pause() > limits::TURNS_AFTER {
+        io_thread::count_unpaid(limits::UNPAID_READ);
         // Boxed, or the queues' state would count in the size of every connection's task.
         Box::pin(take(source, WORK.with(Arc::clone))).await;
-        pace::count_unpaid(limits::UNPAID_TURN);
+        io_thread::count_unpaid(limits::UNPAID_TURN);
     }
 }
 

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::http::{Alarm, BackendHead, Body, Fault, Wire, as_headers};
 use crate::limits;
-use crate::load::pace;
+use crate::load::io_thread;
 
 /// Dropping it tells the backend to stop.
 pub(super) enum Line {
@@ -54,7 +54,7 @@ impl Shared {
     ) -> Poll<Result<(), Fault>> {
         let before = data.len();
         let is_last = ready!(self.stream.poll_read(cx, data))?;
-        pace::count_read();
+        io_thread::count_read();
         if let Body::Length(left) = body {
             let too_long = Fault::Malformed("its body is longer than it said");
             *left = left.checked_sub((data.len() - before) as u64).ok_or(too_long)?;
