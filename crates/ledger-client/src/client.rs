@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use crate::limits::{ATTEMPT, BATCH, FIRST_RETRY, LAST_RETRY, MEMBERSHIP_ATTEMPT, PATIENCE};
 use crate::members::{Connection, Members};
-use crate::message::{Answer, FORMAT, Failure, Request};
+use crate::message::{FORMAT, Failure, Request, Success};
 use crate::{Calendar, Chore, CodeState, Deposit, DepositRefusal, Phase, Receipt, Status, Totals};
 
 /// How long one node has to give a tile before the next is asked too.
@@ -51,7 +51,7 @@ pub enum Error {
     Mismatch,
 }
 
-/// Takes the expected variant out of an [`Answer`].
+/// Takes the expected variant out of a [`Success`].
 macro_rules! expect {
     ($answer:expr, $pattern:pat => $value:expr) => {
         match $answer {
@@ -114,13 +114,13 @@ impl LedgerClient {
         let mut outcomes = Vec::with_capacity(deposits.len());
         for batch in deposits.chunks(BATCH) {
             let answer = self.call(&Request::Deposit(batch.to_vec())).await?;
-            outcomes.extend(expect!(answer, Answer::Deposits(outcomes) => outcomes)?);
+            outcomes.extend(expect!(answer, Success::Deposits(outcomes) => outcomes)?);
         }
         if let Some(last) = outcomes.iter().flatten().map(|receipt| receipt.index).max() {
             let mut head = self.head().await?;
             while head.size <= last {
                 let answer = self.call(&Request::WatchHeads(Some(head))).await?;
-                if let Answer::Heads { newest, .. } = answer {
+                if let Success::Heads { newest, .. } = answer {
                     head = newest;
                 }
             }
@@ -130,27 +130,27 @@ impl LedgerClient {
 
     /// Whether a deposit to `code` would be taken. Operator or billing only.
     pub async fn check_code(&self, code: DepositCode) -> Result<CodeState, Error> {
-        expect!(self.call(&Request::CheckCode(code)).await?, Answer::Code(state) => state)
+        expect!(self.call(&Request::CheckCode(code)).await?, Success::Code(state) => state)
     }
 
     /// The newest head, confirmed with a majority.
     pub async fn head(&self) -> Result<Head, Error> {
-        expect!(self.call(&Request::WatchHeads(None)).await?, Answer::Heads { newest, .. } => newest)
+        expect!(self.call(&Request::WatchHeads(None)).await?, Success::Heads { newest, .. } => newest)
     }
 
     /// Counts every deposit that was made before the call. Operator or billing only.
     pub async fn totals(&self) -> Result<Totals, Error> {
-        expect!(self.call(&Request::Totals).await?, Answer::Totals(totals) => totals)
+        expect!(self.call(&Request::Totals).await?, Success::Totals(totals) => totals)
     }
 
     /// Operator only.
     pub async fn status(&self) -> Result<Status, Error> {
-        expect!(self.call(&Request::Status).await?, Answer::Status(status) => *status)
+        expect!(self.call(&Request::Status).await?, Success::Status(status) => *status)
     }
 
     /// Operator only.
     pub async fn calendar(&self) -> Result<Calendar, Error> {
-        expect!(self.call(&Request::Calendar).await?, Answer::Calendar(calendar) => calendar)
+        expect!(self.call(&Request::Calendar).await?, Success::Calendar(calendar) => calendar)
     }
 
     /// Whether some node answers, and all that do run version 0.2.0 or earlier.
@@ -172,7 +172,7 @@ impl LedgerClient {
     pub async fn phases(&self) -> Vec<(String, Result<Phase, Error>)> {
         let ask = async |node: &Connection| {
             let answer = attempt(node, &Request::Phase, ATTEMPT.min(self.patience)).await;
-            let phase = answer.and_then(|answer| expect!(answer, Answer::Phase(phase) => phase));
+            let phase = answer.and_then(|answer| expect!(answer, Success::Phase(phase) => phase));
             (node.endpoint().name.clone(), phase)
         };
         join_all(self.members.connections().iter().map(ask)).await
@@ -182,13 +182,13 @@ impl LedgerClient {
     /// `Start`, `CaughtUp` and `Closed` about itself; the operator `Add`, `Drain`, `Replace` and
     /// `Vouch`.
     pub async fn change_map(&self, command: Command) -> Result<Version, Error> {
-        expect!(self.call(&Request::Change(command)).await?, Answer::Changed(version) => version)
+        expect!(self.call(&Request::Change(command)).await?, Success::Changed(version) => version)
     }
 
     /// The tile with this name, or `None` if no published root covers it. Tiles never change.
     pub async fn tile(&self, name: &str) -> Result<Option<Bytes>, Error> {
         let answer = self.call_any(&Request::Tile(name.to_owned()), ATTEMPT, HEAD_START).await?;
-        expect!(answer, Answer::Tile(tile) => tile)
+        expect!(answer, Success::Tile(tile) => tile)
     }
 
     /// The keys that open sealed calls, unless they have the fingerprint `known`. Gateways only.
@@ -199,7 +199,7 @@ impl LedgerClient {
         let (request, receiver) = RingRequest::new(known);
         let answer = self.call(&Request::SealingKeys(request)).await?;
         let unreadable = || Error::Refused("the ledger's sealing keys do not open".into());
-        let ring = expect!(answer, Answer::SealingKeys(ring) => ring)?;
+        let ring = expect!(answer, Success::SealingKeys(ring) => ring)?;
         ring.map(|ring| receiver.open(ring).map(Box::new).ok_or_else(unreadable)).transpose()
     }
 
@@ -229,7 +229,7 @@ impl LedgerClient {
     }
 
     /// Sends any request, for which there may be no method above.
-    pub async fn call(&self, request: &Request) -> Result<Answer, Error> {
+    pub async fn call(&self, request: &Request) -> Result<Success, Error> {
         self.call_within(request, ATTEMPT).await
     }
 
@@ -237,7 +237,7 @@ impl LedgerClient {
         &self,
         request: &Request,
         limit: Duration,
-    ) -> Result<Answer, Error> {
+    ) -> Result<Success, Error> {
         let started = Instant::now();
         let mut backoff = Backoff::new(FIRST_RETRY, LAST_RETRY);
         loop {
@@ -268,7 +268,7 @@ impl LedgerClient {
         request: &Request,
         limit: Duration,
         stagger: Duration,
-    ) -> Result<Answer, Error> {
+    ) -> Result<Success, Error> {
         let (turn, nodes) = (self.turn.load(Ordering::Relaxed), &self.members.connections());
         let ask = |place: usize| async move {
             let node = &nodes[(turn + place) % nodes.len()];
@@ -289,7 +289,7 @@ impl LedgerClient {
     }
 }
 
-async fn attempt(node: &Connection, request: &Request, limit: Duration) -> Result<Answer, Error> {
+async fn attempt(node: &Connection, request: &Request, limit: Duration) -> Result<Success, Error> {
     let name = &node.endpoint().name;
     match node.call_since(request.format(), request, limit).await {
         Ok(Some(Ok(answer))) => Ok(answer),

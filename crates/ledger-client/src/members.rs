@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use quietmeter_transport::{Client, Credentials, Endpoint};
 
 use crate::limits::MEMBERS_POLL;
-use crate::message::{Answer, PROTOCOL, Request, Response};
+use crate::message::{PROTOCOL, Request, Response, Success};
 use crate::{LedgerClient, Peer};
 
 pub(crate) type Connection = Client<Request, Response>;
@@ -70,7 +70,7 @@ impl LedgerClient {
         loop {
             let answer = asker.call(&Request::Members).await;
             self.members.revise(|state| {
-                let Ok(Answer::Members(members)) = answer else { return false };
+                let Ok(Success::Members(members)) = answer else { return false };
                 if members != state.told {
                     let names: Vec<_> = members.iter().map(|member| &member.name).collect();
                     tracing::info!(?names, "the ledger's members");

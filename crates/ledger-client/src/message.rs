@@ -101,7 +101,7 @@ impl Request {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Answer {
+pub enum Success {
     /// Also the answer to a watch that has no news.
     Done,
     Phase(Phase),
@@ -136,7 +136,7 @@ pub enum Failure {
     Refused(String),
 }
 
-pub type Response = Result<Answer, Failure>;
+pub type Response = Result<Success, Failure>;
 
 #[cfg(test)]
 mod tests {

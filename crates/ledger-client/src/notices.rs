@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use quietmeter_protocol::{Chain, Generation};
 
 use crate::limits::LAST_RETRY;
-use crate::message::{Answer, Request};
+use crate::message::{Request, Success};
 use crate::{Error, LedgerClient};
 
 impl LedgerClient {
@@ -68,7 +68,7 @@ pub(crate) fn watch(known: Option<&Chain>) -> Request {
     Request::WatchNotices(known.map(Chain::extent).unwrap_or_default())
 }
 
-pub(crate) fn chain_in(answer: Answer) -> Result<Chain, Error> {
-    let Answer::Notices(chain) = answer else { return Err(Error::Mismatch) };
+pub(crate) fn chain_in(answer: Success) -> Result<Chain, Error> {
+    let Success::Notices(chain) = answer else { return Err(Error::Mismatch) };
     Ok(chain)
 }

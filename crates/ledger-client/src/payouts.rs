@@ -7,7 +7,7 @@ use quietmeter_protocol::{Epoch, Generation, Money, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::BATCH;
-use crate::message::{Answer, Request};
+use crate::message::{Request, Success};
 use crate::{Error, LedgerClient};
 
 /// Variants are only ever added, at the end.
@@ -187,7 +187,7 @@ impl LedgerClient {
 
     async fn ask_payouts(&self, question: PayoutQuestion) -> Result<PayoutAnswer, Error> {
         match self.call(&Request::Payouts(question)).await? {
-            Answer::Payouts(answer) => Ok(answer),
+            Success::Payouts(answer) => Ok(answer),
             _ => Err(Error::Mismatch),
         }
     }

@@ -13,7 +13,7 @@ use quietmeter_shardmap::ShardMap;
 use tokio::sync::watch;
 
 use crate::limits::{ATTEMPT, LAST_RETRY, WATCH_ATTEMPT};
-use crate::message::{Answer, Request};
+use crate::message::{Request, Success};
 use crate::{Error, LedgerClient, notices};
 
 /// The newest signed head of each of the last 64 roots (C8), with notices that hold every switch up to
@@ -103,7 +103,7 @@ impl LedgerClient {
         let (id, key) = (deployment.id(), deployment.head_key);
         let ask = |known: Option<&Heads>| Request::WatchHeads(known.map(|it| *it.newest().head()));
         let update = move |known: Option<&Heads>, answer| {
-            let Answer::Heads { signed, .. } = answer else { return Err(Error::Mismatch) };
+            let Success::Heads { signed, .. } = answer else { return Err(Error::Mismatch) };
             let verify = |bytes| SignedHead::verify(bytes, &id, &key);
             let news = signed.chunks(SignedHead::BYTES).map(verify).collect::<Result<_, _>>();
             let news = news.map_err(|error| {
@@ -142,8 +142,8 @@ impl LedgerClient {
     pub async fn watch_map(&self) -> watch::Receiver<Arc<ShardMap>> {
         let ask = |known: Option<&ShardMap>| Request::WatchMap(known.map(ShardMap::version));
         let update = |known: Option<&ShardMap>, answer| match (known, answer) {
-            (_, Answer::Map(map)) => Ok(*map),
-            (Some(old), Answer::MapDelta(delta)) => old.patched(delta).ok_or(Error::Mismatch),
+            (_, Success::Map(map)) => Ok(*map),
+            (Some(old), Success::MapDelta(delta)) => old.patched(delta).ok_or(Error::Mismatch),
             _ => Err(Error::Mismatch),
         };
         self.follow(ask, update).await
@@ -152,7 +152,7 @@ impl LedgerClient {
     async fn follow<T: Send + Sync + 'static>(
         &self,
         ask: fn(Option<&T>) -> Request,
-        update: impl Fn(Option<&T>, Answer) -> Result<T, Error> + Send + Sync + 'static,
+        update: impl Fn(Option<&T>, Success) -> Result<T, Error> + Send + Sync + 'static,
     ) -> watch::Receiver<Arc<T>> {
         self.follow_from(self.next(None, ask, &update).await, ask, update)
     }
@@ -161,7 +161,7 @@ impl LedgerClient {
         &self,
         first: Arc<T>,
         ask: fn(Option<&T>) -> Request,
-        update: impl Fn(Option<&T>, Answer) -> Result<T, Error> + Send + Sync + 'static,
+        update: impl Fn(Option<&T>, Success) -> Result<T, Error> + Send + Sync + 'static,
     ) -> watch::Receiver<Arc<T>> {
         let (sender, receiver) = watch::channel(first);
         let client = self.clone();
@@ -182,7 +182,7 @@ impl LedgerClient {
         &self,
         known: Option<&T>,
         ask: fn(Option<&T>) -> Request,
-        update: &impl Fn(Option<&T>, Answer) -> Result<T, Error>,
+        update: &impl Fn(Option<&T>, Success) -> Result<T, Error>,
     ) -> Arc<T> {
         let limit = if known.is_some() { WATCH_ATTEMPT } else { ATTEMPT };
         let mut warned = false;
@@ -195,7 +195,7 @@ impl LedgerClient {
                 request => self.call_within(&request, limit).await,
             };
             let news = match answer {
-                Ok(Answer::Done) => continue,
+                Ok(Success::Done) => continue,
                 answer => answer.and_then(|answer| update(known, answer)),
             };
             match news {

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use futures_util::TryFutureExt;
-use quietmeter_ledger_client::message::{Answer, Request};
+use quietmeter_ledger_client::message::{Request, Success};
 use quietmeter_ledger_client::{Error, LedgerClient};
 
 use crate::copy::{Copier, Part};
@@ -15,7 +15,7 @@ use crate::peers::unavailable;
 /// an earlier backup, only what is new is fetched, and a failure leaves that backup usable.
 pub async fn backup(ledger: &LedgerClient, file: &Path) -> anyhow::Result<u64> {
     let fetch = async |request| match ledger.call(&request).await? {
-        Answer::Backup(part) => Ok(part),
+        Success::Backup(part) => Ok(part),
         _ => Err(Error::Mismatch),
     };
     let applied: Applied = postcard::from_bytes(&fetch(Request::BackupState).await?)?;

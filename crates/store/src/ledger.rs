@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use quietmeter_ledger_client::LedgerClient;
-use quietmeter_ledger_client::message::{Answer, Request};
+use quietmeter_ledger_client::message::{Request, Success};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{Command, NodeId, ShardMap};
 use tokio::sync::{mpsc, watch};
@@ -78,7 +78,7 @@ async fn follow_epoch(client: LedgerClient, epoch: watch::Sender<Epoch>) {
     let mut known = None;
     loop {
         match client.call(&Request::WatchHeads(known)).await {
-            Ok(Answer::Heads { newest, .. }) => {
+            Ok(Success::Heads { newest, .. }) => {
                 known = Some(newest);
                 epoch
                     .send_if_modified(|told| std::mem::replace(told, newest.epoch) != newest.epoch);

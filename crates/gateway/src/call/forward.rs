@@ -16,7 +16,7 @@ use crate::front::{Caller, Ending, ReplyHead};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
 use crate::refusal::{JSON, Refusal};
-use crate::upstream::{Answer, Kept, Outgoing, Pool, Tried};
+use crate::upstream::{BackendReply, Kept, Outgoing, Pool, Tried};
 use crate::{Gateway, limits};
 
 /// Keeps a proxy in front of the gateway from delivering a stream in one lump.
@@ -82,7 +82,7 @@ impl<C: Caller> Forward<'_, C> {
         pool: &Pool,
         mut request: Box<Outgoing>,
         payment: Payment<'p>,
-    ) -> Option<(Answer, Payment<'p>)> {
+    ) -> Option<(BackendReply, Payment<'p>)> {
         let (started, mut tried, tariff) = (Instant::now(), Tried::default(), payment.tariff);
         let sent = loop {
             let Some(link) = self.kept.link(pool, &request, &mut tried).await else {
@@ -216,7 +216,7 @@ impl<C: Caller> Forward<'_, C> {
     /// whole answer already, so the reply ends in good order whatever the backend does.
     pub(super) async fn pass_on(
         &mut self,
-        mut answer: Answer,
+        mut answer: BackendReply,
         mut held: Vec<u8>,
         deadline: Option<tokio::time::Instant>,
     ) {
@@ -275,7 +275,7 @@ impl<C: Caller> Forward<'_, C> {
 
     pub(super) fn begin_open(
         &mut self,
-        answer: &mut Answer,
+        answer: &mut BackendReply,
         ticket: Option<RefundTicket>,
         ending: Ending,
     ) {

@@ -10,7 +10,7 @@ use super::forward::{Expected, Forward, Stop};
 use super::refunds::Payment;
 use crate::front::{Caller, Ending};
 use crate::limits;
-use crate::upstream::Answer;
+use crate::upstream::BackendReply;
 
 /// A caller that holds up a reply for so long in all may be why its backend gave up on it.
 const HOLDING_UP: Duration = Duration::from_secs(5);
@@ -28,7 +28,7 @@ struct Shape {
 
 impl Shape {
     /// In HTTP/2 a report may come well after the last byte, which need not wait for it.
-    fn awaits_trailer(&self, answer: &Answer, takes_trailers: bool) -> bool {
+    fn awaits_trailer(&self, answer: &BackendReply, takes_trailers: bool) -> bool {
         self.known.is_none() && takes_trailers && answer.has_trailers_to_come()
     }
 }
@@ -36,7 +36,7 @@ impl Shape {
 impl<C: Caller> Forward<'_, C> {
     pub(super) async fn plain(
         &mut self,
-        mut answer: Answer,
+        mut answer: BackendReply,
         is_stream: bool,
         Expected { kind, unlisted_calls, units_at, .. }: Expected,
         payment: Payment<'_>,
@@ -121,7 +121,7 @@ impl<C: Caller> Forward<'_, C> {
     /// Sends `held` and the rest of a reply, settles, and sends the ticket as a trailer.
     async fn flow(
         &mut self,
-        mut answer: Answer,
+        mut answer: BackendReply,
         mut held: Vec<u8>,
         shape: Shape,
         mut meter: Option<Box<UnitMeter>>,
@@ -166,7 +166,7 @@ impl<C: Caller> Forward<'_, C> {
         }
     }
 
-    async fn units_trailer(&mut self, answer: &mut Answer) -> Option<Vec<u8>> {
+    async fn units_trailer(&mut self, answer: &mut BackendReply) -> Option<Vec<u8>> {
         self.attend(answer.units_trailer(), HangUp::ReadOn).await.ok().flatten()
     }
 }

@@ -12,7 +12,7 @@ use crate::front::{Caller, Ending};
 use crate::http::header;
 use crate::limits;
 use crate::refusal::Refusal;
-use crate::upstream::Answer;
+use crate::upstream::BackendReply;
 
 const EVENT_STREAM: &str = "text/event-stream";
 
@@ -28,7 +28,7 @@ enum End {
 impl<C: Caller> Forward<'_, C> {
     pub(super) async fn metered_stream(
         &mut self,
-        mut answer: Answer,
+        mut answer: BackendReply,
         mut meter: StreamMeter,
         payment: Payment<'_>,
     ) {
@@ -80,10 +80,10 @@ impl<C: Caller> Forward<'_, C> {
         Box::pin(self.pass_on(answer, ending, Some(deadline))).await;
     }
 
-    async fn pass_events(&mut self, answer: &mut Answer, meter: &mut StreamMeter) -> End {
+    async fn pass_events(&mut self, answer: &mut BackendReply, meter: &mut StreamMeter) -> End {
         let mut next = answer.arrived().map_err(Stop::Backend);
         let (mut gather, mut memory) = (None, self.holder.memory());
-        let mut count = |bytes: usize, answer: &Answer| {
+        let mut count = |bytes: usize, answer: &BackendReply| {
             memory.set(bytes.saturating_sub(limits::UNCOUNTED_BYTES) + answer.decoder_bytes())
         };
         loop {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::backend::Connection;
 use super::line::{Line, Shared};
 use super::server::Running;
-use super::{Answer, Pool, Pools};
+use super::{BackendReply, Pool, Pools};
 use crate::http::{BackendHead, Body, Fault, RequestHead, Wire};
 use crate::limits;
 use crate::load::holder::Memory;
@@ -114,7 +114,7 @@ impl Kept {
     }
 
     /// Keeps the connection if its reply has arrived to the end.
-    pub fn put(&self, answer: Answer) -> BackendHead {
+    pub fn put(&self, answer: BackendReply) -> BackendHead {
         let (head, Sent { server, line }) = answer.into_parts();
         if let Line::Own(wire) = line {
             let idle = &mut self.0[server.0.number].lock().idle;
@@ -210,7 +210,11 @@ async fn was_too_late(wire: &Wire) -> bool {
 
 impl Sent {
     /// Waits for the head of the reply, and keeps its `wanted` headers too.
-    pub async fn answer(mut self, has_body: bool, wanted: &[String]) -> Result<Answer, Fault> {
+    pub async fn answer(
+        mut self,
+        has_body: bool,
+        wanted: &[String],
+    ) -> Result<BackendReply, Fault> {
         let head = self.line.head(wanted).await;
         self.server.0.replied(head.as_ref().ok().map(|head| head.status));
         let mut head = head?;
@@ -220,7 +224,7 @@ impl Sent {
         if !wanted.is_empty() {
             self.server.0.backend.shorten_own_urls(&mut head.headers);
         }
-        Ok(Answer::new(head, self))
+        Ok(BackendReply::new(head, self))
     }
 }
 

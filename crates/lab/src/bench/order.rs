@@ -36,10 +36,10 @@ pub struct Order {
     pub reading: Reading,
     pub stream: bool,
     pub failure: Option<Failure>,
-    answer: Answer,
+    answer: Expected,
 }
 
-enum Answer {
+enum Expected {
     Text(String),
     Json(Value),
 }
@@ -77,7 +77,7 @@ impl Order {
         };
         let quote = prices.quote("POST", target, &body)?;
         let (answer, charge) = match echo {
-            Some(echo) => (Answer::Json(echo), quote.price..=quote.price),
+            Some(echo) => (Expected::Json(echo), quote.price..=quote.price),
             None => {
                 let expected = quietmeter_backend::expected(CHAT, &body, &Behaviour::default());
                 let expected = expected.map_err(|cause| anyhow!(cause))?;
@@ -91,7 +91,7 @@ impl Order {
                     }
                     _ => price(expected.usage)..=price(expected.usage),
                 };
-                (Answer::Text(expected.text), charge)
+                (Expected::Text(expected.text), charge)
             }
         };
         let charge = match shape.fail {
@@ -129,9 +129,11 @@ impl Order {
         let mut ticket = reply.ticket.as_ref().map(|value| value.to_str()).transpose()?;
         let is_right = match &self.answer {
             _ if !reply.status.is_success() => parse(body)?.error.is_some(),
-            Answer::Json(echo) => serde_json::from_str::<Value>(body)? == *echo,
-            Answer::Text(text) if !self.stream => parse(body)?.text().collect::<String>() == *text,
-            Answer::Text(text) => {
+            Expected::Json(echo) => serde_json::from_str::<Value>(body)? == *echo,
+            Expected::Text(text) if !self.stream => {
+                parse(body)?.text().collect::<String>() == *text
+            }
+            Expected::Text(text) => {
                 let stream = Stream::read(body, reply, timeline)?;
                 ticket = ticket.or(stream.ticket);
                 match self.failure {

@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use quietmeter::operator::Operator;
 use quietmeter_deploy::files;
 use quietmeter_ledger_client::limits::BATCH;
-use quietmeter_ledger_client::message::{Answer, Request};
+use quietmeter_ledger_client::message::{Request, Success};
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 
@@ -117,7 +117,7 @@ async fn fund(
         wallets.borrow_mut().extend(lanes.into_iter().map(|lane| vec![lane]));
         last = deposits.last().copied();
         let sent = Instant::now();
-        let Answer::Deposits(outcomes) = ledger.call(&Request::Deposit(deposits)).await? else {
+        let Success::Deposits(outcomes) = ledger.call(&Request::Deposit(deposits)).await? else {
             bail!("the ledger did not answer the deposits");
         };
         outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;

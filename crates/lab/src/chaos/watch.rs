@@ -10,7 +10,7 @@ use quietmeter::fetch;
 use quietmeter::operator::Operator;
 use quietmeter_credit::WalletSecret;
 use quietmeter_deploy::NodeRole;
-use quietmeter_ledger_client::message::{Answer, Request};
+use quietmeter_ledger_client::message::{Request, Success};
 use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal, Error, Receipt};
 use quietmeter_protocol::api::HEADS_PATH;
 use quietmeter_protocol::{DepositCode, Generation, Head, Money, SignedHead};
@@ -50,7 +50,7 @@ impl Watch {
         let Client { history, operator, .. } = &*self.client;
         let from = history.now();
         let answer = timeout(PATIENCE, operator.ledger.call(&Request::WatchHeads(None))).await;
-        if let Ok(Ok(Answer::Heads { newest: head, signed })) = answer {
+        if let Ok(Ok(Success::Heads { newest: head, signed })) = answer {
             history.record(Event::Ledger { span: history.since(from), head });
             self.learn(&signed[signed.len().saturating_sub(SignedHead::BYTES)..]).await;
         }

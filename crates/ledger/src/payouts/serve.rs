@@ -1,7 +1,7 @@
 //! Questions about payouts, from gateways, billing and the operator alike.
 
 use quietmeter_ledger_client::limits::BATCH;
-use quietmeter_ledger_client::message::{Answer, Failure, Response};
+use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_ledger_client::{
     PayoutAnswer, PayoutQuestion, PayoutStatus, Verdict, VoucherRefusal,
 };
@@ -27,7 +27,7 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
 }
 
 pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
-    Ok(Answer::Payouts(match question {
+    Ok(Success::Payouts(match question {
         PayoutQuestion::Status => PayoutAnswer::Status(status(node).await?),
         PayoutQuestion::Fate(generation, id) => {
             // A stale state could call an id lapsed that was redeemed just before the switch.
@@ -49,7 +49,7 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
             PayoutAnswer::Status(status(node).await?)
         }
         PayoutQuestion::Backup(range) => {
-            return serve_part(&node.disk, Part::Stubs(range)).await.map(Answer::Backup);
+            return serve_part(&node.disk, Part::Stubs(range)).await.map(Success::Backup);
         }
     }))
 }

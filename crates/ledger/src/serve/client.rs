@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use quietmeter_credit::tree::TileId;
 use quietmeter_ledger_client::limits::WATCH_HOLD;
-use quietmeter_ledger_client::message::{Answer, FIRST_FORMAT, Failure, Format, Request, Response};
+use quietmeter_ledger_client::message::{
+    FIRST_FORMAT, Failure, Format, Request, Response, Success,
+};
 use quietmeter_ledger_client::{Deposit, Phase, Status};
 use quietmeter_protocol::{Chain, Extent, Head};
 use quietmeter_shardmap::limits::MAX_SHARDS;
@@ -75,36 +77,36 @@ pub async fn answer(
     if caller.role == Role::Store {
         node.heard.note(&caller.name, Duration::ZERO);
     }
-    let done = |()| Answer::Done;
+    let done = |()| Success::Done;
     match request {
-        Request::Phase => Ok(Answer::Phase(node.phase().in_format(format))),
+        Request::Phase => Ok(Success::Phase(node.phase().in_format(format))),
         Request::Found(topology) => rejoin::found(&node, &topology).await.map(done),
         Request::Deposit(deposits) => deposit_for(&node, format, deposits).await,
-        Request::CheckCode(code) => check_code(&node, code).await.map(Answer::Code),
-        Request::Totals => Ok(Answer::Totals(node.replica()?.agreed().await?.state.totals())),
-        Request::Status => status(&node).await.map(|status| Answer::Status(status.into())),
-        Request::Change(command) => change_map(&node, &caller, command).await.map(Answer::Changed),
+        Request::CheckCode(code) => check_code(&node, code).await.map(Success::Code),
+        Request::Totals => Ok(Success::Totals(node.replica()?.agreed().await?.state.totals())),
+        Request::Status => status(&node).await.map(|status| Success::Status(status.into())),
+        Request::Change(command) => change_map(&node, &caller, command).await.map(Success::Changed),
         Request::WatchHeads(known) => watch_heads(&node, format, known).await,
         Request::WatchNotices(known) => watch_notices(&node, known).await,
-        Request::OfferNotices(chain) => notices::offer(&node, &chain).await.map(Answer::Notices),
+        Request::OfferNotices(chain) => notices::offer(&node, &chain).await.map(Success::Notices),
         Request::Switch { generation, at_once } => {
-            notices::switch(&node, generation, at_once).await.map(Answer::Notices)
+            notices::switch(&node, generation, at_once).await.map(Success::Notices)
         }
         Request::WatchMap(known) => watch_map(&node, known).await,
-        Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Answer::SealingKeys),
+        Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Success::SealingKeys),
         Request::Payouts(question) => payouts::serve::answer(&node, question).await,
         Request::Calendar => {
-            Ok(Answer::Calendar(node.replica()?.current().await?.state.calendar()))
+            Ok(Success::Calendar(node.replica()?.current().await?.state.calendar()))
         }
-        Request::Tile(name) => tile(&node, &name).await.map(Answer::Tile),
+        Request::Tile(name) => tile(&node, &name).await.map(Success::Tile),
         Request::Members => match node.replica()? {
             replica if replica.was_current_within(TOUCH_LASTS) => {
-                Ok(Answer::Members(replica.members()))
+                Ok(Success::Members(replica.members()))
             }
             _ => Err(unavailable(Phase::CutOff)),
         },
         Request::Record(chore) => {
-            node.replica()?.propose(Change::Record(chore)).await.map(|_| Answer::Done)
+            node.replica()?.propose(Change::Record(chore)).await.map(|_| Success::Done)
         }
         Request::AddMember(peer) => node.replica()?.add_member(peer).await.map(done),
         Request::RemoveMember(name) => node.replica()?.remove_member(&name).await.map(done),
@@ -114,13 +116,13 @@ pub async fn answer(
             if current.state.format > format {
                 return Err(refused("the ledger has been upgraded: back up with the new release"));
             }
-            Ok(Answer::Backup(postcard::to_stdvec(&current).map_err(refused)?.into()))
+            Ok(Success::Backup(postcard::to_stdvec(&current).map_err(refused)?.into()))
         }
         Request::BackupLeaves(range) => {
-            serve_part(&node.disk, Part::Leaves(range)).await.map(Answer::Backup)
+            serve_part(&node.disk, Part::Leaves(range)).await.map(Success::Backup)
         }
         Request::BackupPayments(range) => {
-            serve_part(&node.disk, Part::Payments(range)).await.map(Answer::Backup)
+            serve_part(&node.disk, Part::Payments(range)).await.map(Success::Backup)
         }
     }
 }
@@ -131,7 +133,7 @@ async fn deposit_for(node: &Node, format: Format, deposits: Vec<Deposit>) -> Res
         deposit(node, &deposits.into_iter().map(Order::from).collect::<Vec<_>>()).await?;
     match outcomes.iter().filter_map(|outcome| outcome.err()).find(|it| it.format() > format) {
         Some(refusal) => Err(refused(refusal)),
-        None => Ok(Answer::Deposits(outcomes)),
+        None => Ok(Success::Deposits(outcomes)),
     }
 }
 
@@ -197,7 +199,7 @@ async fn news(
 async fn watch_heads(node: &Node, format: Format, known: Option<Head>) -> Response {
     let has_news = |state: &State| state.heads_since(known.as_ref()).next().is_some();
     let Some(applied) = news(node, known.is_none(), has_news).await? else {
-        return Ok(Answer::Done);
+        return Ok(Success::Done);
     };
     let state = &applied.state;
     super::deposit::knows_epoch(state)?;
@@ -212,23 +214,23 @@ async fn watch_heads(node: &Node, format: Format, known: Option<Head>) -> Respon
         node.config.head_key.sign_in(&state.deployment, head, generation).to_bytes()
     };
     let signed = state.heads_since(known.as_ref()).flat_map(sign).collect();
-    Ok(Answer::Heads { newest: state.head(), signed })
+    Ok(Success::Heads { newest: state.head(), signed })
 }
 
 async fn watch_notices(node: &Node, known: Extent) -> Response {
     let applied = news(node, false, |state| state.added.chain.extent().exceeds(known)).await?;
-    Ok(applied.map_or(Answer::Done, |it| Answer::Notices(Chain::clone(&it.state.added.chain))))
+    Ok(applied.map_or(Success::Done, |it| Success::Notices(Chain::clone(&it.state.added.chain))))
 }
 
 async fn watch_map(node: &Node, known: Option<Version>) -> Response {
     let has_news = |state: &State| Some(state.map.version()) > known;
     let Some(applied) = news(node, known.is_none(), has_news).await? else {
-        return Ok(Answer::Done);
+        return Ok(Success::Done);
     };
     let state = &applied.state;
     Ok(match known.filter(|known| *known >= state.first_version) {
-        Some(known) => Answer::MapDelta(state.map.delta_since(known)),
-        None => Answer::Map(Box::new(state.map.for_watchers())),
+        Some(known) => Success::MapDelta(state.map.delta_since(known)),
+        None => Success::Map(Box::new(state.map.for_watchers())),
     })
 }
 

@@ -9,7 +9,7 @@ use std::future::ready;
 use std::sync::Arc;
 
 use quietmeter_ledger_client::Phase;
-use quietmeter_ledger_client::message::{Answer, Request};
+use quietmeter_ledger_client::message::{Request, Success};
 use quietmeter_transport::{Link, Role, answer_calls};
 
 pub use self::deposit::{check_code, deposit, learn_revocations};
@@ -46,7 +46,7 @@ pub async fn halted(phase: Phase, link: Link) {
         answer_calls(link, |_: PeerCall| ready(PeerResponse::Err(failure.clone()))).await;
     } else {
         let answer = |request| match request {
-            Request::Phase => ready(Ok(Answer::Phase(phase.clone().in_format(format)))),
+            Request::Phase => ready(Ok(Success::Phase(phase.clone().in_format(format)))),
             _ => ready(Err(failure.clone())),
         };
         answer_calls(link, answer).await;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use quietmeter_ledger_client::message::{Answer, FIRST_FORMAT, PROTOCOL, Request, Response};
+use quietmeter_ledger_client::message::{FIRST_FORMAT, PROTOCOL, Request, Response, Success};
 use quietmeter_ledger_client::{Error, Peer};
 use quietmeter_shardmap::NodeId;
 use quietmeter_testkit::{free_address, until};
@@ -37,7 +37,7 @@ async fn is_in_first_format(cluster: &Cluster) -> bool {
     let old = Client::<Request, Response>::new(credentials, cluster.peers[0].clone().into(), OLD);
     cluster.operator_at(0).totals().await.unwrap();
     match old.call(&Request::BackupState, Duration::from_secs(60)).await.unwrap() {
-        Ok(Answer::Backup(state)) => state[0] == 1,
+        Ok(Success::Backup(state)) => state[0] == 1,
         other => !format!("{other:?}").contains("has been upgraded"),
     }
 }

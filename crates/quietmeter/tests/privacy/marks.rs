@@ -29,7 +29,7 @@ pub enum Kind {
 #[derive(Default)]
 pub struct Marks(Vec<(Kind, Vec<u8>)>);
 
-pub struct Search {
+pub struct Scanner {
     patterns: AhoCorasick,
     kinds: Vec<Kind>,
 }
@@ -52,17 +52,17 @@ impl Marks {
         self.0.iter().filter(|(kind, _)| seen.insert(*kind)).cloned().collect()
     }
 
-    pub fn search(&self) -> Search {
+    pub fn search(&self) -> Scanner {
         let forms = |(kind, value): &(Kind, Vec<u8>)| {
             let kind = *kind;
             forms(value).into_iter().map(move |form| (kind, form))
         };
         let (kinds, forms): (Vec<_>, Vec<_>) = self.0.iter().flat_map(forms).unzip();
-        Search { patterns: AhoCorasick::new(forms).expect("the patterns are few"), kinds }
+        Scanner { patterns: AhoCorasick::new(forms).expect("the patterns are few"), kinds }
     }
 }
 
-impl Search {
+impl Scanner {
     pub fn kinds_in(&self, bytes: &[u8]) -> BTreeSet<Kind> {
         self.patterns.find_overlapping_iter(bytes).map(|it| self.kinds[it.pattern()]).collect()
     }

@@ -12,7 +12,7 @@ use crate::limits::{self, READ_BYTES};
 use crate::load::holder::Memory;
 
 /// A reply whose body is still to be read. Dropping it tells the backend to stop.
-pub(crate) struct Answer {
+pub(crate) struct BackendReply {
     pub head: BackendHead,
     /// It has a `Content-Encoding` that the gateway does not know.
     pub is_unreadable: bool,
@@ -21,7 +21,7 @@ pub(crate) struct Answer {
     unpacker: Option<Box<Unpacker>>,
 }
 
-impl Answer {
+impl BackendReply {
     pub(super) fn new(mut head: BackendHead, sent: Sent) -> Self {
         let coding = head.header("content-encoding").filter(|_| !head.body.is_done());
         let unpacker = coding.and_then(Unpacker::of).map(Box::new);
