@@ -18,7 +18,9 @@ use tokio::time::Instant;
 use crate::limits::{ATTEMPT, BATCH, FIRST_RETRY, LAST_RETRY, MEMBERSHIP_ATTEMPT, PATIENCE};
 use crate::members::{Connection, Members};
 use crate::message::{FORMAT, Failure, Request, Success};
-use crate::{Calendar, Chore, CodeState, Deposit, DepositRefusal, Phase, Receipt, Status, Totals};
+use crate::{
+    Calendar, CodeState, Deposit, DepositRefusal, Phase, Receipt, Routine, Status, Totals,
+};
 
 /// How long one node has to give a tile before the next is asked too.
 const HEAD_START: Duration = Duration::from_millis(300);
@@ -224,8 +226,8 @@ impl LedgerClient {
     }
 
     /// Tells the ledger what a backup or an audit came to. Operator only.
-    pub async fn record(&self, chore: Chore) -> Result<(), Error> {
-        self.call(&Request::Record(chore)).await.map(drop)
+    pub async fn record(&self, routine: Routine) -> Result<(), Error> {
+        self.call(&Request::Record(routine)).await.map(drop)
     }
 
     /// Sends any request, for which there may be no method above.

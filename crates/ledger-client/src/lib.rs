@@ -21,5 +21,5 @@ pub use payouts::{
     Fate, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Redemption, Verdict,
     VoucherRefusal, verdict_as_json,
 };
-pub use status::{Chore, Phase, Status, Totals};
+pub use status::{Phase, Routine, Status, Totals};
 pub use watch::Window;

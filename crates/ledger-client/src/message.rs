@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::deposit::as_text;
 use crate::limits::MESSAGE_BYTES;
 use crate::{
-    Calendar, Chore, CodeState, Deposit, DepositRefusal, PayoutAnswer, PayoutQuestion, Peer, Phase,
-    Receipt, Status, Totals,
+    Calendar, CodeState, Deposit, DepositRefusal, PayoutAnswer, PayoutQuestion, Peer, Phase,
+    Receipt, Routine, Status, Totals,
 };
 
 /// One number for all that a build of the ledger can read: messages, log entries, state and files.
@@ -61,7 +61,7 @@ pub enum Request {
     SealingKeys(RingRequest),
     /// The ledger's voting nodes, as a node that is in touch with them knows them.
     Members,
-    Record(Chore),
+    Record(Routine),
     /// Waits a moment for a chain that has more than this.
     WatchNotices(Extent),
     OfferNotices(Chain),

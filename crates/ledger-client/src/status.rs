@@ -19,7 +19,7 @@ pub struct Totals {
 
 /// Something that the operator should do regularly, and has just done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Chore {
+pub enum Routine {
     Backup,
     /// It has passed if no more was charged than deposited.
     Audit {

@@ -7,7 +7,7 @@ use std::{fmt, io};
 use quietmeter_credit::tree::{CAPACITY, Frontier, Leaf};
 use quietmeter_ledger_client::message::{FIRST_FORMAT, Format};
 use quietmeter_ledger_client::{
-    Calendar, Chore, CodeState, DepositRefusal, Pause, Receipt, Totals, Verdict,
+    Calendar, CodeState, DepositRefusal, Pause, Receipt, Routine, Totals, Verdict,
 };
 use quietmeter_protocol::{
     CHECKPOINT_ROOTS, Chain, Commitment, Deployment, DeploymentId, Epoch, Fork, Generation, Head,
@@ -68,7 +68,7 @@ pub enum Change {
     /// As `Deposit`, where some name their payment.
     PaidDeposit(Vec<(Offer, Option<Payment>)>),
     /// Kept so that alerts can tell when one is overdue, whichever nodes have restarted.
-    Record(Chore),
+    Record(Routine),
     /// A chain whose signatures have been checked, and the first epochs that it gives.
     Notices(Chain, Schedule),
     /// Begins this epoch now, if it is the next and a generation begins with it (K4).
@@ -367,8 +367,8 @@ impl State {
             Change::Checkpoint => {
                 self.admit(Head { checkpoint: self.head().height, ..self.head() })
             }
-            Change::Record(Chore::Backup) => self.added.backed_up = self.time,
-            Change::Record(Chore::Audit { passed }) => {
+            Change::Record(Routine::Backup) => self.added.backed_up = self.time,
+            Change::Record(Routine::Audit { passed }) => {
                 (self.added.audited, self.added.audit_failed) = (self.time, !passed);
             }
             Change::Notices(chain, schedule) => _ = self.take_notices(chain, schedule),

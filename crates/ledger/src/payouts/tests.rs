@@ -25,16 +25,16 @@ fn stub(generation: Generation, number: u64, dollars: &str, payee: &str) -> Stub
 }
 
 #[derive(Clone)]
-struct Desk(Payouts, Vec<Stub>, Now);
+struct Rig(Payouts, Vec<Stub>, Now);
 
-impl Desk {
+impl Rig {
     /// With a daily limit of $10.
     fn open() -> Self {
         let now = Now { generation: 0, time: 0, is_unsure: false };
-        let mut desk = Self(Payouts::default(), Vec::new(), now);
-        assert_eq!(desk.redeem(stub(0, 0, "1", "a")), Err(VoucherRefusal::Off));
-        desk.set(PayoutSetting::On { daily_limit: "10".parse().unwrap() }).unwrap();
-        desk
+        let mut rig = Self(Payouts::default(), Vec::new(), now);
+        assert_eq!(rig.redeem(stub(0, 0, "1", "a")), Err(VoucherRefusal::Off));
+        rig.set(PayoutSetting::On { daily_limit: "10".parse().unwrap() }).unwrap();
+        rig
     }
 
     fn apply(&mut self, entry: Entry) -> Result<Vec<Verdict>, String> {
@@ -60,59 +60,56 @@ impl Desk {
 
 #[test]
 fn a_repeat_gets_its_answer_whatever_has_happened_since() {
-    let (mut desk, paid) = (Desk::open(), stub(0, 1, "10", "a"));
-    assert_eq!(desk.redeem(paid), Ok(Redemption::Redeemed));
-    desk.set(PayoutSetting::Off).unwrap();
-    desk.0.pause(Pause::Restored);
-    desk.2.generation = 1;
-    let before = desk.0.clone();
-    assert_eq!(desk.redeem(paid), Ok(Redemption::AlreadyRedeemed));
-    assert_eq!(desk.redeem(stub(0, 1, "10", "b")), Err(VoucherRefusal::OtherPayee));
-    assert_eq!(desk.redeem(stub(0, 1, "9", "a")), Err(VoucherRefusal::OtherPayee));
-    assert_eq!((desk.fate(paid), desk.0), (Fate::Redeemed, before));
+    let (mut rig, paid) = (Rig::open(), stub(0, 1, "10", "a"));
+    assert_eq!(rig.redeem(paid), Ok(Redemption::Redeemed));
+    rig.set(PayoutSetting::Off).unwrap();
+    rig.0.pause(Pause::Restored);
+    rig.2.generation = 1;
+    let before = rig.0.clone();
+    assert_eq!(rig.redeem(paid), Ok(Redemption::AlreadyRedeemed));
+    assert_eq!(rig.redeem(stub(0, 1, "10", "b")), Err(VoucherRefusal::OtherPayee));
+    assert_eq!(rig.redeem(stub(0, 1, "9", "a")), Err(VoucherRefusal::OtherPayee));
+    assert_eq!((rig.fate(paid), rig.0), (Fate::Redeemed, before));
 }
 
 #[test]
 fn no_24_hours_pass_the_daily_limit() {
-    let mut desk = Desk::open();
-    desk.2.time = HOUR_MS - 1;
-    assert_eq!(desk.redeem(stub(0, 1, "6", "a")), Ok(Redemption::Redeemed));
-    desk.2.time += 24 * HOUR_MS;
-    assert_eq!(desk.redeem(stub(0, 2, "4.01", "b")), Err(VoucherRefusal::DailyLimit));
-    assert_eq!(desk.redeem(stub(0, 3, "4", "c")), Ok(Redemption::Redeemed));
-    desk.2.time += 1;
-    assert_eq!(desk.redeem(stub(0, 2, "4.01", "b")), Ok(Redemption::Redeemed));
-    assert_eq!(desk.0.redeemed[&0], 14_010_000_000);
+    let mut rig = Rig::open();
+    rig.2.time = HOUR_MS - 1;
+    assert_eq!(rig.redeem(stub(0, 1, "6", "a")), Ok(Redemption::Redeemed));
+    rig.2.time += 24 * HOUR_MS;
+    assert_eq!(rig.redeem(stub(0, 2, "4.01", "b")), Err(VoucherRefusal::DailyLimit));
+    assert_eq!(rig.redeem(stub(0, 3, "4", "c")), Ok(Redemption::Redeemed));
+    rig.2.time += 1;
+    assert_eq!(rig.redeem(stub(0, 2, "4.01", "b")), Ok(Redemption::Redeemed));
+    assert_eq!(rig.0.redeemed[&0], 14_010_000_000);
 }
 
 #[test]
 fn only_the_current_generation_is_redeemed_and_an_ended_one_lapses() {
-    let (mut desk, old, new) = (Desk::open(), stub(0, 1, "1", "a"), stub(1, 2, "1", "b"));
-    assert_eq!(
-        (desk.fate(old), desk.redeem(new)),
-        (Fate::Open, Err(VoucherRefusal::InvalidVoucher))
-    );
-    desk.2.generation = 1;
-    assert_eq!((desk.fate(old), desk.redeem(old)), (Fate::Lapsed, Err(VoucherRefusal::Lapsed)));
-    assert_eq!(desk.replay(old), Err(VoucherRefusal::NotReplaying));
-    assert_eq!(desk.redeem(new), Ok(Redemption::Redeemed));
+    let (mut rig, old, new) = (Rig::open(), stub(0, 1, "1", "a"), stub(1, 2, "1", "b"));
+    assert_eq!((rig.fate(old), rig.redeem(new)), (Fate::Open, Err(VoucherRefusal::InvalidVoucher)));
+    rig.2.generation = 1;
+    assert_eq!((rig.fate(old), rig.redeem(old)), (Fate::Lapsed, Err(VoucherRefusal::Lapsed)));
+    assert_eq!(rig.replay(old), Err(VoucherRefusal::NotReplaying));
+    assert_eq!(rig.redeem(new), Ok(Redemption::Redeemed));
 }
 
 #[test]
 fn a_restored_ledger_neither_redeems_nor_lapses_until_billing_has_replayed() {
-    let (mut desk, paid, unpaid) = (Desk::open(), stub(0, 1, "50", "a"), stub(0, 2, "1", "b"));
-    desk.0.pause(Pause::Restored);
-    desk.0.pause(Pause::Reopened);
-    assert_eq!(desk.redeem(paid), Err(VoucherRefusal::Paused));
-    desk.2.generation = 1;
-    assert_eq!((desk.fate(paid), desk.redeem(paid)), (Fate::Open, Err(VoucherRefusal::Paused)));
+    let (mut rig, paid, unpaid) = (Rig::open(), stub(0, 1, "50", "a"), stub(0, 2, "1", "b"));
+    rig.0.pause(Pause::Restored);
+    rig.0.pause(Pause::Reopened);
+    assert_eq!(rig.redeem(paid), Err(VoucherRefusal::Paused));
+    rig.2.generation = 1;
+    assert_eq!((rig.fate(paid), rig.redeem(paid)), (Fate::Open, Err(VoucherRefusal::Paused)));
     let resume = |redemptions| PayoutSetting::Resume { redemptions };
-    assert!(desk.set(resume(None)).is_err() && desk.set(resume(Some(1))).is_err());
-    assert_eq!(desk.replay(paid), Ok(Redemption::Redeemed));
-    desk.2.is_unsure = true;
-    assert!(desk.set(resume(Some(1))).is_err());
-    desk.2.is_unsure = false;
-    desk.set(resume(Some(1))).unwrap();
-    assert_eq!((desk.fate(paid), desk.fate(unpaid)), (Fate::Redeemed, Fate::Lapsed));
-    assert_eq!(desk.redeem(stub(1, 3, "1", "c")), Err(VoucherRefusal::DailyLimit));
+    assert!(rig.set(resume(None)).is_err() && rig.set(resume(Some(1))).is_err());
+    assert_eq!(rig.replay(paid), Ok(Redemption::Redeemed));
+    rig.2.is_unsure = true;
+    assert!(rig.set(resume(Some(1))).is_err());
+    rig.2.is_unsure = false;
+    rig.set(resume(Some(1))).unwrap();
+    assert_eq!((rig.fate(paid), rig.fate(unpaid)), (Fate::Redeemed, Fate::Lapsed));
+    assert_eq!(rig.redeem(stub(1, 3, "1", "c")), Err(VoucherRefusal::DailyLimit));
 }

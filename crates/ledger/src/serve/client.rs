@@ -105,8 +105,8 @@ pub async fn answer(
             }
             _ => Err(unavailable(Phase::CutOff)),
         },
-        Request::Record(chore) => {
-            node.replica()?.propose(Change::Record(chore)).await.map(|_| Success::Done)
+        Request::Record(routine) => {
+            node.replica()?.propose(Change::Record(routine)).await.map(|_| Success::Done)
         }
         Request::AddMember(peer) => node.replica()?.add_member(peer).await.map(done),
         Request::RemoveMember(name) => node.replica()?.remove_member(&name).await.map(done),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use quietmeter_deploy::{Cluster, NodeRole};
-use quietmeter_ledger_client::{Chore, CodeState};
+use quietmeter_ledger_client::{CodeState, Routine};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_shardmap::{Command as Change, Concern, Member};
 use quietmeter_transport::Role;
@@ -156,7 +156,7 @@ impl Command {
                 let operator = report.at.operator()?;
                 let audit = operator.audit().await?;
                 report.print(&audit)?;
-                record(operator, Chore::Audit { passed: audit.check().is_ok() }).await;
+                record(operator, Routine::Audit { passed: audit.check().is_ok() }).await;
                 audit.check()
             }
             Self::Provision { at, renew } => {
@@ -195,7 +195,7 @@ impl Command {
             Self::Backup { at, file } => {
                 let operator = at.operator()?;
                 let deposits = quietmeter_ledger::backup(&operator.ledger, &file).await?;
-                record(operator, Chore::Backup).await;
+                record(operator, Routine::Backup).await;
                 print(format!("{} holds {deposits} deposits", file.display()))
             }
             Self::Revoke { at, name, unlisted } => {
@@ -219,9 +219,9 @@ impl Command {
     }
 }
 
-/// The chore is done even if the ledger cannot be told, as while it is being upgraded.
-async fn record(operator: Operator, chore: Chore) {
-    if let Err(error) = operator.ledger.with_patience(PATIENCE).record(chore).await {
+/// The backup or audit is done even if the ledger cannot be told, as while it is being upgraded.
+async fn record(operator: Operator, routine: Routine) {
+    if let Err(error) = operator.ledger.with_patience(PATIENCE).record(routine).await {
         note(format_args!("`status` and the alerts will not know of this run: {error}"));
     }
 }

@@ -28,11 +28,12 @@ pub fn concerns(pages: &[Page]) -> Vec<Concern> {
             let problem = "payouts are paused since a restore or a reopening".into();
             concerns.push(note(problem, "Follow PayoutsPaused in docs/runbook.md."));
         }
-        for chore in ["backup", "audit"] {
-            let age = leader.figure(&format!("quietmeter_ledger_{chore}_age_seconds"));
+        for routine in ["backup", "audit"] {
+            let age = leader.figure(&format!("quietmeter_ledger_{routine}_age_seconds"));
             concerns.extend(age.filter(|age| *age > OVERDUE).map(|age| {
-                let problem = format!("there has been no {chore} for {} days", (age / DAY).floor());
-                note(problem, &format!("Run `quietmeter {chore}`, and have it run daily."))
+                let problem =
+                    format!("there has been no {routine} for {} days", (age / DAY).floor());
+                note(problem, &format!("Run `quietmeter {routine}`, and have it run daily."))
             }));
         }
     }
