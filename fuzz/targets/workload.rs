@@ -3,7 +3,7 @@
 
 // These are compiled here, to leave the rest of their crates out of the build.
 #[allow(dead_code)]
-#[path = "../../crates/backend/src/behaviour.rs"]
+#[path = "../../crates/simulated-backend/src/behaviour.rs"]
 mod behaviour;
 #[allow(dead_code)]
 #[path = "../../crates/lab/src/bench/shape.rs"]

@@ -215,7 +215,8 @@ fn check(body: &str, stream: &str) -> Result<Option<String>> {
         let event = serde_json::from_str::<Value>(data).unwrap_or_default();
         text += event["choices"][0]["delta"]["content"].as_str().unwrap_or_default();
     }
-    let expected = quietmeter_backend::expected(CHAT, body.as_bytes(), &Default::default());
+    let expected =
+        quietmeter_simulated_backend::expected(CHAT, body.as_bytes(), &Default::default());
     ensure!(expected.is_ok_and(|expected| expected.text == text), "an answer is wrong");
     Ok(stream.lines().find_map(|line| line.strip_prefix(REFUND_COMMENT)).map(String::from))
 }

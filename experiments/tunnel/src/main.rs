@@ -230,9 +230,9 @@ impl Trial {
     fn start_backend(&self) -> String {
         let listen = format!("{}:8000", self.host);
         let (behaviour, url) = (Default::default(), format!("http://{listen}"));
-        let config = quietmeter_backend::Config { listen, api_key: None, threads: 2, behaviour };
+        let config = quietmeter_simulated_backend::Config { listen, api_key: None, threads: 2, behaviour };
         let (ready, stop) = (tokio::sync::watch::Sender::default(), Default::default());
-        tokio::spawn(quietmeter_backend::run(config, ready, stop));
+        tokio::spawn(quietmeter_simulated_backend::run(config, ready, stop));
         url
     }
 

@@ -1,8 +1,8 @@
 //! What callers get and pay when the backend, or they themselves, behave well or badly.
 
-use quietmeter_backend::expected;
 use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::api::{BUILT_IN_PATH, REFUND_COMMENT};
+use quietmeter_simulated_backend::expected;
 use serde_json::json;
 
 use crate::client::{CHAT, Call, Reply, read_until, send_raw};

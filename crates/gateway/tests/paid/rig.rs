@@ -152,11 +152,15 @@ impl Rig {
         });
         let listen = format!("{host}:7020");
         let (api_key, behaviour) = (Some(BACKEND_KEY.into()), Default::default());
-        let config =
-            quietmeter_backend::Config { listen: listen.clone(), api_key, threads: 1, behaviour };
+        let config = quietmeter_simulated_backend::Config {
+            listen: listen.clone(),
+            api_key,
+            threads: 1,
+            behaviour,
+        };
         Self {
             stores: futures_util::future::join_all(stores).await,
-            backend: Node::start(&listen, |r, s| quietmeter_backend::run(config, r, s))
+            backend: Node::start(&listen, |r, s| quietmeter_simulated_backend::run(config, r, s))
                 .ready()
                 .await,
             head: ledger.head().await.unwrap(),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use quietmeter::operator::Operator;
-use quietmeter_backend::Behaviour;
 use quietmeter_deploy::Node;
+use quietmeter_simulated_backend::Behaviour;
 use quietmeter_wallet::{Request, Setup, Wallet};
 use serde_json::Value;
 use tokio::time::Instant;
@@ -88,7 +88,8 @@ impl HonestWallet {
 }
 
 fn check(body: &str, answer: &[u8]) -> Result<()> {
-    let expected = quietmeter_backend::expected(CHAT, body.as_bytes(), &Behaviour::default());
+    let expected =
+        quietmeter_simulated_backend::expected(CHAT, body.as_bytes(), &Behaviour::default());
     let text = expected.map_err(|cause| anyhow!(cause))?.text;
     let answer: Value = serde_json::from_slice(answer)?;
     ensure!(answer["choices"][0]["message"]["content"] == text, "a real wallet's answer is wrong");

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use http::StatusCode;
-use quietmeter_backend::Behaviour;
 use quietmeter_meter::{PriceTable, Usage};
 use quietmeter_protocol::api::{BUILT_IN_PATH, REFUND_COMMENT};
 use quietmeter_protocol::{Deployment, Money, RefundTicket};
+use quietmeter_simulated_backend::Behaviour;
 use rand::Rng;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -79,7 +79,8 @@ impl Order {
         let (answer, charge) = match echo {
             Some(echo) => (Expected::Json(echo), quote.price..=quote.price),
             None => {
-                let expected = quietmeter_backend::expected(CHAT, &body, &Behaviour::default());
+                let expected =
+                    quietmeter_simulated_backend::expected(CHAT, &body, &Behaviour::default());
                 let expected = expected.map_err(|cause| anyhow!(cause))?;
                 let price = |usage| quote.tariff.for_usage(usage);
                 let charge = match shape.fail {

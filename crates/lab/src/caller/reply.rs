@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use http::{HeaderValue, StatusCode};
-use quietmeter_backend::TIMING_HEADER;
 use quietmeter_protocol::api::REFUND_HEADER;
+use quietmeter_simulated_backend::TIMING_HEADER;
 
 /// How a caller takes the body of a successful reply.
 #[derive(Clone, Copy, PartialEq)]

@@ -10,13 +10,13 @@ use bytes::Bytes;
 use http::{Request, header};
 use parking_lot::Mutex;
 use quietmeter::operator::Operator;
-use quietmeter_backend::Behaviour;
 use quietmeter_deploy::Bundle;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::api::{BUILT_IN_PATH, ErrorBody, REFUND_COMMENT, REFUNDS_PATH};
 use quietmeter_protocol::{
     Chain, Claim, Epoch, Head, Height, Money, Nullifier, ROOT_WINDOW, RefundTicket, SignedHead,
 };
+use quietmeter_simulated_backend::Behaviour;
 use serde_json::{Value, json};
 
 use super::history::{Ask, Ending, Event, Exchange, Mark, Offer, Recorder};
@@ -159,7 +159,7 @@ impl Client {
         let messages = [json!({ "role": "user", "content": prompt })];
         let body = json!({ "model": "sim", "stream": wish.stream, "max_tokens": 50, "messages": messages });
         let body = Bytes::from(body.to_string());
-        let expected = quietmeter_backend::expected(CHAT, &body, &Behaviour::default());
+        let expected = quietmeter_simulated_backend::expected(CHAT, &body, &Behaviour::default());
         let expected = expected.map_err(|cause| anyhow!(cause))?;
         let price = self.prices.quote("POST", CHAT, &body)?.tariff.for_usage(expected.usage);
         Ok((CHAT, body, expected.text, price))

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use quietmeter_backend::Behaviour;
 use quietmeter_deploy::{Bundle, Memory, NodeRole, Pool, Tls, files};
 use quietmeter_gateway::{Backend, BackendPool, Generations, PublicTls};
+use quietmeter_simulated_backend::Behaviour;
 use quietmeter_transport::expiry_of;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -31,7 +31,9 @@ pub async fn run(
         NodeRole::Store => quietmeter_store::run(store(&bundle, data?)?, ready, stop).await,
         NodeRole::Ledger => quietmeter_ledger::run(ledger(&bundle, data?)?, ready, stop).await,
         NodeRole::Relay => quietmeter_relay::run(relay::of_bundle(&bundle)?, ready, stop).await,
-        NodeRole::Backend => quietmeter_backend::run(backend(&bundle)?, ready, stop).await,
+        NodeRole::Backend => {
+            quietmeter_simulated_backend::run(backend(&bundle)?, ready, stop).await
+        }
     }
 }
 
@@ -162,9 +164,9 @@ pub(super) fn ledger(bundle: &Bundle, data_dir: PathBuf) -> Result<quietmeter_le
     })
 }
 
-fn backend(bundle: &Bundle) -> Result<quietmeter_backend::Config> {
+fn backend(bundle: &Bundle) -> Result<quietmeter_simulated_backend::Config> {
     let directive = format!("[sim {}]", bundle.settings.simulate.as_deref().unwrap_or(""));
-    Ok(quietmeter_backend::Config {
+    Ok(quietmeter_simulated_backend::Config {
         listen: listen(bundle),
         api_key: bundle.backend_key()?,
         threads: threads(bundle, process::cores()),

@@ -19,7 +19,8 @@ async fn the_example_prints_each_answer_and_the_balance() -> Result<()> {
     assert_eq!((lines.len(), testbed.all_runs().await?), (4, 3));
     for (question, line) in questions.iter().zip(&lines) {
         let body = chat(question);
-        let text = quietmeter_backend::expected(CHAT, body.as_bytes(), &Default::default());
+        let text =
+            quietmeter_simulated_backend::expected(CHAT, body.as_bytes(), &Default::default());
         assert!(
             line.starts_with(&format!("{question}: {:?} ($0.0000", text.unwrap().text)),
             "{line}"
