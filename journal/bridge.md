@@ -67,5 +67,15 @@ Four things were not in the design.
   That also finds the money, if the switch is younger than the credit's lifetime. Other wallets never do so, since it shows how many deposits they have.
 - **No renewal reaches past a generation's end,** so a lane that waits there for a payout is not renewed again and again.
 
+The test of a planned rotation under load found what no model had. A call that a gateway refuses as too late is in doubt if it went through a relay, so the wallet closes
+its ticket (C13). But another call had already begun the crossing, and nothing may leave while a wallet catches up. The call ended as `answer_lost`, which an SDK
+does not retry. A closing spend may now leave at once: that rule guards against a hidden transfer to the ticket, and the call itself has already taken that risk.
+
+A wallet written by the released 0.2.0, with four deposits in five lanes and two of its paths dropped, crossed through a relay and paid for a call in 2.8 s
+(dev profile, on a busy machine). It paid the 16 base fees expected.
+
+Every path is now kept in the state file, which each call writes. A path is up to 3 KB, so a wallet with hundreds of deposits will feel that. A file of their own
+would need the two files to agree after any kill or copy, and was not built.
+
 A call waits while any spend of the old generation is running, unless a newer deposit can pay. Sending early would waste the rest of the gate, so a stream that
 runs for longer than a call will queue (nine minutes) fails the calls behind it.

@@ -1,8 +1,11 @@
 //! Wallets whose provider changes its refund key.
 
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
 use futures_util::future::try_join_all;
 use quietmeter::local::Shape;
-use quietmeter_deploy::Bundle;
+use quietmeter_deploy::{Bundle, Credit};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, NOTICES_PATH, key_path};
 use quietmeter_protocol::{Generation, Notices, Statement};
 use quietmeter_wallet::{Error, Options};
@@ -175,6 +178,55 @@ async fn several_deposits_in_64_lanes_cross_although_the_wallet_is_killed_again_
     stand_in.rule(|_| Act::Pass);
     let held = before.balance + before.pending - (fees(&wallet).await? - paid) as u64 * FEE;
     assert_crosses(1, &cli.0, held, 0).await?;
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_planned_rotation_under_load_and_faults_fails_no_call() -> Result<()> {
+    let credit = Credit { epoch: Duration::from_secs(8), ..Credit::default() };
+    let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let (wallet, cli) = (testbed.wallet("w", "5").await?, Cli(testbed.scratch("w")));
+    let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let (answered, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
+    // It retries what an SDK would.
+    let caller = async |number: usize| {
+        let mut marks = Vec::new();
+        while !is_over.load(Ordering::Relaxed) {
+            let mark = format!("c{number}x{}", marks.len());
+            let reply = post(&url, &chat(&format!("[sim mark={mark} delay=200ms]")), &[]).await?;
+            if reply.status() == 200 {
+                answered.fetch_add(1, Ordering::Relaxed);
+                marks.push(mark);
+            } else {
+                ensure!(reply.headers()["x-should-retry"] == "true", "{reply:?}");
+            }
+        }
+        anyhow::Ok(marks)
+    };
+    let more_calls = async || {
+        let wanted = answered.load(Ordering::Relaxed) + 12;
+        let reached = async || Ok((answered.load(Ordering::Relaxed) >= wanted).then_some(()));
+        eventually("calls are answered", reached).await
+    };
+    let operator = async {
+        more_calls().await?;
+        testbed.process("store-0").kill();
+        testbed.process("ledger-0").kill();
+        more_calls().await?;
+        rotate(&testbed, &[]).await?;
+        testbed.process("store-0").start()?;
+        testbed.process("ledger-0").start()?;
+        let has_crossed = async || Ok(state(&cli.0)?["state"]["lanes"].get("used_gates").map(drop));
+        eventually("the wallet crosses", has_crossed).await?;
+        more_calls().await?;
+        is_over.store(true, Ordering::Relaxed);
+        anyhow::Ok(())
+    };
+    let (marks, ()) = tokio::try_join!(try_join_all((0..6).map(caller)), operator)?;
+    for mark in marks.concat() {
+        assert_eq!(testbed.runs(&mark).await?, 1, "{mark}");
+    }
+    testbed.until_healthy().await?;
     assert_books_balance(&testbed, &wallet).await
 }
 

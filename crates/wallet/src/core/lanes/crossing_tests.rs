@@ -1,4 +1,4 @@
-use super::tests::{CENT, DOLLAR, funded, rounds_until_running, run_with_faults};
+use super::tests::{CENT, DOLLAR, begun, funded, rounds_until_running, run_with_faults_in};
 use super::*;
 use crate::core::model::{FEE, Goal, World};
 
@@ -23,8 +23,8 @@ fn current(world: &World) -> u64 {
 fn money_is_conserved_and_all_crosses_through_any_faults() {
     use rayon::prelude::*;
     let seeds = std::env::var("WALLET_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
-    let run = |seed| {
-        let mut world = run_with_faults(seed, true);
+    let run = |seed, prepare: fn(&mut World)| {
+        let mut world = run_with_faults_in(seed, true, prepare);
         upkeep(&mut world);
         world.start(Goal::Cancel(world.now));
         world.finish();
@@ -43,7 +43,8 @@ fn money_is_conserved_and_all_crosses_through_any_faults() {
         assert!(left.all(is_dust), "seed {seed}: money has no gate");
         world.lanes.used_gates.len()
     };
-    let gates: usize = (0..seeds).into_par_iter().map(run).sum();
+    let both = |seed| run(seed, |_| {}) + run(seed, |world| world.works_ahead = true);
+    let gates: usize = (0..seeds).into_par_iter().map(both).sum();
     println!("{gates} gates used");
     assert!(gates as u64 > seeds, "the faults left too little to check");
 }
@@ -167,4 +168,24 @@ fn lanes_too_large_to_merge_cross_one_after_the_other() {
     world.switch();
     upkeep(&mut world);
     assert_eq!(current(&world), world.store.deposited - world.store.charged);
+}
+
+#[test]
+fn a_call_that_the_switch_left_in_doubt_can_be_closed_while_the_wallet_catches_up() {
+    for is_a_backup in [false, true] {
+        let mut world = funded(DOLLAR);
+        let (lane, backup) = (*world.lanes.lanes.keys().next().unwrap(), world.backup());
+        world.call(CENT, CENT, false, Purpose::Call);
+        world.finish();
+        world.deposit(DOLLAR);
+        if is_a_backup {
+            world.restore(&backup);
+            upkeep(&mut world);
+        }
+        let reserve = Money::from_nanos(CENT).unwrap();
+        begun(&mut world, Step::Pay { lane, reserve, purpose: Purpose::Call }, 1);
+        world.switch();
+        world.lanes.catch_up_to_cross(&world.scene());
+        begun(&mut world, Step::Turn { lane, purpose: Purpose::Cancel }, 2);
+    }
 }

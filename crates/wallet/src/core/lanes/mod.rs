@@ -504,7 +504,8 @@ impl Lanes {
         let may_send =
             |source: &Lane| source.value() >= scene.fee.nanos() || source.may_be_claimed();
         // Catching up does not wait for a lane with a call out, which may be that merge's source.
-        let may_be_a_target = lane.is_anothers && lane.incoming.is_none();
+        let may_be_a_target =
+            lane.is_anothers && lane.incoming.is_none() && lane.attempts.is_empty();
         self.source_of(lane).is_some_and(may_send) || may_be_a_target && self.is_behind()
     }
 

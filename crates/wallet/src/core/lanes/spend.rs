@@ -197,7 +197,10 @@ impl Lanes {
         let behind = self.lanes.values().any(|lane| lane.unchecked && !lane.has_a_call_out());
         let is_taken = draft.gate().is_some_and(|gate| self.is_taken(gate, draft.ticket));
         let Some(lane) = self.at(draft.ticket) else { return false };
-        if behind || is_taken || lane.unchecked || lane.incoming != draft.incoming {
+        // Closing a call's ticket risks nothing that the call has not, and its caller is waiting (C13).
+        let is_closing = draft.purpose == Purpose::Cancel && lane.has_a_call_out();
+        if (behind || lane.unchecked) && !is_closing || is_taken || lane.incoming != draft.incoming
+        {
             return false;
         }
         if lane.attempts.len() == limits::ATTEMPTS {
