@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::{
-    Claim, Element, Epoch, Generation, Money, Nullifier, Refund, RefundTicket, Schedule,
+    Claim, DeploymentId, Element, Epoch, Generation, Money, Nullifier, PAYOUT_UNIT, Payee, Refund,
+    RefundTicket, Schedule, VoucherKey,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -20,6 +21,10 @@ pub fn money(nanos: u64) -> Money {
     Money::from_nanos(nanos).unwrap()
 }
 
+pub fn payee(number: u64) -> Payee {
+    number.to_string().parse().unwrap()
+}
+
 #[derive(Clone)]
 pub struct Message {
     pub draft: Draft,
@@ -31,6 +36,14 @@ pub struct Record {
     message: Message,
     state: State,
     ticket: Option<RefundTicket>,
+    is_paid_out: bool,
+}
+
+impl Record {
+    fn sign(&mut self, schedule: &Schedule, charge: Money) {
+        let refund = Refund::after(&schedule.as_proved(&self.message.claim), charge).unwrap();
+        self.ticket = Some(RefundTicket { refund, signature: [0; 64] });
+    }
 }
 
 #[derive(Default)]
@@ -43,6 +56,9 @@ pub struct Store {
     /// The digest of each call that was charged.
     pub runs: Vec<Element>,
     pub schedule: Schedule,
+    /// The digest and the amount of each payout that has not lapsed.
+    pub payouts: BTreeMap<TicketId, (Element, u64)>,
+    pub lapses: usize,
 }
 
 impl Store {
@@ -101,23 +117,46 @@ impl Store {
         let sent = draft.send.map_or(Money::ZERO, |(_, amount)| amount);
         let left = money(total.checked_sub(claim.reserve.nanos() + sent.nanos()).expect("C4"));
         let state = State { left, sent, to: draft.send.map(|(to, _)| to) };
-        self.records.insert(draft.ticket, Record { message: message.clone(), state, ticket: None });
+        self.records.insert(
+            draft.ticket,
+            Record { message: message.clone(), state, ticket: None, is_paid_out: false },
+        );
         true
     }
 
     pub fn settle(&mut self, id: TicketId, charge: u64) {
         let record = self.records.get_mut(&id).unwrap();
-        if record.ticket.is_none() {
-            let refund =
-                Refund::after(&self.schedule.as_proved(&record.message.claim), money(charge))
-                    .unwrap();
-            record.ticket = Some(RefundTicket { refund, signature: [0; 64] });
+        let Message { claim, digest, draft: Draft { purpose, .. } } = record.message;
+        if record.ticket.is_some() || record.is_paid_out {
+            return;
+        }
+        if purpose == Purpose::Payout && charge > 0 {
+            record.is_paid_out = true;
+            self.payouts.insert(id, (digest, claim.reserve.nanos()));
+            // Billing redeems half of them at once, and the others never.
+            if claim.salt.is_multiple_of(2) {
+                record.sign(&self.schedule, claim.reserve);
+            }
+            self.lapse();
+        } else {
+            record.sign(&self.schedule, money(charge));
             self.charged += charge;
-            let purpose = record.message.draft.purpose;
             if !purpose.is_call() {
                 *self.fees.entry(format!("{purpose:?}")).or_default() += 1;
             } else if charge > 0 {
                 self.runs.push(record.message.digest);
+            }
+        }
+    }
+
+    /// W3, for the payouts of ended generations.
+    fn lapse(&mut self) {
+        for (id, record) in &mut self.records {
+            let has_ended = record.message.draft.generation < self.schedule.newest();
+            if record.is_paid_out && record.ticket.is_none() && has_ended {
+                record.sign(&self.schedule, Money::ZERO);
+                self.payouts.remove(id);
+                self.lapses += 1;
             }
         }
     }
@@ -132,7 +171,7 @@ impl Store {
 
     /// Each running spend, with its reserve and whether it is a paid call.
     pub fn running(&self) -> Vec<(TicketId, u64, bool)> {
-        let open = self.records.iter().filter(|(_, record)| record.ticket.is_none());
+        let open = self.records.iter().filter(|(_, it)| it.ticket.is_none() && !it.is_paid_out);
         open.map(|(id, Record { message, .. })| {
             (*id, message.claim.reserve.nanos(), message.draft.purpose.is_call())
         })
@@ -153,6 +192,8 @@ pub enum Goal {
     Upkeep,
     Cancel(Millis),
     Check(Millis),
+    /// The number names the payee, and is the digest of its request.
+    Withdraw(u64, Money, Millis),
 }
 
 enum Phase {
@@ -198,6 +239,8 @@ pub struct World {
     /// It does so even while calls are waiting, as when they come just after it has looked.
     pub races_ahead: bool,
     pub jobs_ahead: usize,
+    /// Some calls come with a withdrawal, for one of so many payees.
+    pub payees: u64,
     /// The most lanes that are sought at once, as when the prover is busy.
     pub most_opened: usize,
 }
@@ -222,6 +265,7 @@ impl World {
             works_ahead: false,
             races_ahead: false,
             jobs_ahead: 0,
+            payees: 0,
             most_opened: usize::MAX,
         }
     }
@@ -230,6 +274,7 @@ impl World {
     pub fn switch(&mut self) {
         self.epoch += 1;
         self.store.schedule = self.store.schedule.clone().then(self.epoch).unwrap();
+        self.store.lapse();
     }
 
     pub fn deposit(&mut self, amount: u64) {
@@ -294,6 +339,14 @@ impl World {
             prepared: vec![],
         };
         self.start(Goal::Pay(demand, purpose));
+        if self.payees > 0 && self.rng.random_ratio(1, 4) {
+            let number = self.rng.random_range(1..=self.payees);
+            self.start(Goal::Withdraw(
+                number,
+                money(PAYOUT_UNIT.nanos() * (1 + number % 4)),
+                self.now,
+            ));
+        }
         if self.works_ahead {
             let calls = self.tasks.iter().filter(|task| task.call.is_some()).count();
             self.start(Goal::Ahead(tier, calls + 1));
@@ -392,6 +445,24 @@ impl World {
                 self.jobs_ahead += usize::from(plan != Plan::Nothing);
                 (plan, None)
             }
+            Goal::Withdraw(number, amount, since) => {
+                let payee = payee(number);
+                let is_done =
+                    |it: &Withdrawal| it.voucher.is_some() || !self.lanes.can_prove(it, scene);
+                if self.lanes.withdrawal(&payee).is_some_and(is_done) {
+                    return None;
+                }
+                match self.lanes.plan_payout(&payee, amount, since, scene) {
+                    Plan::Pay { lane, reserve } => {
+                        self.lanes
+                            .assign(&payee, lane, reserve)
+                            .expect("the plan could not be kept");
+                        task.leases = vec![(lane, Busy::Paying)];
+                        return Some(self.draft(Step::PayOut { lane }, scene));
+                    }
+                    plan => (plan, None),
+                }
+            }
             Goal::Upkeep => (self.lanes.upkeep(true, scene), None),
             Goal::Check(since) => (self.lanes.check(since, scene), None),
             Goal::Cancel(since) => (self.lanes.cancel(since, scene), None),
@@ -451,7 +522,13 @@ impl World {
         };
         match record.filter(|record| is_found(record.message.claim)) {
             _ if lose => self.lanes.unreachable(ticket, self.now),
-            None => drop(self.lanes.not_spent(ticket, search, scene)),
+            None => {
+                self.lanes.payout_not_found(ticket, scene);
+                self.lanes.not_spent(ticket, search, scene);
+            }
+            Some(Record { ticket: None, is_paid_out: true, .. }) => {
+                drop(self.lanes.paid_out(ticket, self.now))
+            }
             Some(Record { ticket: None, .. }) => self.lanes.in_progress(ticket, self.now),
             Some(_) => {
                 drop(self.lanes.settle(self.store.ticket(ticket).unwrap(), None, self.now).unwrap())
@@ -479,6 +556,7 @@ impl World {
         };
         let digest = match &task.goal {
             Some(Goal::Pay(demand, _)) if draft.purpose.is_call() => demand.digest,
+            Some(Goal::Withdraw(number, ..)) => (*number).into(),
             _ => Element::default(),
         };
         if !self.lanes.begin(&draft, claim, ("", digest), self.now) {
@@ -515,6 +593,20 @@ impl World {
                 call.left_open(&delivery);
                 call.failed(!is_for_good)
             });
+        }
+        let Record { is_paid_out, ticket: signed, .. } = self.store.records[&ticket];
+        if let Some(Goal::Withdraw(number, amount, _)) = task.goal
+            && self.store.payouts.contains_key(&ticket)
+        {
+            let (key, nullifier) = (VoucherKey::new(0, [0; 32]), message.claim.nullifier);
+            let voucher = key.sign(&DeploymentId([0; 32]), nullifier, amount, payee(number));
+            self.lanes.keep_voucher(ticket, &voucher);
+            self.lanes.paid_out(ticket, self.now);
+            return None;
+        }
+        if is_paid_out && signed.is_none() {
+            let settled = self.lanes.paid_out(ticket, self.now);
+            return self.go_on(task, &message.draft, scene, |call| call.decided(&settled));
         }
         let Some(news) = self.store.ticket(ticket) else {
             return Some(Phase::Sent(message, delivery));

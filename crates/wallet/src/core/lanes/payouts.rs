@@ -243,3 +243,74 @@ impl Lane {
         self.is_current(scene) && scene.epoch <= self.born.saturating_add(scene.lifetime)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::super::Totals;
+    use super::super::tests::{CENT, DOLLAR, funded, run_with_faults_in};
+    use crate::core::model::{FEE, Goal, World, money};
+
+    fn withdraw(world: &mut World, payee: u64, amount: u64) {
+        world.start(Goal::Withdraw(payee, money(amount), world.now));
+        world.finish();
+    }
+
+    #[test]
+    fn money_is_conserved_and_a_payee_gets_one_payout_through_any_faults() {
+        use rayon::prelude::*;
+        let seeds = std::env::var("WALLET_SEEDS").map_or(500, |seeds| seeds.parse().unwrap());
+        let run = |seed: u64| {
+            let mut world = run_with_faults_in(seed, seed % 4 < 2, |world| world.payees = 30);
+            for _ in 0..3 {
+                world.now += 10_000_000;
+                world.start(Goal::Upkeep);
+                world.finish();
+            }
+            let Totals { balance, pending, expired, unresolved, .. } = world.totals();
+            let store = &world.store;
+            let paid_out: u64 = store.payouts.values().map(|(_, amount)| amount).sum();
+            let all = balance + expired + unresolved + store.charged + paid_out;
+            assert_eq!((all, pending), (store.deposited, 0), "seed {seed}");
+            // A backup knows nothing of the payees that came after it.
+            if !seed.is_multiple_of(2) {
+                let payees = store.payouts.values().map(|(digest, _)| *digest.as_bytes());
+                assert_eq!(BTreeSet::from_iter(payees).len(), store.payouts.len(), "seed {seed}");
+                assert_eq!(world.lanes.withdrawn(), paid_out, "seed {seed}");
+            }
+            (store.payouts.len(), store.lapses)
+        };
+        let add = |one: (usize, usize), other: (usize, usize)| (one.0 + other.0, one.1 + other.1);
+        let (payouts, lapses) = (0..seeds).into_par_iter().map(run).reduce(|| (0, 0), add);
+        println!("{payouts} payouts, and {lapses} that lapsed");
+        assert!(payouts.min(10 * lapses) as u64 > seeds, "the faults left too little to check");
+    }
+
+    #[test]
+    fn a_whole_deposit_leaves_for_nothing_and_a_part_for_one_fee() {
+        for (amount, fees) in [(DOLLAR, 0), (CENT, FEE)] {
+            let mut world = funded(DOLLAR);
+            withdraw(&mut world, 1, amount);
+            assert_eq!((world.lanes.withdrawn(), world.store.charged), (amount, fees));
+            assert_eq!(world.totals().balance, DOLLAR - amount - fees);
+        }
+    }
+
+    #[test]
+    fn a_payout_is_not_looked_up_until_its_generation_has_ended() {
+        let mut world = funded(DOLLAR);
+        withdraw(&mut world, 1, DOLLAR);
+        for switches in [false, true] {
+            world.now += 10_000_000;
+            if switches {
+                world.switch();
+            }
+            for goal in [Goal::Upkeep, Goal::Check(world.now)] {
+                world.start(goal);
+                world.finish();
+            }
+            assert_eq!(world.looks > 0, switches);
+        }
+    }
+}
