@@ -8,6 +8,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use quietmeter_meter::Tokens;
 use quietmeter_protocol::Payee;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,29 @@ pub struct Entry {
     /// The gateway said that its backend had not counted all that this call was charged for.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub estimated: bool,
+    /// The model that a call's request named.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model: Option<String>,
+    /// The prompt's tokens, if the backend counted them and the answer was read to its end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub input_tokens: Option<u64>,
+    /// The answer's, likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub output_tokens: Option<u64>,
+}
+
+/// What a gateway says of a charge beside its refund ticket. None of it is signed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Remarks {
+    pub estimated: bool,
+    pub tokens: Option<Tokens>,
+}
+
+impl Entry {
+    fn new(at: u64, event: Event, amount: u64) -> Self {
+        let (estimated, model, input_tokens, output_tokens) = Default::default();
+        Self { at, event, amount, estimated, model, input_tokens, output_tokens }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +93,9 @@ pub(crate) struct History {
     before_last: (u64, u32),
     /// Deposits less everything else, over all entries ever.
     net: i64,
+    /// What that came to with the last deposit. It is zero until a deposit is made under this release.
+    #[serde(default)]
+    pub after_last_deposit: u64,
     /// When the day of the last charge ends on the steady clock, and what was charged on it. So
     /// setting the date neither starts a new day nor brings back an old one.
     today: (Millis, u64),
@@ -82,17 +109,29 @@ fn extended(sum: u32, bytes: &[u8]) -> u32 {
 
 impl History {
     pub fn record(&mut self, event: Event, amount: u64, now: Millis) {
-        self.record_charge(event, amount, false, now);
+        self.enter(Entry::new(wall(), event, amount), now);
     }
 
-    pub fn record_charge(&mut self, event: Event, amount: u64, estimated: bool, now: Millis) {
-        self.enter(Entry { at: wall(), event, amount, estimated }, now);
+    pub fn record_charge(
+        &mut self,
+        event: Event,
+        amount: u64,
+        (model, remarks): (Option<String>, Remarks),
+        now: Millis,
+    ) {
+        let Remarks { estimated, tokens } = remarks;
+        let (input_tokens, output_tokens) = tokens.map(|it| (it.input, it.output)).unzip();
+        let plain = Entry::new(wall(), event, amount);
+        self.enter(Entry { estimated, model, input_tokens, output_tokens, ..plain }, now);
     }
 
     fn enter(&mut self, entry: Entry, now: Millis) {
         let Entry { at, ref event, amount, .. } = entry;
         let is_credit = matches!(event, Event::Deposit | Event::Lapsed { .. });
         self.net += if is_credit { amount as i64 } else { -(amount as i64) };
+        if *event == Event::Deposit {
+            self.after_last_deposit = self.net.try_into().unwrap_or(0);
+        }
         if matches!(event, Event::Call { .. } | Event::Fee { .. }) {
             if now >= self.today.0 {
                 self.today = (now + DAY_MS - at % DAY_MS, 0);
@@ -199,10 +238,7 @@ mod tests {
     fn a_day_ends_at_its_midnight_whatever_the_date_is_set_to_meanwhile() {
         let (mut history, evening) = (History::default(), 20_000 * DAY_MS - 1_000);
         let mut charge = |at, now| {
-            history.enter(
-                Entry { at, event: Event::Call { path: "/".into() }, amount: 1, estimated: false },
-                now,
-            );
+            history.enter(Entry::new(at, Event::Call { path: "/".into() }, 1), now);
             history.charged_today(now)
         };
         assert_eq!(charge(evening, 5_000), 1);

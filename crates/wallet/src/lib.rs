@@ -40,10 +40,11 @@ mod serve;
 mod setup;
 mod unix;
 mod wallet;
+mod warnings;
 
 pub use bytes::Bytes;
 pub use http;
-pub use quietmeter_meter::QuoteError;
+pub use quietmeter_meter::{QuoteError, Tokens};
 pub use quietmeter_protocol::api::{Code, ErrorDetail};
 pub use quietmeter_protocol::{
     Checkout, DeploymentId, DepositCode, Dollars, Epoch, Money, Payee, Provider, RefundTicket,
@@ -59,7 +60,7 @@ pub use net::route::Setup;
 pub use pay::answer::{Answer, Receipt};
 pub use request::Request;
 pub use serve::{Access, Proxy};
-pub use wallet::{Balance, Options, Wallet};
+pub use wallet::{Balance, Options, Quote, Wallet};
 
 #[cfg(test)]
 fn seeded() -> proptest::test_runner::Config {

@@ -156,6 +156,18 @@ pub const DOCUMENT_BYTES: usize = 16 << 20;
 pub const REFUSAL_BYTES: usize = 64 << 10;
 /// Connections that the proxy serves at once. Further ones wait in the listen queue.
 pub const CONNECTIONS: usize = 2048;
+/// Receipts that the proxy keeps for apps to fetch.
+pub const RECEIPTS: usize = 1024;
+/// What the proxy holds of a whole reply, so that its head can give the cost.
+pub const HELD_REPLY_BYTES: usize = 16 << 20;
+/// Credit is low below this fraction of what the wallet held after its last deposit,
+pub const LOW_SHARE: u64 = 10;
+/// or below so many reserves of the last call.
+pub const LOW_RESERVES: u64 = 3;
+/// With fewer deposits than this in the whole tree, the owner is warned.
+pub const FEW_DEPOSITS: u64 = 100;
+/// The longest name of a model that the history keeps.
+pub const MODEL_BYTES: usize = 200;
 /// The shortest token that apps may be asked for.
 pub const TOKEN_BYTES: usize = 16;
 /// How long the proxy keeps a connection on which no request comes.

@@ -175,6 +175,25 @@ impl Request {
         Ok(request)
     }
 
+    /// The model that its JSON or its form names, for the history.
+    pub(crate) fn model(&self) -> Option<String> {
+        #[derive(serde::Deserialize)]
+        struct Named {
+            model: String,
+        }
+        let model = if Form::is_one(&self.body) {
+            let parts = Form::parse(&self.body).ok()?.parts;
+            String::from_utf8(parts.iter().find(|part| part.name == "model")?.content.into())
+                .ok()?
+        } else {
+            serde_json::from_slice::<Named>(&self.body)
+                .ok()
+                .filter(|_| !self.body.trim_ascii_start().starts_with(b"["))?
+                .model
+        };
+        (model.len() <= limits::MODEL_BYTES).then_some(model)
+    }
+
     /// Whether it is one of the vendors' own, however it is priced.
     fn is_for_a_model(&self) -> bool {
         let fields = || serde_json::from_slice::<canonical::Object>(&self.body);

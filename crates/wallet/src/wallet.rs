@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::Method;
-use quietmeter_meter::{Api, Kind, PriceTable, Quote};
+use quietmeter_meter::{Api, Kind, PriceTable};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{DeploymentId, DepositCode, Epoch, Money, Provider, Spend, Statement};
 use serde::Serialize;
@@ -33,6 +33,7 @@ use crate::pay::proofs::Proofs;
 use crate::pay::{background, call, free, jobs};
 use crate::prices::Prices;
 use crate::request::{ReplyFilter, Request};
+use crate::warnings::Warnings;
 
 type Progress = Arc<dyn Fn(&str) + Send + Sync>;
 
@@ -84,6 +85,16 @@ pub struct Balance {
     pub exhaustive: bool,
 }
 
+/// What a request could cost. Both amounts are zero on a free route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct Quote {
+    /// The most that the price table allows for it, base fee included.
+    pub price: Money,
+    /// What is set aside while it runs: the smallest public tier that covers the price. No charge is higher.
+    pub reserve: Money,
+}
+
 /// A handle on a wallet's directory. Clones share their work, and other processes may use it too.
 #[derive(Clone)]
 pub struct Wallet(pub(crate) Arc<Inner>);
@@ -95,6 +106,7 @@ pub struct Inner {
     pub(crate) prices: Prices,
     pub(crate) proofs: Proofs,
     pub(crate) crossing: Crossing,
+    pub(crate) warnings: Warnings,
 }
 
 impl Deref for Wallet {
@@ -165,6 +177,7 @@ impl Wallet {
             prices,
             proofs: Proofs::new(home.clone()),
             crossing: Crossing::default(),
+            warnings: Warnings::default(),
             home,
         })))
     }
@@ -185,13 +198,16 @@ impl Wallet {
         if is_head {
             request.method = Method::GET;
         }
-        let Quote { kind, reply_headers, .. } = match request.quote(&prices) {
+        let quietmeter_meter::Quote { kind, reply_headers, .. } = match request.quote(&prices) {
             Ok(quote) => quote,
             Err(cause) => return free::refuse_unpriced(self, cause).await,
         };
         let (options, note) = (&self.home.options, |note| self.home.mention(note));
         let (request, way) =
             (request.anonymous(&prices, kind, options, note)?, self.home.gateways.way()?);
+        if kind != Kind::Free {
+            self.warnings.about_the_crowd(&self.home).await?;
+        }
         let mut answer = match kind {
             Kind::Free if is_head => free::call(self, &request).await?.without_body(),
             Kind::Free => free::call(self, &request).await?,
@@ -208,6 +224,18 @@ impl Wallet {
         Ok(answer)
     }
 
+    /// What [`Self::call`] would reserve for `request`. It needs no funds, and fetches only the prices.
+    pub async fn quote(&self, request: &Request) -> Result<Quote> {
+        let (prices, request) =
+            (self.prices.get(limits::PRICE_AGE).await?, request.with_plain_headers());
+        let kind = request.quote(&prices)?.kind;
+        // Removing fields and white space shortens the prompt's bound.
+        let price =
+            request.anonymous(&prices, kind, &self.home.options, drop)?.quote(&prices)?.price;
+        let tier = call::tier_for(self, price);
+        Ok(Quote { price, reserve: if kind == Kind::Free { price } else { tier } })
+    }
+
     /// A spend that pays for exactly `request`, for someone else to send within ten minutes. It
     /// covers each of its headers that the route lists.
     pub async fn sign(&self, request: &Request) -> Result<Spend> {
@@ -215,6 +243,7 @@ impl Wallet {
         if request.quote(&prices)?.kind == Kind::Free {
             return Err(Error::Input("this route is free, so there is nothing to sign".into()));
         }
+        self.warnings.about_the_crowd(&self.home).await?;
         call::sign(self, &request.with_listed_headers(&prices)).await
     }
 
@@ -267,6 +296,7 @@ impl Wallet {
         let since = now();
         let collected = self.collect().await;
         let state = self.home.state.snapshot().await?;
+        self.warnings.about_the_crowd(&self.home).await?;
         let current = match collected {
             Ok(()) if state.lanes.is_in_use_by_a_copy() => {
                 self.home

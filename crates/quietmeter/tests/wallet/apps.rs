@@ -180,3 +180,69 @@ async fn call_and_sign_take_any_method_headers_and_a_file() -> Result<()> {
     assert_fails_with(cli.run(&["call", "/files/7", "-H", "a b"]).await, "NAME: VALUE");
     assert_books_balance(&testbed, &wallet).await
 }
+
+#[tokio::test]
+async fn an_app_and_the_history_are_told_what_each_call_cost() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let last_call = async || {
+        let history = wallet.history().await?;
+        let at = history.iter().rposition(|it| matches!(it.event, Event::Call { .. })).unwrap();
+        let spent: u64 = history[1..=at].iter().map(|entry| entry.amount).sum();
+        anyhow::Ok((history[at].clone(), DOLLAR - spent))
+    };
+    for (prompt, output) in [("[sim tokens=7]", Some(7)), ("[sim usage=off]", None)] {
+        for stream in [false, true] {
+            let body = chat(prompt).replacen('{', &format!(r#"{{"stream":{stream},"#), 1);
+            let reply = post(&url, &body, &[]).await?;
+            assert!(!text(reply.body()).contains("quietmeter"), "{}", text(reply.body()));
+            let header = |name| reply.headers().get(name).map(|it| text(it.as_bytes()));
+            let path = header("quietmeter-receipt").context("no receipt")?;
+            let receipt: Value =
+                serde_json::from_slice(fetch::get(&format!("{url}{path}")).await?.body())?;
+            let (entry, left) = last_call().await?;
+            assert_eq!((entry.model.as_deref(), entry.output_tokens), (Some("sim"), output));
+            if let (Some(input), Some(output)) = (entry.input_tokens, output) {
+                assert_eq!(entry.amount, FEE + 1_000 * input + 4_000 * output);
+            }
+            let expected = serde_json::json!({
+                "cost": entry.amount, "balance": left, "estimated": output.is_none(),
+                "input_tokens": entry.input_tokens, "output_tokens": output,
+            });
+            assert_eq!(receipt, expected);
+            for (name, amount) in [("quietmeter-cost", entry.amount), ("quietmeter-balance", left)]
+            {
+                assert_eq!(header(name), (!stream).then_some(&*amount.to_string()));
+            }
+        }
+    }
+    let history = cli.run(&["history"]).await?;
+    assert_eq!(history.matches(" tokens in and 7 out\n").count(), 2, "{history}");
+    assert_eq!(history.matches("/completions sim (an estimate)\n").count(), 2, "{history}");
+    assert_eq!(fetch::get(&format!("{url}/v1/quietmeter/receipts/0")).await?.status(), 404);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_owner_is_warned_of_a_small_crowd_and_before_credit_runs_out() -> Result<()> {
+    let checkout = Some("https://pay.example/?code={code}".parse().unwrap());
+    let provider = Provider { name: None, checkout };
+    let testbed = common::start(Shape { provider, ..Shape::default() }).await;
+    // A call costs $0.001001, and reserves $0.003.
+    testbed.wallet("w", "0.0105").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let (_, first) = outputs(&cli, &["call", "/echo", "-d", "{}"]).await?;
+    assert!(first.contains("the provider has 1 in all") && !first.contains("low"), "{first}");
+    assert!(outputs(&cli, &["balance"]).await?.1.contains("few deposits"));
+
+    testbed.lanes(99).await?;
+    eventually("the crowd is large enough", async || {
+        Ok((!outputs(&cli, &["balance"]).await?.1.contains("few deposits")).then_some(()))
+    })
+    .await?;
+    let (_, second) = outputs(&cli, &["call", "/echo", "-d", "{}"]).await?;
+    assert!(second.contains("credit is running low: $0.008498 is left"), "{second}");
+    assert!(second.contains("Buy credit at https://pay.example/\n"), "{second}");
+    Ok(())
+}

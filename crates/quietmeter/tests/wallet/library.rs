@@ -30,3 +30,32 @@ async fn the_example_prints_each_answer_and_the_balance() -> Result<()> {
     assert_eq!(lines[3], format!("balance {}", Dollars(left)));
     assert_books_balance(&testbed, &wallet).await
 }
+
+#[tokio::test]
+async fn a_quote_needs_no_funds_and_is_what_a_call_then_reserves() -> Result<()> {
+    use quietmeter_wallet::http::{HeaderMap, Method};
+    use quietmeter_wallet::{Bytes, Error, Money};
+
+    let testbed = common::start(Shape::default()).await;
+    let wallet = Wallet::init(&testbed.scratch("w"), Setup::new(testbed.gateways())).await?;
+    let padded = chat("hello").replacen('{', &format!(r#"{{"user": "{}", "#, "a".repeat(9000)), 1);
+    let request = Request::post(CHAT, padded)?;
+    let quote = wallet.quote(&request).await?;
+    let Err(Error::InsufficientFunds(shortfall)) = wallet.call(&request).await else {
+        panic!("the wallet is empty")
+    };
+    assert_eq!(quote.price, shortfall.price);
+    fund(&testbed, &wallet, "1").await?;
+    let mut answer = wallet.call(&request).await?;
+    answer.bytes().await?;
+    let receipt = answer.receipt().await?;
+    assert!(receipt.reserve == quote.reserve && receipt.charge <= quote.price);
+
+    let free = Request::new(Method::GET, "/v1/models", &HeaderMap::new(), Bytes::new())?;
+    assert_eq!(wallet.quote(&free).await?.reserve, Money::ZERO);
+    assert!(matches!(
+        wallet.quote(&Request::post("/nothing", "{}")?).await,
+        Err(Error::Unpriced(_))
+    ));
+    Ok(())
+}

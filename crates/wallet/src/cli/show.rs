@@ -91,7 +91,14 @@ pub(super) fn show_entry(entry: &Entry) -> anyhow::Result<()> {
         |payee: &Option<Payee>| payee.as_ref().map_or(String::new(), |it| format!(" for {it}"));
     let (sign, what) = match &entry.event {
         Event::Deposit => ('+', "deposit".to_owned()),
-        Event::Call { path } => ('-', format!("call {path}{}", basis(entry.estimated))),
+        Event::Call { path } => {
+            let model = entry.model.as_ref().map(|model| format!(" {}", model.escape_debug()));
+            let tokens = entry.input_tokens.zip(entry.output_tokens);
+            let tokens =
+                tokens.map(|(input, output)| format!(", {input} tokens in and {output} out"));
+            let detail = String::from_iter(model.into_iter().chain(tokens));
+            ('-', format!("call {path}{detail}{}", basis(entry.estimated)))
+        }
         Event::Fee { purpose } => ('-', format!("fee {purpose:?}").to_lowercase()),
         Event::Payout { payee } => ('-', format!("payout{}", to(payee))),
         Event::Lapsed { payee } => ('+', format!("lapsed payout{}", to(payee))),

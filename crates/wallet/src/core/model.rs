@@ -559,7 +559,7 @@ impl World {
             Some(Goal::Withdraw(number, ..)) => (*number).into(),
             _ => Element::default(),
         };
-        if !self.lanes.begin(&draft, claim, ("", digest), self.now) {
+        if !self.lanes.begin(&draft, claim, ("", None, digest), self.now) {
             return self.go_on(task, &draft, scene, Call::overtaken);
         }
         let mut delivery = Delivery::new(draft.ticket, salt, self.now);

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, StatusCode};
-use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED};
+use quietmeter_meter::Tokens;
+use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED, TOKENS_HEADER};
 use quietmeter_protocol::{Money, RefundTicket};
 use tokio::time::sleep;
 
@@ -12,6 +13,7 @@ use crate::core::after;
 use crate::core::lanes::Settled;
 use crate::disk::desk::Lease;
 use crate::error::{Error, Result};
+use crate::history::Remarks;
 use crate::limits;
 use crate::net::Body;
 use crate::net::gateways::{Found, ticket_in};
@@ -37,6 +39,10 @@ pub struct Receipt {
     /// The gateway said that its backend had not counted all that was charged for. It says so at
     /// the end of an answer, so a call that was stopped or cut off is never marked.
     pub estimated: bool,
+    /// What the backend counted, if the gateway said so at the end of the answer.
+    pub tokens: Option<Tokens>,
+    /// The nano-dollars that are left, with the reserves of other calls under way.
+    pub balance: u64,
     pub ticket: RefundTicket,
 }
 
@@ -58,6 +64,10 @@ pub struct Answer {
     restorer: Option<Restorer>,
     cap: Option<CapWatch>,
     payment: Payment,
+    /// From the reply's head.
+    remarks: Remarks,
+    /// The gateway had all of the reply before it sent any, so the refund ticket is close behind.
+    pub(crate) is_whole: bool,
     /// Keeps the lane of a paid call until its refund is saved.
     lease: Option<Lease>,
 }
@@ -74,7 +84,13 @@ pub(crate) fn is_event_stream(headers: &HeaderMap) -> bool {
 
 impl Answer {
     pub(crate) async fn new(wallet: &Wallet, reply: Reply, sent: Option<Sent>) -> Self {
+        let said = |name| reply.head.headers.get(name).map(|value| value.as_bytes());
         let mut answer = Self {
+            remarks: Remarks {
+                estimated: said(CHARGE_HEADER) == Some(ESTIMATED.as_bytes()),
+                tokens: said(TOKENS_HEADER).and_then(Tokens::parse),
+            },
+            is_whole: said("x-accel-buffering").is_none() && !is_event_stream(&reply.head.headers),
             status: reply.head.status,
             filter: is_event_stream(&reply.head.headers).then(TicketFilter::default),
             cap: CapWatch::new(&reply.head.headers),
@@ -171,6 +187,13 @@ impl Answer {
         matches!(self.payment, Payment::Free)
     }
 
+    pub(crate) fn receipt_so_far(&self) -> Option<Receipt> {
+        match &self.payment {
+            Payment::Done(done) => Some(done.0),
+            _ => None,
+        }
+    }
+
     /// Waits until the refund is saved. Hangs up first if the body has not been read.
     pub async fn receipt(mut self) -> Result<Receipt> {
         Ok(self.finish().await?.0)
@@ -211,19 +234,31 @@ impl Answer {
         let Payment::Open(Sent { ticket: spent, claim, generation }) = self.payment else {
             return Ok(());
         };
-        let estimated = self.headers.get(CHARGE_HEADER).is_some_and(|basis| basis == ESTIMATED)
-            || self.filter.as_ref().is_some_and(|filter| filter.is_estimate);
-        let settled = settlement::absorb(
+        let Remarks { mut estimated, mut tokens } = self.remarks;
+        if let Some(stream) = &self.filter {
+            (estimated, tokens) = (estimated || stream.is_estimate, tokens.or(stream.tokens));
+        }
+        let (settled, funds) = settlement::absorb(
             &self.wallet,
             (spent, generation),
             ticket,
             Some(claim.salt),
-            estimated,
+            Remarks { estimated, tokens },
         )
         .await?;
+        if settled.own.as_ref().is_some_and(|(attempt, _)| attempt.purpose.is_call()) {
+            self.wallet.warnings.about_funds(&self.wallet.home, funds, claim.reserve);
+        }
         let charge = claim.reserve.saturating_sub(ticket.refund.amount);
         self.payment = Payment::Done(Box::new((
-            Receipt { reserve: claim.reserve, charge, estimated, ticket },
+            Receipt {
+                reserve: claim.reserve,
+                charge,
+                estimated,
+                tokens,
+                balance: funds.left,
+                ticket,
+            },
             settled,
         )));
         self.lease = None;

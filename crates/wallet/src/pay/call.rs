@@ -255,14 +255,17 @@ impl<'a> Payer<'a> {
     }
 }
 
-/// The public tier for `price` (P2), or the price itself where no tier will do.
 fn reserve_for(wallet: &Wallet, Cost { price, is_mostly_output }: Cost) -> Result<Money> {
-    let max_call = wallet.home.options.max_call;
-    if let Some(cap) = max_call.filter(|cap| price > *cap) {
+    if let Some(cap) = wallet.home.options.max_call.filter(|cap| price > *cap) {
         return Err(Error::CallCap { price, cap, is_mostly_output });
     }
-    let is_allowed = |tier: &Money| max_call.is_none_or(|cap| *tier <= cap);
-    Ok(wallet.home.identity.deployment.tier_for(price).filter(is_allowed).unwrap_or(price))
+    Ok(tier_for(wallet, price))
+}
+
+/// The public tier for `price` (P2), or the price itself where no tier will do.
+pub(crate) fn tier_for(wallet: &Wallet, price: Money) -> Money {
+    let is_allowed = |tier: &Money| wallet.home.options.max_call.is_none_or(|cap| *tier <= cap);
+    wallet.home.identity.deployment.tier_for(price).filter(is_allowed).unwrap_or(price)
 }
 
 /// The lanes' plan, within the owner's cap for the day.

@@ -17,6 +17,7 @@ use crate::core::delivery::{Delivery, Heard};
 use crate::core::lanes::{Draft, Lanes, Purpose, Settled, Step, lane_of};
 use crate::disk::state::State;
 use crate::error::{Error, Result};
+use crate::history::Remarks;
 use crate::limits;
 use crate::net::gateways::{Channel, Found, Sought, refusal_in, retry_after, stranger, ticket_in};
 use crate::net::round::{Miss, persist};
@@ -127,9 +128,10 @@ impl<'a> Signed<'a> {
         let (home, draft, claim) = (&self.wallet.home, self.draft.clone(), self.spend.claim);
         let (path, digest) =
             (self.request.path().to_owned(), self.request.digest(&home.identity.id));
+        let model = self.request.model();
         let begin = move |state: &mut State| {
             state.check_not_halted()?;
-            Ok(state.lanes.begin(&draft, claim, (&path, digest), now()))
+            Ok(state.lanes.begin(&draft, claim, (&path, model, digest), now()))
         };
         home.state.change(begin).await
     }
@@ -210,9 +212,9 @@ impl Courier<'_> {
             (sent.ticket, sent.generation),
             ticket,
             Some(sent.claim.salt),
-            false,
+            Remarks::default(),
         );
-        Ok(Ok(Outcome::Settled(settled.await?)))
+        Ok(Ok(Outcome::Settled(settled.await?.0)))
     }
 
     async fn save(&self) -> Result<bool> {

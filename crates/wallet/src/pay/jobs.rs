@@ -19,6 +19,7 @@ use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::generations::crossing;
 use crate::history::Event;
+use crate::history::Remarks;
 use crate::home::joined;
 use crate::limits;
 use crate::net::gateways::{Found, Sought};
@@ -243,7 +244,7 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
     };
     match found.await {
         Ok(Found::Settled(refund)) => {
-            absorb(wallet, (ticket, generation), refund, None, false).await.map(drop)
+            absorb(wallet, (ticket, generation), refund, None, Remarks::default()).await.map(drop)
         }
         Ok(Found::PaidOut) => settlement::paid_out(wallet, ticket, None).await.map(drop),
         Ok(Found::InProgress) => {

@@ -11,11 +11,12 @@ use crate::core::deposits::Rescan;
 use crate::core::lanes::{PayoutNews, Purpose, Settled, lane_of};
 use crate::disk::state::State;
 use crate::error::{Error, Result};
-use crate::history::Event;
+use crate::history::{Event, Remarks};
 use crate::limits;
 use crate::net::gateways::{Found, Gateways};
 use crate::net::way::Hop;
 use crate::wallet::Wallet;
+use crate::warnings::Funds;
 
 /// Waits while the spend is in progress, until `deadline`.
 pub(crate) async fn await_decision(
@@ -67,8 +68,8 @@ pub(crate) async fn absorb(
     (spent, generation): (TicketId, Option<Generation>),
     ticket: RefundTicket,
     sent: Option<Salt>,
-    estimated: bool,
-) -> Result<Settled> {
+    remarks: Remarks,
+) -> Result<(Settled, Funds)> {
     let key = wallet.home.refund_key(generation.unwrap_or(0)).await?;
     let (opened, own) = (wallet.home.identity.open(spent, &ticket, &key)?, wallet.clone());
     let settle = move |state: &mut State| {
@@ -80,9 +81,18 @@ pub(crate) async fn absorb(
                 purpose if purpose.is_call() => Event::Call { path: attempt.path.clone() },
                 purpose => Event::Fee { purpose },
             };
-            state.history.record_charge(event, charge.nanos(), estimated, now());
+            state.history.record_charge(
+                event,
+                charge.nanos(),
+                (attempt.model.clone(), remarks),
+                now(),
+            );
         }
-        Ok(follow_up(&own, state, spent, settled))
+        let settled = follow_up(&own, state, spent, settled);
+        let totals =
+            state.lanes.totals(state.deposits.epoch(), own.home.identity.deployment.lifetime());
+        let after_last_deposit = state.history.after_last_deposit;
+        Ok((settled, Funds { left: totals.balance + totals.pending, after_last_deposit }))
     };
     wallet.home.state.change(settle).await
 }

@@ -1,6 +1,7 @@
 //! A local proxy that pays for whatever an unmodified SDK sends it.
 
 mod guard;
+mod receipts;
 mod refusal;
 
 use std::convert::Infallible;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::stream;
+use futures_util::{StreamExt, stream};
 use http::header::UPGRADE;
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
@@ -26,6 +27,7 @@ use tokio::task::JoinSet;
 
 pub use self::guard::Access;
 use self::guard::Guard;
+use self::receipts::Receipts;
 use self::refusal::Refusal;
 use crate::error::{Error, Result};
 use crate::home::blocking;
@@ -45,6 +47,7 @@ pub struct Proxy {
 struct Handler {
     wallet: Wallet,
     guard: Guard,
+    receipts: Arc<Receipts>,
 }
 
 impl Proxy {
@@ -72,7 +75,10 @@ impl Proxy {
         }
         found.sort_by_key(SocketAddr::is_ipv6);
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
-        Ok(Self { listener, handler: Arc::new(Handler { wallet, guard }) })
+        Ok(Self {
+            listener,
+            handler: Arc::new(Handler { wallet, guard, receipts: Arc::default() }),
+        })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -145,6 +151,8 @@ impl Handler {
             preflight
         } else if let Err(refusal) = self.guard.check_token(request.headers()) {
             refusal.into_response().map(whole)
+        } else if let Some(receipt) = self.receipts.answer(request.uri().path()) {
+            receipt.map(whole)
         } else if request.headers().get(UPGRADE).is_some_and(is_websocket) {
             // This status has a client such as Codex CLI use plain HTTP at once, without retries.
             let advice = "each call is paid for by itself, so use HTTP in place of a WebSocket";
@@ -162,10 +170,49 @@ impl Handler {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
         let request = self.read(request).await.map_err(refuse)?;
         match self.wallet.call(&request).await {
-            Ok(answer) => Ok(pass_on(answer)),
+            Ok(answer) => self.pass_on(answer).await.map_err(refuse),
             Err(cause) if is_json_rpc(&request) => Err(refuse(cause).for_json_rpc()),
             Err(cause) => Err(refuse(cause)),
         }
+    }
+
+    /// Passes each piece on as it arrives, but holds a whole reply for the moment until its cost is
+    /// known. If the app hangs up, dropping the answer hangs up too.
+    async fn pass_on(&self, mut answer: Answer) -> Result<Response<Body>> {
+        let (mut held, mut bytes) = (Vec::new(), 0);
+        while answer.is_whole
+            && !answer.is_free()
+            && answer.receipt_so_far().is_none()
+            && bytes < limits::HELD_REPLY_BYTES
+            && let Some(chunk) = answer.chunk().await?
+        {
+            bytes += chunk.len();
+            held.push(Ok(Frame::data(chunk)));
+        }
+        let (mut response, name) = (Response::new(()), rand::random());
+        *response.status_mut() = answer.status;
+        *response.headers_mut() = answer.headers.clone();
+        response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
+        if !answer.is_free() {
+            Receipts::headers(name, answer.receipt_so_far(), response.headers_mut());
+        }
+        // An app may stop reading at a stream's last event, so the receipt is kept before that leaves.
+        let mut receipts = Some(self.receipts.clone());
+        let mut keep = move |answer: &Answer| {
+            if let Some(receipt) = answer.receipt_so_far()
+                && let Some(receipts) = receipts.take()
+            {
+                receipts.keep(name, receipt);
+            }
+        };
+        keep(&answer);
+        let rest = stream::try_unfold((answer, keep), |(mut answer, mut keep)| async {
+            let chunk = answer.chunk().await?;
+            keep(&answer);
+            Ok(chunk.map(|chunk| (Frame::data(chunk), (answer, keep))))
+        });
+        Ok(response
+            .map(|()| BodyExt::boxed_unsync(StreamBody::new(stream::iter(held).chain(rest)))))
     }
 
     async fn read(&self, request: http::Request<Incoming>) -> Result<Request> {
@@ -213,16 +260,4 @@ fn is_websocket(protocol: &HeaderValue) -> bool {
 
 fn whole(bytes: Bytes) -> Body {
     Full::new(bytes).map_err(|never| match never {}).boxed_unsync()
-}
-
-/// Passes each piece on as it arrives. If the app hangs up, dropping the answer hangs up too.
-fn pass_on(answer: Answer) -> Response<Body> {
-    let mut response = Response::new(());
-    *response.status_mut() = answer.status;
-    *response.headers_mut() = answer.headers.clone();
-    response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
-    let chunks = stream::try_unfold(answer, |mut answer| async {
-        Ok(answer.chunk().await?.map(|chunk| (Frame::data(chunk), answer)))
-    });
-    response.map(|()| StreamBody::new(chunks).boxed_unsync())
 }

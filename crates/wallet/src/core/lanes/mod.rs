@@ -127,6 +127,9 @@ pub(crate) struct Attempt {
     pub purpose: Purpose,
     /// The request's path, for the history.
     pub path: String,
+    /// The model that it names, likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model: Option<String>,
     digest: Element,
     /// The epoch in its proof, if its generation had ended before the one that it is filed under (K3).
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -190,7 +190,7 @@ impl Lanes {
         &mut self,
         draft: &Draft,
         claim: Claim,
-        (path, digest): (&str, Element),
+        (path, model, digest): (&str, Option<String>, Element),
         now: Millis,
     ) -> bool {
         // A lane that is not caught up may hide a transfer to this very ticket.
@@ -214,6 +214,7 @@ impl Lanes {
             claim,
             purpose,
             path,
+            model,
             digest,
             named: Some(draft.named).filter(|named| *named != claim.epoch),
             gate: draft.gate(),

@@ -305,7 +305,7 @@ pub(super) fn begun(world: &mut World, step: Step, salt: u64) -> Message {
     let draft = world.lanes.draft(step, &world.scene(), TicketId::first(1, 0)).unwrap();
     let (nullifier, state) = (Nullifier(0.into()), salt.into());
     let claim = Claim { nullifier, salt, state, reserve: draft.reserve, epoch: 1, floor: 0 };
-    assert!(world.lanes.begin(&draft, claim, ("", Element::default()), world.now));
+    assert!(world.lanes.begin(&draft, claim, ("", None, Element::default()), world.now));
     Message { draft, claim, digest: Element::default() }
 }
 
