@@ -11,9 +11,11 @@ pub const BODY_BYTES: usize = 32 << 20;
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// A larger sealed request is opened off the I/O threads.
 pub const SMALL_SEALED_BYTES: usize = 512 << 10;
-/// So many sealed requests are opened without waiting for their round to end. They fill two rows
-/// of the arithmetic, and leave little to do at the end, when all wait.
-pub const OPENED_TOGETHER: usize = 16;
+/// So many sealed requests are opened without waiting for their round to end. They fill a row of the
+/// arithmetic, and leave little to do at the end, when all wait.
+pub const OPENED_TOGETHER: usize = 8;
+/// The rest are opened this long before the end, since an I/O thread's timers are that late.
+pub const OPENED_AHEAD: Duration = Duration::from_millis(1);
 /// The most of one reply that waits, sealed, for its relay to take it.
 pub const SEALED_PIECE_BYTES: usize = 64 << 10;
 /// What a relay or a backend is allowed on one HTTP/2 connection.
@@ -129,11 +131,11 @@ pub const BATCH: usize = 128;
 /// The rest of its 25 ms is for the relay, and for the hops to the backend and back.
 pub const CLAIMED_WITHIN: Duration = Duration::from_millis(16);
 /// The least and the most of that budget that a round of calls takes, from this many calls a second on.
-pub const ROUND: Range<Duration> = Duration::from_millis(4)..Duration::from_millis(12);
+pub const ROUND: Range<Duration> = Duration::from_millis(3)..Duration::from_millis(12);
 pub const CROWDED_RATE: u32 = 400;
 /// How long a round's proofs wait for those of a thread that is still opening requests.
 pub const OPENING_TIME: Duration = Duration::from_millis(4);
-/// The processor time that all but a few batches should keep within.
+/// The most processor time that a batch should take, when the budget has room.
 pub const VERIFYING_TIME: Duration = Duration::from_millis(8);
 /// Proofs that wait to be verified, for each verifier thread.
 pub const QUEUED_PROOFS: usize = 8 * BATCH;

@@ -5,10 +5,10 @@
 //! What is too long shows only in the doing: a false proof makes its batch several times slower.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use super::rounds::{Round, Rounds};
-use crate::limits::{BATCH, QUEUE_TIME, VERIFYING_TIME};
+use crate::limits::{BATCH, QUEUE_TIME};
 
 /// Without this, a machine that is short of time would pick smaller batches and fall further behind.
 const LEAST_FROM_A_BACKLOG: usize = 32;
@@ -56,10 +56,11 @@ impl<T> Batches<T> {
         Some((oldest, self.jobs.drain(..proofs).map(|(job, _)| job).collect()))
     }
 
-    pub fn verified(&mut self, proofs: usize, time: Duration) {
+    /// A batch of so many proofs took longer than it should, or did not.
+    pub fn verified(&mut self, proofs: usize, was_slow: bool) {
         let fullness = proofs as f32 / self.size;
         // A backlog's batch is larger than it should be, and a light load's shows nothing either.
-        let change = match time > VERIFYING_TIME {
+        let change = match was_slow {
             true if fullness < 2.0 => SHRINK,
             false if fullness >= 0.75 => GROW,
             _ => 1.0,
@@ -67,7 +68,7 @@ impl<T> Batches<T> {
         self.size = (self.size * change).clamp(SIDE_BY_SIDE as f32, BATCH as f32);
     }
 
-    /// The proofs that one thread verifies in [`VERIFYING_TIME`].
+    /// The proofs that one thread verifies in time.
     pub fn size(&self) -> usize {
         self.size as usize
     }
@@ -80,7 +81,10 @@ impl<T> Batches<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+    use crate::limits::VERIFYING_TIME;
 
     const MICROSECOND: Duration = Duration::from_micros(1);
 
@@ -88,7 +92,9 @@ mod tests {
     fn queue(cost: Duration, jobs: usize) -> (Batches<()>, Round) {
         let (mut queue, began) = (Batches::new(1000), Instant::now());
         let round = Round { began, ends: began + Duration::from_millis(8) };
-        (0..5000).for_each(|_| queue.verified(queue.size(), cost * queue.size() as u32));
+        (0..5000).for_each(|_| {
+            queue.verified(queue.size(), cost * queue.size() as u32 > VERIFYING_TIME)
+        });
         (0..jobs).for_each(|_| _ = queue.push((), round, began));
         (queue, round)
     }
@@ -122,7 +128,8 @@ mod tests {
         let mut run = |batches: u32, every_third: u32| {
             for batch in 0..batches {
                 let slowness = if batch % 3 == 0 { every_third } else { 1 };
-                queue.verified(queue.size(), cost * queue.size() as u32 * slowness);
+                queue
+                    .verified(queue.size(), cost * queue.size() as u32 * slowness > VERIFYING_TIME);
             }
             queue.size()
         };

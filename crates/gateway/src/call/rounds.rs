@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use quietmeter_transport::Load;
 
-use crate::limits::{CLAIMED_WITHIN, CROWDED_RATE, OPENING_TIME, ROUND};
+use crate::limits::{CLAIMED_WITHIN, CROWDED_RATE, OPENING_TIME, ROUND, VERIFYING_TIME};
 
 /// What a batch that was claimed in time adds to the rounds' length.
 const STEP: Duration = Duration::from_micros(20);
@@ -38,7 +38,7 @@ pub struct Rounds {
 impl Rounds {
     pub fn new(now: Instant) -> Self {
         let (newest, arrivals) = (Round { began: now, ends: now }, Load::new(CROWDED_RATE));
-        Self { newest, length: ROUND.start, arrivals, held: Vec::new() }
+        Self { newest, length: ROUND.end / 2, arrivals, held: Vec::new() }
     }
 
     /// The round of a sealed request that arrives now. Its thread must [`Self::release`] it.
@@ -75,6 +75,11 @@ impl Rounds {
 
     pub fn length(&self) -> Duration {
         self.length
+    }
+
+    /// What a batch may take to verify. That comes out of the same budget, so it shrinks with the rounds.
+    pub fn verifying_time(&self) -> Duration {
+        VERIFYING_TIME.min(self.length * 3 / 2)
     }
 
     /// A new round is shorter if a `batch` of calls arrives sooner, and takes no time at all if calls are rare.
@@ -138,7 +143,9 @@ mod tests {
 
     #[test]
     fn a_gateway_that_is_late_in_any_case_still_gathers_calls() {
-        assert_eq!(length(steady(3000, |_| CLAIMED_WITHIN).1), ROUND.start);
+        let (rounds, last) = steady(3000, |_| CLAIMED_WITHIN);
+        assert_eq!(length(last), ROUND.start);
+        assert!(rounds.verifying_time() < VERIFYING_TIME);
     }
 
     #[test]

@@ -85,7 +85,9 @@ impl Verifiers {
                 while let Some((which, batch)) = next_batch(&queue) {
                     let (proofs, started) = (batch.1.len(), time_worked());
                     check_each_kind(&eras, &stats, batch);
-                    queue.lock().batches[which].verified(proofs, time_worked() - started);
+                    let (took, mut queue) = (time_worked() - started, queue.lock());
+                    let was_slow = took > queue.rounds.verifying_time();
+                    queue.batches[which].verified(proofs, was_slow);
                 }
             })?;
         }

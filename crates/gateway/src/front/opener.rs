@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Gateway;
-use crate::limits::OPENED_TOGETHER;
+use crate::limits::{OPENED_AHEAD, OPENED_TOGETHER};
 
 struct Order {
     key: Arc<OpeningKey>,
@@ -43,7 +43,7 @@ async fn open_orders(gateway: Arc<Gateway>, mut queue: mpsc::UnboundedReceiver<O
     let mut orders = Vec::new();
     while queue.recv_many(&mut orders, OPENED_TOGETHER).await > 0 {
         let held = gateway.verifiers.hold_round();
-        let (ends, mut is_running) = (Instant::from_std(held.ends()), true);
+        let (ends, mut is_running) = (Instant::from_std(held.ends()) - OPENED_AHEAD, true);
         let mut end = pin!(sleep_until(ends));
         while is_running {
             let room = OPENED_TOGETHER - orders.len();
