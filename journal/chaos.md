@@ -462,3 +462,5 @@ Development builds with `--tls`, each once, on a busy machine. None had a violat
 | `--seed 1 --faults revocations --duration 90s` | 8,372 | 27, with 5 revocations |
 | `--seed 1 --faults reopen --duration 100s --lanes 400` | 31,790 | 13 |
 | `--seed 2 --duration 6m` | 32,157 | 113, with 12 dead backends and 1 revocation |
+| `--seed 4 --replicas 5 --faults reopen --duration 60s` | 8,811, of which 15 were forgotten inside the window | 11 |
+| `--seed 12 --stores 6 --distance 25ms --lanes 1000 --duration 4m` | 103,713 | 77 |
