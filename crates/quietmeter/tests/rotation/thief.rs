@@ -9,7 +9,7 @@ use quietmeter::local::Shape;
 use quietmeter_circuit::{ProveError, Witness};
 use quietmeter_credit::{RefundKey, RefundPublicKey, State, TicketId};
 use quietmeter_deploy::Bundle;
-use quietmeter_lab::{CHAT, Testbed};
+use quietmeter_lab::{CHAT, Testbed, eventually};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, NOTICES_PATH, REFUNDS_PATH};
 use quietmeter_protocol::{Claim, Epoch, Money, Notices, Refund, RefundTicket, Statement};
 use quietmeter_store_client::{ClaimOutcome, StoreClient};
@@ -141,13 +141,9 @@ async fn after_revoke_and_rotate_he_keeps_only_the_face_value_of_his_deposits() 
     quietmeter(&testbed, &["revoke", "gateway-0"]).await?;
     assert!(thief.plant(TicketId::random_lane(1), 1).await.is_err());
     forged_call(&thief)?.served(&honest).await?;
-    let until_refused = async {
-        loop {
-            if let Some(code) = fetch::refusal(&forged_call(&thief)?.to(&honest).await?) {
-                return anyhow::Ok(code);
-            }
-        }
-    };
+    let until_refused = eventually("a forged call is refused", async || {
+        Ok(fetch::refusal(&forged_call(&thief)?.to(&honest).await?))
+    });
     let (said, code) = tokio::try_join!(quietmeter(&testbed, &["rotate", "--now"]), until_refused)?;
     assert!(said.contains("generation 1 began with epoch 2, and every gateway has"), "{said}");
     assert_eq!(code, Code::GenerationEnded);
