@@ -66,3 +66,16 @@ Each `provision` issued every certificate anew and needed `secrets/`, so a chang
 certificate that has a year left, and without `secrets/` it copies the prices and says that it did nothing else. A separate command was the cleaner design, but every script
 and page already says `provision`. Provisioning everything that needs no key was turned down too: putting back lost copies would have written secrets into the directory
 from which they had just been taken.
+
+## What was tried
+
+| Run | Result |
+|---|---|
+| `chaos --faults rotations`, seed 2, 216 s on a busy machine | 7 rotations among 60 other faults, with 4 restores of the ledger and 3 revoked gateways. 6,262 spends and no violation. 6 calls of the real wallet failed, in a run that also killed every node three times |
+| `tests/upgrade` from 0.2.0, with one gateway put back on it | A planned rotation refused, and one at once named that gateway. It stayed in the epoch before the switch, and did not start again. A wallet of 0.2.0 paid until the switch, and crossed twice once upgraded |
+| Both runbook pages, on gateways that ran from copies of their bundles | As written. A wallet's first call after the switch took 2.8 s in the development profile, with two proving keys fetched and checked |
+| Planted: one store key for all generations; store nodes that do not hand the chain back; a `--now` that stops at a seed that is out | Each fails its test |
+
+A fourth planted mistake, an ended generation that still sells, made the thief's test run for ever, since he kept forging until he was refused. That wait now has a limit.
+
+What a call costs with and without generations was not measured here.

@@ -71,4 +71,17 @@ mod tests {
         assert_eq!(loads.try_iter().collect::<Vec<_>>(), ["fee = 1", "fee = 2"]);
         Ok(())
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_load_that_failed_is_tried_again_until_it_succeeds() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (late, (loaded, loads)) = (directory.path().join("late"), std::sync::mpsc::channel());
+        let needed = late.clone();
+        follow("generations", Vec::new(), move || Ok(loaded.send(fs::read_to_string(&needed)?)?));
+        tokio::time::sleep(3 * PERIOD).await;
+        fs::write(late, "here")?;
+        tokio::time::sleep(3 * PERIOD).await;
+        assert_eq!(loads.try_iter().collect::<Vec<_>>(), ["here"]);
+        Ok(())
+    }
 }
