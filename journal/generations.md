@@ -4,7 +4,7 @@
 
 On 0.2.0 one stolen gateway could mint credit for ever, and the runbook's remedy was a new deployment that voided every balance. [Gates](bridge.md) bound what
 crosses into a new key. This entry is about the rest: where seeds come from, who sets a switch, and how every node comes to agree on it. The model of the gates
-leaves all of that out, so it was checked on paper first, by the authors of the other two parts and against each other's designs.
+leaves all of that out, so it was checked on paper first, together with the rules for payouts.
 
 One fact drove most choices. **If two servers ever disagree on a generation's first epoch, any depositor can spend twice,** with no theft at all. A ticket born between
 the two opinions is provable under two store keys, and each leaf has two gates.
