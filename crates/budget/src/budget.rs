@@ -112,6 +112,10 @@ impl<S: Source> Budget<S> {
         listener.accept().await
     }
 
+    pub(crate) fn is_rushed(&self) -> bool {
+        self.rush.load(Relaxed) >= limits::RUSHING_CONNECTIONS
+    }
+
     /// How many connections are open beyond the limit, if it has been reached.
     pub fn connections_over(&self) -> Option<usize> {
         self.connections.used.load(Relaxed).checked_sub(self.connections.limit)
@@ -182,7 +186,7 @@ impl<S: Source> Budget<S> {
             now: self.started.elapsed(),
             budget: self,
             is_urgent,
-            is_rushed: self.rush.load(Relaxed) >= limits::RUSHING_CONNECTIONS,
+            is_rushed: self.is_rushed(),
             has_found: false.into(),
         };
         search.among_unpaid(&self.connections, places, Account::connections, Account::age);

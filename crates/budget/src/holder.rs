@@ -238,6 +238,14 @@ impl<S: Source> Holder<S> {
         outcome
     }
 
+    /// Comes between the reads of a body. In a rush of connections, reading one that cannot pay would
+    /// take the time that is needed to close it and accept the next.
+    pub async fn yield_to_a_rush(&self) {
+        if self.0.budget.is_rushed() && !self.0.account.may_pay.load(Relaxed) {
+            Box::pin(sleep(limits::GRACE_TIME)).await;
+        }
+    }
+
     /// Comes between the pieces of a long reply, which would otherwise hold up every short call.
     pub async fn turn_to_move(&self, bytes: usize) {
         self.progressed(bytes);

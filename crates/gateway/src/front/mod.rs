@@ -137,6 +137,9 @@ async fn read(
     let (deadline, mut reads) = (Instant::now() + limits::BODY_TIME, 0);
     while !caller.is_read() {
         reads += 1;
+        if reads > 1 {
+            caller.holder().yield_to_a_rush().await;
+        }
         if reads % limits::PROMPT_READS == 0 {
             let holder = caller.holder();
             holder.held_up_by(holder.turn()).await;
