@@ -114,13 +114,13 @@ mod tests {
         };
         let (keys, id, now) = (Keys::default(), deployment.id(), Instant::now());
         let held = || (0..=u8::MAX).filter(|id| keys.with_id(*id).is_some()).collect::<Vec<_>>();
-        let mut ring = KeyRing::generate(1, &head_key, &id);
+        let mut ring = KeyRing::generate(1, 99, &head_key, &id);
         for expected in [&[1, 2][..], &[1, 2, 3], &[2, 3, 4]] {
             keys.adopt(&ring, &deployment, now);
             assert_eq!(held(), expected);
-            ring = ring.turned(&head_key, &id);
+            ring = ring.turned(99, &head_key, &id);
         }
-        keys.adopt(&KeyRing::generate(50, &head_key, &id), &deployment, now);
+        keys.adopt(&KeyRing::generate(50, 99, &head_key, &id), &deployment, now);
         assert_eq!(keys.current().ok().map(|key| key.public().number()), Some(50));
         for (minutes, expected) in [(59, &[2, 3, 4, 50, 51][..]), (60, &[50, 51])] {
             keys.erase_expired(now + Duration::from_mins(minutes));

@@ -11,7 +11,7 @@ use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Phase;
 use quietmeter_ledger_client::message::Failure;
-use quietmeter_seal::{KeyRing, RingRequest, WrappedRing, key_period};
+use quietmeter_seal::{KeyRing, RingRequest, WrappedRing, key_period, last_epoch_of_key};
 use tokio::time::sleep;
 
 use crate::limits::{PEER_POLL, RETRY, TOUCH_LASTS};
@@ -77,18 +77,24 @@ pub async fn keep_keys(node: &Node, replica: &Replica) {
     loop {
         copy_keys(node, replica).await;
         let held = node.keys.0.lock().clone();
-        if held.as_ref().is_none_or(|(_, since)| since.elapsed() >= period)
+        // Epochs that were cut short must not outrun a key, or wallets would refuse it.
+        let epoch = replica.applied().state.head().epoch;
+        let is_due = |(ring, since): &(KeyRing, Instant)| {
+            since.elapsed() >= period || ring.current().last_epoch() <= epoch
+        };
+        if held.as_ref().is_none_or(is_due)
             && replica.raft.is_leader()
             && let Ok(applied) = replica.current().await
         {
             let id = &applied.state.deployment;
+            let last_epoch = last_epoch_of_key(&node.config.deployment, applied.state.head().epoch);
             let ring = match held {
-                Some((ring, _)) => ring.turned(head_key, id),
+                Some((ring, _)) => ring.turned(last_epoch, head_key, id),
                 // The log grows faster than keys turn, so this is above the numbers that were lost.
                 // A restore starts the log again, and raises the first version by more.
                 None => {
                     let number = applied.state.first_version + applied.last.next_index();
-                    KeyRing::generate(number, head_key, id)
+                    KeyRing::generate(number, last_epoch, head_key, id)
                 }
             };
             node.keys.offer(ring, Duration::ZERO);

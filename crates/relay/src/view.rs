@@ -147,7 +147,7 @@ mod tests {
 
     fn key(number: u64) -> SealingKey {
         let (head_key, id) = (HeadKey::from_seed(&[1; 32]), DeploymentId([2; 32]));
-        let secret = KeySecret::generate(number, &head_key, &id);
+        let secret = KeySecret::generate(number, 99, &head_key, &id);
         SealingKey::verify(secret.document(), &id, &head_key.public()).unwrap()
     }
 

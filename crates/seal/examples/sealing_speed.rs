@@ -20,7 +20,8 @@ fn time<T>(mut work: impl FnMut() -> T) -> f64 {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (head_key, id) = (HeadKey::from_seed(&[1; 32]), DeploymentId([2; 32]));
-    let key = OpeningKey::new(&KeySecret::generate(1, &head_key, &id), &id, &head_key.public())?;
+    let key =
+        OpeningKey::new(&KeySecret::generate(1, 99, &head_key, &id), &id, &head_key.public())?;
     for bytes in [1 << 10, 100_000] {
         let body = vec![b'x'; bytes];
         let seal = || key.public().seal("POST", "/v1/chat/completions", [], &body).0;

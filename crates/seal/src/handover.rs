@@ -75,7 +75,7 @@ mod tests {
     #[test]
     fn only_the_asker_can_read_a_ring_and_only_if_it_is_news() {
         let (signer, id) = (HeadKey::from_seed(&[1; 32]), DeploymentId([2; 32]));
-        let ring = KeyRing::generate(u64::MAX / 2, &signer, &id).turned(&signer, &id);
+        let ring = KeyRing::generate(u64::MAX / 2, 99, &signer, &id).turned(99, &signer, &id);
         let ((request, receiver), (_, other)) = (RingRequest::new(None), RingRequest::new(None));
         let wrapped = request.answer(&ring).unwrap();
         assert_eq!(

@@ -7,15 +7,15 @@
 use std::fmt;
 use std::time::Duration;
 
-use quietmeter_protocol::{DecodeError, Deployment, DeploymentId, Document, HeadKey};
+use quietmeter_protocol::{DecodeError, Deployment, DeploymentId, Document, Epoch, HeadKey};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 use crate::hpke::{KEM, SYMMETRIC, Schedule};
 use crate::xwing::{self, PUBLIC_BYTES};
 
-/// The number, the key for prices, and the key for sealing.
-const CONTENT_BYTES: usize = 8 + 32 + PUBLIC_BYTES;
+/// The number, the last epoch, the key for prices, and the key for sealing.
+const CONTENT_BYTES: usize = 8 + 8 + 32 + PUBLIC_BYTES;
 
 /// How long each key is the newest: an hour, or less in a deployment whose epochs are shorter. It
 /// follows from what the deployment's id pins, so a provider cannot shorten it unseen.
@@ -23,10 +23,18 @@ pub fn key_period(deployment: &Deployment) -> Duration {
     Duration::from_millis(deployment.epoch_ms.clamp(10_000, 3_600_000))
 }
 
+/// The last epoch for a key that is made in `epoch`. It is in use for the second period from then. The
+/// rest is slack, for a leader that is late and for an epoch that a new generation cuts short.
+pub fn last_epoch_of_key(deployment: &Deployment, epoch: Epoch) -> Epoch {
+    let life = 3 * key_period(deployment).as_millis() as u64;
+    epoch + 1 + life.div_ceil(deployment.epoch_ms) as Epoch
+}
+
 /// A public key whose signature has been checked: there is no other way to get one.
 #[derive(Clone, PartialEq, Eq)]
 pub struct SealingKey {
     number: u64,
+    last_epoch: Epoch,
     price_key: [u8; 32],
     document: Vec<u8>,
     pub(crate) public: Vec<u8>,
@@ -42,10 +50,12 @@ impl SealingKey {
         let content = Document::SealingKey.verify(document, deployment, head_key)?;
         let read = || {
             let (number, rest) = content.split_first_chunk()?;
+            let (last_epoch, rest) = rest.split_first_chunk()?;
             let (price_key, public) = rest.split_first_chunk()?;
             xwing::encapsulate(public)?;
             Some(Self {
                 number: u64::from_le_bytes(*number),
+                last_epoch: u64::from_le_bytes(*last_epoch).try_into().ok()?,
                 price_key: *price_key,
                 document: document.into(),
                 public: public.into(),
@@ -58,6 +68,12 @@ impl SealingKey {
     /// It rises by one with each period, and by more if the whole ledger has been stopped.
     pub fn number(&self) -> u64 {
         self.number
+    }
+
+    /// A head of a later epoch shows that the key has been replaced. No clock is needed for that, and
+    /// epochs stand still while the ledger is down, just as keys do.
+    pub fn last_epoch(&self) -> Epoch {
+        self.last_epoch
     }
 
     /// What a sealed request names it by.
@@ -108,22 +124,35 @@ pub fn verify_prices<'a>(
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 pub struct KeySecret {
     number: u64,
+    last_epoch: Epoch,
     document: Vec<u8>,
     price_seed: [u8; 32],
     secret: Vec<u8>,
 }
 
 impl KeySecret {
-    pub fn generate(number: u64, head_key: &HeadKey, deployment: &DeploymentId) -> Self {
+    pub fn generate(
+        number: u64,
+        last_epoch: Epoch,
+        head_key: &HeadKey,
+        deployment: &DeploymentId,
+    ) -> Self {
         let ((secret, public), price_seed) = (xwing::generate(), rand::random());
         let price_key = HeadKey::from_seed(&price_seed).public();
-        let content = [&number.to_le_bytes()[..], &price_key, &public].concat();
+        let content =
+            [&number.to_le_bytes()[..], &u64::from(last_epoch).to_le_bytes(), &price_key, &public]
+                .concat();
         let document = Document::SealingKey.sign(head_key, deployment, &content);
-        Self { number, document, price_seed, secret: secret.to_vec() }
+        Self { number, last_epoch, document, price_seed, secret: secret.to_vec() }
     }
 
     pub fn number(&self) -> u64 {
         self.number
+    }
+
+    /// As [`SealingKey::last_epoch`].
+    pub fn last_epoch(&self) -> Epoch {
+        self.last_epoch
     }
 
     /// The signed public half.

@@ -22,7 +22,7 @@ mod xwing;
 
 pub use binary::Field;
 pub use handover::{RingReceiver, RingRequest, WrappedRing};
-pub use key::{KeySecret, OpeningKey, SealingKey, key_period, verify_prices};
+pub use key::{KeySecret, OpeningKey, SealingKey, key_period, last_epoch_of_key, verify_prices};
 pub use reply::{Part, ReplyReader, ReplyWriter};
 pub use request::{Opened, Request, key_id, sealed_limit};
 pub use ring::KeyRing;

@@ -1,6 +1,6 @@
 //! The keys that a deployment holds at one time.
 
-use quietmeter_protocol::{DeploymentId, HeadKey};
+use quietmeter_protocol::{DeploymentId, Epoch, HeadKey};
 use serde::{Deserialize, Serialize};
 
 use crate::KeySecret;
@@ -15,15 +15,20 @@ pub struct KeyRing {
 }
 
 impl KeyRing {
-    pub fn generate(number: u64, head_key: &HeadKey, deployment: &DeploymentId) -> Self {
-        let [current, next] =
-            [number, number + 1].map(|number| KeySecret::generate(number, head_key, deployment));
+    pub fn generate(
+        number: u64,
+        last_epoch: Epoch,
+        head_key: &HeadKey,
+        deployment: &DeploymentId,
+    ) -> Self {
+        let [current, next] = [number, number + 1]
+            .map(|number| KeySecret::generate(number, last_epoch, head_key, deployment));
         Self { previous: None, current, next }
     }
 
-    /// The ring of the next period, which lacks this one's oldest key.
-    pub fn turned(&self, head_key: &HeadKey, deployment: &DeploymentId) -> Self {
-        let next = KeySecret::generate(self.next.number() + 1, head_key, deployment);
+    /// The ring of the next period, which lacks this one's oldest key. `last_epoch` is for its new one.
+    pub fn turned(&self, last_epoch: Epoch, head_key: &HeadKey, deployment: &DeploymentId) -> Self {
+        let next = KeySecret::generate(self.next.number() + 1, last_epoch, head_key, deployment);
         Self { previous: Some(self.current.clone()), current: self.next.clone(), next }
     }
 

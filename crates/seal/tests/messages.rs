@@ -24,7 +24,7 @@ fn head_key() -> HeadKey {
 }
 
 fn key(number: u64) -> OpeningKey {
-    let secret = KeySecret::generate(number, &head_key(), &ID);
+    let secret = KeySecret::generate(number, 99, &head_key(), &ID);
     OpeningKey::new(&secret, &ID, &head_key().public()).unwrap()
 }
 

@@ -139,14 +139,15 @@ async fn keys_and_prices_that_the_provider_made_for_one_wallet_are_noticed() -> 
     // A table under a key of another period is also what a relay would replay.
     let current = format!("{}{SEALING_KEYS_PATH}", testbed.gateways()[0]);
     let current = SealingKey::verify(fetch::get(&current).await?.body(), &id, &signer.public())?;
-    let two_periods_ago = KeySecret::generate(current.number() - 2, &signer, &id);
+    let two_periods_ago =
+        KeySecret::generate(current.number() - 2, current.last_epoch(), &signer, &id);
     let old = OpeningKey::new(&two_periods_ago, &id, &signer.public())?;
     let table = quietmeter_meter::PriceTable::from_toml(quietmeter_meter::SAMPLE_PRICES)?;
     relay.replace(SIGNED_PRICES_PATH, old.sign_prices(&table.to_json_v2()));
     assert_fails_with(wallet.price_list(false).await, "signed in another period");
 
     for number in 1..=3 {
-        let own = KeySecret::generate(100 * number, &signer, &id);
+        let own = KeySecret::generate(100 * number, current.last_epoch(), &signer, &id);
         relay.replace(SEALING_KEYS_PATH, own.document().to_vec());
         wallet.deposit_code().await?;
         assert!(std::mem::take(&mut *said.lock().unwrap()).contains("changed out of turn"));
@@ -157,6 +158,22 @@ async fn keys_and_prices_that_the_provider_made_for_one_wallet_are_noticed() -> 
     let stopped = pay(&wallet, "marked").await.unwrap_err();
     assert!(matches!(stopped.downcast_ref(), Some(Error::KeyBreaks)), "{stopped}");
     assert_books_balance(&testbed, &wallet).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn nothing_is_sealed_to_a_key_that_the_heads_have_passed() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, relay) = behind_a_stand_in(&testbed).await?;
+    let cluster = &testbed.operator.cluster;
+    let (id, signer) =
+        (cluster.deployment.id(), Bundle::open(&cluster.bundle_path("ledger-0"))?.head_key()?);
+    let stolen = KeySecret::generate(1, testbed.head().await?.epoch - 1, &signer, &id);
+    relay.replace(SEALING_KEYS_PATH, stolen.document().to_vec());
+    let reopened = Wallet::open(&testbed.scratch("w"))?;
+    assert_fails_with(pay(&reopened, "secret").await, "replaced long ago");
+    relay.rule(|_| Act::Pass);
+    pay(&wallet, "later").await?;
     Ok(())
 }
 

@@ -57,7 +57,7 @@ impl Provider {
             lookbacks: vec![1],
             epoch_ms: 86_400_000,
         };
-        let secret = KeySecret::generate(1, &head_key, &deployment.id());
+        let secret = KeySecret::generate(1, 99, &head_key, &deployment.id());
         let key = OpeningKey::new(&secret, &deployment.id(), &deployment.head_key).unwrap();
         let (tree, heads, more, asked, height) = Default::default();
         let prices = key.sign_prices(b"{}");

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quietmeter_protocol::Epoch;
 use quietmeter_seal::SealingKey;
 
 use crate::core::{Millis, elapsed};
@@ -15,6 +16,8 @@ use crate::limits;
 pub(crate) struct Keyring {
     period: Duration,
     held: Option<Held>,
+    /// The latest that any head has shown.
+    epoch: Epoch,
     /// When keys came that did not follow from the one before.
     breaks: Vec<Millis>,
 }
@@ -24,6 +27,8 @@ struct Held {
     first_seen: Millis,
     /// When it was last on offer, unless it has been refused since.
     confirmed: Option<Millis>,
+    /// Whether it has been reported for not turning.
+    is_overdue: bool,
     /// The number of the key before it.
     earlier: Option<u64>,
     /// The first key of the run that has led to this one in order, and its first sight.
@@ -32,13 +37,22 @@ struct Held {
 
 impl Keyring {
     pub fn new(period: Duration) -> Self {
-        Self { period, held: None, breaks: Vec::new() }
+        Self { period, held: None, epoch: 0, breaks: Vec::new() }
     }
 
     /// The key, if gateways are sure to open it still.
     pub fn current(&self, now: Millis) -> Option<Arc<SealingKey>> {
-        let held = self.held.as_ref()?;
+        let held = self.held.as_ref().filter(|held| !self.is_stale(&held.key))?;
         (elapsed(held.confirmed?, now) < self.period / 2).then(|| held.key.clone())
+    }
+
+    pub fn saw_epoch(&mut self, epoch: Epoch) {
+        self.epoch = self.epoch.max(epoch);
+    }
+
+    /// Whether heads have shown that `key` was replaced. Whoever still offers it may have stolen it.
+    pub fn is_stale(&self, key: &SealingKey) -> bool {
+        key.last_epoch() < self.epoch
     }
 
     /// For when a gateway is said not to know the key.
@@ -72,6 +86,12 @@ impl Keyring {
             let lags = newest.number().checked_add(1) == Some(held.key.number());
             if *newest == *held.key || lags && age < limits::KEY_LAG {
                 held.confirmed = Some(now);
+                if age > 3 * self.period && !std::mem::replace(&mut held.is_overdue, true) {
+                    oddity = Some(
+                        "the sealing key should have been replaced long ago: either the provider's \
+                         ledger is down, or the relay is offering an old key, which it may have stolen",
+                    );
+                }
                 return (held.key.clone(), oddity);
             }
             // One turn may come at any moment, so only a run of them shows the pace.
@@ -91,7 +111,14 @@ impl Keyring {
         }
         let (key, earlier) = (Arc::new(newest.clone()), self.held.take().map(|it| it.key.number()));
         let (first_seen, confirmed) = (now, Some(now));
-        self.held = Some(Held { key: key.clone(), first_seen, confirmed, earlier, turned_from });
+        self.held = Some(Held {
+            key: key.clone(),
+            first_seen,
+            confirmed,
+            is_overdue: false,
+            earlier,
+            turned_from,
+        });
         (key, oddity)
     }
 
@@ -114,7 +141,7 @@ mod tests {
 
     fn key(number: u64) -> SealingKey {
         let (signer, id) = (HeadKey::from_seed(&[1; 32]), DeploymentId([2; 32]));
-        let secret = KeySecret::generate(number, &signer, &id);
+        let secret = KeySecret::generate(number, 99, &signer, &id);
         SealingKey::verify(secret.document(), &id, &signer.public()).unwrap()
     }
 
@@ -165,6 +192,19 @@ mod tests {
         let at = [10_000, HOUR / 2 + 20_000, HOUR / 2 + 30_000];
         let odd = [1, 2, 3].map(|it| offer(&mut keys, &[&key(it)], at[it as usize - 1]).1);
         assert_eq!(odd, [false, false, true]);
+    }
+
+    #[test]
+    fn a_key_that_never_turns_is_reported_once_and_given_up_when_heads_pass_it() {
+        let key = key(7);
+        let mut keys = holding(&key);
+        let odd = [2, 4, 5].map(|hours| offer(&mut keys, &[&key], hours * HOUR).1);
+        assert_eq!(odd, [false, true, false]);
+        keys.saw_epoch(key.last_epoch());
+        assert!(keys.current(5 * HOUR).is_some());
+        keys.saw_epoch(key.last_epoch() + 1);
+        keys.saw_epoch(1);
+        assert!(keys.current(5 * HOUR).is_none() && keys.is_stale(&key));
     }
 
     #[test]

@@ -137,6 +137,7 @@ impl Ledger {
         let held = before.head.as_deref().and_then(|held| {
             SignedHead::verify(&hex::decode(held).ok()?, id, &deployment.head_key).ok()
         });
+        held.iter().for_each(|held| gateways.saw_epoch(held.head().epoch));
         self.home.move_to_a_relay().await?;
         let (shown, (), ()) = tokio::try_join!(
             biased;
@@ -144,6 +145,7 @@ impl Ledger {
             gateways.renew_key(),
             self.home.pin_first_notice()
         )?;
+        shown.iter().for_each(|shown| gateways.saw_epoch(shown.newest().head().epoch));
         let joined = shown.and_then(|shown| self.heads.lock().join(shown, held, asked));
         if let Err(fork) = &joined {
             let evidence = Some((fork.0.clone(), fork.1.clone()));

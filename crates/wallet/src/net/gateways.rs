@@ -252,7 +252,16 @@ impl Gateways {
         let Sealing { id, head_key, .. } = self.sealing();
         let signed = self.fetch(relay, SEALING_KEYS_PATH, limits::REFUSAL_BYTES).await?;
         let key = SealingKey::verify(&signed, id, head_key);
-        Ok(key.map_err(|cause| format!("its sealing key is refused: {cause}"))?)
+        let key = key.map_err(|cause| format!("its sealing key is refused: {cause}"))?;
+        if self.sealing().keys.lock().is_stale(&key) {
+            return Err(String::from("its sealing key was replaced long ago").into());
+        }
+        Ok(key)
+    }
+
+    /// No key is used from now on that a head of this epoch shows to be stale.
+    pub fn saw_epoch(&self, epoch: Epoch) {
+        self.sealing().keys.lock().saw_epoch(epoch);
     }
 
     fn adopt(&self, offered: Vec<SealingKey>) -> Arc<SealingKey> {
