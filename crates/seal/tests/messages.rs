@@ -142,7 +142,8 @@ fn another_gateway_opens_a_wallet_s_request() {
     use ohttp::hpke::{Aead, Kdf, Kem};
     let suite = ohttp::SymmetricSuite::new(Kdf::HkdfSha256, Aead::Aes128Gcm);
     let config = ohttp::KeyConfig::new(9, Kem::XWing, vec![suite]).unwrap();
-    let content = [&9u64.to_le_bytes()[..], &[0; 32], &config.encode().unwrap()[3..1219]].concat();
+    let content =
+        [&9u64.to_le_bytes()[..], &[0; 8 + 32], &config.encode().unwrap()[3..1219]].concat();
     let document = Document::SealingKey.sign(&head_key(), &ID, &content);
     let key = SealingKey::verify(&document, &ID, &head_key().public()).unwrap();
     let server = ohttp::Server::new(config).unwrap();
