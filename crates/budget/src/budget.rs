@@ -1,11 +1,13 @@
 //! The totals of memory and connections, and taking them back when they run short.
 
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -100,16 +102,21 @@ impl<S: Source> Budget<S> {
         Holder::new(self.clone(), from, None, bytes)
     }
 
-    /// The next connection. The kernel's queue of them is short, and once it is full every address
+    /// The next connection of any listener. The kernel's queue of them is short, and once it is full every address
     /// loses its packets alike. So room is made faster for as long as that queue does not empty.
-    pub async fn accept(&self, listener: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
+    pub async fn accept(&self, listeners: &[TcpListener]) -> io::Result<(TcpStream, SocketAddr)> {
+        let (before, after) = listeners.split_at(self.rush.load(Relaxed) % listeners.len());
+        let mut next = poll_fn(|cx| {
+            let mut polled = after.iter().chain(before).map(|listener| listener.poll_accept(cx));
+            polled.find(Poll::is_ready).unwrap_or(Poll::Pending)
+        });
         tokio::task::consume_budget().await;
-        if let Some(waiting) = unconstrained(listener.accept()).now_or_never() {
+        if let Some(waiting) = unconstrained(&mut next).now_or_never() {
             self.rush.fetch_add(1, Relaxed);
             return waiting;
         }
         self.rush.store(0, Relaxed);
-        listener.accept().await
+        next.await
     }
 
     pub(crate) fn is_rushed(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Accepts connections, up to a limit, and hands them to the I/O threads.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -12,6 +13,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::workers::Workers;
 use crate::{Gateway, PublicTls, limits};
 
+/// Linux queues 4,096 connections for each listener, so these take all that one address has ports for.
+const LISTENERS: usize = 8;
+
 /// A gateway spends about a third of its time outside verification and the store client, or two thirds
 /// with a handshake for each call.
 fn io_threads(cores: usize, has_tls: bool) -> usize {
@@ -22,15 +26,34 @@ fn io_threads(cores: usize, has_tls: bool) -> usize {
 pub async fn bind(address: &str) -> anyhow::Result<TcpSocket> {
     let bind = async {
         let resolved = tokio::net::lookup_host(address).await?.next();
-        let resolved = resolved.ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        // Accepted sockets inherit this, so each event leaves as it is written.
-        socket.set_nodelay(true)?;
-        socket.bind(resolved)?;
-        io::Result::Ok(socket)
+        bound(resolved.ok_or(io::ErrorKind::AddrNotAvailable)?, false)
     };
     bind.await.with_context(|| format!("cannot listen on {address}"))
+}
+
+fn bound(address: SocketAddr, is_shared: bool) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_reuseport(is_shared)?;
+    // Accepted sockets inherit this, so each event leaves as it is written.
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
+/// Several listeners on one port, each with its own queue in the kernel. The port is shared only once
+/// the first is listening, so a second gateway still clashes with this one.
+fn listen(first: TcpSocket, has_tls: bool) -> io::Result<Vec<TcpListener>> {
+    let address = first.local_addr()?;
+    let mut listeners = vec![first.listen(i32::MAX as u32)?];
+    rustix::net::sockopt::set_socket_reuseport(&listeners[0], true)?;
+    for _ in 1..LISTENERS {
+        listeners.push(bound(address, true)?.listen(i32::MAX as u32)?);
+    }
+    // The answer to a caller's hello also acknowledges it, which saves a packet.
+    #[cfg(target_os = "linux")]
+    listeners.iter().try_for_each(|it| rustix::net::sockopt::set_tcp_quickack(it, !has_tls))?;
+    Ok(listeners)
 }
 
 pub struct Listener {
@@ -50,11 +73,8 @@ impl Listener {
         let workers = Arc::new(Workers::start(threads, tls, gateway, &stop)?);
 
         let _on_first_thread = workers.first_runtime().enter();
-        let listener = socket.listen(i32::MAX as u32).context("cannot listen")?;
-        // The answer to a caller's hello also acknowledges it, which saves a packet.
-        #[cfg(target_os = "linux")]
-        rustix::net::sockopt::set_tcp_quickack(&listener, workers.tls.is_none())?;
-        let (accepting, draining) = (accept(listener, workers.clone()), workers.draining.clone());
+        let listeners = listen(socket, workers.tls.is_some()).context("cannot listen")?;
+        let (accepting, draining) = (accept(listeners, workers.clone()), workers.draining.clone());
         workers.tasks.spawn(draining.run_until_cancelled_owned(accepting));
         Ok(Self { workers: workers.clone(), _stop_threads: stop_threads })
     }
@@ -80,12 +100,12 @@ pub fn connection_limit() -> usize {
     ((files - limits::SPARE_DESCRIPTORS.min(files / 2)) / 2).min(limits::CONNECTIONS)
 }
 
-async fn accept(listener: TcpListener, workers: Arc<Workers>) {
+async fn accept(listeners: Vec<TcpListener>, workers: Arc<Workers>) {
     let (mut backoff, Gateway { budget, stats, .. }) = (Backoff::default(), &*workers.gateway);
     // Handshakes in a row on one thread find their tables in its cache, and wake no other thread.
     let in_a_row = if workers.tls.is_some() { limits::HANDSHAKES_IN_A_ROW } else { 1 };
     for count in (0..usize::MAX).cycle() {
-        let (socket, from) = match budget.accept(&listener).await {
+        let (socket, from) = match budget.accept(&listeners).await {
             Ok(accepted) => accepted,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
             Err(error) => {
@@ -105,5 +125,19 @@ async fn accept(listener: TcpListener, workers: Arc<Workers>) {
         if let Ok(socket) = socket.into_std() {
             workers.serve((socket, from.ip()), count / in_a_row, is_excess);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_second_gateway_cannot_share_the_port() {
+        let first = bound(([127, 0, 0, 1], 0).into(), false).unwrap();
+        let address = first.local_addr().unwrap();
+        let early = bound(address, false).unwrap();
+        let _listeners = listen(first, false).unwrap();
+        assert!(listen(early, false).is_err() && bind(&address.to_string()).await.is_err());
     }
 }

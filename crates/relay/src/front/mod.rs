@@ -97,7 +97,7 @@ async fn next_caller(
     listener: &TcpListener,
     relay: &Relay,
 ) -> io::Result<(TcpStream, IpAddr, bool)> {
-    let (socket, from) = relay.budget.accept(listener).await?;
+    let (socket, from) = relay.budget.accept(std::slice::from_ref(listener)).await?;
     Ok((socket, from.ip(), relay.budget.room_to_connect().await))
 }
 
