@@ -24,6 +24,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The relay](relay.md)
 - [The wallet's way to its relays](wallet-relays.md)
 - [What a sealed call costs a gateway](multiplexing.md)
+- [What a stream costs](gathering.md)
 - [An independent check of sealed calls](review-sealed-calls.md)
 - [Checking that nothing links calls](privacy-checks.md)
 - [Taking the order of arrival off the disk](arrival-order.md)

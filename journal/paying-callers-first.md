@@ -72,9 +72,13 @@ address's packets alike.
 | A queue of our own | 15,000 connections do not fit in 5,000 descriptors either |
 | Close the heaviest address's newcomers at once | The payer may share that address |
 | **A grace of 25 ms while the queue never empties** | Taken. At first it closed a paid upload that was waiting for the gateway, so a request that may pay is spared while it is held up, or large |
+| **Eight listeners on the port** | Taken too. With the grace alone the gateway accepted 8,700 a second, the queue stayed full, and a payer was again closed, most likely because its bytes had been dropped and it arrived silent |
+
+With both, and with unpaid bodies left unread meanwhile, the flood of 15,000 uploads left all 1,000 calls served, at 338 ms each and in 1,437 MiB.
 
 False proofs cannot be told apart before the work, but their refusals can be made to wait. An address whose spends mostly pay nothing gets 200 a second, and a connection that is waiting sends
 no more. Behind a relay, the wait also uses up the flooder's turns. Marking connections as suspect was the other option: a balancer's connections are shared, so that would punish strangers.
+Under 5,000 connections of false proofs from their own address, all 1,000 paid calls were served, at 19 ms each, once each connection had been caught.
 
 ## What is left
 

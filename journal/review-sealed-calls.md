@@ -65,11 +65,11 @@ The [threat model](../docs/threat-model.md) has each of these. They follow from 
 | The provider can put a relay of its own on the public list | No wallet can tell who runs a server. `--relay` pins others |
 | Roots 100 ms apart sort running wallets into 25 groups for ten seconds | A relay that showed all the same root for ten seconds would break promise 3 |
 | A provider can time a wallet's round trip to its relay | A random pause before a retry was considered. But a bad chunk makes the wallet reset its stream at once, which tells the same |
-| A stolen key has no date, so a relay can go on offering it | A date would have to survive ledger outages, and a stolen head key signs new ones anyway |
+| A stolen key had no date, so a relay could go on offering it | It did not stay: see [A key's last epoch](sealing.md#a-keys-last-epoch) |
 | A node that is cut off keeps its keys | It cannot know that the others have moved on, and calls must outlast the ledger |
 | A relay could deliver a refused spend later, so that a call ran twice on two tickets | It did not stay: see [One call, one ticket](wallet-core.md#one-call-one-ticket) |
 | A relay's old heads date a deposit code back by up to 30 epochs | Epochs have no dates to check them against |
-| One address can still make a relay hold about 3 GB for a minute, and many addresses more | Its limits count connections and requests, and it has no budget of bytes for replies as a gateway does |
+| One address could make a relay hold about 3 GB for a minute, and many addresses more | It did not stay: see [A budget of bytes](relay.md#a-budget-of-bytes) |
 | Requests and answers stay in freed memory until it is used again | Wiping would cost every call |
 
 ## P2, reworded
@@ -81,7 +81,7 @@ and each proves that on planted leaks. P1 now covers relays and sealing keys, an
 ## A second reading
 
 The reviewer had written every fix, so another reader checked those, and the X25519 on IFMA, by reading alone. The arithmetic, the wrapped
-handover of keys and the wait after a stale root were sound. Five lesser faults were found and fixed. Only the fourth has a test of its own.
+handover of keys and the wait after a stale root were sound. Five lesser faults were found and fixed. The fourth and the fifth have tests of their own.
 
 1. The wait for fresh heads could use up a call's time for retries, so that it failed without trying them.
 2. With prices fetched on the minute, every other fetch could skip the list of relays.

@@ -69,3 +69,17 @@ gateways load prices by themselves and must not hold it. So each period's secret
 through the ledger would have stopped price changes while the ledger is down, and hidden gateways whose tables differ.
 
 Wallets do not insist that numbers rise. That rule is what let one head from the future mark a wallet for good.
+
+## A key's last epoch
+
+A relay that had stolen one key could offer it for ever, and read the calls of wallets that used no other relay. R4 asks that no call stops while the ledger is down, so a key cannot simply expire.
+
+| Option | Why not |
+|---|---|
+| A date, held against the wallet's clock | An outage longer than the date stops every call, and so does a wrong clock |
+| The current key's number in each head | It would bound a theft to hours. But 0.2.0 wallets read heads, and a head changes only with a root or an epoch |
+| A signed list of newer keys | The relay withholds it, and nothing else depends on it |
+| **The last epoch of the key, signed with it** | Taken |
+
+Heads are the one thing that a relay cannot withhold for long, since gateways refuse a spend of a past epoch. And epochs stand still exactly when keys do. The bound is coarse: up to three days
+with daily epochs, one of them because a new generation can cut an epoch short. So a running wallet also reports a key that has not turned in three periods. It does not stop, since that is what an outage looks like.
