@@ -87,9 +87,19 @@ class Stack(ExitStack):
             time.sleep(0.1)
         return int(found["balance"])
 
+    def books(self) -> tuple[int, Any, Any]:
+        """The balance, the history and the audit at one moment. `serve` may pay a fee at any time."""
+        deadline = time.monotonic() + DEADLINE_SECONDS
+        while True:
+            balance = self.settled_balance()
+            history, audit = self.ask(*self.wallet, "history"), self.ask("audit", *self.cluster)
+            if self.settled_balance() == balance:
+                return balance, history, audit
+            assert time.monotonic() < deadline, "the wallet keeps paying"
+
     def check_books(self, seen: list[Usage]) -> None:
         """The calls since the last check cost what was `seen`, and the wallet and the audit agree."""
-        balance, history = self.settled_balance(), self.ask(*self.wallet, "history")
+        balance, history, audit = self.books()
         new, self.entries_seen = history[self.entries_seen :], len(history)
         charged = sorted((entry["path"], entry["amount"]) for entry in new if entry["kind"] == "call")
         expected = sorted((usage.path, usage.cost()) for usage in seen)
@@ -98,7 +108,6 @@ class Stack(ExitStack):
         fees = [entry["amount"] for entry in history if entry["kind"] == "fee"]
         calls = [entry["amount"] for entry in history if entry["kind"] == "call"]
         total = sum(calls) + len(fees) * BASE_FEE
-        audit = self.ask("audit", *self.cluster)
         assert balance == DEPOSIT - total, f"a balance of {balance} after charges of {total}"
         books = [audit[name] for name in ("deposited", "charged", "spends", "open_claims")]
         assert books == [DEPOSIT, total, len(calls) + len(fees), 0], f"{audit} after charges of {total}"
