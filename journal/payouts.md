@@ -65,6 +65,22 @@ For the same reason `withdraw` skips the look-up that `balance` makes, and never
 
 The payee names a withdrawal. Running the command twice is then safe, with no "resume" command to know of.
 
+The wallet's model withdraws among calls, kills, old backups and switches. Its 500 seeds made 2,496 payouts and 331 more that lapsed, and kept every sum. In a run of 30,000,
+one seed never ended, with no payout in the way. A merge in an ended generation was lost in its source's last epoch, and its target stays held for as long as that spend could arrive.
+The crossing then waits up to an epoch, and the model turns none at its end.
+
+## Under faults
+
+`chaos` proves one claim for two payees at once, or for a payout and a call. Billing redeems each voucher twice at once. Both runs had 6 such lanes and no violation.
+
+| Run | Redeemed | Repeats | Second payees refused | Lapsed | Calls that won | Restores |
+|---|---|---|---|---|---|---|
+| `--seed 1 --lanes 60 --duration 60s --faults rotations` | 80 | 80 | 40 | 12 | 65 | 1 |
+| `--seed 2 --lanes 60 --duration 90s` | 135 | 135 | 70 | 0 | 107 | 1 |
+
+A cluster of 0.2.0 was upgraded node by node. Payouts were refused until it was provisioned again, and then until its last store node was new. A gateway that was
+still old kept all its links when asked about a payout.
+
 ## Figures by model
 
 A counter of money that rises with each call shows a quiet gateway's calls one by one, with their times, and a charge finds its record on a

@@ -147,8 +147,13 @@ impl Wallet {
         let mut answer = free::call(self, &request).await?;
         let body = answer.bytes().await?;
         let offer = serde_json::from_slice(&body).map(|PayoutOffer { most }| most);
-        let unreadable = || Error::Unreachable(stranger(answer.status));
-        offer.map_err(|_| refusal_in(&body).map_or_else(unreadable, Error::Refused))
+        offer.map_err(|_| match refusal_in(&body) {
+            Some(refusal) if refusal.code == Code::UnknownRoute => {
+                Error::Input("this provider's gateways run a release that has no payouts".into())
+            }
+            Some(refusal) => Error::Refused(refusal),
+            None => Error::Unreachable(stranger(answer.status)),
+        })
     }
 
     async fn short_of(&self, amount: Money, fee: Money) -> Result<Error> {
