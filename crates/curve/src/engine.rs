@@ -79,6 +79,15 @@ impl Engine {
     }
 }
 
+/// Says that the running test needs an engine that this processor lacks. It writes past the test
+/// harness, which hides what a passing test prints.
+#[cfg(test)]
+pub(crate) fn report_skipped() {
+    use std::io::Write;
+    let test = std::thread::current().name().unwrap_or("a test").to_owned();
+    _ = writeln!(std::io::stderr(), "SKIPPED in {test}: this processor lacks the instructions");
+}
+
 /// Evaluates `$body` with `$tower` naming the engine's fields.
 macro_rules! dispatch {
     ($engine:expr, $tower:ident => $body:expr) => {

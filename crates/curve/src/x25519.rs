@@ -233,7 +233,7 @@ mod tests {
     #[test]
     fn it_agrees_with_aws_lc_on_random_and_extreme_points() {
         let Some(engine) = Engine::ifma() else {
-            return eprintln!("skipped: this processor has no IFMA");
+            return crate::engine::report_skipped();
         };
         let mut random = StdRng::seed_from_u64(1);
         // Around 0, the modulus and 2^256, which takes in points of low order and unreduced ones.

@@ -68,7 +68,7 @@ fn agree<Slots: Field, Oracle: Field<Plain = Slots::Plain>>(
     values: &[Slots::Plain],
 ) {
     if engine.is_none() {
-        return eprintln!("skipped: this processor lacks the instructions");
+        return crate::engine::report_skipped();
     }
     let mut rng = ChaCha8Rng::seed_from_u64(2);
     for (index, a) in values.windows(Slots::SLOTS).enumerate() {

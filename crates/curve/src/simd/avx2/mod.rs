@@ -188,7 +188,7 @@ mod tests {
     #[test]
     fn the_fullest_columns_do_not_overflow() {
         if Engine::avx2().is_none() {
-            return eprintln!("skipped: this processor lacks the instructions");
+            return crate::engine::report_skipped();
         }
         let extreme = |negative: bool| {
             let mut limbs = [HALF - 1; 14];

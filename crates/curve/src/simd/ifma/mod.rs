@@ -189,7 +189,7 @@ mod tests {
     #[test]
     fn the_largest_operands_do_not_overflow() {
         if Engine::ifma().is_none() {
-            return eprintln!("skipped: this processor lacks the instructions");
+            return crate::engine::report_skipped();
         }
         let extreme = |negative: bool| {
             let mut limbs = [(1 << 52) + (1 << 11); 8];
