@@ -101,6 +101,7 @@ impl Server {
                 json(200, self.calls.summary(head.uri.query()).to_string())
             }
             (&Method::GET, "/sim/marks") => json(200, self.calls.marks()),
+            (&Method::GET, "/health") => json(200, "{}"),
             _ if !self.has_key(&head) => json(401, plain::error("the API key is missing or wrong")),
             (&Method::GET, "/v1/models") => json(200, plain::models().to_string()),
             (&Method::GET, "/v1/models/sim") => json(200, plain::model().to_string()),

@@ -13,7 +13,8 @@ const BACKEND_GAUGES: [(&str, &str, &str, &str); 2] = [
         "quietmeter_gateway_backend_up{",
         " 0",
         "is down for",
-        "Start it, or check the network to it. Its pool's other servers take its calls meanwhile.",
+        "Start it. If it runs, a gateway's log says why its check fails: see BackendDown in \
+         docs/runbook.md. A pool with no server left answers 502, free of charge.",
     ),
     (
         "quietmeter_gateway_backend_key_refused{",

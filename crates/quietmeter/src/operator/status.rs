@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use quietmeter_deploy::{Name, Node, NodeRole};
+use quietmeter_ledger_client::Phase;
 use quietmeter_protocol::{Chain, DeploymentId, Epoch, Generation, Height, Root};
 use quietmeter_shardmap::{Concern, Duty, Severity, ShardMap};
 use serde::Serialize;
@@ -100,11 +101,7 @@ impl Operator {
         let reported = reported.map_err(|error| attention.push(self.ledger_down(&error))).ok();
         for (name, phase) in phases {
             if let Some(phase) = phase.ok().filter(|phase| !phase.is_serving()) {
-                let advice = match phase {
-                    quietmeter_ledger_client::Phase::Halted(_) => "The node needs no restart.",
-                    _ => "Start the other ledger nodes, or check the network between them.",
-                };
-                attention.push(degraded(format!("{name}: {phase}"), advice));
+                attention.push(degraded(format!("{name}: {phase}"), ledger_advice(&phase)));
             }
         }
 
@@ -144,7 +141,8 @@ impl Operator {
 
     fn ledger_down(&self, error: &quietmeter_ledger_client::Error) -> Concern {
         let advice = if self.cluster.is_founded() {
-            "Start the ledger nodes. Until then no deposit is taken and no other node can start."
+            "Start any ledger node that is down, and follow LedgerHasNoLeader in docs/runbook.md. \
+             Until then no deposit is taken. Restart no other node, since it could not start."
         } else {
             "Start every ledger node, then run `quietmeter found`."
         };
@@ -168,6 +166,16 @@ impl NodeStatus {
             state,
             shards,
         }
+    }
+}
+
+/// For a ledger node that does not serve. One that is halted or rejoining says itself what it needs.
+fn ledger_advice(phase: &Phase) -> &'static str {
+    match phase {
+        Phase::Halted(_) => "The node needs no restart.",
+        Phase::Rejoining(_) => "If this lasts, follow LedgerHasNoLeader in docs/runbook.md.",
+        Phase::Unfounded => "A new cluster needs `quietmeter found`, and an old one a restore.",
+        _ => "Start the other ledger nodes, or check the network between them.",
     }
 }
 

@@ -1,4 +1,5 @@
-//! Slow troubles that no call shows: a failed or forgotten audit, an old backup, a failing disk.
+//! Slow troubles that no call shows: a failed or forgotten audit, an old backup, a failing disk,
+//! a changed file that was not taken up.
 
 use quietmeter_shardmap::Concern;
 
@@ -46,7 +47,18 @@ pub fn concerns(pages: &[Page]) -> Vec<Concern> {
             "Each was mended from other nodes. Drain the node, and replace its disk.",
         ));
     }
+    for page in pages {
+        concerns.extend(page.text.lines().filter_map(unread_file).map(|file| {
+            let problem =
+                format!("{} cannot read its new {file}, and uses the old", page.node.name);
+            note(problem, "Its log says why. Follow ReloadFailed in docs/runbook.md.")
+        }));
+    }
     concerns
+}
+
+fn unread_file(metric: &str) -> Option<&str> {
+    metric.strip_prefix("quietmeter_reload_failed{file=\"")?.strip_suffix("\"} 1")
 }
 
 #[cfg(test)]
@@ -70,5 +82,12 @@ mod tests {
         assert_eq!(problems("backup_age_seconds 260000"), ["there has been no backup for 3 days"]);
         assert_eq!(problems("audit_age_seconds 172801"), ["there has been no audit for 2 days"]);
         assert_eq!(problems("damage_total 3"), ["damaged files keep turning up at ledger-0"]);
+        assert_eq!(
+            problems(
+                "format 2\nquietmeter_reload_failed{file=\"prices\"} 0\n\
+                 quietmeter_reload_failed{file=\"certificate\"} 1"
+            ),
+            ["ledger-0 cannot read its new certificate, and uses the old"]
+        );
     }
 }
