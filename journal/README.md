@@ -5,99 +5,104 @@ Each was written at the time, so its figures are of that day's build. The [manua
 
 ## The protocol and its proofs
 
-- [Prior work: what we take and what we leave](prior-work.md)
-- [The shape of the circuit](circuit.md)
-- [Carrying credit from one refund key to the next](bridge.md)
-- [Keeping Groth16, and keeping the statement](proof-system.md)
-- [An independent check of the circuit and the wallet](review-circuit-and-wallet.md)
-- [Verifying proofs](verifier.md)
-- [The verifier at the sizes that gateways use](verifier-small-batches.md)
-- [Finding false proofs in a batch](floods.md)
-- [Reading the vector arithmetic](review-arithmetic.md)
-- [The prover's speed](prover.md)
-- [The cost of a refund signature](signing.md)
-- [Following the tree without showing one's leaf](tiles.md)
+- [Prior work: what we take and what we leave](prior-work.md). Five designs for anonymous credit, held against parallel, metered calls.
+- [The shape of the circuit](circuit.md). Each piece of the statement, and what it was chosen over.
+- [Carrying credit from one refund key to the next](bridge.md). Old credit crosses through one gate for each deposit, which bounds a thief.
+- [Keeping Groth16, and keeping the statement](proof-system.md). Another proof system and another statement were prototyped, and both lost.
+- [An independent check of the circuit and the wallet](review-circuit-and-wallet.md). No fault in the circuit, and nine elsewhere.
+- [Verifying proofs](verifier.md). Batches on our own vector arithmetic, with blst as the oracle.
+- [The verifier at the sizes that gateways use](verifier-small-batches.md). The cost is in each proof, and not in the batch.
+- [Finding false proofs in a batch](floods.md). How to keep half the throughput when one proof in ten is false.
+- [Reading the vector arithmetic](review-arithmetic.md). Its bounds, worked by hand, since random tests miss rare carries.
+- [The prover's speed](prover.md). From a stock prover's 824 ms to our own.
+- [The cost of a refund signature](signing.md). Signing many refund tickets at once.
+- [Following the tree without showing one's leaf](tiles.md). Wallets read cacheable tiles, and never ask for a path.
 
 ## Sealed calls and privacy
 
-- [Sealing calls: the cipher, the padding and the keys](sealing.md)
-- [The relay](relay.md)
-- [The wallet's way to its relays](wallet-relays.md)
-- [What a sealed call costs a gateway](multiplexing.md)
-- [What a stream costs](gathering.md)
-- [An independent check of sealed calls](review-sealed-calls.md)
-- [Checking that nothing links calls](privacy-checks.md)
-- [Taking the order of arrival off the disk](arrival-order.md)
+- [Sealing calls: the cipher, the padding and the keys](sealing.md). Chunked Oblivious HTTP, with keys that last hours.
+- [The relay](relay.md). Our own relay, with a cache that shows every wallet the same.
+- [The wallet's way to its relays](wallet-relays.md). A random relay for each request, so the choice shows nothing.
+- [What a sealed call costs a gateway](multiplexing.md). Many calls share one HTTP/2 connection and one write.
+- [An independent check of sealed calls](review-sealed-calls.md). The faults that a second reader found.
+- [Checking that nothing links calls](privacy-checks.md). Searching the servers, and comparing two wallets byte by byte.
+- [Taking the order of arrival off the disk](arrival-order.md). Records are filed in large batches, in key order.
 
 ## Bills
 
-- [Bounding a call's cost, and charging when nobody counted](metering.md)
-- [Reading what real servers send, and refusing by cost](dialects.md)
-- [What a stopped call costs](stopped-calls.md)
-- [What the wallet may change in a request](wallet-requests.md)
-- [Real SDKs and a real model server](real-clients.md)
+- [Bounding a call's cost, and charging when nobody counted](metering.md). Wallet and gateway work out the same reserve from the request alone.
+- [Reading what real servers send, and refusing by cost](dialects.md). One module for each API, checked against recorded exchanges.
+- [What a stopped call costs](stopped-calls.md). Cancel only when the work is known, and otherwise read on.
+- [Selling by the unit](selling.md). Prices for images, audio and any unit that a backend reports.
+- [What the wallet may change in a request](wallet-requests.md). Unknown fields are refused by name, and never dropped in silence.
+- [Real SDKs and a real model server](real-clients.md). What broke when other people's software first called.
 
 ## The wallet
 
-- [Moving money between lanes without losing it](wallet-lanes.md)
-- [Paying under an older root](falling-back.md)
-- [How long a wallet makes a call wait](wallet-speed.md)
-- [A wallet that cannot know that it is old](old-wallets.md)
-- [Repair that destroys nothing](repair.md)
-- [A wallet that survives damage at any age](wallet-damage.md)
-- [What the wallet tells an app](telling-apps.md)
-- [Telling a customer where to pay, and taking the payment](checkout.md)
+- [Moving money between lanes without losing it](wallet-lanes.md). When a transfer's target is held, so that a backup loses nothing.
+- [The wallet's core, and when money is in doubt](wallet-core.md). A call stays on one ticket until the store has decided it.
+- [Paying under an older root](falling-back.md). What a wallet does when the newest root has vanished.
+- [How long a wallet makes a call wait](wallet-speed.md). Proofs are made ahead of their calls.
+- [A wallet that cannot know that it is old](old-wallets.md). `balance` asks about one ticket, to notice a restored snapshot.
+- [A wallet that survives damage at any age](wallet-damage.md). A spare of the state, since the store forgets old spends.
+- [What the wallet tells an app](telling-apps.md). Cost, balance and tokens, and who counts them.
+- [Telling a customer where to pay, and taking the payment](checkout.md). A signed checkout link, and an example for Stripe.
 
 ## The gateway
 
-- [The gateway's own HTTP/1.1, and what a stream costs](gateway-http.md)
-- [Batches, pauses and handshakes in the gateway](gateway-cost.md)
-- [A busy gateway: handshakes, streams and stalls](busy-gateway.md)
-- [Fewer threads for a light load](io-threads.md)
-- [A lost node, a dead gateway, and too much load](overload.md)
-- [Paying callers first](paying-callers-first.md)
-- [Several backends, and when a request may be sent again](backend-pools.md)
-- [Getting real clients to a sector's gateway](routing-clients.md)
+- [The gateway's own HTTP/1.1, and what a stream costs](gateway-http.md). Our own framing, so that an open stream holds little.
+- [Batches, pauses and handshakes in the gateway](gateway-cost.md). When to verify, and how long to wait for more.
+- [One budget for each call](rounds.md). Calls go through the gateway in rounds, in place of a timer at each stage.
+- [A busy gateway: handshakes, streams and stalls](busy-gateway.md). Where its time goes, and which changes were kept.
+- [What a stream costs](gathering.md). Passing on several events in one write.
+- [Fewer threads for a light load](io-threads.md). A busy thread costs less for each call, so use as few as will do.
+- [A lost node, a dead gateway, and too much load](overload.md). What callers see in each case.
+- [Paying callers first](paying-callers-first.md). One memory budget, in which unpaid work gives way.
+- [Several backends, and when a request may be sent again](backend-pools.md). A request moves on only if the first server cannot have had it.
+- [Getting real clients to a sector's gateway](routing-clients.md). By balancer or by DNS name, and never by the wallet's list.
 
 ## The store
 
-- [Raft for each shard, or no leader](store-raft-or-leaderless.md)
-- [Where the store's rules left the plan](store-rules.md)
-- [The shard map](shard-map.md)
-- [A rejoin that costs what was missed](catching-up.md)
-- [Restarting beside a dead node](benching.md)
-- [A replica that is slow, not dead](slow-replicas.md)
-- [Wide searches](wide-searches.md)
-- [Sectors: a cost that does not grow with the cluster](sectors.md)
-- [Links between nodes](store-links.md)
-- [What a call costs the store](store-cost.md)
-- [A store node's cycle, once spends are routed by sector](store-cycle.md)
-- [The storage engine](storage-engine.md)
-- [The sealed format](sealed-format.md)
-- [A store's disk that is full, flaky or forgetful](disk-mishaps.md)
+- [Raft for each shard, or no leader](store-raft-or-leaderless.md). Both were built and measured, and no leader stayed.
+- [Where the store's rules left the plan](store-rules.md). Seven changes, each with its argument and its check.
+- [The shard map](shard-map.md). Founding a shard, placing seats and moving them.
+- [A rejoin that costs what was missed](catching-up.md). Cursors that totals can prove.
+- [Restarting beside a dead node](benching.md). A dead node's peers cover for it, so another can restart.
+- [A replica that is slow, not dead](slow-replicas.md). Gateways time their own questions, and ask the next replica early.
+- [Wide searches](wide-searches.md). Rationing the look-ups that span many epochs.
+- [Sectors: a cost that does not grow with the cluster](sectors.md). Each gateway writes to only a few store nodes.
+- [Links between nodes](store-links.md). Mutual TLS, with the role in the certificate's host name.
+- [What a call costs the store](store-cost.md). Socket writes, more than the disk.
+- [A store node's cycle, once spends are routed by sector](store-cycle.md). When a node reads, syncs and replies.
+- [The storage engine](storage-engine.md). Our own log and tables, for records that are written once and hardly read.
+- [The sealed format](sealed-format.md). An old record in under 64 bytes, found with one read.
+- [A store's disk that is full, flaky or forgetful](disk-mishaps.md). Four ordinary accidents, and their fixes.
+- [Repair that destroys nothing](repair.md). A store node sets damaged files aside, and deletes them last.
 
 ## The ledger and operations
 
-- [The ledger's storage](ledger-storage.md)
-- [A ledger that never goes back in time](ledger-rejoin.md)
-- [Epochs without a date](ledger-time.md)
-- [A ledger that one bad node cannot fool](ledger-damage.md)
-- [Adding to the ledger while old nodes run](ledger-formats.md)
-- [Restoring the ledger](restore.md)
-- [Revoking certificates](revocation.md)
-- [Giving money back](payouts.md)
-- [Generations on the servers](generations.md)
-- [One way to start a node](deployment.md)
+- [The ledger's storage](ledger-storage.md). Snapshots leave the deposits out.
+- [A ledger that never goes back in time](ledger-rejoin.md). Every start copies from the others before it votes.
+- [Epochs without a date](ledger-time.md). Nodes count elapsed time, so no wrong clock expires credit.
+- [A ledger that one bad node cannot fool](ledger-damage.md). Checksums on every read, and a majority that agrees on the state.
+- [Adding to the ledger while old nodes run](ledger-formats.md). A format number that rises once every member is upgraded.
+- [Restoring the ledger](restore.md). The shard map comes back from the store nodes, so any backup will do.
+- [Revoking certificates](revocation.md). Signed revocations that every node passes on.
+- [Giving money back](payouts.md). Vouchers that the ledger redeems once.
+- [Generations on the servers](generations.md). Where a new refund key comes from, and who sets the switch.
+- [One way to start a node](deployment.md). One topology, one `provision` and one `run`, which `dev` uses too.
 
 ## Testing and measuring
 
-- [Testing the store's rules](simulator.md)
-- [Checking the promises from outside](chaos.md)
-- [Fuzzing, bad input and installation](fuzzing.md)
-- [Running the tests side by side](overlapping-tests.md)
-- [Does anything keep growing?](soak.md)
-- [Getting the load tool out of its own figures](load-tool.md)
-- [The baseline, and how load is measured](baseline.md)
-- [Speed against `baseline`](speed-against-baseline.md)
-- [The figures of 0.2.0](figures-of-0.2.0.md)
-- [Going to full size](full-size.md)
+- [Testing the store's rules](simulator.md). A seeded simulator and exhaustive models, on the production rules.
+- [Checking the promises from outside](chaos.md). Real processes under faults, judged by what clients saw.
+- [Fuzzing, bad input and installation](fuzzing.md). How the targets get past checksums, and what they found.
+- [Running the tests side by side](overlapping-tests.md). Nextest, with one test for each core.
+- [A newcomer's trial of the manual](newcomer.md). What a first deployment and the runbook stumbled on, and the words that were changed.
+- [Does anything keep growing?](soak.md). Real processes through many lifetimes of credit.
+- [Getting the load tool out of its own figures](load-tool.md). Why the tool was late, and how that was removed.
+- [The baseline, and how load is measured](baseline.md). Waits count from when a call was due.
+- [Speed against `baseline`](speed-against-baseline.md). What was tried on the way to 0.1.0.
+- [The figures of 0.2.0](figures-of-0.2.0.md). What that release published.
+- [Earlier figures for capacity](earlier-capacity.md). Measurements of the store that the manual no longer shows.
+- [Going to full size](full-size.md). 250,000 calls a second, and what broke on the way.

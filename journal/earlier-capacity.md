@@ -1,0 +1,92 @@
+# Earlier figures for capacity
+
+[The manual](../docs/capacity.md) had collected measurements of three builds, and now keeps one set. These are the others, all from before 0.3.0 was finished.
+They are the only runs with 200 million records, and the only ones on a quiet machine.
+
+The manual's floor of 50,000 records a second for a node comes from the 80,000 calls a second that three nodes served here.
+
+## Method
+
+All on a 32-core AMD EPYC virtual machine with ext4, with 12 shards a node. Ranges cover three runs.
+"Busy" runs shared the machine with a load average of 40 to 100, which about doubles CPU times and
+makes waits erratic. The guest's page cache was emptied where it says cold. The host's could not be.
+
+```sh
+cargo build --release -p quietmeter-disk --example capacity -p quietmeter-store --example call_cost
+target/release/examples/capacity /tmp/records load 200000000     # 15 GB, 20 GB at the peak
+target/release/examples/call_cost --rate 25000 --seconds 6       # three empty nodes
+target/release/examples/call_cost --rate 25000 --seconds 6 --records /tmp/records
+target/release/examples/call_cost --gateways 4 --batch 64 --flat-out 16 --seconds 6   # and with --records
+target/release/examples/capacity /tmp/records live
+target/release/examples/capacity /tmp/records seal
+```
+
+## Three nodes, empty and full
+
+Real sockets, TLS and syncs, on a quiet machine, empty and full in turn. Full is 200 million live
+records a node. CPU is for the three nodes and their clients together. No call was refused.
+
+| Load | Figure | Empty | Full |
+|---|---|---|---|
+| 25,000 calls a second | Claim p50 | 4.4 to 4.6 ms | 4.7 ms |
+| | Claim p99 | 23 to 26 ms | 19 to 24 ms |
+| | Settling p99 | 34 to 40 ms | 46 to 61 ms |
+| | CPU a call | 33 to 39 µs | 40 to 42 µs |
+| 4,096 calls always under way | Calls a second | 80,200 to 82,000 | 79,900 to 84,000 |
+| | Claim p99 | 63 to 87 ms | 53 to 83 ms |
+| | CPU a call | 23 to 27 µs | 25 to 29 µs |
+
+That table is from a build that served its peers before its gateways. With 100 million records, the next had a p99 of
+12 to 13 ms for claims and 19 to 20 ms for settling at the first load, and the same within 2 ms when empty.
+
+A full node was voting again 0.21 to 0.26 s after a restart, with a warm cache and nothing missed.
+
+The second load does not fill a core on any node, because its calls mostly wait for their settling to
+be sent. So the nodes' own ceiling is higher, and may differ more. Runs of 6 s are too short for a merge.
+
+## What batches cost
+
+Keeping [no order of arrival](../docs/storage.md#no-order-of-arrival) was measured on an otherwise idle 32-core AMD EPYC virtual machine, in turn
+with commit 881e660, which has no batches. Each run is the mean of four clusters at once, at one node's share of the full load:
+
+```sh
+target/release/examples/call_cost --rate 2500 --seconds 58
+```
+
+| µs a call, for three nodes and their clients | Run 1 | Run 2 | Run 3 | Run 4 | Median |
+|---|---|---|---|---|---|
+| Without batches | 73.9 | 84.8 | 84.1 | 88.9 | 84.4 |
+| With batches | 81.7 | 85.9 | 93.4 | 79.5 | 83.8 |
+| Of that, the threads that flush | 1.5 | 1.3 | 1.5 | 1.1 | 1.4 |
+
+The machine's speed drifted by more than the difference. Taking the clients' unchanged threads as the yardstick, batches add 2.2 to 3.5 µs.
+That is about 1% of a whole [paid call](../docs/performance.md) on a new connection, and 1.4 to 2.6% of the cheapest on a kept one. It errs high,
+since without batches the first flush comes only after such a run. Claim p99 stayed within 0.2 ms.
+
+In thin traffic each flush still rewrites the whole open batch, which is up to 0.5 MB/s of writes however few the calls.
+
+## The storage engine alone, with 200 million live records (busy)
+
+| What | Figure |
+|---|---|
+| Opening, cold | 0.8 s |
+| Disk for a live record | 76.7 B |
+| Memory for a live record | 3.57 B. The process held 785 MiB, and 1,191 MiB at the peak of loading |
+| Look-up of a fresh key | 1.9 µs. One in 1,750 reads the disk |
+| Look-up of a spent key, cold | 94 µs, p99 1.5 ms |
+| Claim p99 at 25,000 calls a second | 17 to 18 ms, against 19 to 20 ms when empty |
+| Calls a second, with no network | 214,000 to 227,000, against 418,000 to 483,000 when empty |
+| Bytes written for a call, merges included | 500 to 1,180 |
+
+## Sealed files, with 100 million records (busy)
+
+| What | Figure |
+|---|---|
+| Disk for a record | 62.0 B, for reserves from $0.001 to $4 |
+| Look-up, cold | One read of 20 kB: 134 µs, p99 1.0 ms |
+| Sealing | 0.5 µs of CPU a record |
+| Copying a file between two disks on one machine | 360 MiB/s |
+
+Amounts are stored in as many bits as they need, so each doubling of prices adds about a quarter of
+a byte. A file takes whole pages of 4 kB, and a smaller file shares less of its keys, so a shard with
+under a few hundred thousand records in an epoch can pass 64 B a record.
