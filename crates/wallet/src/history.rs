@@ -5,7 +5,6 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use quietmeter_meter::Tokens;
@@ -18,6 +17,7 @@ use crate::disk::envelope::{MAGIC, VERSION};
 use crate::disk::files::{Files, Name, failed, open_private};
 use crate::error::Result;
 use crate::limits;
+use crate::unix::FileExt;
 
 const DAY_MS: u64 = 86_400_000;
 

@@ -68,7 +68,7 @@ impl Scene {
 
 fn summary(mut waits: Vec<Duration>) -> String {
     waits.sort();
-    format!("median wait {:.1?}, longest {:.0?}", waits[waits.len() / 2], waits[waits.len() - 1])
+    format!("median wait {:.1?}, longest {:.1?}", waits[waits.len() / 2], waits[waits.len() - 1])
 }
 
 async fn in_turn(
@@ -107,7 +107,7 @@ async fn crowd(proxy: &Proxy<'_>) -> Result<String> {
     together(proxy, 300, AT_ONCE).await?;
     let (time, threads) = (start.elapsed(), proxy.status("Threads")?);
     let (wait, peak) = (proxy.call(TEN_DOLLARS, AT_ONCE).await?, proxy.status("VmHWM")? * 1024);
-    Ok(format!("{time:.1?}, {} MB, {threads} threads, then {wait:.0?}", peak / 1_000_000))
+    Ok(format!("{time:.1?}, {} MB, {threads} threads, then {wait:.1?}", peak / 1_000_000))
 }
 
 async fn stream(proxy: &Proxy<'_>) -> Result<String> {
@@ -139,7 +139,7 @@ async fn far(stage: &Stage, by_command: &Subject<'_>, by_proxy: &Subject<'_>) ->
     let start = Instant::now();
     proxy.call(CHAT, AT_ONCE).await?;
     stage.set_round_trip(Duration::ZERO);
-    Ok(format!("command {command:.0?}, proxy {:.0?}", start.elapsed()))
+    Ok(format!("command {command:.2?}, proxy {:.2?}", start.elapsed()))
 }
 
 async fn half_cents(wallet: &Subject<'_>) -> Result<String> {

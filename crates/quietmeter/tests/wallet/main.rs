@@ -1,6 +1,7 @@
 //! The wallet against clusters of real processes.
 
 mod accidents;
+mod ahead;
 mod apps;
 mod commands;
 #[path = "../common/mod.rs"]
