@@ -54,7 +54,7 @@ fn check_vacant(files: &Files) -> Result<()> {
         return Err(Error::AlreadyExists(files.dir().to_owned()));
     }
     let is_left_over = |name| match (name, files.load(name)) {
-        (Name::ProvingKey | Name::Prices, Ok(_)) => true,
+        (Name::ProvingKey | Name::Prices | Name::Notices, Ok(_)) => true,
         (Name::State | Name::Spare, Ok(contents)) => {
             Saved::parse(files, name, &contents).is_ok_and(|saved| saved.state.is_blank())
         }
