@@ -23,6 +23,12 @@ fn wrong(pointer: &str, expected: &'static str) -> QuoteError {
     QuoteError::Setting { name: pointer[1..].into(), expected }
 }
 
+/// A number that caps a charge, if no backend would read it as much more. Some cut a fraction off and
+/// take 0 for their own default, and some stop at an exponent, so that `10e-1` is ten.
+fn asked(text: &str) -> Option<Units> {
+    Units::read(text.as_bytes()).filter(|it| *it >= Units::whole(1) && !text.contains(['e', 'E']))
+}
+
 const ONCE: &str = "given once, in just that spelling";
 
 impl<'a> Settings<'a> {
@@ -33,16 +39,26 @@ impl<'a> Settings<'a> {
         }
     }
 
-    /// A number above 0, or the length of a list. Some backends read 0 as their own default.
+    /// A number from 1 up, or the length of a list.
     pub fn number(&self, pointer: &str) -> Result<Option<Units>, QuoteError> {
         let read = |setting| {
             let units = match setting {
                 Setting::Json(list) if list.starts_with('[') => {
-                    Some(Units::whole(serde_json::from_str::<Vec<IgnoredAny>>(list)?.len() as u64))
+                    let items = serde_json::from_str::<Vec<IgnoredAny>>(list)?.len() as u64;
+                    (items > 0).then(|| Units::whole(items))
                 }
-                Setting::Json(text) | Setting::Field(text) => Units::read(text.as_bytes()),
+                Setting::Json(text) | Setting::Field(text) => asked(text),
             };
-            units.filter(|units| *units > Units::ZERO).ok_or(wrong(pointer, "a number above 0"))
+            units.ok_or(wrong(pointer, "a number from 1 up, with no exponent"))
+        };
+        self.find(pointer)?.map(read).transpose()
+    }
+
+    /// A number of things that cannot be parted.
+    pub fn count(&self, pointer: &str) -> Result<Option<Units>, QuoteError> {
+        let read = |(Setting::Json(text) | Setting::Field(text))| {
+            let count = asked(text).filter(|units| units.is_whole());
+            count.ok_or(wrong(pointer, "a whole number from 1 up, with no exponent"))
         };
         self.find(pointer)?.map(read).transpose()
     }

@@ -21,6 +21,10 @@ impl Units {
         Self(units.saturating_mul(MILLION))
     }
 
+    pub fn is_whole(self) -> bool {
+        self.0.is_multiple_of(MILLION)
+    }
+
     /// A number as JSON writes it, without a sign. One that is too large is above every maximum.
     pub fn read(text: &[u8]) -> Option<Self> {
         let text =

@@ -49,7 +49,7 @@ const MORE_IMAGES: [&str; 8] = [
 
 pub(super) const IMAGES: Media = Media {
     unit: "image",
-    fixed: |request, _| Ok(request.number("/n")?.or(Some(Units::whole(1)))),
+    fixed: |request, _| Ok(request.count("/n")?.or(Some(Units::whole(1)))),
     unpriced: |request, route| {
         let mut asked = MORE_IMAGES.into_iter().filter(|name| !route.allows(name));
         Ok(asked.find(|name| request.is_on(name)).map(Into::into))

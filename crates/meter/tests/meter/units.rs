@@ -49,6 +49,7 @@ fn only_what_the_request_bounds_is_reserved() {
         ("request_text = '/q'", "/x", r#"{"q":"é\ud83d\ude00\n"}"#, 3_000_000),
         ("", IMAGES, r#"{"prompt":"a"}"#, IMAGE),
         ("", IMAGES, r#"{"prompt":"a","n":10}"#, 10 * IMAGE),
+        ("", IMAGES, r#"{"prompt":"a","n":2.0}"#, 2 * IMAGE),
         ("", EDITS, &form(&[("prompt", "a"), ("n", "3")]), 3 * IMAGE),
         ("", SPEECH, r#"{"input":"héllo"}"#, 75_000),
         ("", TRANSCRIPTIONS, &form(&[("file", "")]), 360_000_000),
@@ -61,9 +62,16 @@ fn only_what_the_request_bounds_is_reserved() {
 fn a_request_that_could_use_more_than_it_seems_to_is_refused() {
     for (path, body, cause) in [
         (IMAGES, r#"{"n":11}"#, "at most 10 images"),
-        (IMAGES, r#"{"n":0}"#, "above 0"),
-        (IMAGES, r#"{"n":-1}"#, "above 0"),
-        (IMAGES, r#"{"n":"9"}"#, "above 0"),
+        (IMAGES, r#"{"n":0}"#, "from 1 up"),
+        (IMAGES, r#"{"n":-1}"#, "from 1 up"),
+        (IMAGES, r#"{"n":"9"}"#, "from 1 up"),
+        (IMAGES, r#"{"n":0.000001}"#, "from 1 up"),
+        (IMAGES, r#"{"n":1.5}"#, "whole"),
+        (IMAGES, r#"{"n":[9]}"#, "whole"),
+        (EDITS, &form(&[("n", "10e-1")]), "exponent"),
+        ("/x", r#"{"seconds":0.001}"#, "from 1 up"),
+        ("/x", r#"{"seconds":[]}"#, "from 1 up"),
+        ("/x", &form(&[("seconds", "100E-2")]), "exponent"),
         (IMAGES, r#"{"N":9}"#, "spelling"),
         (IMAGES, r#"{"n":1,"n":9}"#, "twice"),
         (IMAGES, r#"{"numImages":9}"#, "`num_images` has no price"),
@@ -76,7 +84,7 @@ fn a_request_that_could_use_more_than_it_seems_to_is_refused() {
         (TRANSCRIPTIONS, &form(&[("response_format", "srt")]), "`srt` has no price"),
         (TRANSCRIPTIONS, &form(&[("stream", "true")]), "`stream` has no price"),
     ] {
-        let error = quote("", path, body).unwrap_err();
+        let error = quote("request_units = '/seconds'", path, body).expect_err(body);
         assert!(error.contains(cause), "{cause}: {error}");
     }
 }
