@@ -364,3 +364,28 @@ async fn a_new_key_is_checked_and_a_rival_notice_halts_the_wallet() -> Result<()
     }
     assert_crosses(1, &dir, held, 0).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_altered_proving_key_is_fetched_from_another_source() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let gateway = &testbed.gateways()[0];
+    let (one, other) = (StandIn::to(gateway).await?, StandIn::to(gateway).await?);
+    let wallet = wallet_via(&testbed, "w", &[&one.url, &other.url]).await?;
+    pay(&wallet, "before").await?;
+    rotate_now(&testbed).await?;
+
+    // Whichever is asked first keeps lying.
+    let liar = std::sync::Arc::new(std::sync::OnceLock::new());
+    for (number, stand_in) in [&one, &other].into_iter().enumerate() {
+        let (liar, bridge) = (liar.clone(), key_path(1, Statement::Bridge));
+        stand_in.rule(move |request| {
+            match request.uri() == &*bridge && *liar.get_or_init(|| number) == number {
+                true => Act::Reply(200, "another key".into()),
+                false => Act::Pass,
+            }
+        });
+    }
+    pay(&Wallet::open(&testbed.scratch("w"))?, "after").await?;
+    assert!(liar.get().is_some());
+    Ok(())
+}

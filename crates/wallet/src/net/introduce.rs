@@ -145,15 +145,14 @@ pub(crate) async fn checked_proving_key(
     };
     options.say(format_args!("fetching {which}"));
     let path = &key_path(generation, statement);
-    let fetch = |gateway| async move {
-        Ok((gateways.fetch(&gateway, path, ProvingKey::BYTES).await?, gateway))
-    };
-    let (key, gateway) = gateways.shuffled()?.first(fetch).await?;
     let setup = notices.setup(deployment, generation, statement).expect("it is announced");
-    if !setup.made(&key) {
-        let url = &gateway.address.url;
-        return Err(Error::ProvingKey(format!("{url} sent one that the deployment does not name")));
-    }
+    let named = &setup;
+    let fetch = |hop| async move {
+        let key = gateways.fetch(&hop, path, ProvingKey::BYTES).await?;
+        let other = "the proving key is refused: it sent one that the deployment does not name";
+        if named.made(&key) { Ok(key) } else { Err(other.into()) }
+    };
+    let key = gateways.shuffled()?.first(fetch).await?;
     options.say(format_args!("checking that {which} cannot leak the secret"));
     let signer = generation - Generation::from(statement == Statement::Bridge);
     let refund_key = notices.refund_key(deployment, signer).expect("it is announced");
