@@ -11,10 +11,14 @@ use crate::peers::{PeerAnswer, PeerCall, PeerRequest, PeerResponse, unavailable}
 use crate::rejoin::{Holdings, serve_entries};
 
 pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerResponse {
+    let is_append = matches!(request, PeerRequest::Append(_));
     // A node left over from before a restore has higher terms, and would overwrite the new history.
     let replica = || match node.replica()? {
         replica if history == Some(replica.applied().state.history) => Ok(replica),
-        _ => Err(unavailable("this node's ledger was founded or restored apart from the caller's")),
+        _ => {
+            tracing::debug!(at = node.config.listen, is_append, "refused another history's call");
+            Err(unavailable("this node's ledger was founded or restored apart from the caller's"))
+        }
     };
     let raft = || replica().map(|replica| &replica.raft);
     Ok(match request {

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use quietmeter_ledger::{Config, Restored, SinceBackup, backup};
 use quietmeter_shardmap::NodeId;
+use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
 
 use crate::harness::{Cluster, DAY_MS};
@@ -92,6 +93,9 @@ async fn a_restored_node_does_not_mix_with_the_old_history() {
 #[tokio::test]
 async fn nodes_left_over_from_before_a_restore_cannot_overwrite_it() {
     let mut cluster = Cluster::founded(3).await;
+    let log = cluster.directory.path().join("log");
+    let lines = tracing_subscriber::fmt().with_env_filter("quietmeter_ledger::serve::peer=debug");
+    lines.with_ansi(false).with_writer(fs::File::create(&log).unwrap()).init();
     let file = cluster.directory.path().join("backup");
     backup(&cluster.operator(), &file).await.unwrap();
     cluster.stop(0).await;
@@ -102,8 +106,11 @@ async fn nodes_left_over_from_before_a_restore_cannot_overwrite_it() {
     restore(&cluster.config(0), &file, &SinceBackup::default()).await.unwrap();
     cluster.start(0);
     cluster.peers.extend(old);
-    // Long enough for the old leader to reach its former follower.
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let refusal = format!("at={:?} is_append=true", cluster.peers[0].address);
+    eventually("the old leader reaches its former follower", async || {
+        fs::read_to_string(&log).unwrap().contains(&refusal).then_some(())
+    })
+    .await;
     assert_eq!(cluster.operator_at(0).totals().await.unwrap().deposits, 0);
     cluster.check(1, 5).await;
 }
