@@ -44,3 +44,9 @@ Left as it is: a call fails at once when its only relay has just started and has
 | The crate `backend` | `simulated-backend` | A real backend is the provider's own. The role in a topology keeps its name |
 
 "Sealed" still names both an encrypted call and an old epoch's file. Users see both, so the glossary tells them apart.
+
+## Sleeps in tests
+
+Each `sleep` in the tests was read. Most run on paused time, space the polls of a condition, or shape a load. Two stood in for a condition.
+The ledger's test of leftover nodes slept for 3 s, and now waits until the restored node has refused the old leader. The wallet's `height_used`
+still gives a proof 500 ms to be made ahead, since nothing outside the wallet shows that it has been. On a slow machine that weakens the test, and cannot fail it.
