@@ -158,7 +158,7 @@ impl<S: Source> Budget<S> {
 
     /// Takes room back whenever it runs short. It never returns.
     pub async fn keep(&self) {
-        let search = async {
+        let evictor = async {
             loop {
                 self.is_short.notified().await;
                 let began = Instant::now();
@@ -175,7 +175,7 @@ impl<S: Source> Budget<S> {
                 self.want(self.is_full().into());
             }
         };
-        tokio::join!(search, tidy);
+        tokio::join!(evictor, tidy);
     }
 
     fn take_back(&self) {
@@ -188,7 +188,7 @@ impl<S: Source> Budget<S> {
         let is_urgent = wanted > 0
             || self.memory.used.load(Relaxed) >= self.memory.limit
             || self.is_exhausted();
-        let search = Search {
+        let evictor = Evictor {
             accounts: &accounts,
             now: self.started.elapsed(),
             budget: self,
@@ -196,18 +196,19 @@ impl<S: Source> Budget<S> {
             is_rushed: self.is_rushed(),
             has_found: false.into(),
         };
-        search.among_unpaid(&self.connections, places, Account::connections, Account::age);
-        let lacking = search.among_unpaid(&self.memory, bytes, Account::bytes, Account::stall);
+        evictor.among_unpaid(&self.connections, places, Account::connections, Account::age);
+        let lacking = evictor.among_unpaid(&self.memory, bytes, Account::bytes, Account::stall);
         if wanted > 0 {
             // No margin is taken from those who have paid.
-            search.among_paid(lacking.saturating_sub(self.memory.sixteenths(1)));
+            evictor.among_paid(lacking.saturating_sub(self.memory.sixteenths(1)));
         }
-        let has_hope = search.has_found.get() || search.leaving(Account::bytes) > 0;
+        let has_hope = evictor.has_found.get() || evictor.leaving(Account::bytes) > 0;
         self.is_hopeless.store(is_urgent && !has_hope, Relaxed);
     }
 }
 
-struct Search<'a, S> {
+/// One pass over the accounts, which chooses who gives way.
+struct Evictor<'a, S> {
     budget: &'a Budget<S>,
     accounts: &'a [Arc<Account<S>>],
     now: Duration,
@@ -219,7 +220,7 @@ struct Search<'a, S> {
     has_found: Cell<bool>,
 }
 
-impl<S: Source> Search<'_, S> {
+impl<S: Source> Evictor<'_, S> {
     /// What is held by those who have been told to leave.
     fn leaving(&self, holds: fn(&Account<S>) -> usize) -> usize {
         self.accounts.iter().filter(|it| it.standing().is_leaving()).map(|it| holds(it)).sum()
