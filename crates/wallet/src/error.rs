@@ -260,17 +260,20 @@ impl Error {
         match self {
             Self::Unreachable(_) | Self::QueueFull | Self::NoProgress => true,
             Self::Distrusted(_) | Self::HeadAhead { .. } | Self::NoNotice(_) => true,
-            // The next call finds the switch, and crosses first.
-            Self::Refused(detail) => detail.retryable || detail.code == Code::GenerationEnded,
+            Self::Refused(detail) => detail.retryable || self.is_outdated(),
             _ => false,
         }
+    }
+
+    /// The spend was behind the provider. The next call proves under newer heads, and crosses first.
+    pub(crate) fn is_outdated(&self) -> bool {
+        matches!(self.code(), Some(Code::StaleRoot | Code::GenerationEnded))
     }
 
     /// A refusal as out of date is cured by fetching heads and prices again.
     pub(crate) fn is_worth_retrying(&self) -> bool {
         let has_waited = matches!(self, Self::HeadAhead { .. });
-        self.is_transient() && !has_waited
-            || matches!(self.code(), Some(Code::StaleRoot | Code::PaymentRequired))
+        self.is_transient() && !has_waited || self.code() == Some(Code::PaymentRequired)
     }
 
     pub(crate) fn code(&self) -> Option<Code> {

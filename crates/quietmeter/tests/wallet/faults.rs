@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quietmeter::local::{Shape, Signal};
+use quietmeter_deploy::Credit;
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::REFUND_HEADER;
 use quietmeter_wallet::Error;
@@ -39,6 +40,27 @@ async fn lost_messages_never_make_a_call_pay_twice() -> Result<()> {
     let lost = wallet.call(&Request::post(CHAT, chat("[sim mark=reply]"))?).await;
     assert!(matches!(lost, Err(Error::AnswerLost(_))));
     assert_eq!((testbed.runs("reply").await?, fees(&wallet).await?), (1, 0));
+    assert_books_balance(&testbed, &wallet).await
+}
+
+/// An outage that outlasts the epoch leaves the last offer stale, with no time left for another.
+#[tokio::test]
+async fn a_call_that_gives_up_on_a_stale_root_is_to_be_retried() -> Result<()> {
+    // Short epochs make the proxy's waits for the next heads short.
+    let credit = Credit { epoch: Duration::from_secs(4), ..Credit::default() };
+    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    let stale = r#"{"error":{"code":"stale_root","message":"old","retryable":false}}"#;
+    stand_in.rule(|request| spend_in(request).map_or(Act::Pass, |_| Act::Reply(400, stale.into())));
+    let refusal = post(&url, &chat("[sim mark=stale]"), &[]).await?;
+    assert_eq!(refusal.status(), 503);
+    assert_eq!(refusal.headers()["x-should-retry"], "true");
+
+    stand_in.rule(|_| Act::Pass);
+    assert_eq!(post(&url, &chat("[sim mark=stale]"), &[]).await?.status(), 200);
+    assert_eq!(testbed.runs("stale").await?, 1);
     assert_books_balance(&testbed, &wallet).await
 }
 

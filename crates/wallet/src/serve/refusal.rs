@@ -53,6 +53,8 @@ impl Refusal {
     pub fn of(error: Error, wallet: &Wallet) -> Self {
         let gateways = |code: Code| (code.status(), json!(code));
         let (status, code) = match &error {
+            // The app's request was sound, and clients that go by the status retry a 503.
+            Error::Refused(detail) if error.is_outdated() => (503, json!(detail.code)),
             Error::Refused(detail) => gateways(detail.code),
             Error::Unpriced(cause) => gateways(cause.code()),
             Error::Input(_) | Error::UnknownFields(_) => gateways(Code::InvalidRequest),
