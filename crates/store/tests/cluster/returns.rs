@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quietmeter_protocol::DeploymentId;
 use quietmeter_shardmap::{Command, Member, Node, NodeId};
@@ -97,6 +97,16 @@ async fn start_all(cluster: &mut Cluster) -> StoreClient {
     cluster.gateway().await
 }
 
+/// Keeps asking for as long as any node would need to catch up wrongly.
+async fn assert_refuses_for_a_while(gateway: &StoreClient) {
+    let began = Instant::now();
+    until("the refusals have lasted", async || {
+        assert!(gateway.claim(fresh_claim(1)).await.is_err());
+        began.elapsed() >= Duration::from_secs(2)
+    })
+    .await;
+}
+
 /// The third node was away for every spend, and none may run again.
 async fn lose_two_disks(third_crashed: bool) -> Cluster {
     let mut cluster = Cluster::start(Plan::default()).await;
@@ -110,8 +120,8 @@ async fn lose_two_disks(third_crashed: bool) -> Cluster {
         cluster.stop_store(index).await;
         fs::remove_dir_all(cluster.data_dir(index)).unwrap();
     }
-    // A claim keeps asking until its deadline, which is time enough for any node to catch up wrongly.
     let gateway = start_all(&mut cluster).await;
+    assert_refuses_for_a_while(&gateway).await;
     for replay in gateway.claim_all(history.settled.iter().map(|(claim, _)| *claim)) {
         assert!(replay.await.is_err());
     }
@@ -224,7 +234,7 @@ async fn files_set_aside_stay_while_no_repair_is_possible_and_go_after_one() {
     let dirs = [0, 1, 2].map(|index| cluster.data_dir(index));
     until("all have started blank", async || dirs.iter().all(|dir| !files_aside(dir).is_empty()))
         .await;
-    assert!(gateway.claim(fresh_claim(1)).await.is_err());
+    assert_refuses_for_a_while(&gateway).await;
     assert!((0..3).all(|index| !cluster.is_ready(index)));
 
     // The recovery by hand that docs/storage.md describes, on two of the three.
