@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use quietmeter::operator::Operator;
 use quietmeter_deploy::Node;
 use quietmeter_simulated_backend::Behaviour;
-use quietmeter_wallet::{Request, Setup, Wallet};
+use quietmeter_wallet::{Balance, Request, Setup, Wallet};
 use serde_json::Value;
 use tokio::time::Instant;
 
@@ -24,6 +24,16 @@ pub struct HonestWallet {
     wallet: Wallet,
     /// In nano-dollars, as of the last run.
     balance: u64,
+    /// All that has left its balance uncharged, as of the last run.
+    pub expired: u64,
+    /// Calls that ended in an error, until someone takes them.
+    pub failures: Vec<Failure>,
+}
+
+pub struct Failure {
+    pub began: Instant,
+    pub ended: Instant,
+    pub cause: anyhow::Error,
 }
 
 impl HonestWallet {
@@ -40,7 +50,7 @@ impl HonestWallet {
         operator.deposit(wallet.deposit_code().await?, amount).await?;
         let is_funded = async || Ok((wallet.balance().await?.balance > 0).then_some(()));
         crate::eventually("a wallet sees its deposit", is_funded).await?;
-        Ok(Self { wallet, balance: amount.nanos() })
+        Ok(Self { wallet, balance: amount.nanos(), expired: 0, failures: Vec::new() })
     }
 
     /// Calls until `end`. Its charges are read off its balance, so fees and lost replies count too.
@@ -60,7 +70,10 @@ impl HonestWallet {
                     Ok(()) => tally.note(PAID),
                     Err(cause) => tally.note_wrong(&cause),
                 },
-                Err(cause) => tally.note(&format!("{FAILED}: {cause}")),
+                Err(cause) => {
+                    tally.note(&format!("{FAILED}: {cause}"));
+                    self.failures.push(Failure { began, ended: Instant::now(), cause });
+                }
             }
             tokio::time::sleep_until(end.min(Instant::now() + PAUSE)).await;
         }
@@ -71,9 +84,11 @@ impl HonestWallet {
             last = now
                 .as_ref()
                 .map_or_else(|cause| cause.to_string(), |it| format!("{} pending", it.pending));
-            Ok(now.ok().filter(|now| now.pending == 0).map(|now| now.balance))
+            Ok(now.ok().filter(|now| now.pending == 0))
         });
-        let balance = balance.await.with_context(|| format!("the real wallet says: {last}"))?;
+        let Balance { balance, expired, .. } =
+            balance.await.with_context(|| format!("the real wallet says: {last}"))?;
+        self.expired = expired;
         tally.charged = (std::mem::replace(&mut self.balance, balance) - balance).into();
         Ok(tally)
     }

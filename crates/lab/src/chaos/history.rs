@@ -69,9 +69,17 @@ pub enum Event {
     /// A stretch of the real wallet's calls, after which it had all its refunds.
     Wallet {
         paid: u64,
-        #[serde(default)]
-        failed: u64,
+        /// How far its balance fell.
         charged: u128,
+        /// The part of all its falls so far that it calls expired.
+        #[serde(default)]
+        expired: u64,
+    },
+    /// A call of the real wallet ended in an error. The proxy would tell an SDK to retry a transient one.
+    WalletFailed {
+        span: Span,
+        cause: String,
+        is_transient: bool,
     },
     Fault {
         at: Micros,
@@ -223,6 +231,10 @@ impl Recorder {
 
     pub fn now(&self) -> Micros {
         micros(self.start.elapsed())
+    }
+
+    pub fn between(&self, from: Instant, to: Instant) -> Span {
+        Span { from: micros(from - self.start), to: micros(to - self.start) }
     }
 
     pub fn since(&self, from: Micros) -> Span {

@@ -23,11 +23,12 @@ use anyhow::{Context, Result, ensure};
 use quietmeter::local::{LocalCluster, Program, Shape};
 use quietmeter::operator::Operator;
 use quietmeter_deploy::{Cluster, Credit, Store, Topology};
+use quietmeter_wallet::Error as WalletError;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::bench::honest::{self, HonestWallet};
+use crate::bench::honest::{self, Failure, HonestWallet};
 use crate::bench::self_signed;
 use crate::{Lane, Mint, eventually};
 use client::Client;
@@ -273,8 +274,15 @@ async fn pay_honestly(wallet: &mut HonestWallet, end: Instant, history: &Recorde
     let running = tokio::time::timeout_at(end + 2 * HEALS_WITHIN, wallet.run(end, end));
     let tally = running.await.context("a call of the real wallet never ended")??;
     let paid = tally.events.get(honest::PAID).copied().unwrap_or(0);
-    let failed = tally.warm_up.real_failed;
-    history.record(Event::Wallet { paid, failed, charged: tally.charged });
+    history.record(Event::Wallet { paid, charged: tally.charged, expired: wallet.expired });
+    for Failure { began, ended, cause } in wallet.failures.drain(..) {
+        let span = history.between(began.into_std(), ended.into_std());
+        let is_transient = cause.downcast_ref().is_some_and(WalletError::is_transient);
+        if !is_transient && matches!(cause.downcast_ref(), Some(WalletError::Refused(_))) {
+            history.record(Event::Trouble(format!("the real wallet gave up for good: {cause}")));
+        }
+        history.record(Event::WalletFailed { span, cause: cause.to_string(), is_transient });
+    }
     tally.wrong.into_keys().for_each(|wrong| history.record(Event::Trouble(wrong)));
     Ok(paid)
 }

@@ -20,6 +20,8 @@ pub struct Report {
     real_proofs: u64,
     /// Calls of the real wallet that ended in an error.
     real_failed: u64,
+    /// When each of those began and ended, and why.
+    real_failures: Vec<String>,
     /// Requests that went through a relay, those that `relay_serves` holds for, and the keys of these.
     sealed: usize,
     sealed_in_calm: usize,
@@ -67,9 +69,12 @@ impl Report {
                 }
                 Event::Payout(Cashing::Served(_)) => count(&mut report.payouts, "Served"),
                 Event::Payout(Cashing::Resumed) => count(&mut report.payouts, "Resumed"),
-                Event::Wallet { paid, failed, .. } => {
-                    report.real_proofs += paid;
-                    report.real_failed += failed;
+                Event::Wallet { paid, .. } => report.real_proofs += paid,
+                Event::WalletFailed { span, cause, is_transient } => {
+                    let [from, to] = [span.from, span.to].map(|at| at / 1_000_000);
+                    let kind = if *is_transient { "transient" } else { "final" };
+                    report.real_failed += 1;
+                    report.real_failures.push(format!("{from} to {to} s, {kind}: {cause}"));
                 }
                 Event::Ledger { span, head } => {
                     (report.seconds, report.epochs) = (span.to / 1_000_000, head.epoch);
@@ -136,6 +141,7 @@ impl fmt::Display for Report {
         };
         writeln!(f, "accepted    {} in {} s", self.accepted, self.seconds)?;
         writeln!(f, "real proofs {}, and {} calls failed", self.real_proofs, self.real_failed)?;
+        self.real_failures.iter().try_for_each(|failure| writeln!(f, "  {failure}"))?;
         let (calm, keys) = (self.sealed_in_calm, self.keys_in_calm.len());
         writeln!(
             f,

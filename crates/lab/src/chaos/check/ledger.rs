@@ -82,7 +82,11 @@ fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, payouts: &Sums, finding
     let mut in_doubt: u128 = doubtful.iter().map(|it| u128::from(it.highest_charge())).sum();
     let mut spends = before.spends + charges.clone().count() as u64;
     let mut charged = before.charged + payouts.charged + charges.map(u128::from).sum::<u128>();
+    let mut dust = 0;
     for event in index.events {
+        if let Event::Wallet { expired, .. } = event {
+            dust = *expired;
+        }
         match event {
             Event::Wallet { charged: more, .. } if !index.windows.is_empty() => in_doubt += more,
             Event::Wallet { paid, charged: more, .. } => {
@@ -95,6 +99,10 @@ fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, payouts: &Sums, finding
     let Some(after) = after else {
         return findings.require(false, Promise::AuditExact, || "there was no last audit".into());
     };
+    // A crossing leaves behind a lane of two base fees or less. No other credit may expire.
+    let is_dust = dust <= 2 * index.base_fee * index.switches.len() as u64;
+    findings.require(is_dust, Promise::AuditExact, || format!("the real wallet let {dust} expire"));
+    let charged = charged.saturating_sub(dust.into());
     // The real wallet also spends on renewals and cancellations, which only its balance shows.
     let is_exact = (charged..=charged + in_doubt).contains(&after.charged)
         && after.spends >= spends

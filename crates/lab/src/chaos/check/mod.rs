@@ -95,10 +95,19 @@ impl Story<'_> {
         self.ran.values().map(|(runs, _)| runs).sum()
     }
 
+    /// The exchanges that had ended before `time`.
+    fn before(&self, time: Micros) -> impl Iterator<Item = &Exchange> {
+        self.exchanges.iter().copied().filter(move |it| it.span.to < time)
+    }
+
     /// Each different ticket that it got.
     pub fn tickets(&self) -> Vec<RefundTicket> {
+        self.tickets_before(Micros::MAX)
+    }
+
+    fn tickets_before(&self, time: Micros) -> Vec<RefundTicket> {
         let mut tickets = Vec::new();
-        for ticket in self.exchanges.iter().filter_map(|it| it.ticket) {
+        for ticket in self.before(time).filter_map(|it| it.ticket) {
             if !tickets.contains(&ticket) {
                 tickets.push(ticket);
             }
@@ -195,7 +204,10 @@ impl<'a> Index<'a> {
                 }
                 Event::Ledger { span, head } => index.ledger.push((*span, *head)),
                 Event::Outage { span, gateway } => index.outages.push((*span, gateway.as_deref())),
-                Event::Switch(epoch) => index.switches.push(*epoch),
+                // Callers that learn of a switch at the same moment each record it.
+                Event::Switch(epoch) if !index.switches.contains(epoch) => {
+                    index.switches.push(*epoch)
+                }
                 Event::Calm(span) => index.calms.push(*span),
                 Event::Down { span, relay } => index.downs.push((*span, relay)),
                 Event::BackendDied(span) => index.backend_deaths.push(*span),
@@ -217,10 +229,20 @@ impl<'a> Index<'a> {
     /// How many reopenings may have forgotten this spend: it was sent before their disks were lost,
     /// and had no ticket by the time that they reported (S16).
     pub fn forgettings(&self, story: &Story<'_>) -> usize {
+        self.losses(story).count()
+    }
+
+    /// Until the first of those losses, nothing about the spend is excused.
+    fn remembered_until(&self, story: &Story<'_>) -> Micros {
+        self.losses(story).min().unwrap_or(Micros::MAX)
+    }
+
+    fn losses(&self, story: &Story<'_>) -> impl Iterator<Item = Micros> {
         let began = story.exchanges.iter().map(|it| it.span.from).min();
         let ended = story.settled().map_or(Micros::MAX, |(at, _)| at);
-        let is_inside = |it: &&Span| began.is_some_and(|began| began <= it.to) && ended >= it.from;
-        self.windows.iter().filter(is_inside).count()
+        let is_inside =
+            move |it: &&Span| began.is_some_and(|began| began <= it.to) && ended >= it.from;
+        self.windows.iter().filter(is_inside).map(|it| it.to)
     }
 
     /// Whether nothing was wrong throughout, apart from relays and backends.

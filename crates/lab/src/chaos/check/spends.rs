@@ -35,7 +35,8 @@ fn acceptance(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(boo
     let served = story.exchanges.iter().filter(|it| was_served(it)).count();
     let most = 1 + index.forgettings(story);
     require(story.runs() as usize <= most, Promise::RunsOnce, "the backend ran it too often");
-    require(served <= most, Promise::RunsOnce, "it was served too often");
+    let early = story.before(index.remembered_until(story)).filter(|it| was_served(it)).count();
+    require(served <= most && early <= 1, Promise::RunsOnce, "it was served too often");
     for offer in story.offers.iter().filter(|offer| offer.for_backend) {
         let is_answered = |it: &Exchange| matches!(it.answer, Ending::Whole | Ending::Part);
         let has_run = story.ran.contains_key(&offer.mark);
@@ -65,17 +66,22 @@ fn ticket(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(bool, P
     if tickets == 0 {
         return;
     }
-    require(tickets <= 1 + forgettings, Promise::OneTicket, "it got too many different tickets");
+    let early = story.tickets_before(index.remembered_until(story)).len();
+    let are_few = tickets <= 1 + forgettings && early <= 1;
+    require(are_few, Promise::OneTicket, "it got too many different tickets");
     let (Some(winner), Some(charge)) = (story.winner(), story.charge()) else {
         return require(false, Promise::RightTicket, "its ticket fits no offer and its reserve");
     };
     // A recovery may refund any of the offers in full (S4). Only the one that ran may be charged.
-    for offer in story.offers.iter().filter(|_| charge > 0 && forgettings == 0) {
+    for offer in story.offers.iter().filter(|_| charge > 0) {
         let was_accepted =
             story.ran.contains_key(&offer.mark) || story.sends(offer.mark).any(was_served);
         let is_winner = offer.mark == winner.mark;
-        require(is_winner || !was_accepted, Promise::RightCharge, "another offer was charged");
-        let is_whole = is_winner && story.sends(offer.mark).any(|it| it.answer == Ending::Whole);
+        let is_alone = is_winner || !was_accepted || forgettings > 0;
+        require(is_alone, Promise::RightCharge, "another offer was charged");
+        let is_early = |it: &Exchange| early > 0 && it.span.to < index.remembered_until(story);
+        let is_whole = is_winner
+            && story.sends(offer.mark).any(|it| it.answer == Ending::Whole && is_early(it));
         require(!is_whole || charge == offer.price, Promise::RightCharge, "it is not the price");
     }
 }
@@ -96,7 +102,7 @@ fn answer(
             );
         }
     };
-    let may_forget = index.forgettings(story) > 0;
+    let may_forget = span.to >= index.remembered_until(story);
     require(may_forget || !shows_forgetting(index, story, exchange), Promise::NeverForgotten);
     match (ask, answer) {
         (Ask::LookUp(_), Ending::Whole) | (Ask::Pay(_), Ending::Refused(Code::AlreadySpent)) => {

@@ -308,7 +308,15 @@ fn the_audit_is_the_sum_of_the_tickets() {
         assert_eq!(with([Event::Audit(audit)]), [AuditExact]);
     }
     let overdrawn = Event::Audit(Totals { charged: AUDIT.charged + 500, ..AUDIT });
-    assert_eq!(with([Event::Wallet { paid: 0, failed: 0, charged: 500 }, overdrawn]), [AuditExact]);
+    assert_eq!(
+        with([Event::Wallet { paid: 0, charged: 500, expired: 0 }, overdrawn]),
+        [AuditExact]
+    );
+    let lost = |expired: u64| Event::Wallet { paid: 0, charged: expired.into(), expired };
+    let switch = || Event::Switch(EPOCH + 1);
+    assert_eq!(with([switch(), lost(2)]), []);
+    assert_eq!(with([switch(), switch(), lost(3)]), [AuditExact]);
+    assert_eq!(with([lost(1)]), [AuditExact]);
     let mut unaudited = sound(ticket(0, PRICE));
     unaudited.pop();
     assert_eq!(broken(&unaudited), [AuditExact]);
@@ -351,6 +359,11 @@ fn a_reopened_shard_may_forget_only_inside_its_window_and_only_once() {
     assert_eq!(with([reopened(9, 12), audit(0)]), []);
     assert_eq!(with([reopened(9, 12), again(), ran(16, 1, 2)]), [RunsOnce]);
     assert_eq!(with([reopened(9, 12), again(), ran(16, 1, 1), audit(2 * PRICE)]), [AuditExact]);
+    // Nothing is excused before the disks were lost.
+    assert_eq!(with([reopened(9, 18), not_spent(14)]), [NeverForgotten]);
+    assert_eq!(with([reopened(9, 18), again(), ran(16, 1, 1)]), [RunsOnce, OneTicket]);
+    let undercharged = [sound(ticket(0, PRICE - 1)), vec![reopened(9, 12)]].concat();
+    assert_eq!(broken(&undercharged), [RightCharge]);
     for (from, to) in [(11, 12), (5, 9)] {
         assert_eq!(with([reopened(from, to), not_spent(14)]), [NeverForgotten]);
         assert_eq!(with([reopened(from, to), audit(0)]), [AuditExact]);
