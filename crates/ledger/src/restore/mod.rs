@@ -91,9 +91,7 @@ pub async fn restore<F: Future<Output = Option<Bytes>>>(
 }
 
 /// The file's state, and the changes in its log that the state lacks: a node confirms an entry before
-/// it syncs the result. Changes of the map are left out. One that no majority took would give a view
-/// that never was, and the store nodes know the others. So are redemptions: one that no majority took
-/// may since have lapsed and been refunded, and billing replays the others.
+/// it syncs the result.
 async fn read(config: &Config, disk: &Disk) -> Result<(State, Vec<Change>)> {
     let applied = disk.read(Reading::get::<Applied>).await?.context("it holds no ledger")?;
     ensure!(applied.state.deployment == config.deployment.id(), "it is another deployment's");
@@ -101,11 +99,26 @@ async fn read(config: &Config, disk: &Disk) -> Result<(State, Vec<Change>)> {
     let log = disk.read(move |disk| disk.entries(next..)).await?;
     let unbroken = log.into_iter().zip(next..).take_while(|(entry, at)| entry.log_id.index == *at);
     let changes = unbroken.filter_map(|(entry, _)| match entry.payload {
-        openraft::EntryPayload::Normal(Change::Map(_) | Change::Payouts(_)) => None,
         openraft::EntryPayload::Normal(change) => Some(change),
         _ => None,
     });
-    Ok((applied.state, changes.collect()))
+    Ok((applied.state, safe_to_apply(changes.collect())))
+}
+
+/// Leaves out of a log's end whatever would do harm if no majority took it, and is known elsewhere if one did.
+fn safe_to_apply(log: Vec<Change>) -> Vec<Change> {
+    // A switch is hurried only once it is committed.
+    let committed = log.iter().rposition(|change| matches!(change, Change::Hurry(_))).unwrap_or(0);
+    let is_safe = |(at, change): &(usize, Change)| match change {
+        // It would give a view that never was. The store nodes know the others.
+        Change::Map(_) => false,
+        // It may since have lapsed and been refunded. Billing replays the others.
+        Change::Payouts(_) => false,
+        // Tickets that were spent after its epoch could be spent again (K4). The store nodes know the others.
+        Change::Notices(..) => *at < committed,
+        _ => true,
+    };
+    log.into_iter().enumerate().filter(is_safe).map(|(_, change)| change).collect()
 }
 
 async fn rewrite<F: Future<Output = Option<Bytes>>>(
@@ -222,4 +235,20 @@ fn edge_tiles(disk: &Reading, size: u64) -> io::Result<Tiles> {
 fn leap(backed_up: Version, now: SystemTime) -> Version {
     let micros = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros();
     (backed_up + (1 << 32)).max(micros as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_protocol::{Chain, Schedule};
+
+    use super::*;
+
+    #[test]
+    fn a_switch_at_the_end_of_a_log_counts_only_if_it_is_known_to_be_committed() {
+        let switch =
+            |epoch| Change::Notices(Chain::default(), Schedule::default().then(epoch).unwrap());
+        let (tick, hurry) = (|| Change::Tick(1), || Change::Hurry(5));
+        assert!(safe_to_apply(vec![switch(5), tick()]) == [tick()]);
+        assert!(safe_to_apply(vec![switch(5), hurry(), switch(6)]) == [switch(5), hurry()]);
+    }
 }
