@@ -71,6 +71,12 @@ The test of a planned rotation under load found what no model had. A call that a
 its ticket (C13). But another call had already begun the crossing, and nothing may leave while a wallet catches up. The call ended as `answer_lost`, which an SDK
 does not retry. A closing spend may now leave at once: that rule guards against a hidden transfer to the ticket, and the call itself has already taken that risk.
 
+Two emergency rotations 11 s apart, under 40 callers, failed 19 of 789 calls with a retryable error. They had waited through one crossing, met the second switch, and
+found their 12 s of retries long gone. A switch now restarts that clock, up to four times for one call.
+
+At first all pairs of lanes merged at once. Proofs are made in turn, so every first half left before any second half, and a kill undoes a merge that is half done.
+The test that kills a wallet of 64 lanes after every 24 spends passed once by luck of timing, and then paid 3,270 fees without merging a lane. Now four merges run at a time.
+
 A wallet written by the released 0.2.0, with four deposits in five lanes and two of its paths dropped, crossed through a relay and paid for a call in 2.8 s
 (dev profile, on a busy machine). It paid the 16 base fees expected.
 

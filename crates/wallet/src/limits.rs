@@ -31,6 +31,9 @@ pub const QUEUE_TIME: Duration = Duration::from_secs(540);
 pub const QUEUE: usize = 1024;
 /// How often the owner is told that calls are waiting.
 pub const QUEUE_NEWS: Duration = Duration::from_secs(10);
+/// Merges that a crossing has under way at once. A kill undoes each, for two base fees, so with all
+/// lanes at once a process that never lives long would pay for ever and get nowhere.
+pub const CROSSING_MERGES: usize = 4;
 /// How often the owner is told how much has yet to move to a new refund key.
 pub const CROSSING_NEWS: Duration = Duration::from_secs(1);
 /// How often a waiting call looks for changes made by other processes.
@@ -38,6 +41,8 @@ pub const POLL: Duration = Duration::from_millis(50);
 /// How long a call goes on trying while gateways refuse it as unavailable.
 pub const RETRY_TIME: Duration = Duration::from_secs(12);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// How often a call may be told that its generation has ended before that time starts to count.
+pub const SWITCHES_PER_CALL: usize = 4;
 /// Jobs that must succeed in a row before earlier failures stop counting.
 pub const RECOVERED_AFTER: usize = 8;
 /// How long one spend is offered before the call moves to another lane, and so another shard.

@@ -17,15 +17,22 @@ pub(crate) struct Patience {
     failing_since: Option<Instant>,
     successes: usize,
     has_met_stale_root: bool,
+    switches: usize,
 }
 
 impl Patience {
     /// Hands the cause back as `Ok` if it is worth another try.
     pub async fn endure(&mut self, cause: Error) -> Result<Error> {
+        // A switch is no fault, and the wait for its head and the crossing may be long.
+        if cause.code() == Some(Code::GenerationEnded) && self.switches < limits::SWITCHES_PER_CALL
+        {
+            (self.switches, self.failing_since) = (self.switches + 1, None);
+            return Ok(cause);
+        }
         let (first, since) =
             (self.failing_since.is_none(), *self.failing_since.get_or_insert_with(Instant::now));
         // The wait for the next scheduled heads may have taken all the time, and they deserve a try.
-        let has_new_root = matches!(cause.code(), Some(Code::StaleRoot | Code::GenerationEnded))
+        let has_new_root = cause.code() == Some(Code::StaleRoot)
             && !std::mem::replace(&mut self.has_met_stale_root, true);
         if !cause.is_worth_retrying() || (since.elapsed() > limits::RETRY_TIME && !has_new_root) {
             return Err(cause);
@@ -72,5 +79,24 @@ impl Tally {
         let looks = jobs.iter().filter(|(job, _)| matches!(job, Job::Look { .. })).count();
         self.looks += looks;
         self.moves += jobs.len() - looks;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_protocol::api::ErrorDetail;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_outlasts_a_few_switches_however_long_each_takes() {
+        let mut patience = Patience::default();
+        for switch in 0..=limits::SWITCHES_PER_CALL {
+            patience.failing_since = Instant::now().checked_sub(2 * limits::RETRY_TIME);
+            let (code, message) = (Code::GenerationEnded, String::new());
+            let ended =
+                Error::Refused(ErrorDetail { code, message, retryable: false, price: None });
+            assert_eq!(patience.endure(ended).await.is_ok(), switch < limits::SWITCHES_PER_CALL);
+        }
     }
 }

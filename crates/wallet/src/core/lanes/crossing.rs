@@ -75,7 +75,10 @@ impl Lanes {
         jobs.extend(releases.filter_map(|source| source.cancel(scene)));
         idle.retain(|lane| self.can_cross(lane, scene));
         idle.sort_by_key(|lane| lane.value());
-        jobs.extend(idle.chunks_exact(2).filter_map(|pair| pair[1].merge_from(pair[0])));
+        let is_moving = |lane: &&Lane| self.status(lane, scene) == Status::Returning;
+        let room =
+            limits::CROSSING_MERGES.saturating_sub(old().filter(is_moving).count().div_ceil(2));
+        jobs.extend(idle.chunks_exact(2).filter_map(|pair| pair[1].merge_from(pair[0])).take(room));
         let source =
             idle.last().filter(|it| jobs.is_empty() && self.next_gate(it, scene).is_some());
         jobs.extend(source.map(|lane| Job::Cross { lane: lane.id() }));

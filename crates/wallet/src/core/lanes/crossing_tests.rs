@@ -189,3 +189,23 @@ fn a_call_that_the_switch_left_in_doubt_can_be_closed_while_the_wallet_catches_u
         begun(&mut world, Step::Turn { lane, purpose: Purpose::Cancel }, 2);
     }
 }
+
+#[test]
+fn a_wallet_that_is_killed_every_24_spends_still_crosses_and_wastes_little() {
+    let mut world = funded(DOLLAR);
+    (1..64).for_each(|_| world.deposit(CENT));
+    world.switch();
+    let mut kills = 0;
+    while current(&world) < world.store.deposited - world.store.charged {
+        assert!(kills < 40, "it makes no progress");
+        let last = fees(&world) + 24;
+        world.start(Goal::Upkeep);
+        while world.tasks() > 0 && fees(&world) < last {
+            world.round(true);
+        }
+        world.kill();
+        kills += 1;
+    }
+    let needed = 2 * 63 + 2 * world.lanes.used_gates.len() as u64;
+    assert!(fees(&world) <= needed + kills * 2 * limits::CROSSING_MERGES as u64);
+}
