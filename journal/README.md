@@ -25,6 +25,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The wallet's way to its relays](wallet-relays.md). A random relay for each request, so the choice shows nothing.
 - [What a sealed call costs a gateway](multiplexing.md). Many calls share one HTTP/2 connection and one write.
 - [An independent check of sealed calls](review-sealed-calls.md). The faults that a second reader found.
+- [An independent check of generations, payouts and units](review-money-and-leaks.md). Four faults, what held, and what remains.
 - [Checking that nothing links calls](privacy-checks.md). Searching the servers, and comparing two wallets byte by byte.
 - [Taking the order of arrival off the disk](arrival-order.md). Records are filed in large batches, in key order.
 
