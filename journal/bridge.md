@@ -72,7 +72,7 @@ its ticket (C13). But another call had already begun the crossing, and nothing m
 does not retry. A closing spend may now leave at once: that rule guards against a hidden transfer to the ticket, and the call itself has already taken that risk.
 
 Two emergency rotations 11 s apart, under 40 callers, failed 19 of 789 calls with a retryable error. They had waited through one crossing, met the second switch, and
-found their 12 s of retries long gone. A switch now restarts that clock, up to four times for one call.
+found their 12 s of retries long gone. A switch now restarts that clock, up to four times for one call, and the same trial then answered all of 881.
 
 At first all pairs of lanes merged at once. Proofs are made in turn, so every first half left before any second half, and a kill undoes a merge that is half done.
 The test that kills a wallet of 64 lanes after every 24 spends passed once by luck of timing, and then paid 3,270 fees without merging a lane. Now four merges run at a time.
@@ -82,6 +82,9 @@ A wallet written by the released 0.2.0, with four deposits in five lanes and two
 
 Every path is now kept in the state file, which each call writes. A path is up to 3 KB, so a wallet with hundreds of deposits will feel that. A file of their own
 would need the two files to agree after any kill or copy, and was not built.
+
+One wait is left in on purpose. If a merge's source expires while its spend is lost on the way, that spend can be accepted for one more epoch, so its target stays held and
+the crossing waits. The payouts' seeded test met this once in 30,000 seeds. Never merging a lane in its last epoch would avoid it, and lose that lane every time.
 
 A call waits while any spend of the old generation is running, unless a newer deposit can pay. Sending early would waste the rest of the gate, so a stream that
 runs for longer than a call will queue (nine minutes) fails the calls behind it.
