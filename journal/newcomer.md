@@ -10,10 +10,11 @@ The cluster ran on loopback from `provision` and `run`, in the development profi
 | | |
 |---|---|
 | From the old manual | The README. Deploying and paying. One backend dead, and both. A store node killed, wiped, damaged and revoked. Two killed, and `vouch`. Two wiped, and `reopen`. Each gateway and the relay killed. A ledger node wiped, two killed, two wiped, and `restore`. Different and unreadable prices. Billing's certificate revoked, and its API by curl. `rotate`, and `rotate --now` |
-| After the fixes | The new rehearsal. A frozen backend, and a refused key. Prices with `secrets/` away. An outside relay. A store node and a ledger node replaced. A payout. A power cut with one node missing. A restore with `write-off` and replayed vouchers. A store node that cannot write. `wallet run` |
-| Not caused | A filling or slow disk, expiring certificates, overload, memory pressure, an old backup, a failed audit, a gateway cut off by the network, and a peer of 0.2.0. Nor were systemd, nginx or the checkout run, which have checks in `tests/` |
+| After the fixes | The new rehearsal. A frozen backend, and a refused key. Prices with `secrets/` away. An outside relay. A store node and a ledger node replaced. A payout. A power cut with one node missing. A restore with `write-off` and replayed vouchers. A store node that cannot write. `wallet run`. The checkout's tutorial |
+| With bundles copied by hand | A planned rotation, and a stolen gateway. A power cut with a ledger node missing. A damaged ledger file. Every relay gone. A restore that loses deposits, and the audit that then fails |
+| Not caused | A filling or slow disk, expiring certificates, overload, memory pressure, an old backup, a gateway cut off by the network, and a peer of 0.2.0. Nor were systemd, nginx or the lab's long commands run. The first two have checks in `tests/` |
 
-No money was lost, and every audit passed. The README's commands worked as written.
+Every audit passed, but for the one that was meant to fail. The README's commands worked as written.
 
 ## Stumbles
 
@@ -40,6 +41,7 @@ Left as it is: a call fails at once when its only relay has just started and has
 | A SIMD "lane" | A *slot*, in modules called `simd` | "Lane" is a wallet's money in every user's page. "Way" and "element" already meant other things here. Older journal entries still say "lane" |
 | `pace.rs`, twice | `io_thread.rs` in the gateway, `timers.rs` in the ledger | They had nothing in common |
 | `Answer` | `BackendReply` in the gateway, `Success` in the ledger's protocol | The wallet's is public, and keeps the name. `Response` was tried first, and is the ledger's `Result` around it |
+| `Search` | `Evictor` in the memory budget, `Scanner` in the privacy tests | Neither is a search of the store |
 | `Chore`, `Shelf` | `Routine`, `Scratch` | Neither said what it was |
 | The crate `backend` | `simulated-backend` | A real backend is the provider's own. The role in a topology keeps its name |
 
