@@ -31,6 +31,20 @@ A piece that does not fit, and the end of a reply, still go by the tasks, so bac
 
 What is left is the kernel's 68 to 75%. On one machine that includes the wallet's side of TCP, and up to 30% for waking the load's threads, which a relay with distant wallets does not pay.
 
+## Where it stands
+
+450 calls a second on 32 cores of Zen 3, two runs each, in turn. No answer was wrong. The host took more time from 0.2.0's runs than from the others, which flatters the ratios.
+
+| µs a call | Provider | Relay | Of 0.2.0 | With the relay | p99 to the first byte, ms | p99 of events |
+|---|---|---|---|---|---|---|
+| 0.2.0 on new TLS | 9,180, 10,446 | | | | 23, 32 | |
+| HTTP/2 to the backend | 3,601, 3,186 | 3,968, 3,820 | 0.31 to 0.39 | 0.67 to 0.82 | 24, 25 | 53, 54 |
+| HTTP/1.1 | 5,449, 5,601 | 4,612, 4,480 | 0.52 to 0.61 | 0.96 to 1.10 | 26, 26 | 54, 54 |
+
+I had expected a third fewer pieces to save a third. It saved about a sixth at the gateway with HTTP/2 and a quarter at the relay, and nothing with HTTP/1.1. There the kernel is 44% of the gateway, and
+much of that is for each packet and each wake-up, which the waker does not prevent. Polling those sockets only on the tick is the next thing to try. At this rate verifying and the store
+take over 1,000 µs by themselves, so the goal of 400 is out of reach whatever the events cost.
+
 ## Tried and not kept
 
 On 32 cores of Zen 3. Short calls ran at 6,000 a second, one run each, on two occasions.

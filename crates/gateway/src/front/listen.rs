@@ -132,6 +132,21 @@ async fn accept(listeners: Vec<TcpListener>, workers: Arc<Workers>) {
 mod tests {
     use super::*;
 
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn more_connections_can_wait_than_one_listener_queues() {
+        let first = bound(([127, 0, 0, 1], 0).into(), false).unwrap();
+        let address = first.local_addr().unwrap();
+        let _listeners = listen(first, false).unwrap();
+        let most = std::fs::read_to_string("/proc/sys/net/core/somaxconn").unwrap();
+        for _ in 0..2 * most.trim().parse::<usize>().unwrap().min(4096) {
+            let connecting = tokio::net::TcpStream::connect(address);
+            let socket = tokio::time::timeout(quietmeter_testkit::PATIENCE, connecting).await;
+            // One that is reset keeps its place in the queue, and frees its port.
+            socket.unwrap().unwrap().set_zero_linger().unwrap();
+        }
+    }
+
     #[tokio::test]
     async fn a_second_gateway_cannot_share_the_port() {
         let first = bound(([127, 0, 0, 1], 0).into(), false).unwrap();
