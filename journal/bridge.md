@@ -83,8 +83,8 @@ A wallet written by the released 0.2.0, with four deposits in five lanes and two
 Every path is now kept in the state file, which each call writes. A path is up to 3 KB, so a wallet with hundreds of deposits will feel that. A file of their own
 would need the two files to agree after any kill or copy, and was not built.
 
-One wait is left in on purpose. If a merge's source expires while its spend is lost on the way, that spend can be accepted for one more epoch, so its target stays held and
-the crossing waits. The payouts' seeded test met this once in 30,000 seeds. Never merging a lane in its last epoch would avoid it, and lose that lane every time.
+The payouts' seeded test hung once in 30,000 seeds. A merge's source had expired with its spend lost on the way. Gateways take that spend for one more epoch, so its target
+stayed held, and every call waited. Never merging a lane in its last epoch would lose that lane every time. Instead the wallet cancels the source with a proof of the epoch before, which gateways take as well.
 
 A call waits while any spend of the old generation is running, unless a newer deposit can pay. Sending early would waste the rest of the gate, so a stream that
 runs for longer than a call will queue (nine minutes) fails the calls behind it.

@@ -73,6 +73,9 @@ impl Lanes {
         idle.retain(|lane| lane.generation(scene) == oldest);
         let releases = idle.extract_if(.., |lane| self.is_awaited(lane));
         jobs.extend(releases.filter_map(|source| source.cancel(scene)));
+        let is_expired = |lane: &&Lane| self.status(lane, scene) == Status::Expired && may_go(lane);
+        let late = old().filter(is_expired).filter(|lane| self.has_a_last_word(lane, scene));
+        jobs.extend(late.filter_map(|source| source.cancel(scene)));
         idle.retain(|lane| self.can_cross(lane, scene));
         idle.sort_by_key(|lane| lane.value());
         let is_moving = |lane: &&Lane| self.status(lane, scene) == Status::Returning;
@@ -149,6 +152,14 @@ impl Lanes {
                 self.lanes.entry(lane_of(gate)).or_insert(unknown);
             }
         }
+    }
+
+    /// Whether `source` holds a target, and expired as this epoch began. Gateways still take its merge,
+    /// so only a proof of the epoch before can end the hold before the next.
+    pub(super) fn has_a_last_word(&self, source: &Lane, scene: &Scene) -> bool {
+        scene.epoch == source.born.saturating_add(scene.lifetime + 1)
+            && self.is_awaited(source)
+            && !self.is_held(source, scene)
     }
 
     /// Whether more would arrive than the fees take.

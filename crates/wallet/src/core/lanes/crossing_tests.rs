@@ -209,3 +209,21 @@ fn a_wallet_that_is_killed_every_24_spends_still_crosses_and_wastes_little() {
     let needed = 2 * 63 + 2 * world.lanes.used_gates.len() as u64;
     assert!(fees(&world) <= needed + kills * 2 * limits::CROSSING_MERGES as u64);
 }
+
+#[test]
+fn a_source_that_expires_with_its_merge_on_the_way_does_not_hold_up_the_crossing() {
+    let mut world = funded(CENT);
+    world.epoch = 300;
+    world.deposit(DOLLAR);
+    world.switch();
+    world.epoch = 366;
+    world.start(Goal::Upkeep);
+    while world.network.iter().all(|message| message.draft.send.is_none()) {
+        world.round(true);
+    }
+    world.kill();
+    world.epoch += 1;
+    world.call(CENT, CENT, false, Purpose::Call);
+    world.finish();
+    assert_eq!((world.paid, current(&world)), (1, DOLLAR + CENT - world.store.charged));
+}

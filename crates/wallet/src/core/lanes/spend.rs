@@ -137,10 +137,12 @@ impl Lanes {
             Step::Turn { .. } | Step::Merge(_) | Step::Cross { .. } => true,
         };
         let funds = Money::from_nanos(lane.funds())?;
+        let is_late = matches!(step, Step::Turn { .. }) && self.has_a_last_word(lane, scene);
+        let epoch = scene.epoch - Epoch::from(is_late);
         let (reserve, oldest) = match step {
-            Step::Pay { reserve, .. } => (reserve, scene.epoch.saturating_sub(1)),
-            Step::PayOut { .. } => (funds, scene.epoch.saturating_sub(scene.lifetime)),
-            _ => (scene.fee, scene.epoch.saturating_sub(scene.lifetime)),
+            Step::Pay { reserve, .. } => (reserve, epoch.saturating_sub(1)),
+            Step::PayOut { .. } => (funds, epoch.saturating_sub(scene.lifetime)),
+            _ => (scene.fee, epoch.saturating_sub(scene.lifetime)),
         };
         let rest = funds.checked_sub(reserve)?;
         let (send, then_hold) = match step {
@@ -165,13 +167,13 @@ impl Lanes {
             }
             Step::Cross { .. } => (Some(self.next_gate(lane, scene)?), None),
         };
-        let usable = (oldest..=scene.epoch).contains(&lane.born) && !self.is_held(lane, scene);
+        let usable = (oldest..=epoch).contains(&lane.born) && !self.is_held(lane, scene);
         (is_allowed && usable).then_some(Draft {
             ticket: lane.ticket,
             born: lane.born,
             generation,
-            epoch: scene.epoch,
-            named: scene.schedule.named(generation, scene.epoch),
+            epoch,
+            named: scene.schedule.named(generation, epoch),
             is_deposit: lane.is_deposit(),
             is_gate: lane.is_gate(),
             carried: lane.carried,
