@@ -17,7 +17,7 @@ use crate::limits;
 
 /// Whether a call is waiting for the crossing. If not, failed lanes rest and look-ups thin out.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Pace {
+pub(super) enum Urgency {
     Urgent,
     Leisurely,
 }
@@ -50,11 +50,12 @@ impl Lane {
 
 impl Lanes {
     /// The next steps. `None` when all the money that can cross has done so.
-    pub(super) fn cross(&self, pace: Pace, scene: &Scene) -> Option<Plan> {
+    pub(super) fn cross(&self, urgency: Urgency, scene: &Scene) -> Option<Plan> {
         let old = || self.lanes.values().filter(|lane| !lane.is_current(scene));
-        let may_go = |lane: &Lane| pace == Pace::Urgent || !lane.is_resting(scene);
+        let may_go = |lane: &Lane| urgency == Urgency::Urgent || !lane.is_resting(scene);
         // One at a time, since a batch would show that its nullifiers have one owner (P2).
-        if let Some(lane) = old().find(|lane| self.needs_a_look(lane, pace, scene) && may_go(lane))
+        if let Some(lane) =
+            old().find(|lane| self.needs_a_look(lane, urgency, scene) && may_go(lane))
         {
             return Some(Job::Look { lane: lane.id() }.into());
         }
@@ -205,12 +206,12 @@ impl Lanes {
             && !self.is_held(lane, scene)
     }
 
-    fn needs_a_look(&self, lane: &Lane, pace: Pace, scene: &Scene) -> bool {
-        let is_due = match pace {
-            Pace::Urgent => {
+    fn needs_a_look(&self, lane: &Lane, urgency: Urgency, scene: &Scene) -> bool {
+        let is_due = match urgency {
+            Urgency::Urgent => {
                 lane.look.is_none_or(|it| elapsed(it.at, scene.now) >= limits::LOOK_AGAIN)
             }
-            Pace::Leisurely => lane.is_due_a_look(scene),
+            Urgency::Leisurely => lane.is_due_a_look(scene),
         };
         match self.status(lane, scene) {
             Status::Open | Status::PaidOut => is_due,

@@ -10,7 +10,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Money, PAYOUT_UNIT, Payee, Voucher};
 use serde::{Deserialize, Serialize};
 
-use super::crossing::Pace;
+use super::crossing::Urgency;
 use super::{
     Attempt, Job, Lane, LaneId, Lanes, Look, Millis, Plan, Purpose, Scene, Settled, Status, lane_of,
 };
@@ -63,7 +63,7 @@ impl Lanes {
     /// What must come before any payout: catching up, crossing, and ending holds.
     pub fn before_payout(&self, scene: &Scene) -> Plan {
         let release = || self.release(self.with_status(Status::Idle, scene), scene).map(Plan::from);
-        let plan = self.catch_up(scene).or_else(|| self.cross(Pace::Urgent, scene));
+        let plan = self.catch_up(scene).or_else(|| self.cross(Urgency::Urgent, scene));
         plan.or_else(release).unwrap_or(Plan::Nothing)
     }
 

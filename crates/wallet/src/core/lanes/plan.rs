@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 
 use quietmeter_protocol::{Element, Money};
 
-use super::crossing::Pace;
+use super::crossing::Urgency;
 use super::lane_of;
 use super::spend::Hold;
 use super::{Busy, Lane, LaneId, Lanes, Millis, Purpose, Scene, Status, Step, elapsed};
@@ -136,7 +136,7 @@ impl Lanes {
         if let Some(plan) = self.catch_up(scene) {
             return plan;
         }
-        let is_crossing = match self.cross(Pace::Urgent, scene) {
+        let is_crossing = match self.cross(Urgency::Urgent, scene) {
             Some(Plan::Wait) => true,
             Some(plan) => return plan,
             None => false,

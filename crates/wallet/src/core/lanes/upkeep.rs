@@ -2,7 +2,7 @@
 
 use quietmeter_protocol::Money;
 
-use super::crossing::Pace;
+use super::crossing::Urgency;
 use super::{Busy, Job, Lane, Lanes, Millis, Plan, Purpose, Scene, Status, elapsed};
 use crate::limits;
 
@@ -125,7 +125,7 @@ impl Lanes {
         if let Some(plan) = self.catch_up(scene) {
             return plan;
         }
-        if let Some(plan @ Plan::Run(_)) = self.cross(Pace::Leisurely, scene) {
+        if let Some(plan @ Plan::Run(_)) = self.cross(Urgency::Leisurely, scene) {
             return plan;
         }
         let rested =
