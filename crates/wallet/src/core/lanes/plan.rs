@@ -4,7 +4,7 @@
 //! calls are paid from small lanes split off it, and refilled from it when they are worn down. For a burst the bulk sends out what is lacking in
 //! large pieces, and those are halved side by side, so the number of lanes doubles in each round.
 //!
-//! When nothing is in flight, the next call spends from the [sentinel](Lanes::sentinel). So an old copy of the
+//! When nothing is in flight, the next call spends from the [next payer](Lanes::next_payer). So an old copy of the
 //! wallet can learn that it is old from one look-up.
 
 use std::cmp::Reverse;
@@ -175,7 +175,7 @@ impl Lanes {
     /// alone, so that every copy of a wallet names the same one.
     ///
     /// The lane that has just paid gives way to another that could have, whose proof is ready by now.
-    pub(super) fn sentinel<'a>(
+    pub(super) fn next_payer<'a>(
         &self,
         idle: impl Iterator<Item = &'a Lane>,
         scene: &Scene,
@@ -254,29 +254,29 @@ impl<'a> Planner<'a> {
     }
 
     /// The lane that must be spent from now, if nothing is in flight.
-    fn sentinel(&self) -> Option<&'a Lane> {
+    fn next_payer(&self) -> Option<&'a Lane> {
         self.all
-            .sentinel(self.with(&[Status::Idle]), self.scene)
+            .next_payer(self.with(&[Status::Idle]), self.scene)
             .filter(|_| self.scene.busy.is_empty())
     }
 
     /// The lane to pay from. A lane that this very request was offered on comes first:
     /// should that spend turn up after all, only one of the two is charged.
     fn best(&self, lanes: impl Iterator<Item = &'a Lane>, need: u64) -> Option<&'a Lane> {
-        let sentinel = self.sentinel().map(Lane::id);
+        let next_payer = self.next_payer().map(Lane::id);
         lanes.filter(|lane| self.fits(lane, need)).max_by_key(|lane| {
             let ready = self.turn_needed(lane).is_none();
             let offered = ready && !lane.attempts.is_empty();
             let prepared = self.demand.prepared.contains(&lane.id());
-            // The largest is the next sentinel, so a proof prepared for it stays of use.
-            (offered, sentinel == Some(lane.id()), ready, prepared, lane.value())
+            // The largest is the one to pay after this, so a proof prepared for it stays of use.
+            (offered, next_payer == Some(lane.id()), ready, prepared, lane.value())
         })
     }
 
     fn choose(&self, reserve: Money, need: u64) -> Option<Plan> {
         let idle = || self.with(&[Status::Idle]);
         let alone = self.demand.queue <= 1 && self.scene.busy.is_empty();
-        let too_small = self.sentinel().filter(|lane| !self.fits(lane, need));
+        let too_small = self.next_payer().filter(|lane| !self.fits(lane, need));
         if alone && !self.demand.shares && too_small.is_none() {
             return self.best(idle(), need).map(|lane| self.pay(lane, reserve));
         }
@@ -325,7 +325,7 @@ impl<'a> Planner<'a> {
         let can_spare = bulk.value() > least + need / 8 + 2 * self.fee();
         match (payer, renew) {
             (Some(lane), None) => return Some(self.pay(lane, reserve)),
-            // Only a lane that has given way waits for the sentinel. A renewal ends that, so it cannot repeat.
+            // Only a lane that has given way waits for the next payer. A renewal ends that, so it cannot repeat.
             (Some(lane), _) if self.all.gives_way.is_none() => {
                 return Some(self.pay(lane, reserve));
             }

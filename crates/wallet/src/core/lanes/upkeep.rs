@@ -78,13 +78,13 @@ impl Lanes {
         })
     }
 
-    /// Collects, and then asks whether another copy of the wallet has spent from the sentinel.
+    /// Collects, and then asks whether another copy of the wallet has spent from the next payer.
     /// Asking about a second unspent ticket would show that the two have one owner (P2).
     pub fn check(&self, since: Millis, scene: &Scene) -> Plan {
         let asked = |lane: &Lane| lane.attempts.is_empty() && lane.was_asked_about(since, scene);
         match self.collect(since, scene) {
             Plan::Nothing if !self.lanes.values().any(asked) => {
-                let lane = self.sentinel(self.with_status(Status::Idle, scene), scene);
+                let lane = self.next_payer(self.with_status(Status::Idle, scene), scene);
                 lane.map_or(Plan::Nothing, |lane| Job::Look { lane: lane.id() }.into())
             }
             plan => plan,
