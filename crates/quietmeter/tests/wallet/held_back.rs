@@ -1,11 +1,12 @@
 //! A relay that keeps the spends which gateways refuse, and delivers them later (C13).
 
 use quietmeter::local::Shape;
+use quietmeter_protocol::api::BUILT_IN_PATH;
 use quietmeter_wallet::Error;
 
 use super::false_relay::is_sealed;
 use super::prices::reprice;
-use super::stand_in::StandIn;
+use super::stand_in::{Act, StandIn};
 use super::*;
 
 /// The sealed requests that have gone through a stand-in relay.
@@ -97,4 +98,25 @@ async fn a_call_whose_ticket_cannot_be_closed_is_not_reported_as_refused() -> Re
     hoard.deliver_all().await?;
     assert_eq!(testbed.all_runs().await?, 0);
     Ok(())
+}
+
+/// A switch has every relayed call close its ticket, so a brief fault just then must not fail them all.
+#[tokio::test]
+async fn closing_a_ticket_is_tried_again_while_the_call_has_time() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    wallet.price_list(false).await?;
+    reprice(&testbed, (r#"price = "$0.001""#, r#"price = "$0.009""#), 9_000_000).await?;
+    let stale = r#"{"error":{"code":"stale_root","message":"old","retryable":false}}"#;
+    let (mut call, mut closing) = (Some(Act::LoseRequest), Some(Act::Reply(400, stale.into())));
+    stand_in.rule(move |request| match request.uri().path() {
+        "/echo" => call.take().unwrap_or(Act::Pass),
+        BUILT_IN_PATH => closing.take().unwrap_or(Act::Pass),
+        _ => Act::Pass,
+    });
+    let refused = wallet.call(&Request::post("/echo", "never")?).await.map(drop);
+    assert!(matches!(refused, Err(Error::PriceRise { .. })), "{refused:?}");
+    assert_eq!((testbed.all_runs().await?, fees(&wallet).await?), (0, 1));
+    assert_books_balance(&testbed, &wallet).await
 }

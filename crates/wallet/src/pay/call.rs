@@ -68,7 +68,7 @@ pub(crate) async fn pay(wallet: &Wallet, request: &Request) -> Result<Answer> {
                 payer.offer(&held).await
             }
             Move::SameTicket => payer.offer_again(&held).await,
-            Move::Close => close(wallet, held.lane).await,
+            Move::Close => close(wallet, held.lane, &mut payer.patience).await,
             Move::Report(Verdict::NotRun) => return Err(cause),
             Move::Report(Verdict::Ran(charge)) => return Err(Error::AnswerLost(charge)),
             Move::Report(Verdict::InDoubt) => return Err(Error::InDoubt(Box::new(cause))),
@@ -78,21 +78,22 @@ pub(crate) async fn pay(wallet: &Wallet, request: &Request) -> Result<Answer> {
 }
 
 /// Spends the ticket of `lane` on a built-in call, unless some other spend of it gets there first.
-async fn close(wallet: &Wallet, lane: LaneId) -> Outcome {
+/// It has what is left of the call's `patience`.
+async fn close(wallet: &Wallet, lane: LaneId, patience: &mut Patience) -> Outcome {
     let cancel = || async {
         let (step, fee) =
             (Step::Turn { lane, purpose: Purpose::Cancel }, wallet.up_to_date().await?.base_fee());
         jobs::built_in(wallet, step, fee, IfRunning::Wait).await
     };
-    let mut patience = Patience::default();
+    let mut rationed = Patience::default();
     loop {
         let cause = match cancel().await {
             Ok(settled) => return settled.map_or(Outcome::Overtaken, Outcome::Settled),
             // An ended generation's calls are rationed, and every wallet makes them at once.
             Err(cause) if cause.code() == Some(Code::RateLimited) => {
-                patience.endure(cause).await.err()
+                rationed.endure(cause).await.err()
             }
-            Err(cause) => Some(cause),
+            Err(cause) => patience.endure(cause).await.err(),
         };
         if let Some(cause) = cause {
             return Outcome::Failed(cause, None);
