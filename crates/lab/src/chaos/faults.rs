@@ -28,7 +28,7 @@ use super::history::{Event, Recorder};
 use super::kinds::{Deck, Kind};
 use super::network::Network;
 use super::watch::Watch;
-use super::{disk, until_at_rest};
+use super::{disk, until_at_rest_after_rot};
 
 /// Longer than two episodes, or a seat could move beside a damaged one, which is over the budget.
 pub const REPLACE_AFTER: Duration = Duration::from_secs(30);
@@ -76,6 +76,8 @@ pub struct Faults {
     terminated: Vec<String>,
     /// The nodes whose disks have been touched since the cluster was last at rest.
     damaged: HashSet<String>,
+    /// The nodes whose bits have ever been flipped.
+    flipped: HashSet<String>,
     has_grown: bool,
     rotates: bool,
 }
@@ -88,7 +90,7 @@ impl Faults {
             Scope::Rotations => Deck::around_switches(),
             _ => Deck::damaging(),
         };
-        let (struck, terminated, damaged) = Default::default();
+        let (struck, terminated, damaged, flipped) = Default::default();
         Self {
             cluster,
             network,
@@ -101,6 +103,7 @@ impl Faults {
             struck,
             terminated,
             damaged,
+            flipped,
             has_grown: false,
             rotates: matches!(scope, Scope::Rotations),
         }
@@ -114,7 +117,7 @@ impl Faults {
             self.back_up(&name)?;
             self.cluster.process(&name).signal(Signal::CONT);
         }
-        until_at_rest(&self.cluster.operator).await?;
+        until_at_rest_after_rot(&self.cluster.operator, &self.flipped).await?;
         self.back_up_ledger().await?;
         while Instant::now() < end {
             self.stay_calm(history).await;
@@ -139,14 +142,14 @@ impl Faults {
             }
             if matches!(damage, Some(Kind::FlipBits(_))) {
                 // Rot counts as damage, though `status` cannot know of it until a scrub has come by.
-                until_at_rest(&self.cluster.operator).await?;
+                until_at_rest_after_rot(&self.cluster.operator, &self.flipped).await?;
                 sleep(3 * SCRUB_INTERVAL).await;
             }
             if let Some(name) = drained {
-                until_at_rest(&self.cluster.operator).await?;
+                until_at_rest_after_rot(&self.cluster.operator, &self.flipped).await?;
                 self.add(&name).await?;
             }
-            let rest = until_at_rest(&self.cluster.operator).await;
+            let rest = until_at_rest_after_rot(&self.cluster.operator, &self.flipped).await;
             self.note_crashes(history);
             self.note_needless_mends(history);
             rest?;
@@ -197,11 +200,13 @@ impl Faults {
                 // It stays up, and must find the damage and mend it by itself.
                 Kind::FlipBits(Ledger) => {
                     disk::flip_bits(&data, &mut self.random)?;
+                    self.flipped.insert(name.clone());
                     self.wait(0.0, 4.0 * SCRUB_INTERVAL.as_secs_f64()).await;
                 }
                 Kind::FlipBits(_) => {
                     self.struck.insert(name.clone());
                     disk::flip_bits(&data, &mut self.random)?;
+                    self.flipped.insert(name.clone());
                     self.wait(0.0, 3.0).await;
                     if self.random.random() {
                         self.kill(name);

@@ -14,6 +14,7 @@ mod search;
 mod watch;
 mod ways;
 
+use std::collections::HashSet;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -289,11 +290,21 @@ async fn pay_honestly(wallet: &mut HonestWallet, end: Instant, history: &Recorde
 
 /// Waits until `status` is healthy and no seat is about to move.
 async fn until_at_rest(operator: &Operator) -> Result<()> {
+    until_at_rest_after_rot(operator, &HashSet::new()).await
+}
+
+/// `status` rightly goes on advising new disks for nodes in which bits were `flipped`.
+async fn until_at_rest_after_rot(operator: &Operator, flipped: &HashSet<String>) -> Result<()> {
+    let is_earned = |problem: &str| {
+        let nodes = problem.strip_prefix("damaged files keep turning up at ");
+        nodes.is_some_and(|nodes| nodes.split(", ").all(|node| flipped.contains(node)))
+    };
     let (deadline, mut in_a_row) = (Instant::now() + HEALS_WITHIN, 0);
     while in_a_row < 3 {
         sleep(Duration::from_millis(500)).await;
         let status = operator.status().await;
-        in_a_row = if status.healthy && status.attention.is_empty() { in_a_row + 1 } else { 0 };
+        let is_quiet = status.attention.iter().all(|concern| is_earned(&concern.problem));
+        in_a_row = if status.healthy && is_quiet { in_a_row + 1 } else { 0 };
         ensure!(in_a_row > 0 || Instant::now() < deadline, "the cluster did not heal: {status}");
     }
     Ok(())
