@@ -40,6 +40,7 @@ A worn lane used to be left, and merged when the money ran short: three fees for
   another copy was issued is now held until every lane has been checked, which narrows C12 and weakens nothing. 30,000 seeds pass.
 - Lanes now differ in size. A snapshot from the middle of a burst, with no call after the burst, is missed by that one look-up in 197 of 300 seeds, against 7 before. One later call makes it 0, and
   `balance` says that it may be wrong, as before.
+- Proofs in order of arrival put the first halves of 32 merges before any second half, so a wallet that was killed after every 24 spends never got further. Six jobs now run at a time.
 - A low priority cannot be raised again, so a call that needs an unfinished proof could starve on a busy machine. It waits for twice a proof's time, and then makes its own.
 
 ## Memory

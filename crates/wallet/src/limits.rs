@@ -132,6 +132,8 @@ pub const TILE_FETCHES: usize = 8;
 
 /// Spends that may be waiting for their proofs before no more lanes are opened.
 pub const PROOF_BACKLOG: usize = 4;
+/// Jobs of one plan that run side by side.
+pub const JOBS_AT_ONCE: usize = 6;
 /// Money is set aside for at most this many new lanes for each that is in use.
 pub const LANE_GROWTH: usize = 4;
 /// While calls end at least this often, the money is not spread over all that are waiting.

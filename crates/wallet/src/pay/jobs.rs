@@ -1,9 +1,11 @@
 //! Carries out what the lanes' planner decides: look-ups and built-in calls.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use futures_util::future::join_all;
 use quietmeter_protocol::Money;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::answer::Answer;
@@ -156,9 +158,13 @@ pub(crate) async fn run(
     jobs: Vec<(Job, Vec<Lease>)>,
     fee: Money,
 ) -> Result<Vec<Purpose>> {
+    // Were all to start at once, every merge's first half would be proved before any second half,
+    // and a kill would waste them all.
+    let turns = Arc::new(Semaphore::new(limits::JOBS_AT_ONCE));
     let start = |(job, leases): (Job, Vec<Lease>)| {
-        let wallet = wallet.clone();
+        let (wallet, turns) = (wallet.clone(), turns.clone());
         joined(tokio::spawn(async move {
+            let _turn = turns.acquire().await;
             let paid = run_one(&wallet, job, fee).await;
             drop(leases);
             paid
