@@ -115,9 +115,15 @@ async fn nginx_routes_by_sector_and_changes_nothing_but_who_is_calling() -> Resu
 
     let wallet = wallet_via(&testbed, "w", &[&nginx.url]).await?;
     assert_each_gateway_takes_its_own(&testbed, &wallet).await?;
-    let largest = vec![b'7'; 32 << 20];
+    let calls = async || {
+        let entries = wallet.history().await?.into_iter();
+        anyhow::Ok(
+            entries.filter(|it| matches!(it.event, quietmeter_wallet::Event::Call { .. })).count(),
+        )
+    };
+    let (largest, before) = (vec![b'7'; 32 << 20], calls().await?);
     let mut echo = wallet.call(&Request::post("/echo?a=%2f//../b+c", largest.clone())?).await?;
-    assert!(echo.headers.contains_key(quietmeter_protocol::api::REFUND_HEADER));
+    assert_eq!(calls().await?, before + 1, "the refund ticket comes in the head");
     assert!(echo.bytes().await? == largest, "the answer has status {}", echo.status);
     let too_large = post(&nginx.url, &"7".repeat(33 << 20), &[]).await?;
     assert_eq!(fetch::refusal(&too_large), Some(Code::TooLarge));
