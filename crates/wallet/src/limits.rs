@@ -105,7 +105,7 @@ pub const SHUNNED: Duration = Duration::from_secs(30);
 pub const HEAD_PERIOD: Duration = Duration::from_secs(10);
 /// Without that schedule, heads older than this are fetched again before a proof.
 pub const HEAD_AGE: Duration = Duration::from_secs(1);
-/// How often a running wallet looks for chores.
+/// How often a running wallet looks for upkeep.
 pub const UPKEEP_PERIOD: Duration = Duration::from_millis(500);
 pub const PRICE_AGE: Duration = Duration::from_secs(60);
 /// Gateways that are asked for their prices when the first two disagree.

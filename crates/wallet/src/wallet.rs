@@ -391,9 +391,9 @@ impl Wallet {
     pub(crate) async fn needs_upkeep(&self) -> Result<bool> {
         let (fee, state) =
             (self.prices.get(Duration::MAX).await?.base_fee(), self.home.state.snapshot().await?);
-        let has_chores =
+        let needs_upkeep =
             state.lanes.upkeep(false, &jobs::scene(self, &state, fee)) != Plan::Nothing;
-        Ok(has_chores || self.may_overlook_a_deposit(&state))
+        Ok(needs_upkeep || self.may_overlook_a_deposit(&state))
     }
 
     /// A deposit that nobody looks for is not renewed, so the search cannot be put off for good.

@@ -52,10 +52,10 @@ async fn keep_up(wallet: &Wallet) -> Infallible {
     let mut complaint = None;
     loop {
         sleep(wallet.ledger.period().min(limits::UPKEEP_PERIOD)).await;
-        // While the schedule is failing, chores would add fetches of their own.
+        // While the schedule is failing, upkeep would add fetches of their own.
         if wallet.ledger.is_fresh() {
-            let chores = jobs::work_through(wallet, |lanes, scene| lanes.upkeep(true, scene)).await;
-            complain(wallet, &mut complaint, chores.map(drop));
+            let done = jobs::work_through(wallet, |lanes, scene| lanes.upkeep(true, scene)).await;
+            complain(wallet, &mut complaint, done.map(drop));
         }
     }
 }

@@ -28,7 +28,7 @@ fn money_is_conserved_and_all_crosses_through_any_faults() {
         upkeep(&mut world);
         world.start(Goal::Cancel(world.now));
         world.finish();
-        // Chores pass over a lane that has just failed, and wait before they ask again.
+        // Upkeep passes over a lane that has just failed, and waits before it asks again.
         for _ in 0..3 {
             world.now += 10_000_000;
             upkeep(&mut world);

@@ -120,7 +120,7 @@ impl Lanes {
         }
     }
 
-    /// The next chore. Only a wallet that stays running should `merge` its idle lanes.
+    /// The next job of upkeep. Only a wallet that stays running should `merge` its idle lanes.
     pub fn upkeep(&self, merge: bool, scene: &Scene) -> Plan {
         if let Some(plan) = self.catch_up(scene) {
             return plan;
