@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::disk::desk::Desk;
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
+use crate::disk::leases::Leases;
 use crate::disk::state_file::StateFile;
 use crate::error::Result;
 use crate::generations::notices::Known;
@@ -24,7 +24,7 @@ pub(crate) struct Home {
     pub files: Files,
     pub state: Arc<StateFile>,
     pub gateways: Arc<Gateways>,
-    pub desk: Arc<Desk>,
+    pub lane_leases: Arc<Leases>,
     pub known: Arc<Known>,
     /// The notes that are given only once, and have been.
     mentioned: Arc<Mutex<BTreeSet<String>>>,
@@ -39,7 +39,7 @@ impl Home {
         Ok(Self {
             gateways: Arc::new(Gateways::following(&files, &identity, &options)?),
             state: Arc::new(StateFile::new(&files, &identity, &options)),
-            desk: Arc::new(Desk::new(files.clone())),
+            lane_leases: Arc::new(Leases::new(files.clone())),
             known: Arc::default(),
             mentioned: Arc::default(),
             identity: Arc::new(identity),

@@ -512,8 +512,8 @@ impl World {
     fn look(&mut self, lane: LaneId, scene: &Scene, lose: bool) {
         let (ticket, generation, search) = self.lanes.look_up(lane, scene).unwrap();
         let epochs = match search {
-            Search::Between(first, last) => first..=last,
-            Search::Since(born) => born..=scene.epoch,
+            Filed::Between(first, last) => first..=last,
+            Filed::Since(born) => born..=scene.epoch,
         };
         self.looks += 1;
         let record = self.store.records.get(&ticket);

@@ -1,9 +1,9 @@
 //! The wallet's directory: its files, their formats, and the locks that processes share it by.
 
-pub mod desk;
 pub mod envelope;
 pub mod files;
 pub mod identity;
+pub mod leases;
 pub mod lock;
 #[cfg(test)]
 mod old_formats;

@@ -193,7 +193,7 @@ impl Ledger {
             found += deposits;
             if !more {
                 self.heads.lock().followed = Some(began);
-                self.home.desk.notify();
+                self.home.lane_leases.notify();
                 return Ok(found);
             }
         }
@@ -312,7 +312,7 @@ impl Ledger {
                 is_level.then(|| take(state, read)).transpose()
             };
             if let Some(found) = self.home.state.change(join).await? {
-                self.home.desk.notify();
+                self.home.lane_leases.notify();
                 return Ok(found);
             }
         }

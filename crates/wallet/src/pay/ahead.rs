@@ -15,10 +15,14 @@ use crate::wallet::Wallet;
 
 /// Makes one proof or does one job, and returns false if none is due.
 pub(crate) async fn work(wallet: &Wallet) -> Result<bool> {
-    let (desk, proofs) = (&wallet.home.desk, &wallet.proofs);
-    let expected = desk.expected();
+    let (lane_leases, proofs) = (&wallet.home.lane_leases, &wallet.proofs);
+    let expected = lane_leases.expected();
     // Calls that are waiting now need the cores more.
-    if expected.is_empty() || desk.queue() > 0 || !proofs.is_idle() || !wallet.ledger.is_fresh() {
+    if expected.is_empty()
+        || lane_leases.queue() > 0
+        || !proofs.is_idle()
+        || !wallet.ledger.is_fresh()
+    {
         return Ok(false);
     }
     let fee = wallet.up_to_date().await?.base_fee();

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::clock::now;
 use crate::core::after;
 use crate::core::lanes::Settled;
-use crate::disk::desk::Lease;
+use crate::disk::leases::Lease;
 use crate::error::{Error, Result};
 use crate::history::Remarks;
 use crate::limits;

@@ -75,7 +75,7 @@ async fn keep_reading(wallet: &Wallet) -> Infallible {
 }
 
 async fn work_ahead(wallet: &Wallet) -> Infallible {
-    let (mut changes, mut complaint) = (wallet.home.desk.changes(), None);
+    let (mut changes, mut complaint) = (wallet.home.lane_leases.changes(), None);
     complain(wallet, &mut complaint, wallet.proofs.provers.current().await.map(drop));
     loop {
         changes.mark_unchanged();

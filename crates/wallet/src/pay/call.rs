@@ -11,11 +11,11 @@ use tokio::time::sleep;
 use super::answer::Answer;
 use super::deliver::{IfRunning, Outcome, Signed, spend};
 use super::jobs::{self, Next};
-use super::pacing::{Patience, Tally};
+use super::patience::{Patience, Tally};
 use crate::clock::now;
 use crate::core::delivery::{Call, Move, Verdict};
 use crate::core::lanes::{Demand, LaneId, Plan, Purpose, Scene, Step, Totals};
-use crate::disk::desk::{Lease, Place};
+use crate::disk::leases::{Lease, Place};
 use crate::disk::state::State;
 use crate::error::{Error, Result, Shortfall};
 use crate::limits;
@@ -190,17 +190,18 @@ impl<'a> Payer<'a> {
     async fn find_lane(&mut self) -> Result<Held> {
         let (wallet, digest, home) = (self.wallet, self.digest, &self.wallet.home);
         let (began, since) = (Instant::now(), now());
-        let mut place =
-            home.desk.join_queue(reserve_for(wallet, self.quote_patiently(None).await?.0)?)?;
+        let mut place = home
+            .lane_leases
+            .join_queue(reserve_for(wallet, self.quote_patiently(None).await?.0)?)?;
         let mut shares = home.options.parallel || self.purpose == Purpose::Signed;
-        let (mut search, mut tally) = (Search::NotBegun, Tally::default());
+        let (mut search, mut tally) = (DepositSearch::NotBegun, Tally::default());
         while began.elapsed() < limits::QUEUE_TIME {
             place.turn().await;
             let (cost, fee) = self.quote_patiently(Some(&place)).await?;
             let (price, tier, own) = (cost.price, reserve_for(wallet, cost)?, wallet.clone());
             let plan = move |state: &State, scene: &Scene| {
                 let ((queue, crowd), prepared) =
-                    (own.home.desk.demand(tier), own.proofs.lanes_ready(tier));
+                    (own.home.lane_leases.demand(tier), own.proofs.lanes_ready(tier));
                 decide(
                     &own,
                     state,
@@ -227,8 +228,8 @@ impl<'a> Payer<'a> {
                 }
                 Next::Wait => {
                     shares = true;
-                    if began.elapsed() > limits::QUEUE_NEWS && home.desk.is_due_news() {
-                        let queue = home.desk.queue();
+                    if began.elapsed() > limits::QUEUE_NEWS && home.lane_leases.is_due_news() {
+                        let queue = home.lane_leases.queue();
                         home.options
                             .say(format_args!("calls waiting for money to come free: {queue}"));
                     }
@@ -236,9 +237,9 @@ impl<'a> Payer<'a> {
                 }
                 Next::Nothing => {
                     match search {
-                        Search::NotBegun => {}
-                        Search::Awaiting => sleep(limits::DEPOSIT_MOMENT).await,
-                        Search::Over => {
+                        DepositSearch::NotBegun => {}
+                        DepositSearch::Awaiting => sleep(limits::DEPOSIT_MOMENT).await,
+                        DepositSearch::Over => {
                             return Err(shortfall(wallet, &*home.state.snapshot().await?, cost));
                         }
                     }
@@ -248,7 +249,11 @@ impl<'a> Payer<'a> {
                     // Read before the next plan. After it, another call may have found the deposit,
                     // which is then neither expected nor in that plan.
                     let expected = home.state.snapshot().await?.deposits.expects_one();
-                    search = if may_yet_come && expected { Search::Awaiting } else { Search::Over };
+                    search = if may_yet_come && expected {
+                        DepositSearch::Awaiting
+                    } else {
+                        DepositSearch::Over
+                    };
                 }
             }
         }
@@ -287,7 +292,8 @@ pub(crate) fn decide(
             tier = price;
         }
         // Open reserves are mostly refunded, so they delay a call and do not refuse it.
-        if tier.nanos() + wallet.home.desk.reserved() + state.lanes.pending_elsewhere(scene) > room
+        if tier.nanos() + wallet.home.lane_leases.reserved() + state.lanes.pending_elsewhere(scene)
+            > room
         {
             return Ok(Plan::Wait);
         }
@@ -318,7 +324,7 @@ impl Cost {
 }
 
 /// How far a call that lacks the money has got in looking for a deposit.
-enum Search {
+enum DepositSearch {
     NotBegun,
     Awaiting,
     Over,

@@ -260,7 +260,7 @@ impl Courier<'_> {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
         }
         self.delivery.lock().leaves(hop.relay.is_some());
-        wallet.home.desk.left(lane_of(self.signed.draft.ticket));
+        wallet.home.lane_leases.left(lane_of(self.signed.draft.ticket));
         let (pulse, sector) = (channel.pulse(), spend.claim.nullifier.sector());
         let reply = tokio::select! {
             biased;

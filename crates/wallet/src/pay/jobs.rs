@@ -10,13 +10,13 @@ use tokio::time::{sleep, timeout};
 
 use super::answer::Answer;
 use super::deliver::{IfRunning, Outcome, spend};
-use super::pacing::{Patience, Tally};
+use super::patience::{Patience, Tally};
 use super::settlement::{self, absorb};
 use crate::clock::now;
 use crate::core::lanes::{
-    Busy, Job, LaneId, Lanes, Plan, Purpose, Scene, Search, Settled, Start, Step, lane_of,
+    Busy, Filed, Job, LaneId, Lanes, Plan, Purpose, Scene, Settled, Start, Step, lane_of,
 };
-use crate::disk::desk::Lease;
+use crate::disk::leases::Lease;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::generations::crossing;
@@ -38,7 +38,7 @@ pub(crate) enum Next {
 
 pub(crate) fn scene(wallet: &Wallet, state: &State, fee: Money) -> Scene {
     let lifetime = wallet.home.identity.deployment.lifetime();
-    let mut busy = wallet.home.desk.busy();
+    let mut busy = wallet.home.lane_leases.busy();
     let fallback = wallet.ledger.fallback();
     let too_new = fallback.map_or(Vec::new(), |it| it.lacks(&state.lanes, &state.deposits));
     for deposit in too_new {
@@ -81,7 +81,7 @@ fn lease(
     }
     let mut scene = scene(wallet, state, fee);
     for lane in state.lanes.sent() {
-        if !scene.busy.contains_key(&lane) && wallet.home.desk.try_lock(lane)?.is_none() {
+        if !scene.busy.contains_key(&lane) && wallet.home.lane_leases.try_lock(lane)?.is_none() {
             scene.busy.insert(lane, Busy::Elsewhere);
         }
     }
@@ -95,7 +95,7 @@ fn lease(
         };
         let mut locks = Vec::new();
         for (lane, busy) in wanted {
-            let Some(lock) = wallet.home.desk.try_lock(lane)? else {
+            let Some(lock) = wallet.home.lane_leases.try_lock(lane)? else {
                 scene.busy.insert(lane, Busy::Elsewhere);
                 continue 'decide;
             };
@@ -103,7 +103,7 @@ fn lease(
         }
         let mut leases = locks
             .into_iter()
-            .map(|(lane, lock, busy)| wallet.home.desk.lease(lane, lock, busy, reserve));
+            .map(|(lane, lock, busy)| wallet.home.lane_leases.lease(lane, lock, busy, reserve));
         return Ok(match plan {
             Plan::Pay { lane, reserve } => {
                 Next::Pay { lane, reserve, lease: leases.next().expect("one lane was locked") }
@@ -124,7 +124,7 @@ pub(crate) async fn work_through(
     decide: impl Fn(&Lanes, &Scene) -> Plan + Clone + Send + 'static,
 ) -> Result<Vec<Purpose>> {
     let (mut fees, mut failure, mut progressed) = (Vec::new(), None, Instant::now());
-    let (since, mut changes) = (now(), wallet.home.desk.changes());
+    let (since, mut changes) = (now(), wallet.home.lane_leases.changes());
     let (mut tally, mut patience) = (Tally::default(), Patience::default());
     while progressed.elapsed() < limits::SETTLE_TIME {
         let (fee, decide) = (wallet.up_to_date().await?.base_fee(), decide.clone());
@@ -228,8 +228,8 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
         sleep(limits::CATCH_UP_PACE.mul_f64(2.0 * rand::random::<f64>())).await;
     }
     let epochs = match search {
-        Search::Between(first, last) => (first, last),
-        Search::Since(born) => {
+        Filed::Between(first, last) => (first, last),
+        Filed::Since(born) => {
             (wallet.home.identity.floor(&scene.schedule, born, scene.epoch), scene.epoch)
         }
     };
@@ -238,7 +238,7 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
     let sought = Sought { nullifier, generation };
     let found = async {
         // Wide searches are rationed, and a spend that was just found is mostly soon followed.
-        if let Search::Since(born) = search
+        if let Filed::Since(born) = search
             && epochs.1 - epochs.0 > 1
             && state.lanes.was_just_found(lane, scene.now)
             && let near = (born, (born + 1).min(scene.epoch).max(born))
@@ -273,7 +273,7 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
                         for (event, amount) in parts.into_iter().filter(|part| part.1 > 0) {
                             state.history.record(event, amount, now());
                         }
-                        own.home.desk.close(lane);
+                        own.home.lane_leases.close(lane);
                     }
                     state.reconcile();
                     Ok(())

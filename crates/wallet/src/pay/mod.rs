@@ -9,7 +9,7 @@ pub mod deliver;
 pub mod events;
 pub mod free;
 pub mod jobs;
-pub mod pacing;
+pub mod patience;
 mod pool;
 pub mod proofs;
 pub mod settlement;

@@ -137,7 +137,7 @@ fn follow_up(wallet: &Wallet, state: &mut State, spent: TicketId, settled: Settl
         wallet.forget();
     }
     if !state.lanes.contains(lane_of(spent)) {
-        wallet.home.desk.close(lane_of(spent));
+        wallet.home.lane_leases.close(lane_of(spent));
     }
     state.reconcile();
     settled

@@ -25,7 +25,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub(crate) use self::crossing::Remainder;
 pub(crate) use self::payouts::{PayoutNews, Withdrawal};
 pub(crate) use self::plan::{Demand, Job, Plan, Start};
-pub(crate) use self::spend::{Draft, Search, Settled, Step};
+pub(crate) use self::spend::{Draft, Filed, Settled, Step};
 pub(crate) use super::Millis;
 use super::elapsed;
 use crate::limits;

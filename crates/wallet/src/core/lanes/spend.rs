@@ -266,7 +266,7 @@ impl Lanes {
     }
 
     /// The ticket to look up, its generation, and where to search for it.
-    pub fn look_up(&self, id: LaneId, scene: &Scene) -> Option<(TicketId, Generation, Search)> {
+    pub fn look_up(&self, id: LaneId, scene: &Scene) -> Option<(TicketId, Generation, Filed)> {
         let lane = self.lanes.get(&id)?;
         let epochs = || lane.attempts.iter().map(|attempt| attempt.claim.epoch);
         let ending = scene.epoch > lane.born.saturating_add(scene.lifetime);
@@ -274,20 +274,20 @@ impl Lanes {
         // A payout may be another copy's, and filed in any epoch.
         let search = match epochs().min().zip(epochs().max()).filter(|_| !lane.paid_out) {
             Some((first, last)) if !lane.unchecked && !ending && !seen_running => {
-                Search::Between(first, last)
+                Filed::Between(first, last)
             }
-            _ => Search::Since(lane.born),
+            _ => Filed::Since(lane.born),
         };
         Some((lane.ticket, lane.generation(scene), search))
     }
 
     /// Takes in that a look-up in `scene` found nothing. Returns what expired with that.
-    pub fn not_spent(&mut self, ticket: TicketId, search: Search, scene: &Scene) -> Option<Loss> {
+    pub fn not_spent(&mut self, ticket: TicketId, search: Filed, scene: &Scene) -> Option<Loss> {
         let lane = self.lanes.get(&lane_of(ticket)).filter(|lane| !lane.paid_out)?;
         let is_alive = scene.epoch <= lane.born.saturating_add(scene.lifetime);
         let left_behind = is_alive && !lane.is_current(scene) && !self.can_cross(lane, scene);
         let lane = self.at(ticket)?;
-        let thorough = matches!(search, Search::Since(_));
+        let thorough = matches!(search, Filed::Since(_));
         if lane.unchecked && !thorough {
             return None;
         }
@@ -446,7 +446,7 @@ fn charge_in(
 
 /// The epochs in which a ticket's spend may be filed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Search {
+pub(crate) enum Filed {
     /// Those of the wallet's own attempts, which gateways have seen already.
     Between(Epoch, Epoch),
     /// Any from the ticket's birth on.

@@ -6,7 +6,7 @@ use quietmeter_protocol::api::Code;
 use tokio::time::sleep;
 
 use crate::core::lanes::Job;
-use crate::disk::desk::Lease;
+use crate::disk::leases::Lease;
 use crate::error::{Error, Result};
 use crate::limits;
 use crate::wallet::Wallet;

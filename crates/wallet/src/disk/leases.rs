@@ -20,7 +20,7 @@ use crate::disk::files::{Files, failed, open_private};
 use crate::error::{Error, Result};
 use crate::limits;
 
-pub(crate) struct Desk {
+pub(crate) struct Leases {
     files: Files,
     table: Mutex<Table>,
     changed: watch::Sender<()>,
@@ -44,7 +44,7 @@ struct Queued {
 
 /// The sole use of one lane, until it is dropped.
 pub(crate) struct Lease {
-    desk: Arc<Desk>,
+    lane_leases: Arc<Leases>,
     lane: LaneId,
     lock: Option<File>,
 }
@@ -54,7 +54,7 @@ pub(crate) struct Lease {
 /// Of the parked calls with one reserve only the oldest asks the planner again. So they are served
 /// in order, and a long queue costs no more than a short one.
 pub(crate) struct Place {
-    desk: Arc<Desk>,
+    lane_leases: Arc<Leases>,
     key: (Money, u64),
     turn: Arc<Notify>,
     changes: watch::Receiver<()>,
@@ -74,7 +74,7 @@ impl Table {
     }
 }
 
-impl Desk {
+impl Leases {
     pub fn new(files: Files) -> Self {
         Self { files, table: Mutex::default(), changed: watch::Sender::new(()) }
     }
@@ -134,7 +134,7 @@ impl Desk {
         let running = table.leased.values().filter(|it| it.reserve == tier).count();
         let at_once = running + table.with_tier(tier).count();
         table.forecast.called(tier, at_once, now());
-        Ok(Place { desk: self.clone(), key, turn, changes: self.changes() })
+        Ok(Place { lane_leases: self.clone(), key, turn, changes: self.changes() })
     }
 
     /// The spend of a leased lane is leaving, so the cores are free for the next proof.
@@ -162,7 +162,7 @@ impl Desk {
 
     pub fn lease(self: &Arc<Self>, lane: LaneId, lock: File, busy: Busy, reserve: Money) -> Lease {
         self.table.lock().leased.insert(lane, Use { busy, reserve, since: now(), left: None });
-        Lease { desk: self.clone(), lane, lock: Some(lock) }
+        Lease { lane_leases: self.clone(), lane, lock: Some(lock) }
     }
 
     /// A lane's id is never used again, so its lock can go with it.
@@ -175,7 +175,7 @@ impl Place {
     /// Returns when this call should ask the planner. If it is parked, that is once no older one is.
     pub async fn turn(&mut self) {
         let must_wait = || {
-            let table = self.desk.table.lock();
+            let table = self.lane_leases.table.lock();
             let first = table.first_parked(self.key.0).map(|(key, _)| *key);
             table.queue[&self.key].is_parked && first != Some(self.key)
         };
@@ -197,7 +197,7 @@ impl Place {
     }
 
     fn set_parked(&self, is_parked: bool) {
-        let mut table = self.desk.table.lock();
+        let mut table = self.lane_leases.table.lock();
         table.queue.get_mut(&self.key).expect("a place stays until it is dropped").is_parked =
             is_parked;
         if let Some((_, next)) = table.first_parked(self.key.0).filter(|_| !is_parked) {
@@ -208,19 +208,19 @@ impl Place {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        let mut table = self.desk.table.lock();
+        let mut table = self.lane_leases.table.lock();
         // Unlock explicitly: a child process forked meanwhile shares the open file.
         let _ = self.lock.take().map(|lock| lock.unlock());
         let ended = table.leased.remove(&self.lane).expect("a lane is leased once");
         table.forecast.ended(ended, now());
         drop(table);
-        self.desk.notify();
+        self.lane_leases.notify();
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         self.step_aside();
-        self.desk.table.lock().queue.remove(&self.key);
+        self.lane_leases.table.lock().queue.remove(&self.key);
     }
 }
