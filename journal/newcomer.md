@@ -43,6 +43,7 @@ Left as it is: a call fails at once when its only relay has just started and has
 | `Answer` | `BackendReply` in the gateway, `Success` in the ledger's protocol | The wallet's is public, and keeps the name. `Response` was tried first, and is the ledger's `Result` around it |
 | `Search` | `Evictor` in the memory budget, `Scanner` in the privacy tests | Neither is a search of the store |
 | `Chore`, `Shelf` | `Routine`, `Scratch` | Neither said what it was |
+| In the wallet: `Desk`, the sentinel, chores, `pacing.rs`, `Pace`, and `Search` twice | `Leases`, the next payer, upkeep, `patience.rs`, `Urgency`, `Filed` and `DepositSearch` | Each now says what it is |
 | The crate `backend` | `simulated-backend` | A real backend is the provider's own. The role in a topology keeps its name |
 
 "Sealed" still names both an encrypted call and an old epoch's file. Users see both, so the glossary tells them apart.
