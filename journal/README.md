@@ -98,6 +98,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 
 - [Testing the store's rules](simulator.md). A seeded simulator and exhaustive models, on the production rules.
 - [Checking the promises from outside](chaos.md). Real processes under faults, judged by what clients saw.
+- [Checking the books from outside](reconciling.md). Real wallets through faults and rotations, reconciled to the nano-dollar.
 - [Fuzzing, bad input and installation](fuzzing.md). How the targets get past checksums, and what they found.
 - [Running the tests side by side](overlapping-tests.md). Nextest, with one test for each core.
 - [A newcomer's trial of the manual](newcomer.md). What a first deployment and the runbook stumbled on, and the words that were changed.
