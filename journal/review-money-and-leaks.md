@@ -14,7 +14,7 @@ It fixed four faults itself, so nobody else has checked those fixes.
 | One relay that altered a proving key failed a crossing's call with a final error, although another relay had the right key. The test failed so | A wrong hash counts against that source, and the next is asked | `an_altered_proving_key_is_fetched_from_another_source` |
 
 Rounding a request's units up, in place of refusing them, would have changed what a missing report costs. For headers, sending none that is unknown would be the safe rule, and
-[was turned down](selling.md#headers) for APIs that have their own.
+[was turned down](selling.md#headers) for APIs that have their own. An unknown one is now judged by its value.
 
 ## What held
 
@@ -34,7 +34,7 @@ Rounding a request's units up, in place of refusing them, would have changed wha
 | | With default settings? |
 |---|---|
 | A transcription that reports no seconds costs only the base fee, and the caller picks the model and format. The sample's route has one `unit_price`, so it sells them all. The manual now says to use `variants` | Yes, if the backend has such a model or format |
-| The list of headers that tag can only name known ones. A provider can list an unknown header of some app, and the wallet sends it with a note on stderr | Yes, against a hostile provider |
+| An unknown header that a route lists is sent only if its value is [plain](../docs/other-apis.md#headers): known words, and four digits or a date. That can still show an app's version or settings, and tags a user whose app keeps or echoes so small a number or a date. Up to 32 such headers add up. `accept`, `range` and `content-range` pass with any value | Yes, against a hostile provider, with such an app |
 | A voucher that billing turns down stays locked, and one that lapses after the credit's lifetime is lost. The manual now gives billing a way to return it as credit | Only once payouts are on |
 | A redemption whose answer is lost, then a rotation and a restore before billing tries again, can cost one wallet [its payout](payouts.md#the-ledger). Closing it would need the restored ledger to know which refunds gateways signed, and nothing records that | No: it takes a lost ledger within billing's time to retry |
 | A caller who can provoke a 401 or 403 pays nothing. He gets that error's text at most, such as a moderation verdict, for one proof. A 401 also counts against that server's rank and raises the alert for a refused key, until its next good reply | Yes, but no work is sold |

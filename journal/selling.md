@@ -50,8 +50,17 @@ A form's boundary is in a header, which quotes never saw. Passing the header in 
 
 curl adds `Accept: */*`. Listing `accept` would then have broken every script that signs a request and sends it with curl, so that value counts as absent.
 
-A fixed list of harmless headers would be the safest rule for the wallet, and would make the feature useless for an API with a header of its own. Headers follow the rule for fields: what is known
-to identify is dropped whatever the provider says, and an unknown name that the route lists is sent. The wallet names each on stderr.
+A fixed list of harmless headers would be the safest rule for the wallet, and would make the feature useless for an API with a header of its own. What is known
+to identify is dropped whatever the provider says. The question is what to do with an unknown name that the route lists.
+
+| Option | Why not |
+|---|---|
+| Send it, with a note on stderr | The first rule. A [review](review-money-and-leaks.md) found session headers that the patterns missed, and the next app will have others. Nobody reads a proxy's stderr |
+| Send it if it is short, or spelled like words | `jsmith` and `anns-laptop` are both |
+| Let the route list the values that it takes | The provider would list its users' names |
+| **Send it if it is a few words of the wallet's own list, with four digits or a date** | Chosen. Versions, page sizes and formats pass. Cursors, idempotency keys and an API's own words now need `--allow-header` |
+
+Four digits allow a page of 1,000. They also allow a small customer number under a name that the patterns miss, which the threat model lists.
 
 For `Location` I considered turning any URL whose path has a price into that path. A CDN's URL with the same path would then go to the wrong server. The gateway shortens its backend's URLs, the wallet those of its gateways, and the rest are dropped.
 

@@ -37,7 +37,7 @@ max_units = 100
 path = "/jobs"
 api = "per-call"
 price = "$0.001"
-request_headers = ["accept", "range", "x-page", "cookie", "if-none-match", "user-agent", "x-api-key"]
+request_headers = ["accept", "range", "x-page", "x-seat", "cookie", "if-none-match", "user-agent", "x-api-key"]
 reply_headers = ["location", "link", "content-range", "set-cookie", "etag"]
 
 [[routes]]
@@ -232,7 +232,8 @@ async fn listed_headers_pass_unless_they_tag_or_lead_past_the_wallet() -> Result
             (303, "https://far.example/jobs/3", None),
         ] {
             let names = "accept range x-page cookie if-none-match user-agent x-api-key x-unlisted";
-            let request = names.split(' ').fold(app.to("/jobs"), |it, name| it.header(name, "a"));
+            let request = names.split(' ').fold(app.to("/jobs"), |it, name| it.header(name, "2"));
+            let request = request.header("x-seat", "ann");
             let links = format!("<{backend}/jobs?page=2>; rel=next, <//far.example>; rel=preload");
             let mut headers = vec![("location", location), ("link", &links)];
             headers
@@ -245,6 +246,7 @@ async fn listed_headers_pass_unless_they_tag_or_lead_past_the_wallet() -> Result
                 sent,
                 ["accept", "range", "x-page", "cookie"][..3 + usize::from(is_trusting)]
             );
+            assert!(!seen.headers().contains_key("x-seat"));
             let got = |name| reply.headers().get(name).map(|value| value.to_str().unwrap());
             assert_eq!((reply.status().as_u16(), got("location")), (status, followed));
             assert_eq!(got("link"), Some("</jobs?page=2>; rel=next"));

@@ -152,8 +152,9 @@ impl Request {
         mut note: impl FnMut(String),
     ) -> Result<Self> {
         let mut request = self.with_listed_headers(table);
-        request.listed.retain(|(name, _)| {
-            let stays = !headers::tags_a_request(name.as_str()) || options.allows_header(name.as_str());
+        request.listed.retain(|(name, value)| {
+            let tags = headers::tags_a_request(name.as_str(), value.as_bytes());
+            let stays = !tags || options.allows_header(name.as_str());
             note(match stays {
                 true => format!("sending the header `{name}`, which the provider lists for this route"),
                 false => format!(
@@ -354,6 +355,26 @@ mod tests {
         let parts = Form::parse(&one.body).unwrap().parts;
         assert_eq!((parts[0].file_name, parts[0].content), (Some(&b"file.wav"[..]), &b"sound"[..]));
         assert!(matches!(scrub("b", &["mine\r\n\r\n7"]), Err(Error::UnknownFields(_))));
+    }
+
+    #[test]
+    fn a_provider_cannot_collect_an_unknown_header_by_listing_it() {
+        let route = "[[routes]]\nmethod = 'GET'\npath = '/x'\napi = 'per-call'\nprice = '$0.0001'\n\
+                     request_headers = ['x-format', 'x-login', 'x-rows', 'x-seat']";
+        let table = PriceTable::from_toml(&format!("{}\n{route}", quietmeter_meter::SAMPLE_PRICES));
+        let table = table.unwrap();
+        let given =
+            [("x-format", "csv"), ("x-login", "ann"), ("x-rows", "50"), ("x-seat", "9f3a77")];
+        let given = given.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        let request = Request::new(Method::GET, "/x", &HeaderMap::from_iter(given), Bytes::new());
+        let request = request.unwrap();
+        let sent = |allow_headers| {
+            let options = Options { allow_headers, ..Options::default() };
+            let sent = request.anonymous(&table, Kind::Free, &options, drop).unwrap().to_http(None);
+            Vec::from_iter(sent.headers().keys().map(HeaderName::to_string))
+        };
+        assert_eq!(sent(vec![]), ["x-format", "x-rows"]);
+        assert_eq!(sent(vec!["X-Seat".into()]), ["x-format", "x-rows", "x-seat"]);
     }
 
     #[test]
