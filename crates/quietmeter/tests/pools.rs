@@ -110,16 +110,23 @@ async fn killing_one_backend_of_a_pool_fails_only_the_calls_that_it_was_running(
 
 #[tokio::test]
 async fn status_notices_a_refused_key_and_gateways_with_different_prices() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let mut testbed = common::start(Shape::default()).await;
     let (mut lane, gateway) = (testbed.lanes(1).await?.remove(0), testbed.gateways().remove(0));
-    for prompt in ["[sim fail=401]", "hello"] {
-        let spend = testbed.spend(&mut lane, &chat(prompt)).await?;
-        lane.redeem(&testbed.mint, &testbed.settle(&gateway, &spend, &chat(prompt)).await?)?;
-        if prompt != "hello" {
+    let key_file = testbed.directory().join("nodes/backend-0/backend.key");
+    let right = std::fs::read_to_string(&key_file)?;
+    for key in ["another", &right] {
+        testbed.process("backend-0").kill();
+        std::fs::write(&key_file, key)?;
+        testbed.process("backend-0").start()?;
+        let health = testbed.urls(NodeRole::Backend).remove(0) + "/health";
+        eventually("the backend is back", async || Ok(fetch::get(&health).await.ok())).await?;
+        let spend = testbed.spend(&mut lane, &chat("hello")).await?;
+        lane.redeem(&testbed.mint, &testbed.settle(&gateway, &spend, &chat("hello")).await?)?;
+        if key != right {
             until_status_says(&testbed, "refuses the key of gateway-0").await?;
         }
     }
-    assert!(testbed.operator.status().await.healthy);
+    testbed.until_healthy().await?;
     let prices = testbed.directory().join("nodes/gateway-1/prices.toml");
     std::fs::write(&prices, std::fs::read_to_string(&prices)?.replace("$4", "$5"))?;
     until_status_says(&testbed, "gateways have different prices").await

@@ -7,7 +7,7 @@ mod admit;
 mod batches;
 mod forward;
 mod gather;
-mod models;
+pub mod models;
 mod payouts;
 mod plain;
 mod refunds;

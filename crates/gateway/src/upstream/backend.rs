@@ -78,6 +78,10 @@ impl Backend {
         Ok(Self { key_header: Some(name), ..self })
     }
 
+    pub(super) fn without_key(&self) -> Self {
+        Self { key: None, ..self.clone() }
+    }
+
     /// Trusts only the certificates in `pem`, for a backend with a private authority.
     pub fn trusting(self, pem: &str) -> anyhow::Result<Self> {
         let roots: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();

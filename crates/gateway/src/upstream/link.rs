@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use quietmeter_mux::Client;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Backend;
 use super::backend::Connection;
 use super::line::{Line, Shared};
 use super::server::Running;
@@ -146,18 +147,20 @@ impl Link {
     /// `None` means that the backend cannot have had the request, which can go elsewhere.
     pub async fn send(self, request: &Outgoing, tried: &mut Tried) -> Result<Option<Sent>, Fault> {
         let Outgoing { head, is_json, body, .. } = request;
-        self.send_parts(head, *is_json, body, tried).await
+        self.send_parts(None, head, *is_json, body, tried).await
     }
 
+    /// The head is written for `backend`, if that is given, in place of the server's own.
     pub(super) async fn send_parts(
         self,
+        backend: Option<&Backend>,
         head: &RequestHead,
         is_json: bool,
         body: &[u8],
         tried: &mut Tried,
     ) -> Result<Option<Sent>, Fault> {
         let Self { server, way, was_kept } = self;
-        let backend = &server.0.backend;
+        let backend = backend.unwrap_or(&server.0.backend);
         let line = match way {
             Way::Own(wire) => {
                 let head = backend.head(head, is_json, body.len());

@@ -4,16 +4,16 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
 use tokio::time::{sleep, timeout};
 
 use super::link::{Link, Tried};
 use super::{Backend, BackendPool};
+use crate::call::models;
 use crate::http::{Fault, RequestHead};
 use crate::limits;
-use crate::load::quota::Rate;
 
 pub struct Server {
     pub backend: Backend,
@@ -27,10 +27,13 @@ pub struct Server {
     has_answered: AtomicBool,
     /// Calls in a row that got no reply, or one that blames the server.
     failures: AtomicUsize,
+    /// A call got a 401 since the last check and the last good reply. Its caller may have caused that.
+    is_key_doubted: AtomicBool,
+    /// A check has borne out the doubt.
+    is_key_refused: AtomicBool,
     up: Gauge,
     key_refused: Gauge,
     failures_total: Counter,
-    warnings: Rate,
 }
 
 /// Counts a call against its server until it is dropped.
@@ -50,10 +53,11 @@ impl Server {
             is_down: false.into(),
             has_answered: false.into(),
             failures: 0.into(),
+            is_key_doubted: false.into(),
+            is_key_refused: false.into(),
             up,
             key_refused: gauge!("quietmeter_gateway_backend_key_refused", &labels),
             failures_total: counter!("quietmeter_gateway_backend_failures_total", &labels),
-            warnings: Rate::per_second(1),
         }
     }
 
@@ -71,20 +75,26 @@ impl Server {
     /// `None` is a call that got no reply.
     pub fn replied(&self, status: Option<u16>) {
         if status == Some(401) {
-            self.key_refused.set(1);
-            if self.warnings.allows(Instant::now()) {
-                let backend = self.backend.address();
-                tracing::warn!(backend, "the backend refuses the gateway's key");
-            }
-        }
-        if status.is_none_or(|status| status == 401 || status >= 500) {
+            self.is_key_doubted.store(true, Relaxed);
+            self.failures.fetch_add(self.is_key_refused.load(Relaxed).into(), Relaxed);
+            self.failures_total.increment(1);
+        } else if status.is_none_or(|status| status >= 500) {
             self.failures.fetch_add(1, Relaxed);
             self.failures_total.increment(1);
-        } else if !self.has_answered.load(Relaxed) || self.failures.load(Relaxed) > 0 {
+        } else if !self.has_answered.load(Relaxed)
+            || self.failures.load(Relaxed) > 0
+            || self.is_key_doubted.load(Relaxed)
+        {
             self.has_answered.store(true, Relaxed);
             self.failures.store(0, Relaxed);
-            self.key_refused.set(0);
+            self.is_key_doubted.store(false, Relaxed);
+            self.set_key_refused(false);
         }
+    }
+
+    fn set_key_refused(&self, is_refused: bool) {
+        self.is_key_refused.store(is_refused, Relaxed);
+        self.key_refused.set(u8::from(is_refused));
     }
 
     /// It is passed over until a check finds it well.
@@ -100,7 +110,7 @@ impl Server {
         loop {
             sleep(self.check_period).await;
             let is_proven = self.has_answered.swap(false, Relaxed) && !self.is_down.load(Relaxed);
-            if is_proven && self.health.is_none() {
+            if is_proven && self.health.is_none() && !self.is_key_doubted.load(Relaxed) {
                 continue;
             }
             match timeout(limits::CHECK_TIME, self.check())
@@ -110,21 +120,45 @@ impl Server {
                 Ok(()) => self.is_well(),
                 Err(error) => self.is_down(&error),
             }
+            if self.is_key_doubted.swap(false, Relaxed) {
+                self.check_key().await;
+            }
         }
     }
 
     async fn check(self: &Arc<Self>) -> io::Result<()> {
-        let connection = self.backend.connect().await?;
-        let Some(path) = &self.health else { return Ok(()) };
-        let request = RequestHead::new("GET", path, &[]).map_err(io::Error::other)?;
-        let mut tried = Tried::default();
-        let sent =
-            Link::new(self.run(), connection).send_parts(&request, false, &[], &mut tried).await;
-        let mut sent = sent.and_then(|sent| sent.ok_or(Fault::Closed)).map_err(io::Error::other)?;
-        match sent.line.head(&[]).await.map_err(io::Error::other)? {
-            head if head.is_success() => Ok(()),
-            head => Err(io::Error::other(format!("its health check answers {}", head.status))),
+        let Some(path) = &self.health else { return self.backend.connect().await.map(drop) };
+        match self.status_of(path, &self.backend).await? {
+            200..300 => Ok(()),
+            status => Err(io::Error::other(format!("its health check answers {status}"))),
         }
+    }
+
+    /// The key is good if a request that no caller wrote is turned away without it, and not with it.
+    /// Where that request needs no key, the calls' 401s are all that there is to go by.
+    async fn check_key(self: &Arc<Self>) {
+        let is_good = async {
+            let with = self.status_of(models::PATH, &self.backend).await?;
+            let without = self.status_of(models::PATH, &self.backend.without_key()).await?;
+            io::Result::Ok(with != 401 && matches!(without, 401 | 403) && with != without)
+        };
+        let is_refused = !matches!(timeout(limits::CHECK_TIME, is_good).await, Ok(Ok(true)));
+        self.set_key_refused(is_refused);
+        if is_refused {
+            self.failures.fetch_max(limits::FAILURES_IN_A_ROW, Relaxed);
+            let backend = self.backend.address();
+            tracing::warn!(backend, "the backend refuses the gateway's key");
+        }
+    }
+
+    /// What a `GET` with `backend`'s key is answered, on a new connection.
+    async fn status_of(self: &Arc<Self>, path: &str, backend: &Backend) -> io::Result<u16> {
+        let request = RequestHead::new("GET", path, &[]).map_err(io::Error::other)?;
+        let connection = backend.connect().await?;
+        let (link, mut tried) = (Link::new(self.run(), connection), Tried::default());
+        let sent = link.send_parts(Some(backend), &request, false, &[], &mut tried).await;
+        let mut sent = sent.and_then(|sent| sent.ok_or(Fault::Closed)).map_err(io::Error::other)?;
+        Ok(sent.line.head(&[]).await.map_err(io::Error::other)?.status)
     }
 
     fn is_well(&self) {

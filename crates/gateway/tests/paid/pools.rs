@@ -105,6 +105,57 @@ async fn a_dead_or_sick_server_gets_no_calls_and_gets_them_again_once_it_is_well
 }
 
 #[tokio::test]
+async fn a_401_counts_against_a_server_only_if_the_gateways_own_request_gets_one() {
+    let (rig, _) = Rig::start().await;
+    for (key, keeps_its_turn) in [("right", true), ("wrong", false)] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (asked, mut seen) = watch::channel(Vec::<String>::new());
+        // It turns every call away, as it would if callers knew how to provoke that.
+        tokio::spawn(async move {
+            while let Ok((mut socket, _)) = listener.accept().await {
+                let head = read_until(&mut socket, "\r\n\r\n").await;
+                let is_listed = head.starts_with("GET /v1/models") && head.contains("Bearer right");
+                let status = if is_listed || head.starts_with("GET /health") { 200 } else { 401 };
+                asked.send_modify(|asked| asked.push(head));
+                let reply = format!(
+                    "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: 0\r\n\r\n"
+                );
+                _ = socket.write_all(reply.as_bytes()).await;
+            }
+        });
+        let doubted = Backend::new(&url, Some(key.into())).unwrap();
+        let servers = vec![doubted, named("b", watch::channel(200).1).await];
+        let (health, check_period) = (Some("/health".into()), Duration::from_millis(500));
+        let pool = BackendPool { health, check_period, ..pool(servers) };
+        let gateway = rig.gateway_to(vec![pool], |_| ()).await;
+        let refused_of = async |calls| {
+            let calls = Vec::from_iter((0..calls).map(|_| rig.pay(Call::post("/echo", ""))));
+            let mut refused = 0;
+            for call in calls {
+                refused += usize::from(call.to(&gateway).await.status == 502);
+            }
+            refused
+        };
+        assert!(refused_of(4).await > 0);
+        // The key has been judged once a later check begins.
+        let is_judged = |asked: &Vec<String>| {
+            let mut since = asked.iter().skip_while(|head| !head.contains("/v1/models"));
+            since.any(|head| head.contains("/health"))
+        };
+        soon(seen.wait_for(is_judged)).await.unwrap();
+        let checks = || seen.borrow().iter().filter(|head| head.contains("/health")).count();
+        let (before, refused) = (checks(), refused_of(40).await);
+        // Each check lets a failing server have one more call, and takes a turn from a good one.
+        let checks = checks() - before + 1;
+        match keeps_its_turn {
+            true => assert!(refused + 3 * checks >= 18, "{refused} after {checks} checks"),
+            false => assert!(refused <= checks + 1, "{refused} after {checks} checks"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn the_least_loaded_server_gets_the_call_and_one_that_may_have_run_is_not_repeated() {
     let (rig, _) = Rig::start().await;
     let slow = TcpListener::bind("127.0.0.1:0").await.unwrap();
