@@ -2,7 +2,7 @@
 
 A model that wrote none of it read the bridge, generations, payouts, routes that sell by the unit, and the newer parts of the wallet and the relay. It looked for money
 that is minted, lost or stranded, and then for anything that tells wallets apart. This is not an outside audit. It was mostly reading, with no load and no fault runs.
-It fixed four faults itself, so nobody else has checked those fixes.
+It fixed four faults itself, and another model then [read those fixes](#a-second-reading-of-the-fixes).
 
 ## What was wrong
 
@@ -15,6 +15,20 @@ It fixed four faults itself, so nobody else has checked those fixes.
 
 Rounding a request's units up, in place of refusing them, would have changed what a missing report costs. For headers, sending none that is unknown would be the safe rule, and
 [was turned down](selling.md#headers) for APIs that have their own. An unknown one is now judged by its value.
+
+## A second reading of the fixes
+
+| Fix | Result |
+|---|---|
+| Units | One gap. The test for "at least 1" came after rounding to millionths, so `0.9999999` passed, and a backend that cuts the fraction off would take it for 0, its own default. The spelling now decides, and the same test has that case |
+| Headers | Right as far as names go, but no list of names can be complete. Unknown headers are now [judged by their values](selling.md#headers) |
+| The restore | It holds. `Hurry` is proposed only after its switch was read back as committed. The code takes it as proof for every earlier notice, so one that a second `rotate` proposed between the two would be kept without proof. No test runs a whole restore from such a log |
+| The proving key | It holds. The hash is checked for each source before anything is parsed, and a miss moves on to the next |
+
+## A 401 that a caller provokes
+
+Any 401 used to count against its server and raise the alert for a refused key. Leaving that to the health check would have lost the alert, since `/health` seldom needs a key. Trusting a good answer from
+`/v1/models` would have lost it wherever that path is open. So the check asks for that path with the key and without, and overrules the calls only if the key makes the difference. A 403 never counted.
 
 ## What held
 
@@ -37,7 +51,7 @@ Rounding a request's units up, in place of refusing them, would have changed wha
 | An unknown header that a route lists is sent only if its value is [plain](../docs/other-apis.md#headers): known words, and four digits or a date. That can still show an app's version or settings, and tags a user whose app keeps or echoes so small a number or a date. Up to 32 such headers add up. `accept`, `range` and `content-range` pass with any value | Yes, against a hostile provider, with such an app |
 | A voucher that billing turns down stays locked, and one that lapses after the credit's lifetime is lost. The manual now gives billing a way to return it as credit | Only once payouts are on |
 | A redemption whose answer is lost, then a rotation and a restore before billing tries again, can cost one wallet [its payout](payouts.md#the-ledger). Closing it would need the restored ledger to know which refunds gateways signed, and nothing records that | No: it takes a lost ledger within billing's time to retry |
-| A caller who can provoke a 401 or 403 pays nothing. He gets that error's text at most, such as a moderation verdict, for one proof. A 401 also counts against that server's rank and raises the alert for a refused key, until its next good reply | Yes, but no work is sold |
+| A caller who can provoke a 401 or 403 pays nothing. He gets that error's text at most, such as a moderation verdict, for one proof. Only on a backend that needs no key for `GET /v1/models` does a 401 also count against that server's rank and raise the alert for a refused key, and only if no good reply follows before the next check | Yes, but no work is sold |
 | `request_units` takes a number or a list, and the gateway cannot know which the backend expects. One that reads `[600]` as 600 sells it for one unit | Only on such a route and backend |
 | A thief with an old key can use up a relay's 500 spends a second of an ended generation at a gateway, and so slow honest crossings. Each takes him a true proof | Only after a theft |
 | A relay keeps every announced proving key outside its budget, and a provider can announce 250 generations | Only against a hostile provider |

@@ -26,7 +26,9 @@ fn wrong(pointer: &str, expected: &'static str) -> QuoteError {
 /// A number that caps a charge, if no backend would read it as much more. Some cut a fraction off and
 /// take 0 for their own default, and some stop at an exponent, so that `10e-1` is ten.
 fn asked(text: &str) -> Option<Units> {
-    Units::read(text.as_bytes()).filter(|it| *it >= Units::whole(1) && !text.contains(['e', 'E']))
+    // By its spelling, since reading rounds 0.9999999 to 1.
+    let is_from_1_up = text.trim_start_matches('0').starts_with(|it: char| it.is_ascii_digit());
+    Units::read(text.as_bytes()).filter(|_| is_from_1_up && !text.contains(['e', 'E']))
 }
 
 const ONCE: &str = "given once, in just that spelling";

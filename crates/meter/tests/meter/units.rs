@@ -70,6 +70,7 @@ fn a_request_that_could_use_more_than_it_seems_to_is_refused() {
         (IMAGES, r#"{"n":[9]}"#, "whole"),
         (EDITS, &form(&[("n", "10e-1")]), "exponent"),
         ("/x", r#"{"seconds":0.001}"#, "from 1 up"),
+        ("/x", r#"{"seconds":0.9999999}"#, "from 1 up"),
         ("/x", r#"{"seconds":[]}"#, "from 1 up"),
         ("/x", &form(&[("seconds", "100E-2")]), "exponent"),
         (IMAGES, r#"{"N":9}"#, "spelling"),
