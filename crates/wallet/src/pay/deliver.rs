@@ -63,7 +63,7 @@ pub(crate) enum IfRunning {
 
 /// What came back for one offer.
 enum Said {
-    Answer(Reply),
+    Reply(Reply),
     Spent(RefundTicket),
     Refusal(ErrorDetail, Duration),
 }
@@ -177,7 +177,7 @@ impl Courier<'_> {
         }
         let ticket = match async { self.offer(hop, channel?).await }.await {
             Err(miss) => return Ok(Err(miss)),
-            Ok(Said::Answer(reply)) => return Ok(Ok(Outcome::Answered(reply, sent))),
+            Ok(Said::Reply(reply)) => return Ok(Ok(Outcome::Answered(reply, sent))),
             Ok(Said::Spent(ticket)) => ticket,
             Ok(Said::Refusal(detail, _)) if detail.code == Code::InProgress => {
                 if self.if_running == IfRunning::StepAside && !self.delivery().is_unanswered() {
@@ -304,14 +304,14 @@ impl Courier<'_> {
             || ticket.is_some() && !may_be_a_replay
             || head.status.is_success() && (is_authentic || self.was_accepted_at(from).await)
         {
-            return Ok(Said::Answer(Reply { head, start: Bytes::new(), rest: Some(body) }));
+            return Ok(Said::Reply(Reply { head, start: Bytes::new(), rest: Some(body) }));
         }
         let start = body.whole(&mut head, limits::DOCUMENT_BYTES).await?;
         match (ticket_in(&head.headers), refusal_in(&start)) {
             (Some(ticket), Some(detail)) if detail.code == Code::AlreadySpent => {
                 Ok(Said::Spent(ticket))
             }
-            (Some(_), _) => Ok(Said::Answer(Reply { head, start, rest: None })),
+            (Some(_), _) => Ok(Said::Reply(Reply { head, start, rest: None })),
             (None, Some(detail)) => Ok(Said::Refusal(detail, retry_after(&head.headers))),
             (None, None) => Err(stranger(head.status)),
         }
