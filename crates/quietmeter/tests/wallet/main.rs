@@ -123,14 +123,21 @@ async fn fees(wallet: &Wallet) -> Result<usize> {
 /// Once nothing is pending, the balance, the history and the audit agree to the nano-dollar.
 /// The cluster must have served no other wallet.
 async fn assert_books_balance(testbed: &Testbed, wallet: &Wallet) -> Result<()> {
-    let balance = eventually("nothing is pending", async || {
-        wallet.cancel().await?;
-        Ok(Some(wallet.balance().await?).filter(|balance| balance.pending == 0 && balance.current))
+    let settled = || {
+        eventually("nothing is pending", async || {
+            wallet.cancel().await?;
+            let balance = Some(wallet.balance().await?).filter(|it| it.pending == 0 && it.current);
+            Ok(balance.map(|it| (it.balance, it.expired)))
+        })
+    };
+    // A running `serve` may pay a fee at any time, and the three must be of one moment.
+    let ((balance, expired), audit, history) = eventually("the wallet stops paying", async || {
+        let before = settled().await?;
+        let books = (before, testbed.operator.audit().await?, wallet.history().await?);
+        Ok((settled().await? == before).then_some(books))
     })
     .await?;
-    let audit = testbed.operator.audit().await?;
-    assert_eq!(u128::from(balance.balance + balance.expired) + audit.charged, audit.deposited);
-    let history = wallet.history().await?;
+    assert_eq!(u128::from(balance + expired) + audit.charged, audit.deposited);
     let charges =
         history.iter().filter(|entry| !matches!(entry.event, Event::Deposit | Event::Expired));
     assert_eq!(charges.map(|entry| u128::from(entry.amount)).sum::<u128>(), audit.charged);
