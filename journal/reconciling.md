@@ -19,7 +19,7 @@ This is the work of a language model that wrote none of the code under test. It 
 | One ticket for a call | C13 | | No call is charged twice, or charged after the app was told to retry it |
 | A voucher is paid once or lapses, and a killed `withdraw` loses nothing | W1 to W3 | `paid_once` | Each `withdraw` is first run under a kill timer. Each voucher is redeemed twice at once |
 | Users keep their money through a switch, less the listed fees | K4, docs/wallet-key-changes.md | The real wallet's balance | Wallets are killed as they cross, and one sleeps through every switch |
-| A planned rotation fails no call for good | docs/generations.md | A final refusal of the real wallet is a violation | The first rotation has no fault beside it, and no call may fail |
+| A planned rotation fails no call for good | docs/wallet-key-changes.md | A gateway's final refusal of the real wallet is a violation | The first rotation has no fault beside it, and no call may fail |
 
 Neither shows that a sync is durable, that an ended generation buys nothing, that a running call keeps its charge, or P2 to P4 and links between nullifiers.
 Those are left to the simulator, the thief's test and the privacy tests.
@@ -30,12 +30,13 @@ gateways or ledger nodes at once. It has no partitions. With "a majority of one"
 
 ## What it found
 
-No run had a double spend, a voucher paid twice or a nano-dollar unaccounted for. Two faults of the wallet failed calls for good that had cost nothing.
+No run had a double spend, a voucher paid twice or a nano-dollar unaccounted for. Three faults of the wallet failed calls for good that had cost nothing, and two are mended.
 
 | Seen | Cause | Now |
 |---|---|---|
 | Chaos, seed 2 of `rotations`: a call ended with a final 400 after 36 s | After a long outage the last offer is stale, and `stale_root` is not retryable at a gateway | The proxy answers 503 and tells the app to retry |
 | `reconcile`, seed 2: nine calls ended as "may yet run" in under 5 s | A switch has each relayed call close its ticket (C13). Closing gave up at its first failure, and three store nodes were paused for 6 s | Closing has what is left of the call's 12 s |
+| Chaos, seed 4105: nine calls in 11 s were refused because "the sealing key has changed out of turn" | Not established. The keys had turned in order, one gateway was revoked, and both relays were being struck. Probably an old key and the current one were offered by turns, and each change counted as a break | **Open.** The stop lasts up to a period, which is usually an hour, or until the wallet restarts. Mending it changes R4. Chaos prints it and does not count it as a violation |
 | Once, `withdraw` said that $0.00 of $1,984 was free | The store was down in mid-crossing. The next try worked | Left. The message should name the crossing |
 
 An earlier run of that chaos seed had six failed calls, with no causes on record. Chaos now prints each. Of eight in the next run, five met both backends dead,
@@ -51,7 +52,7 @@ Three failures were the checks' own.
 
 ## Changed tests
 
-All changes to fault tests since deda86a were read.
+These are the changes to fault tests since deda86a that are more than new names or new cases.
 
 | Change | Verdict |
 |---|---|
@@ -66,6 +67,10 @@ All changes to fault tests since deda86a were read.
 | The simulator sends a refused payout again as a call | Sound. Only for a cluster that is not upgraded, and 100 payouts must still be reached |
 | Chaos restarts the stores before a short run's loss | Stricter, since the window shrinks |
 | The SDKs' check reads the books at one moment | Sound. It repeats only if the balance moved, and the sums are still exact |
+| The wallet's test helper does the same | Sound |
+| The ledger's left-over nodes test waits for a refused append | Stricter. The 3 s had not shown that the old leader tried |
+| The test of a refused backend key waits for health at its end | Slightly looser, and needed, since it now restarts the backend. It no longer shows that one good call clears the warning at once |
+| The wallet's model drives the real `Call` and `Delivery` | Stricter. It keeps its assertions, and gains lost replies and a hostile relay. Only these parts were read |
 | Chaos seeds take new courses | No kind of fault was dropped |
 
 ## Runs
@@ -84,3 +89,12 @@ Development builds on 32 busy cores. These are all the runs, apart from the plan
 | 3ef7194 | `chaos --seed 4103 --tls --replicas 5` | 21,499 | 60 | | 780 | 0 |
 | | `chaos --faults rotations --seed 4104 --tls --stores 6 --distance 25ms --lanes 1000` | 98,853 | 32 | 3 | 2,940 | 0 |
 | | `reconcile`, seed 2, three rounds | 4,668 | 61 | 10 | 63 | 0 |
+| **86880a3** | `chaos --faults rotations --seed 4105 --tls` | 15,591 | 79 | 7 | 611 | 0 |
+| | `chaos --seed 4106` | 18,111 | 55 | | 718 | 0 |
+| | `reconcile`, seed 4, two rounds | 4,950 | 44 | 7 | 59 | 0 |
+
+86880a3 has the last fixes. There `reconcile` counted $12,158 deposited, $48.963756 charged and $75.14 paid out, as did the audit, and the wallets held the rest.
+Four of its 5,008 calls lost an answer that was paid for, and 172 met a killed proxy. Five replicas and `reopen` were not repeated on it.
+
+On 3ef7194, with five replicas, one real call took 59 s and ended in doubt with a stale epoch. The machine's load was about 160 and an epoch lasts 2 s, so slow proofs
+are the likely cause. That was not shown.
