@@ -18,8 +18,13 @@ pub(crate) struct Keyring {
     held: Option<Held>,
     /// The latest that any head has shown.
     epoch: Epoch,
-    /// When keys came that did not follow from the one before.
-    breaks: Vec<Millis>,
+    breaks: Vec<Break>,
+}
+
+/// A key came that did not follow from the one before.
+struct Break {
+    at: Millis,
+    between: [SealingKey; 2],
 }
 
 struct Held {
@@ -102,7 +107,15 @@ impl Keyring {
             if follows(&last) && held.turned_from.iter().all(follows) {
                 turned_from = held.turned_from.take().or(Some(last));
             } else {
-                self.breaks.push(now);
+                // A relay that is cut off sends the wallet to and fro, which shows it no more keys.
+                let between = [(*held.key).clone(), newest.clone()];
+                let is_counted = self.breaks.iter().any(|it| {
+                    elapsed(it.at, now) < self.period
+                        && between.iter().all(|key| it.between.contains(key))
+                });
+                if !is_counted {
+                    self.breaks.push(Break { at: now, between });
+                }
                 oddity = Some(
                     "the sealing key has changed out of turn: either the provider has restarted \
                      its ledger, or it is sorting its users by their keys",
@@ -125,7 +138,7 @@ impl Keyring {
     /// A ledger seldom restarts, so keys that keep changing out of turn stop paid calls.
     /// Where periods are short, turns alone sort users as finely, so breaks count for one period.
     pub fn check(&mut self, now: Millis) -> Result<()> {
-        self.breaks.retain(|at| elapsed(*at, now) < self.period);
+        self.breaks.retain(|it| elapsed(it.at, now) < self.period);
         if self.breaks.len() > limits::KEY_BREAKS { Err(Error::KeyBreaks) } else { Ok(()) }
     }
 }
@@ -215,5 +228,43 @@ mod tests {
             offer(&mut keys, &[&key(100 * count)], count);
         }
         assert!(keys.check(HOUR).is_err() && keys.check(HOUR + 1).is_ok());
+    }
+
+    /// One relay is cut off with an old key, and now and then it is the only one that answers.
+    #[test]
+    fn going_to_and_fro_between_two_keys_is_reported_but_counts_once() {
+        let (old, new) = (key(7), key(9));
+        let mut keys = holding(&new);
+        for second in 1..=8 {
+            let shown = if second % 2 == 1 { &old } else { &new };
+            assert_eq!(offer(&mut keys, &[shown], 1000 * second), (shown.number(), true));
+            assert!(keys.check(1000 * second).is_ok(), "stopped at change {second}");
+        }
+        for (number, goes_on) in [(100, true), (200, true), (300, false)] {
+            offer(&mut keys, &[&key(number)], 9000);
+            assert_eq!(keys.check(9000).is_ok(), goes_on);
+        }
+    }
+
+    #[test]
+    fn a_relay_that_has_missed_one_turn_stops_no_call() {
+        let (old, new) = (key(7), key(8));
+        let mut keys = holding(&old);
+        for minute in 1..=10 {
+            offer(&mut keys, &[if minute % 2 == 1 { &new } else { &old }], 60_000 * minute);
+            assert!(keys.check(60_000 * minute).is_ok(), "stopped in minute {minute}");
+        }
+    }
+
+    #[test]
+    fn each_new_key_counts_though_the_numbers_go_to_and_fro() {
+        let public = key(7);
+        let mut keys = holding(&public);
+        for count in 1..=4 {
+            assert!(keys.check(count).is_ok());
+            offer(&mut keys, &[&key(9)], count);
+            offer(&mut keys, &[&public], count);
+        }
+        assert!(keys.check(4).is_err());
     }
 }
