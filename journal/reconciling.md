@@ -2,7 +2,7 @@
 
 [Chaos](chaos.md) drives forged lanes and one real wallet, and its checker grew beside the features that it checks. Rotation and payouts are where money could be
 minted or lost, and much of their logic is in the wallet. So the promises were listed again, and a second check was written that shares no code with the lab.
-This is the work of a language model that wrote none of the code under test. It is no outside audit. The same model made the fixes below, and nobody else has read those.
+This is the work of a language model that wrote none of the code under test. It is no outside audit. The same model made the fixes below, apart from that of the sealing keys. A second has [read them](#a-second-reading).
 
 ## What is promised
 
@@ -30,13 +30,13 @@ gateways or ledger nodes at once. It has no partitions. With "a majority of one"
 
 ## What it found
 
-No run had a double spend, a voucher paid twice or a nano-dollar unaccounted for. Three faults of the wallet failed calls for good that had cost nothing, and two are mended.
+No run had a double spend, a voucher paid twice or a nano-dollar unaccounted for. Three faults of the wallet failed calls for good that had cost nothing.
 
 | Seen | Cause | Now |
 |---|---|---|
 | Chaos, seed 2 of `rotations`: a call ended with a final 400 after 36 s | After a long outage the last offer is stale, and `stale_root` is not retryable at a gateway | The proxy answers 503 and tells the app to retry |
 | `reconcile`, seed 2: nine calls ended as "may yet run" in under 5 s | A switch has each relayed call close its ticket (C13). Closing gave up at its first failure, and three store nodes were paused for 6 s | Closing has what is left of the call's 12 s |
-| Chaos, seed 4105: nine calls in 11 s were refused because "the sealing key has changed out of turn" | Not established. The keys had turned in order, one gateway was revoked, and both relays were being struck. Probably an old key and the current one were offered by turns, and each change counted as a break | **Open.** The stop lasts up to a period, which is usually an hour, or until the wallet restarts. Mending it changes R4. Chaos prints it and does not count it as a violation |
+| Chaos, seed 4105: nine calls in 11 s were refused because "the sealing key has changed out of turn" | Not established. The keys had turned in order, one gateway was revoked, and both relays were being struck. Probably an old key and the current one were offered by turns, and each change counted as a break | [Changes between the same two keys count once](#keys-that-go-to-and-fro). Chaos prints such a stop and does not count it as a violation |
 | Once, `withdraw` said that $0.00 of $1,984 was free | The store was down in mid-crossing. The next try worked | Left. The message should name the crossing |
 
 An earlier run of that chaos seed had six failed calls, with no causes on record. Chaos now prints each. Of eight in the next run, five met both backends dead,
@@ -49,6 +49,35 @@ Three failures were the checks' own.
 | `audit_exact`, by 1,000 nano-dollars | It read the real wallet's charges off its balance, and a crossing had left a lane of one base fee behind | Up to two base fees for each switch may expire. Any more is a violation, so a lost bulk still is |
 | "The cluster did not heal", with five replicas | The lab had flipped bits in four files of one node, and `status` rightly went on advising a new disk | That one note is allowed, and only for nodes that the lab damaged |
 | `reconcile`: a charge of one base fee for no run | Its wallet was killed while the claim waited for paused nodes. The manual charges that | At most one for each call that was cut off and never ran |
+
+## Keys that go to and fro
+
+A relay that is cut off from the gateways goes on showing its last key. The wallet takes the newer key of two relays, but takes the old one whenever that relay
+alone answers in time. Each such change counted as a break. With hourly keys, a unit test that showed keys 7 and 8 by turns, a minute each, stopped calls in
+the eighth minute. With 7 and 9 it takes four fetches. Seed 4105 kept no record of the keys on offer, so that this was its cause is likely and not shown.
+An early turn by the ledger is the poorer suspect: a key has a period of slack, which in chaos is five epochs cut short.
+
+| Option | Verdict |
+|---|---|
+| Ignore an older key | No. One key with a high number would mark a wallet, which would cling to it while all others used the true one |
+| Do not count a return to any key that was held | No. Going back to the true key after a run of private ones would be free, so the provider would get more keys before the stop |
+| **Count each pair of keys once in a period** | Taken |
+
+The wallet still takes what is on offer, and reports every such change. A key that it has not seen is in no counted pair, so leaving it out of turn always counts, and so does reaching it out of turn. A
+provider therefore gets no more keys for each break than before (`each_new_key_counts_though_the_numbers_go_to_and_fro`). What it gains is to move a wallet freely between two
+keys for one break, where it could already keep the wallet on either. The fix has had no second reader.
+
+## A second reading
+
+By reading only, and by a language model that wrote none of it.
+
+| Change | Verdict |
+|---|---|
+| Dust in `audit_exact` | As strict. The sum is still exact, and what the wallet calls expired is bounded apart |
+| The note on damaged files | **Looser than needed.** One flip excuses a node for the rest of the run, whatever the count, and the note also counts failed writes. Health and all other notes are still required |
+| The base fee in `reconcile` | **Looser than needed.** The allowance is a count for each wallet, and takes in every 502 that never ran. So a base fee wrongly charged to a call that was to be retried can hide behind another call. The totals are still exact |
+| A stale root is a 503 | Right. A bare refusal reaches the app only with the verdict that the call did not run. One in doubt is still a 502 |
+| Closing has the call's time | Right, and bounded. It closes by lane and not by ticket, so it relies on the call's lease, as offering again does |
 
 ## Changed tests
 
