@@ -67,6 +67,8 @@ The wallet still takes what is on offer, and reports every such change. A key th
 provider therefore gets no more keys for each break than before (`each_new_key_counts_though_the_numbers_go_to_and_fro`). What it gains is to move a wallet freely between two
 keys for one break, where it could already keep the wallet on either. The fix has had no second reader.
 
+Seed 4105 was run once with the fix, at the default duration: 11,429 spends, 59 faults, no violation and no such stop. That is a shorter course than the run that failed, so it shows little.
+
 ## A second reading
 
 By reading only, and by a language model that wrote none of it.
@@ -104,7 +106,7 @@ These are the changes to fault tests since deda86a that are more than new names 
 
 ## Runs
 
-Development builds on 32 busy cores. These are all the runs, apart from the planted one.
+Development builds on 32 busy cores. These are all the runs, apart from the planted one and [one after the fix of the sealing keys](#keys-that-go-to-and-fro).
 
 | Commit | Run | Spends or runs | Faults | Rotations | Vouchers paid | Violations |
 |---|---|---|---|---|---|---|
