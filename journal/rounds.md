@@ -72,6 +72,12 @@ Narrowing pays more than it did, because a round's requests are split among the 
 A false proof makes its batch take several steps in a row, and the mean cost of a proof hid that. With sizes set by overruns, a flooded gateway verifies four to eight at a time on many threads.
 On Zen 3 with one proof in ten false, at 4,500 honest calls a second, p99 was 23 to 24 ms against 0.2.0's 28 to 29, for a tenth more CPU. Calm, 9,000 a second had 24 to 25.
 
+## The price without IFMA
+
+Bounding the batch brought p99 on Zen 3 back to 22 ms, and the ratio to 0.2.0 went from 0.89 to 0.95. On a busy machine it is worse: late claims shrink the batches, and with IFMA
+ruled out a sealed call then cost 0.96 to 1.27 of 0.2.0's, with verifying at 720 to 960 µs against 590. The budget cannot tell a stall from its own waiting, and pays CPU for both.
+I kept the shorter wait. Telling the two apart is the next thing to try.
+
 ## The run that collapsed
 
 One run in three at 15,000 calls a second had lost 8,121 calls. On Zen 3 that rate takes 15 cores for the servers and as many for the load, which is the whole machine. In three runs there p99 was
