@@ -78,4 +78,5 @@ from which they had just been taken.
 
 A fourth planted mistake, an ended generation that still sells, made the thief's test run for ever, since he kept forging until he was refused. That wait now has a limit.
 
-What a call costs with and without generations was not measured here.
+Sealed calls at 3,000 a second on Zen 3, six runs each in turn, cost 849 to 974 µs before generations reached the gateway, and 804 to 981 with them and with payouts.
+The medians are 933 and 925. The host drifts by more than the 3% that was allowed, so this shows no cost and could not have shown a small one.
