@@ -108,4 +108,5 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Speed against `baseline`](speed-against-baseline.md). What was tried on the way to 0.1.0.
 - [The figures of 0.2.0](figures-of-0.2.0.md). What that release published.
 - [Earlier figures for capacity](earlier-capacity.md). Measurements of the store that the manual no longer shows.
+- [0.2.0 at full size](full-size-of-0.2.0.md). Its figures on 255 machines, with direct calls.
 - [Going to full size](full-size.md). 250,000 calls a second, and what broke on the way.
