@@ -129,3 +129,8 @@ Four of its 5,008 calls lost an answer that was paid for, and 172 met a killed p
 
 On 3ef7194, with five replicas, one real call took 59 s and ended in doubt with a stale epoch. The machine's load was about 160 and an epoch lasts 2 s, so slow proofs
 are the likely cause. That was not shown.
+
+## A relay's restart
+
+`rollout` restarts every node under a wallet's calls, the only relay among them. In one run a call failed at once on a refused connection. A spend is offered for 12 s, but by
+reading, the fetch of heads and prices before it was tried only once. It is now tried for 3 s, so a wallet that is offline says so that much later. This came after the runs above.

@@ -24,7 +24,15 @@ use crate::wallet::Wallet;
 
 /// The prices. The proving key is loaded while they and the heads are on their way.
 pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
-    Ok(tokio::try_join!(biased; wallet.proofs.provers.current(), wallet.up_to_date())?.1)
+    let began = Instant::now();
+    loop {
+        match tokio::try_join!(biased; wallet.proofs.provers.current(), wallet.up_to_date()) {
+            Err(Error::Unreachable(_)) if began.elapsed() < limits::RESTART_TIME => {
+                sleep(limits::RETRY_PAUSE).await
+            }
+            ready => return Ok(ready?.1),
+        }
+    }
 }
 
 /// Makes the moves of a [`Call`] until it has an answer or a verdict.
