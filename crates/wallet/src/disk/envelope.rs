@@ -1,13 +1,14 @@
 //! What wraps the contents of each file of a wallet: a version, a checksum and the owner.
 //!
 //! ```text
-//! quietmeter-wallet 2 CHECKSUM
+//! quietmeter-wallet 3 CHECKSUM
 //! owner FINGERPRINT
 //! CONTENTS
 //! ```
 //!
-//! Format 1 has no owner. Every format keeps the first line as it is, so that an older release
-//! tells a newer file from a damaged one, and does not repair it.
+//! Format 1 has no owner. Format 3 adds fields to the state, which a reader of format 2 would drop.
+//! Every format keeps the first line as it is, so that an older release tells a newer file from a
+//! damaged one, and does not repair it.
 
 use quietmeter_credit::WalletSecret;
 use rayon::prelude::*;
@@ -16,7 +17,7 @@ use zeroize::Zeroizing;
 use crate::limits;
 
 pub(crate) const MAGIC: &str = "quietmeter-wallet";
-pub(crate) const VERSION: u32 = 2;
+pub(crate) const VERSION: u32 = 3;
 const OWNER: &str = "owner ";
 
 /// Names a wallet in its files, and says nothing about its secret.
@@ -101,7 +102,7 @@ fn unwrap_exactly(kind: &str, bytes: &[u8]) -> Result<Contents, Flaw> {
     }
     let (owner, body) = match version {
         1 => (None, rest),
-        VERSION => first_line(rest)
+        2..=VERSION => first_line(rest)
             .and_then(|(line, body)| Some((Some(Owner(line.strip_prefix(OWNER)?.into())), body)))
             .ok_or(Flaw::Damage("it names no owner"))?,
         _ => return Err(Flaw::Version(version)),
@@ -186,8 +187,8 @@ mod tests {
 
     #[test]
     fn a_newer_format_and_a_misnamed_file_are_told_apart() {
-        let newer = format!("{MAGIC} 3 {}\n{{}}", checksum("state", 3, b"{}"));
-        assert_eq!(unwrap("state", newer.as_bytes()), Err(Flaw::Version(3)));
+        let newer = format!("{MAGIC} 4 {}\n{{}}", checksum("state", 4, b"{}"));
+        assert_eq!(unwrap("state", newer.as_bytes()), Err(Flaw::Version(4)));
         assert!(matches!(unwrap("wallet", &sample(b"{}").0), Err(Flaw::Damage(_))));
     }
 }

@@ -82,6 +82,38 @@ async fn a_wallet_of_0_2_0_keeps_its_money_its_history_and_its_unfunded_code() {
 }
 
 #[tokio::test]
+async fn a_wallet_of_0_3_0_keeps_its_money_its_voucher_and_its_gates() {
+    let dir = copy_of("written-by-0.3.0/busy");
+    let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    let version = |name| read(name).split(' ').nth(1).unwrap().to_owned();
+    assert_eq!(version("state"), "2");
+    // The first turn upgrades it, and the second reads what that wrote.
+    for _ in 0..2 {
+        let wallet = Wallet::open(dir.path()).unwrap();
+        let (state, identity) =
+            (wallet.home.state.snapshot().await.unwrap(), &wallet.home.identity);
+        let totals = state.lanes.totals(2, 365);
+        assert_eq!((totals.balance, totals.pending, totals.lanes), (2_244_898_000, 2_000_000, 3));
+        assert_eq!((state.lanes.withdrawn(), state.generation()), (250_000_000, 1));
+        let voucher = &state.lanes.withdrawal(&"order-17".parse().unwrap()).unwrap().voucher;
+        assert_eq!(voucher.as_ref().unwrap().to_string(), read("voucher"));
+        let history = wallet.history().await.unwrap();
+        assert_eq!((history.len(), history[0].at), (45, 1_799_220_905_015));
+        let lanes = serde_json::to_value(&state.lanes).unwrap();
+        assert_eq!(lanes["used_gates"].as_array().unwrap().len(), 2);
+        assert_eq!(state.deposits.leaves().len(), 2);
+        let head = state.deposits.head.unwrap();
+        let [awaited] = state.deposits.pass(&head, &identity.deployment, 1).offered[..] else {
+            panic!("one code is unfunded")
+        };
+        let code = DepositCode::new(&identity.id, identity.commitment(awaited), awaited.0);
+        assert_eq!(code.to_string(), read("unfunded-code"));
+        // Release 0.3.0 must refuse it from now on, or it would drop the new fields.
+        assert_eq!([version("state"), version("state.spare")], ["3", "3"]);
+    }
+}
+
+#[tokio::test]
 async fn a_state_in_format_1_is_not_taken_for_another_wallets() {
     let (busy, fresh) = ("written-by-0.2.0/busy", "written-by-0.2.0/fresh");
     let mixed = |state, secret| {
