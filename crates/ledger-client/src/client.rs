@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use crate::limits::{ATTEMPT, BATCH, FIRST_RETRY, LAST_RETRY, MEMBERSHIP_ATTEMPT, PATIENCE};
 use crate::members::{Connection, Members};
-use crate::message::{FORMAT, Failure, Request, Success};
+use crate::message::{Failure, Format, Request, Success};
 use crate::{
     Calendar, CodeState, Deposit, DepositRefusal, Phase, Receipt, Routine, Status, Totals,
 };
@@ -155,19 +155,19 @@ impl LedgerClient {
         expect!(self.call(&Request::Calendar).await?, Success::Calendar(calendar) => calendar)
     }
 
-    /// Whether some node answers, and all that do run version 0.2.0 or earlier.
-    pub async fn is_outdated(&self) -> bool {
+    /// Whether some node answers, and none that does reads `format`. The ledger then holds nothing of it.
+    pub async fn is_older_than(&self, format: Format) -> bool {
         let nodes = self.members.connections();
-        let ask = |node| Connection::call_since(node, FORMAT, &Request::Phase, ATTEMPT);
+        let ask = |node| Connection::call_since(node, format, &Request::Phase, ATTEMPT);
         let mut answers: FuturesUnordered<_> = nodes.iter().map(ask).collect();
-        let mut is_outdated = false;
+        let mut is_older = false;
         while let Some(answer) = answers.next().await {
             match answer {
                 Ok(Some(_)) => return false,
-                answer => is_outdated |= answer.is_ok(),
+                answer => is_older |= answer.is_ok(),
             }
         }
-        is_outdated
+        is_older
     }
 
     /// Asks each node, once, what it is doing. This works without a majority.

@@ -24,7 +24,7 @@ pub type Format = u16;
 /// What releases 0.1.0 and 0.2.0 read.
 pub const FIRST_FORMAT: Format = 1;
 /// The newest that this build reads. It rises once in each release that adds anything.
-pub const FORMAT: Format = 2;
+pub const FORMAT: Format = 3;
 
 pub const PROTOCOL: Protocol = Protocol {
     name: "ledger",

@@ -5,8 +5,6 @@
 
 use std::time::SystemTime;
 
-use quietmeter_ledger_client::message::FORMAT;
-
 use crate::limits::{DATE_SLACK_MS, PEER_POLL};
 use crate::replica::Replica;
 use crate::state::Change;
@@ -24,8 +22,9 @@ pub async fn keep_dates(replica: &Replica) {
             Some(expected) => has_turned && expected.abs_diff(began) > DATE_SLACK_MS,
             None => true,
         };
-        if is_news && state.format == FORMAT && replica.raft.is_leader() {
-            let _ = replica.commit(Change::Date(epoch, began)).await;
+        let date = Change::Date(epoch, began);
+        if is_news && state.format >= date.format() && replica.raft.is_leader() {
+            let _ = replica.commit(date).await;
         }
     }
 }

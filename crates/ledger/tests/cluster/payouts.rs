@@ -16,7 +16,7 @@ fn key(generation: Generation) -> VoucherKey {
     VoucherKey::new(generation, [generation as u8; 32])
 }
 
-fn voucher(cluster: &Cluster, generation: Generation, number: u64, payee: &str) -> Voucher {
+pub fn voucher(cluster: &Cluster, generation: Generation, number: u64, payee: &str) -> Voucher {
     let (id, nullifier) = (cluster.deployment.id(), Nullifier(number.into()));
     key(generation).sign(&id, nullifier, PAYOUT_UNIT, payee.parse().unwrap())
 }

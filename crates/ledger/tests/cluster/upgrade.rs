@@ -3,53 +3,76 @@
 use std::fs;
 use std::time::Duration;
 
-use quietmeter_ledger_client::message::{FIRST_FORMAT, PROTOCOL, Request, Response, Success};
-use quietmeter_ledger_client::{Error, Peer};
+use quietmeter_ledger::{SinceBackup, backup};
+use quietmeter_ledger_client::message::{
+    FIRST_FORMAT, Format, PROTOCOL, Request, Response, Success,
+};
+use quietmeter_ledger_client::{Deposit, Error, Peer, Redemption};
+use quietmeter_protocol::Money;
 use quietmeter_shardmap::NodeId;
-use quietmeter_testkit::{free_address, until};
+use quietmeter_testkit::{eventually, free_address, until};
 use quietmeter_transport::{Client, Protocol, Role};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsConnector;
 
+use crate::backup::restore;
 use crate::harness::{Cluster, DAY_MS};
+use crate::payouts::voucher;
+use crate::restore::signed;
 
-/// Copies of three running nodes of 0.2.0, after 300 deposits and one start of `store-0`. Never write
-/// them again.
-const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.2.0");
-const OLD: Protocol = Protocol { version: FIRST_FORMAT, ..PROTOCOL };
+/// Copies of three running nodes of each release, after 300 deposits and one start of `store-0`. Those of
+/// 0.3.0 and their backup also hold a named payment, notices and two redemptions. Never write them again.
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
-fn released() -> Cluster {
+fn released(release: &str) -> Cluster {
     let mut cluster = Cluster::new(3, DAY_MS);
     cluster.billing = Some(free_address());
     for (node, Peer { name, .. }) in cluster.peers.iter().enumerate() {
         fs::create_dir(cluster.config(node).data_dir).unwrap();
-        fs::write(cluster.file(node), fs::read(format!("{RELEASED}/{name}.redb")).unwrap())
-            .unwrap();
+        fs::copy(format!("{FIXTURES}/{release}/{name}.redb"), cluster.file(node)).unwrap();
     }
     cluster
 }
 
-/// Whether the state can still be given to a build of the first format.
-async fn is_in_first_format(cluster: &Cluster) -> bool {
+/// Whether the state can still be given to a build of that format.
+async fn can_be_read_in(version: Format, cluster: &Cluster) -> bool {
     let credentials = cluster.authority.credentials("operator", Role::Operator).unwrap();
-    let old = Client::<Request, Response>::new(credentials, cluster.peers[0].clone().into(), OLD);
+    let (node, old) = (cluster.peers[0].clone().into(), Protocol { version, ..PROTOCOL });
+    let old = Client::<Request, Response>::new(credentials, node, old);
     cluster.operator_at(0).totals().await.unwrap();
     match old.call(&Request::BackupState, Duration::from_secs(60)).await.unwrap() {
-        Ok(Success::Backup(state)) => state[0] == 1,
+        // After its first byte, the state of any later format names that format.
+        Ok(Success::Backup(state)) => state[0] == 1 || state[..2] == [2, version as u8],
         other => !format!("{other:?}").contains("has been upgraded"),
     }
 }
 
+/// Starts two nodes, and returns the third. That one stands in for an old build: it speaks only that
+/// format, and answers nothing.
+async fn beside_an_old_member(version: Format, cluster: &mut Cluster) -> Peer {
+    let listener = TcpListener::bind(&cluster.peers[2].address).await.unwrap();
+    let hold = |mut link: quietmeter_transport::Link| async move {
+        while link.receiver.receive::<(u64, Option<u64>, u8)>().await.is_ok() {}
+    };
+    let old = Protocol { version, ..PROTOCOL };
+    tokio::spawn(quietmeter_transport::serve(listener, cluster.config(2).credentials, old, hold));
+    for node in [0, 1] {
+        cluster.start(node);
+        cluster.operator().vouch_for_member(&cluster.peers[node].name).await.unwrap();
+    }
+    cluster.peers.pop().unwrap()
+}
+
 /// The whole HTTP response.
-async fn deposit_with_payment(cluster: &Cluster) -> String {
+async fn deposit_with_payment(cluster: &Cluster, number: u64, payment: &str) -> String {
     let credentials = cluster.authority.credentials("billing", Role::Billing).unwrap();
     let socket = TcpStream::connect(cluster.billing.as_ref().unwrap()).await.unwrap();
     let name = "ledger-0.ledger.quietmeter.internal".try_into().unwrap();
     let mut stream = TlsConnector::from(credentials.client()).connect(name, socket).await.unwrap();
-    let item =
-        json!({ "code": cluster.code(999, 1).to_string(), "nano_dollars": 5, "payment": "p" });
+    let Deposit { code, amount } = cluster.deposit(number);
+    let item = json!({ "code": code.to_string(), "nano_dollars": amount, "payment": payment });
     let body = json!({ "deposits": [item] }).to_string();
     let head = "POST /v1/deposits HTTP/1.1\r\nconnection: close\r\ncontent-length";
     stream.write_all(format!("{head}: {}\r\n\r\n{body}", body.len()).as_bytes()).await.unwrap();
@@ -60,14 +83,14 @@ async fn deposit_with_payment(cluster: &Cluster) -> String {
 
 #[tokio::test]
 async fn the_files_of_0_2_0_open_whole_and_are_upgraded() {
-    let mut cluster = released();
+    let mut cluster = released("0.2.0");
     cluster.start_all();
     for node in 0..3 {
         cluster.check(node, 300).await;
     }
     let map = cluster.operator().status().await.unwrap().map;
     assert_eq!((map.node(NodeId(0)).unwrap().incarnation, map.shard_count()), (5, 12));
-    until("the upgrade", async || !is_in_first_format(&cluster).await).await;
+    until("the upgrade", async || !can_be_read_in(FIRST_FORMAT, &cluster).await).await;
     cluster.fund(0..310).await;
     cluster.stop_all().await;
     cluster.start_all();
@@ -76,30 +99,88 @@ async fn the_files_of_0_2_0_open_whole_and_are_upgraded() {
 
 #[tokio::test]
 async fn a_member_of_the_first_format_holds_the_upgrade_back_and_cannot_return_after_it() {
-    let mut cluster = released();
-    // Stands in for an old build: it speaks only the first format, and answers nothing.
-    let listener = TcpListener::bind(&cluster.peers[2].address).await.unwrap();
-    let hold = |mut link: quietmeter_transport::Link| async move {
-        while link.receiver.receive::<(u64, Option<u64>, u8)>().await.is_ok() {}
-    };
-    tokio::spawn(quietmeter_transport::serve(listener, cluster.config(2).credentials, OLD, hold));
-    for node in [0, 1] {
-        cluster.start(node);
-        cluster.operator().vouch_for_member(&cluster.peers[node].name).await.unwrap();
-    }
-    let old = cluster.peers.pop().unwrap();
+    let mut cluster = released("0.2.0");
+    let old = beside_an_old_member(FIRST_FORMAT, &mut cluster).await;
     cluster.fund(300..310).await;
     until("a refusal that names the old node", async || {
-        let answer = deposit_with_payment(&cluster).await;
+        let answer = deposit_with_payment(&cluster, 999, "p").await;
         assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
         answer.contains("ledger-2 runs an older release")
     })
     .await;
-    assert!(is_in_first_format(&cluster).await);
+    assert!(can_be_read_in(FIRST_FORMAT, &cluster).await);
 
     cluster.operator().remove_member(&old.name).await.unwrap();
-    until("the upgrade", async || !is_in_first_format(&cluster).await).await;
-    assert!(deposit_with_payment(&cluster).await.contains(r#""status":"funded""#));
+    until("the upgrade", async || !can_be_read_in(FIRST_FORMAT, &cluster).await).await;
+    assert!(deposit_with_payment(&cluster, 999, "p").await.contains(r#""status":"funded""#));
     let added = cluster.operator().with_patience(Duration::from_secs(3)).add_member(old).await;
     assert!(matches!(added, Err(Error::Unavailable(cause)) if cause.contains("older release")));
+}
+
+/// Checks all that the files of 0.3.0 hold, besides the map.
+async fn check_0_3_0(cluster: &Cluster) {
+    for node in 0..cluster.peers.len() {
+        cluster.check(node, 300).await;
+    }
+    let (operator, redeemed) = (cluster.operator(), voucher(cluster, 0, 2, "a"));
+    assert_eq!(operator.redeem(redeemed).await.unwrap(), Ok(Redemption::AlreadyRedeemed));
+    let payouts = operator.payouts().await.unwrap();
+    assert_eq!((payouts.daily_limit, payouts.redemptions), (Some(Money::MAX), 2));
+    assert_eq!((payouts.recent, payouts.redeemed[&0]), (20_000_000, 20_000_000));
+    let answer = eventually("an answer to billing", async || {
+        // A restored node takes no deposit until a store node has called it.
+        cluster.client("store-0", Role::Store).phases().await;
+        let answer = deposit_with_payment(cluster, 299, "another").await;
+        (!answer.starts_with("HTTP/1.1 503")).then_some(answer)
+    });
+    assert!(answer.await.contains("other_payment"));
+}
+
+#[tokio::test]
+async fn the_files_of_0_3_0_open_whole_and_are_upgraded() {
+    let mut cluster = released("0.3.0");
+    for _ in 0..2 {
+        cluster.start_all();
+        check_0_3_0(&cluster).await;
+        let map = cluster.operator().status().await.unwrap().map;
+        assert_eq!((map.node(NodeId(0)).unwrap().incarnation, map.shard_count()), (5, 12));
+        until("the upgrade", async || !can_be_read_in(2, &cluster).await).await;
+        cluster.stop_all().await;
+    }
+}
+
+#[tokio::test]
+async fn a_backup_of_0_3_0_is_restored_whole_and_can_be_brought_up_to_date() {
+    let mut cluster = released("0.3.0");
+    let file = cluster.directory.path().join("backup");
+    fs::copy(format!("{FIXTURES}/0.3.0/ledger.backup"), &file).unwrap();
+    cluster.start_all();
+    let window = cluster.operator().watch_heads(&cluster.deployment).await.borrow().clone();
+    let updated = cluster.directory.path().join("updated");
+    fs::copy(&file, &updated).unwrap();
+    until("the upgrade", async || !can_be_read_in(2, &cluster).await).await;
+    assert_eq!(backup(&cluster.operator(), &updated).await.unwrap(), 300);
+
+    for file in [file, updated] {
+        cluster.stop_all().await;
+        (0..3).for_each(|node| cluster.wipe(node));
+        let since = SinceBackup { heads: signed(&window), ..Default::default() };
+        restore(&cluster.config(0), &file, &since).await.unwrap();
+        cluster.start_all();
+        check_0_3_0(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn beside_a_member_of_0_3_0_the_ledger_does_all_that_it_did_and_keeps_its_format() {
+    let mut cluster = released("0.3.0");
+    let old = beside_an_old_member(2, &mut cluster).await;
+    check_0_3_0(&cluster).await;
+    let (operator, fresh) = (cluster.operator(), voucher(&cluster, 0, 3, "a"));
+    assert_eq!(operator.redeem(fresh).await.unwrap(), Ok(Redemption::Redeemed));
+    assert!(deposit_with_payment(&cluster, 300, "q").await.contains(r#""status":"funded""#));
+    assert!(can_be_read_in(2, &cluster).await);
+
+    operator.remove_member(&old.name).await.unwrap();
+    until("the upgrade", async || !can_be_read_in(2, &cluster).await).await;
 }

@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use quietmeter_ledger_client::message::Request;
 use quietmeter_ledger_client::{Calendar, PayoutStatus};
 use quietmeter_protocol::{Dollars, Epoch};
 use serde::Serialize;
@@ -80,7 +81,7 @@ impl Operator {
 
     /// A ledger of version 0.2.0 has redeemed nothing and noted no date, and cannot be asked.
     async fn books(&self) -> Result<(PayoutStatus, Calendar)> {
-        match self.ledger.is_outdated().await {
+        match self.ledger.is_older_than(Request::Calendar.format()).await {
             true => Ok(Default::default()),
             false => Ok((self.ledger.payouts().await?, self.ledger.calendar().await?)),
         }
