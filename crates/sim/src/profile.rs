@@ -39,10 +39,14 @@ pub enum Fault {
     /// The ledger is lost, and comes back from a backup of any age.
     LedgerRestore,
     GatewayCrash,
+    /// One process cannot reach one store node, and everything else works.
+    CutLink,
+    /// A gateway reaches no store node, for a little less than its calls' leases can bear.
+    ShortCut,
 }
 
 impl Fault {
-    pub const ALL: [Self; 21] = {
+    pub const ALL: [Self; 23] = {
         use Fault::*;
         [
             Crash,
@@ -66,6 +70,8 @@ impl Fault {
             LedgerOutage,
             LedgerRestore,
             GatewayCrash,
+            CutLink,
+            ShortCut,
         ]
     };
 }
@@ -78,6 +84,8 @@ pub enum Weather {
     Calm,
     /// One store node fails at a time. No call is refused, and no running call is robbed.
     Rolling,
+    /// One cut at a time, amid long calls. No running call is robbed, and a cut link refuses none.
+    Frayed,
     /// Anything within the fault budget. No answer is wrong, and afterwards everything finishes.
     Storm,
     /// Any number of disks are lost. No answer is wrong, but a shard may never come back.
@@ -149,7 +157,7 @@ impl Profile {
         use Fault::*;
         use Weather::*;
         let weather =
-            dice.pick(&[Calm, Rolling, Ruin, Storm, Storm, Storm, Storm, Storm, Storm, Storm]);
+            if dice.percent(60) { Storm } else { dice.pick(&[Calm, Rolling, Frayed, Ruin]) };
         let replicas = dice.pick(&[3, 3, 3, 5]);
         let mild = Self {
             weather,
@@ -172,6 +180,10 @@ impl Profile {
                     faults: vec![Crash, CleanStop, EmptyDisk, StaleDisk, MoveShard],
                     ..mild
                 };
+            }
+            Frayed => {
+                let faults = vec![dice.pick(&[CutLink, ShortCut])];
+                return Self { faults, call: 15_000, outage: 12_000, ..mild };
             }
             Storm => Fault::ALL.into(),
             Ruin => {
@@ -202,13 +214,18 @@ impl Profile {
     /// How many seats of a shard may be damaged at once.
     pub fn budget(&self) -> usize {
         match self.weather {
-            Weather::Calm | Weather::Rolling => 1,
+            Weather::Calm | Weather::Rolling | Weather::Frayed => 1,
             Weather::Storm => self.replicas / 2,
             Weather::Ruin => self.replicas,
         }
     }
 
     pub fn is_mild(&self) -> bool {
-        matches!(self.weather, Weather::Calm | Weather::Rolling)
+        matches!(self.weather, Weather::Calm | Weather::Rolling | Weather::Frayed)
+    }
+
+    /// Whether every gateway can always reach a majority.
+    pub fn refuses_nothing(&self) -> bool {
+        self.is_mild() && !self.faults.contains(&Fault::ShortCut)
     }
 }

@@ -20,7 +20,7 @@ pub const DOUBT: Tick = 8_000;
 /// back this much sooner than the farther one's.
 pub const MAX_HEAD_START: Tick = 40;
 pub const HEAD_START_MARGIN: Tick = 15;
-/// Nobody waits for a decided mark or a heartbeat, so they may wait this long for company.
+/// Nobody waits for a decided mark, so it may wait this long for company.
 pub const MARK_SLACK: Tick = 200;
 /// Before a replica that has not answered is asked again.
 pub const RESEND: Tick = 500;
@@ -30,13 +30,21 @@ pub const REASK: Tick = 25;
 pub const MAX_TIES: u32 = 4;
 
 /// A call counts as running for this long after its claim or its coordinator's last word (S5).
-pub const LEASE: Tick = 6_000;
-/// How often a coordinator names its running calls. Three such messages in a row may be lost.
-pub const HEARTBEAT: Tick = 1_250;
+pub const LEASE: Tick = 6_500;
+/// A cover's copy of a claim has only this long for a heartbeat to name it. The replicas that granted
+/// it guard it meanwhile, and a whole new lease would keep the calls of a lost region from their refunds.
+pub const COVER_LEASE: Tick = 2 * HEARTBEAT;
+/// How often a coordinator names its running calls, and how long that may wait for company.
+pub const HEARTBEAT: Tick = 625;
+pub const HEARTBEAT_SLACK: Tick = 100;
+/// A gateway that is out of touch for no longer than this keeps its running calls.
+pub const BORNE_CUT: Tick = 5_000;
+/// Calls that one node remembers as named. Beyond it, only those that it has a record of get a lease.
+pub const MAX_NAMED_CALLS: usize = 2_000_000;
 pub const MAX_RUNNING_PER_MESSAGE: usize = 8_192;
 pub const SWEEP_INTERVAL: Tick = 250;
 /// Each seat sweeps this much later than the one before, so that they seldom compete.
-pub const SWEEP_STAGGER: Tick = 600;
+pub const SWEEP_STAGGER: Tick = 500;
 /// By then a sweep has filed a settlement whose decided mark was lost.
 pub const SWEPT_WITHIN: Tick = 15_000;
 pub const MAX_SWEEPS: usize = 4_096;
@@ -134,7 +142,11 @@ const _: () = {
     assert!(MIN_HEDGE <= MAX_HEDGE && REASK <= RESEND && RESEND <= MAX_FETCH_RESEND);
     assert!(PULL_RETRY <= PULL_BUSY && PULL_BUSY <= PULL_IDLE);
     assert!(FIRST_BENCH_PAUSE <= LAST_BENCH_PAUSE && SETTLE_PATIENCE < SETTLE_DEADLINE);
-    assert!(4 * HEARTBEAT + MARK_SLACK < LEASE, "a lease outlasts three lost heartbeats");
+    let unnamed = HEARTBEAT / 2 + HEARTBEAT + HEARTBEAT_SLACK;
+    assert!(
+        unnamed + BORNE_CUT < LEASE && unnamed < COVER_LEASE,
+        "no running call loses its lease"
+    );
     assert!(MAX_HEAD_START + MAX_HEDGE + RESEND < DEADLINE, "every replica is asked, and again");
     assert!(SEARCH_WAIT + RESEND < DEADLINE, "a search is refused while its asker still waits");
     assert!(DEADLINE < SETTLE_PATIENCE, "only settling gives up on its caller and goes on");

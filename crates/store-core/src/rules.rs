@@ -27,7 +27,7 @@ impl Question {
 #[derive(Clone, Copy, Debug)]
 pub struct Undecided {
     pub record: Option<Record>,
-    /// Whether the call's lease has yet to run out (S5).
+    /// Whether the call's lease has yet to run out (S5). A replica with no record may know that too.
     pub running: bool,
     /// The horizon, or the one that the replica has closed for (S10).
     pub lowest_floor: Epoch,
@@ -35,7 +35,7 @@ pub struct Undecided {
 
 /// The answer to `question`, and the record that must be synced before it is sent, if any.
 pub fn vote(slot: Undecided, tag: Tag, question: &Question) -> (ReplicaAnswer, Option<Record>) {
-    let running = slot.running && slot.record.is_some_and(|record| record.accepted.is_none());
+    let running = slot.running && slot.record.is_none_or(|record| record.accepted.is_none());
     let open = |record| (ReplicaAnswer::Open { record: Box::new(record), running }, None);
     match *question {
         Question::LookUp(_) => slot.record.map_or((ReplicaAnswer::Nothing, None), open),

@@ -3,6 +3,7 @@
 //! A gateway's client and a store node, towards its peers, both drive a [`Mesh`] from one thread.
 
 mod clock;
+mod dial;
 mod health;
 mod inbox;
 mod limits;

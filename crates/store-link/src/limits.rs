@@ -22,3 +22,8 @@ pub const LATE_PING_GAP: Duration = Duration::from_millis(400);
 /// How often links are checked while a ping is out, and otherwise.
 pub const BUSY_CHECK: Duration = Duration::from_millis(100);
 pub const IDLE_CHECK: Duration = Duration::from_secs(4);
+
+/// For this long after a link is lost, an unanswered dial is joined by another after each gap. That
+/// is as long as the leases of running calls can have left (S5).
+pub const EAGER_TIME: Duration = Duration::from_secs(4);
+pub const EAGER_GAP: Duration = Duration::from_millis(250);

@@ -6,29 +6,23 @@ use std::time::Duration;
 
 use quietmeter_shardmap::{Incarnation, NodeId, ShardMap};
 use quietmeter_store_core::Tick;
-use quietmeter_transport::{Backoff, Credentials, Endpoint, Role, Sender, connect};
+use quietmeter_transport::{Credentials, Endpoint, Role, Sender};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::dial::{News, keep_open};
 use crate::health::Health;
-use crate::limits::{BUSY_CHECK, IDLE_CHECK, LAST_PING_GAP, PONG_TIMEOUT, SILENCE};
-use crate::wire::{Frame, PROTOCOL};
+use crate::limits::{BUSY_CHECK, IDLE_CHECK, LAST_PING_GAP, SILENCE};
+use crate::wire::Frame;
 use crate::{Inbox, Post};
 
 pub enum MeshEvent<M> {
     Message(NodeId, M),
     /// The round trip in milliseconds, or `None` while the node cannot be reached.
     Distance(NodeId, Option<Tick>),
-}
-
-/// From a node's dialling task to the mesh.
-enum News<M> {
-    Up { sender: Sender, handshake: Duration, version: u16 },
-    Frame(Frame<M>),
-    Down,
 }
 
 struct Peer {
@@ -276,45 +270,5 @@ impl Open {
             let _ = self.sender.send(&Frame::<()>::Ping);
         }
         due
-    }
-}
-
-/// Dials, passes on what arrives, and dials again, until the mesh drops it.
-async fn keep_open<M: DeserializeOwned>(
-    credentials: Credentials,
-    node: NodeId,
-    endpoint: Endpoint,
-    hurry: Arc<Notify>,
-    news: Post<(NodeId, News<M>)>,
-) {
-    let tell = async |what| news.send((node, what)).await;
-    let mut backoff = Backoff::default();
-    let mut last_complaint = String::new();
-    loop {
-        let dialled = Instant::now();
-        let error = match connect(&credentials, &endpoint, PROTOCOL).await {
-            Ok(mut link) => {
-                let (sender, version) = (link.sender, link.version);
-                tell(News::Up { sender, handshake: dialled.elapsed(), version }).await;
-                let error = loop {
-                    match link.receiver.receive().await {
-                        Ok(frame) => tell(News::Frame(frame)).await,
-                        Err(error) => break error,
-                    }
-                };
-                // A node that accepts and hangs up at once must not be dialled in a tight loop.
-                if dialled.elapsed() > PONG_TIMEOUT {
-                    backoff.reset();
-                }
-                error
-            }
-            Err(error) => error,
-        };
-        tell(News::Down).await;
-        if last_complaint != error.to_string() {
-            tracing::info!(node = endpoint.name, %error, "no link to a store node");
-            last_complaint = error.to_string();
-        }
-        let _ = tokio::time::timeout(backoff.next_pause(), hurry.notified()).await;
     }
 }

@@ -15,7 +15,11 @@ const MAX_ZOMBIES: usize = 3;
 
 impl World {
     pub(super) fn inject(&mut self) {
-        let waits = self.profile.weather == Weather::Rolling && !self.is_healthy();
+        let waits = match self.profile.weather {
+            Weather::Rolling => !self.is_healthy(),
+            Weather::Frayed => self.was_just_cut(),
+            _ => false,
+        };
         if waits || self.profile.faults.is_empty() {
             return;
         }
@@ -85,6 +89,8 @@ impl World {
                 self.schedule(outage + 1, Event::Input(pid, Input::Overloaded(false)));
             }
             Fault::LedgerOutage => self.network.ledger_down_until = until,
+            Fault::CutLink => self.cut_link(pid, node, outage),
+            Fault::ShortCut => self.cut_gateway_off(outage),
             _ => self.crash_gateway(),
         }
     }

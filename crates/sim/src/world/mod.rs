@@ -1,5 +1,6 @@
 //! One simulated cluster: the production cores and shard map, a network, and a queue of events.
 
+mod cuts;
 mod faults;
 mod healing;
 mod network;
@@ -35,6 +36,8 @@ enum Event {
     /// The process has heard of a restored ledger.
     Exit(Pid, NodeId),
     EndCall(Box<Call>),
+    /// The process's transport notices which links are up.
+    Redial(Pid),
     /// One more fault, at a moment chosen to hurt.
     Ambush,
     /// These three come again and again, until healing begins.
@@ -203,6 +206,8 @@ impl World {
                 }
             }
             Event::EndCall(call) => self.end_call(*call)?,
+            Event::Redial(pid) if self.processes[pid].is_some() => self.report_links(pid),
+            Event::Redial(_) => {}
             Event::Upkeep => {
                 self.upkeep()?;
                 self.repeat(600, Event::Upkeep);

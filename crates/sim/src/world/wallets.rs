@@ -237,7 +237,7 @@ impl World {
             (_, Outcome::Unavailable(cause)) => {
                 self.counts.refused += 1;
                 let expired = cause == Unavailable::Expired;
-                ensure(!mild || expired, || {
+                ensure(!self.profile.refuses_nothing() || expired, || {
                     format!("{errand:?} failed with a majority up: {cause}")
                 })?;
             }

@@ -2,6 +2,7 @@
 
 mod benching;
 mod costs;
+mod leases;
 mod pitfalls;
 mod searches;
 mod slowness;

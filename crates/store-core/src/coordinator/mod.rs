@@ -17,7 +17,9 @@ use rustc_hash::FxHashMap;
 use self::audit::Audit;
 use self::operation::{Next, Operation};
 use self::wire::Wire;
-use crate::limits::{HEARTBEAT, MARK_SLACK, MAX_OPERATIONS, MAX_REPLICAS, MAX_RUNNING_PER_MESSAGE};
+use crate::limits::{
+    HEARTBEAT, HEARTBEAT_SLACK, MAX_OPERATIONS, MAX_REPLICAS, MAX_RUNNING_PER_MESSAGE,
+};
 use crate::{Record, Reply, Request, Settlement, ShardAudit, Slot, Tag, Terms, Tick};
 
 /// The caller's name for something that it asked for. Each job gets exactly one [`Effect::Done`].
@@ -114,6 +116,9 @@ impl Coordinator {
             for tag in self.tags(|operation| operation.awaits(node)) {
                 self.step(now, tag, |operation, wire| operation.on_link_down(wire, node));
             }
+        } else if round_trip.is_some() && was_down {
+            // Its leases may be about to end.
+            self.name_running_calls(now, |member| member == node, 0);
         }
     }
 
@@ -186,7 +191,7 @@ impl Coordinator {
         }
         if now >= self.heartbeat {
             self.heartbeat = now + HEARTBEAT;
-            self.name_running_calls(now);
+            self.name_running_calls(now, |_| true, HEARTBEAT_SLACK);
         }
     }
 
@@ -261,16 +266,16 @@ impl Coordinator {
     }
 
     /// S5. Every member is told, so one that has restarted or is new needs nothing else.
-    fn name_running_calls(&mut self, now: Tick) {
+    fn name_running_calls(&mut self, now: Tick, is_told: impl Fn(NodeId) -> bool, within: Tick) {
         let mut by_node: BTreeMap<NodeId, Vec<Slot>> = BTreeMap::new();
         for (slot, _) in self.running.iter().filter(|(_, won)| **won + HEARTBEAT / 2 <= now) {
-            for node in self.wire.members(slot.shard) {
+            for node in self.wire.members(slot.shard).filter(|node| is_told(*node)) {
                 by_node.entry(node).or_default().push(*slot);
             }
         }
         for (node, slots) in by_node {
             for slots in slots.chunks(MAX_RUNNING_PER_MESSAGE) {
-                self.wire.send(node, Request::Running(slots.to_vec()), MARK_SLACK);
+                self.wire.send(node, Request::Running(slots.to_vec()), within);
             }
         }
     }

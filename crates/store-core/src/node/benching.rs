@@ -8,7 +8,9 @@ use quietmeter_shardmap::{Bench, NodeId, Outlook, Seat, Shard, Standing, ViewNum
 
 use super::io::Io;
 use super::replica::{Replica, Role};
-use crate::limits::{BENCH_BEHIND, BENCH_UNREACHABLE, FIRST_BENCH_PAUSE, LAST_BENCH_PAUSE};
+use crate::limits::{
+    BENCH_BEHIND, BENCH_UNREACHABLE, COVER_LEASE, FIRST_BENCH_PAUSE, LAST_BENCH_PAUSE,
+};
 use crate::{Coordinator, Damaged, Key, Record, Storage, Tick, Trust, rules};
 
 #[derive(Default)]
@@ -51,7 +53,7 @@ impl Replica {
         // What lies behind the horizon has been cleared away here, and would not be again.
         match source.terms.floor < self.tidied {
             true => Ok(()),
-            false => self.merge(io, key, source, Record::cover),
+            false => self.merge(io, key, source, Record::cover, COVER_LEASE),
         }
     }
 

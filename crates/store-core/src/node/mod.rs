@@ -6,6 +6,7 @@ mod benching;
 mod holes;
 mod horizon;
 mod io;
+mod leases;
 mod membership;
 mod pull;
 mod replica;
@@ -22,7 +23,7 @@ use self::admission::Admission;
 use self::io::{Asker, Io};
 use self::membership::{Identity, Stop};
 use self::replica::{Replica, Role};
-use crate::limits::{LEASE, PAUSE, PULL_BUSY, PULL_IDLE, REASK, SWEEP_INTERVAL};
+use crate::limits::{PAUSE, PULL_BUSY, PULL_IDLE, REASK, SWEEP_INTERVAL};
 use crate::reopening::Inspection;
 use crate::wide::{Searches, WideSearch};
 use crate::{
@@ -67,6 +68,10 @@ pub struct Node<S> {
     /// When the replicas next need attention, and when they were last swept.
     due: Tick,
     swept: Tick,
+    /// Whether any replica had a lease then, so that the next sweep was due soon.
+    had_leases: bool,
+    /// In all replicas.
+    named_calls: usize,
     reported: Vec<Command>,
     reported_at: Tick,
     report_due: Tick,
@@ -91,6 +96,8 @@ impl<S: Storage> Node<S> {
             searches: Searches::new(),
             due: now,
             swept: now,
+            had_leases: false,
+            named_calls: 0,
             reported: Vec::new(),
             reported_at: now,
             report_due: now,
@@ -198,15 +205,7 @@ impl<S: Storage> Node<S> {
                     replica.learn(&mut self.io, slot.key, &settlement)?;
                 }
             }
-            Request::Running(slots) => {
-                for Slot { shard, key } in slots {
-                    if let Some(open) =
-                        self.replicas.get_mut(&shard).and_then(|r| r.open.get_mut(&key))
-                    {
-                        open.lease = now + LEASE;
-                    }
-                }
-            }
+            Request::Running(slots) => self.on_heartbeat(slots),
             Request::Inspect { tag, shard } => {
                 let said = self.inspect(now, shard).map(Box::new);
                 let answer = said.map_or(ReplicaAnswer::NotVoting, ReplicaAnswer::Inspected);
@@ -350,21 +349,21 @@ impl<S: Storage> Node<S> {
     fn attend(&mut self) -> Result<(), Damaged> {
         let (now, announced) = (self.io.now, self.map.announced_horizon());
         let sweeps = now >= self.swept + SWEEP_INTERVAL;
-        let paused = self.admission.open_records > 0 && now >= self.swept + PAUSE;
+        let paused = self.had_leases && now >= self.swept + PAUSE;
         if sweeps {
             self.swept = now;
         }
         let mut due = Tick::MAX;
         for (&shard, replica) in &mut self.replicas {
             if paused {
-                replica.open.values_mut().for_each(|open| open.lease = now + LEASE);
+                replica.renew_leases(now);
             }
             if sweeps {
                 replica.sweep(now, &mut self.coordinator);
                 let listed = self.map.shard(shard).and_then(|view| view.seat_of(self.io.me));
                 replica.begin_closing(announced, listed.map_or(0, |seat| seat.closed));
             }
-            if !replica.open.is_empty() || announced > replica.lowest_floor() {
+            if replica.has_leases() || announced > replica.lowest_floor() {
                 due = due.min(self.swept + SWEEP_INTERVAL);
             }
             if !replica.open.is_empty() || announced > replica.tidied {
@@ -378,6 +377,8 @@ impl<S: Storage> Node<S> {
             due = due.min(replica.pull(&mut self.io, announced));
         }
         self.admission.open_records = self.open_records();
+        self.named_calls = self.replicas.values().map(|replica| replica.named.len()).sum();
+        self.had_leases = self.replicas.values().any(Replica::has_leases);
         self.due = due.min(self.report()).min(now + PULL_IDLE).max(now + 1);
         Ok(())
     }

@@ -10,21 +10,14 @@ use super::audit::Audit;
 use super::benching::Benching;
 use super::horizon::Closing;
 use super::io::Io;
+use super::leases::Open;
 use super::pull::Pull;
-use crate::limits::{DEADLINE, LEASE, MAX_SWEEPS, SWEEP_STAGGER};
+use crate::limits::LEASE;
 use crate::rules::{self, Undecided};
 use crate::{
-    Attempt, Coordinator, Damaged, Key, Progress, Pruned, Question, Record, ReplicaAnswer, Saved,
-    Settlement, Slot, Storage, Tag, Tick, Totals, Trust,
+    Attempt, Damaged, Key, Progress, Pruned, Question, Record, ReplicaAnswer, Saved, Settlement,
+    Slot, Storage, Tag, Tick, Totals, Trust,
 };
-
-pub(super) struct Open {
-    pub record: Record,
-    /// Until when the call counts as running (S5).
-    pub lease: Tick,
-    /// The sweep leaves the record alone until then, because it has just tried.
-    swept: Tick,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
@@ -47,6 +40,8 @@ pub(super) struct Replica {
     pub exact: BTreeMap<(NodeId, Epoch), Totals>,
     /// No key is both here and among the settlements.
     pub open: FxHashMap<Key, Open>,
+    /// Until when each call that a heartbeat has named counts as running, with a record here or not.
+    pub named: FxHashMap<Key, Tick>,
     /// This process's seat, if the view names it.
     pub seat: Option<Seat>,
     /// One for each other seat.
@@ -63,6 +58,8 @@ pub(super) struct Replica {
 impl Replica {
     pub fn new(now: Tick, id: ShardId, view: Shard, saved: Saved) -> Self {
         let Saved { progress, pruned, open } = saved;
+        // Nobody knows whether these calls run, so their gateways are given time to say so.
+        let open = open.into_iter().map(|(key, record)| (key, Open::leased(record, now + LEASE)));
         Self {
             id,
             view,
@@ -70,7 +67,8 @@ impl Replica {
             progress,
             pruned,
             exact: BTreeMap::new(),
-            open: open.into_iter().map(|(key, record)| (key, Open::new(now, record))).collect(),
+            open: open.collect(),
+            named: FxHashMap::default(),
             seat: None,
             pulls: BTreeMap::new(),
             demand: 0,
@@ -179,22 +177,25 @@ impl Replica {
         }
         let undecided = Undecided {
             record: held.map(|open| open.record),
-            running: held.is_some_and(|open| io.now < open.lease),
+            running: io.now < held.map_or_else(|| self.named_until(key), |open| open.lease),
             lowest_floor: self.lowest_floor(),
         };
         let (answer, record) = rules::vote(undecided, tag, question);
         if let Some(record) = record {
-            let runs = matches!(question, Question::Claim(_));
-            self.put(io, key, record, runs);
+            let fresh = match question {
+                Question::Claim(_) => Open::leased(record, io.now + LEASE),
+                _ => Open::being_decided(record, io.now),
+            };
+            self.put(io, key, fresh);
         }
         Ok(answer)
     }
 
-    /// `runs` says that a record which is new here may belong to a running call.
-    fn put<S: Storage>(&mut self, io: &mut Io<S>, key: Key, record: Record, runs: bool) {
+    /// Stores the record of `fresh`, whose times count only if the key is new here.
+    fn put<S: Storage>(&mut self, io: &mut Io<S>, key: Key, mut fresh: Open) {
+        let record = fresh.record;
         io.write().put_open(Slot { shard: self.id, key }, &record);
-        let fresh =
-            Open { lease: if runs { io.now + LEASE } else { 0 }, ..Open::new(io.now, record) };
+        fresh.lease = fresh.lease.max(self.named_until(key));
         let held = &mut self.open.entry(key).or_insert(fresh).record;
         record.assert_follows(held);
         *held = record;
@@ -233,18 +234,20 @@ impl Replica {
         Ok(news)
     }
 
-    /// Takes in a source's undecided record, by the rule of a rejoin (S8) or of a cover (S12).
+    /// Takes in a source's undecided record, by the rule of a rejoin (S8) or of a cover (S12). If it
+    /// is new here, its call counts as running for `lease`.
     pub fn merge<S: Storage>(
         &mut self,
         io: &mut Io<S>,
         key: Key,
         source: &Record,
         rule: fn(Option<Record>, &Record) -> Record,
+        lease: Tick,
     ) -> Result<(), Damaged> {
         let held = self.open.get(&key).map(|open| open.record);
         let record = rule(held, source);
         if held != Some(record) && (held.is_some() || !self.is_settled(io, key, source)?) {
-            self.put(io, key, record, true);
+            self.put(io, key, Open::leased(record, io.now + lease));
         }
         Ok(())
     }
@@ -268,36 +271,5 @@ impl Replica {
             }
         }
         Ok(())
-    }
-
-    /// S5: hands the records whose calls have gone quiet to the node's coordinator.
-    pub fn sweep(&mut self, now: Tick, coordinator: &mut Coordinator) {
-        // Or one burst would cost its memory, and the time to scan it, for ever.
-        self.open.shrink_to(4 * self.open.len() + 256);
-        let position = self
-            .view
-            .seats
-            .iter()
-            .position(|seat| Some(seat.member) == self.seat.map(|s| s.member));
-        let (Role::Voting, Some(position)) = (self.role, position) else { return };
-        let turn = (position + self.id.0 as usize) % self.view.seats.len();
-        let (wait, horizon) = (turn as Tick * SWEEP_STAGGER, self.horizon());
-        for (&key, open) in &mut self.open {
-            if now >= open.lease.max(open.swept) + wait && open.record.terms.floor >= horizon {
-                if coordinator.operations() >= MAX_SWEEPS {
-                    return;
-                }
-                open.swept = now + DEADLINE;
-                coordinator.sweep(now, Slot { shard: self.id, key }, &open.record);
-            }
-        }
-    }
-}
-
-impl Open {
-    /// Nobody knows whether a loaded or copied record's call runs, so its coordinator is given time
-    /// to say so.
-    fn new(now: Tick, record: Record) -> Self {
-        Self { record, lease: now + LEASE, swept: now + DEADLINE }
     }
 }

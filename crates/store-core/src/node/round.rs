@@ -11,7 +11,7 @@ use quietmeter_shardmap::NodeId;
 use super::io::Io;
 use super::pull::Reading;
 use super::replica::{Replica, Role};
-use crate::limits::{MAX_FETCH_RESEND, PAGE_SETTLEMENTS, RESEND};
+use crate::limits::{LEASE, MAX_FETCH_RESEND, PAGE_SETTLEMENTS, RESEND};
 use crate::rules::{Cursors, Span};
 use crate::{
     Batches, Damaged, Fetch, Fetched, Filed, Key, Order, Output, Page, PeerMessage, Record,
@@ -152,7 +152,7 @@ impl Round {
                 self.stage = if more { Stage::Open { after } } else { Stage::Summary };
                 if replica.role == Role::Rejoining {
                     for (key, record) in &records {
-                        replica.merge(io, *key, record, Record::copy)?;
+                        replica.merge(io, *key, record, Record::copy, LEASE)?;
                     }
                 } else if self.reading.covers && trust == Trust::Voting {
                     for (key, record) in &records {

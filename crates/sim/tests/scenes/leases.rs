@@ -1,0 +1,98 @@
+//! S5: a running call keeps its charge, and an orphan does not wait long.
+
+use quietmeter_protocol::Money;
+use quietmeter_shardmap::NodeId;
+use quietmeter_store_core::limits::{HEARTBEAT, LEASE};
+use quietmeter_store_core::{Ballot, Effect, Outcome, Question, ReplicaAnswer, Request};
+
+use crate::stage::{A, B, Pid, Stage, accept, charged, prepare, proof, slot};
+
+const X: Pid = 0;
+const Y: Pid = 1;
+const Z: Pid = 2;
+
+impl Stage {
+    fn name_call(&mut self, pid: Pid) {
+        self.tell(pid, Request::Running(vec![slot(0)]));
+    }
+
+    fn lets_recover(&mut self, pid: Pid) -> bool {
+        let ballot = Ballot { round: 9, draw: 0 };
+        let question = Question::Prepare { ballot, terms: proof(A), finishing: false };
+        self.ask(pid, 0, question).answer != ReplicaAnswer::Running
+    }
+}
+
+#[test]
+fn a_replica_that_the_gateway_cannot_reach_finds_no_majority_to_refund_with() {
+    let mut stage = Stage::new(3, 0);
+    assert!(stage.grants(X, A) && stage.grants(Y, A));
+    for _ in 0..3 * LEASE / HEARTBEAT {
+        stage.talk(&[X, Y, Z], HEARTBEAT);
+        stage.name_call(Y);
+        stage.name_call(Z);
+    }
+    for pid in [Y, Z] {
+        let reply = stage.ask(pid, 0, accept(0, proof(A), charged(proof(A))));
+        assert_eq!(reply.answer, ReplicaAnswer::Yes);
+    }
+}
+
+#[test]
+fn a_lease_without_a_record_bars_only_a_refund_and_only_until_it_ends() {
+    let mut stage = Stage::new(3, 0);
+    [X, Y, Z].into_iter().for_each(|pid| stage.name_call(pid));
+    assert_eq!(stage.ask(X, 0, Question::LookUp(0..=9)).answer, ReplicaAnswer::Nothing);
+    assert_eq!(stage.ask(X, 0, prepare(1, proof(A))).answer, ReplicaAnswer::Promised(None));
+
+    // A rival's claim comes and goes.
+    assert!(stage.grants(Y, B));
+    stage.name_call(Y);
+    stage.release(Y, B);
+    assert!(!stage.lets_recover(Y));
+
+    stage.talk(&[Z], LEASE);
+    assert!(stage.lets_recover(Z));
+}
+
+#[test]
+fn a_pause_does_not_end_a_lease_without_a_record() {
+    let mut stage = Stage::new(3, 0);
+    stage.name_call(Z);
+    stage.talk(&[Z], HEARTBEAT);
+    stage.now += 2 * LEASE;
+    stage.talk(&[Z], 0);
+    assert!(!stage.lets_recover(Z));
+}
+
+#[test]
+fn a_gateway_names_its_calls_as_soon_as_a_link_is_back() {
+    let mut stage = Stage::new(3, 0);
+    let mut gateway = stage.coordinator();
+    gateway.claim(stage.now, 0, slot(0), proof(A));
+    let Outcome::Won(_permit) = stage.serve(&mut gateway, &[X, Y, Z]) else { panic!("it lost") };
+    gateway.on_link(stage.now, NodeId(1), None);
+    gateway.on_link(stage.now + 4_000, NodeId(1), Some(80));
+    let effects: Vec<Effect> = gateway.effects().collect();
+    let [Effect::Send { to: NodeId(1), request, within: 0 }] = &effects[..] else {
+        panic!("{effects:?}");
+    };
+    assert_eq!(*request, Request::Running(vec![slot(0)]));
+}
+
+/// The gateway dies with X, whose silence is noticed as late as it can be.
+#[test]
+fn a_cover_does_not_keep_an_orphan_from_its_refund() {
+    for dead in [X, Y, Z] {
+        let mut stage = Stage::new(3, 0);
+        let living = [(dead + 1) % 3, (dead + 2) % 3];
+        assert!(stage.grants(dead, A) && stage.grants(living[0], A));
+        stage.talk(&living, 4_000);
+        for pid in living {
+            let now = stage.now;
+            stage.node(pid).on_link(now, NodeId(dead as u32), None);
+        }
+        stage.talk(&living, 5_000);
+        assert_eq!(stage.holds(living[0], slot(0)), Some(proof(A).charged(Money::ZERO)));
+    }
+}

@@ -1,0 +1,87 @@
+//! S5: which calls count as running, and the sweep of those that no longer do.
+//!
+//! A gateway names its calls to every replica, also to one that it never asked. Any majority that
+//! could refund a call then has a replica of the majority that its gateway reaches.
+
+use super::Node;
+use super::replica::{Replica, Role};
+use crate::limits::{DEADLINE, LEASE, MAX_NAMED_CALLS, MAX_SWEEPS, SWEEP_INTERVAL, SWEEP_STAGGER};
+use crate::{Coordinator, Key, Record, Slot, Storage, Tick};
+
+/// An undecided record.
+pub(super) struct Open {
+    pub record: Record,
+    /// Until when the call counts as running.
+    pub lease: Tick,
+    /// The sweep leaves the record alone until then, because someone has just tried to decide it.
+    swept: Tick,
+}
+
+impl Open {
+    pub fn leased(record: Record, until: Tick) -> Self {
+        Self { record, lease: until, swept: 0 }
+    }
+
+    /// For a record that a ballot has brought.
+    pub fn being_decided(record: Record, now: Tick) -> Self {
+        Self { record, lease: 0, swept: now + DEADLINE }
+    }
+}
+
+impl<S: Storage> Node<S> {
+    pub(super) fn on_heartbeat(&mut self, running: Vec<Slot>) {
+        let now = self.io.now;
+        for Slot { shard, key } in running {
+            let Some(replica) = self.replicas.get_mut(&shard) else { continue };
+            if let Some(open) = replica.open.get_mut(&key) {
+                open.lease = now + LEASE;
+            }
+            // Even beside a record, which may be a rival's claim that is about to be released.
+            if self.named_calls < MAX_NAMED_CALLS || replica.named.contains_key(&key) {
+                self.named_calls += usize::from(replica.named.insert(key, now + LEASE).is_none());
+            }
+        }
+        self.due = self.due.min(self.swept + SWEEP_INTERVAL);
+    }
+}
+
+impl Replica {
+    pub fn named_until(&self, key: Key) -> Tick {
+        self.named.get(&key).copied().unwrap_or(0)
+    }
+
+    pub fn has_leases(&self) -> bool {
+        !self.open.is_empty() || !self.named.is_empty()
+    }
+
+    /// For a node that was paused, and may have heartbeats yet to read.
+    pub fn renew_leases(&mut self, now: Tick) {
+        let leases = self.open.values_mut().map(|open| &mut open.lease);
+        leases.chain(self.named.values_mut()).for_each(|lease| *lease = now + LEASE);
+    }
+
+    /// Hands the records whose calls have gone quiet to the node's coordinator.
+    pub fn sweep(&mut self, now: Tick, coordinator: &mut Coordinator) {
+        self.named.retain(|_, lease| now < *lease);
+        // Or one burst would cost its memory, and the time to scan it, for ever.
+        self.named.shrink_to(4 * self.named.len() + 256);
+        self.open.shrink_to(4 * self.open.len() + 256);
+        let position = self
+            .view
+            .seats
+            .iter()
+            .position(|seat| Some(seat.member) == self.seat.map(|s| s.member));
+        let (Role::Voting, Some(position)) = (self.role, position) else { return };
+        let turn = (position + self.id.0 as usize) % self.view.seats.len();
+        let (wait, horizon) = (turn as Tick * SWEEP_STAGGER, self.horizon());
+        for (&key, open) in &mut self.open {
+            if now >= open.lease.max(open.swept) + wait && open.record.terms.floor >= horizon {
+                if coordinator.operations() >= MAX_SWEEPS {
+                    return;
+                }
+                open.swept = now + DEADLINE;
+                coordinator.sweep(now, Slot { shard: self.id, key }, &open.record);
+            }
+        }
+    }
+}
