@@ -1,0 +1,185 @@
+"""An operator's steps on a `dev` cluster, as the manual gives them."""
+
+import contextlib
+import http.client
+import json
+import os
+import select
+import shutil
+import signal
+import socket
+import sys
+import threading
+import time
+import tomllib
+import urllib.parse
+
+from lib.mishaps import attempt
+from lib.rig import binary, need, until
+
+
+def qm(c, *args, **more):
+    """A `--cluster` command. It never raises."""
+    return attempt(*args, "--cluster", c.dir, **more)
+
+
+def must(c, *args, **more):
+    done = qm(c, *args, **more)
+    need(done.ok, f"set-up: {' '.join(map(str, args[:2]))} failed: {done.said[-300:]}")
+    return done.out
+
+
+def node(c, name):
+    return next(n for n in c.nodes if n["name"] == name)
+
+
+def end(*nodes):
+    for n in nodes:
+        if pid := n.pop("pid", None):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+    time.sleep(1)
+
+
+def heal(c, seconds=60):
+    until(lambda: c.status().get("healthy"), seconds, "set-up: the cluster did not become healthy")
+
+
+def get(url, path):
+    with contextlib.closing(
+        http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=20)
+    ) as link:
+        link.request("GET", path)
+        reply = link.getresponse()
+        return reply.status, reply.read()
+
+
+def figure(n, name):
+    with contextlib.suppress(OSError):
+        lines = get(n["admin_url"], "/metrics")[1].decode().splitlines()
+        return next(
+            (float(line.split()[-1]) for line in lines if line.startswith((name + " ", name + "{"))), None
+        )
+
+
+def leader(c):
+    return until(
+        lambda: next((n for n in c.role("ledger") if figure(n, "quietmeter_ledger_leader") == 1), None),
+        20,
+        "set-up: no leader",
+    )
+
+
+def lose_ledger(c):
+    end(*c.role("ledger"))
+    for n in c.role("ledger"):
+        shutil.rmtree(n["data_dir"], ignore_errors=True)
+
+
+def restore(c, file, *flags):
+    """Step 4 of docs/restore.md, up to the command."""
+    first = c.role("ledger")[0]
+    return attempt(
+        "restore", *first["argv"][2:6], file, *(flags or ("--topology", c.dir / "topology.toml")), timeout=90
+    )
+
+
+def start_restored(c, wait=True):
+    """The rest of step 4, and steps 5 and 6."""
+    for n in c.role("ledger"):
+        c.revive(n)
+    end(*c.role("store"))
+    for n in c.role("store"):
+        c.revive(n)
+    if wait:
+        heal(c)
+
+
+def audit(c):
+    return json.loads(qm(c, "audit", "--json").out)
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return probe.getsockname()[1]
+
+
+def list_node(c, name, role, region):
+    """Adds a node to the topology. It is not provisioned or started."""
+    admin, file = free_port(), c.dir / "topology.toml"
+    extra = f'billing = "127.0.0.1:{free_port()}"\n' if role == "ledger" else ""
+    file.write_text(
+        file.read_text() + f'\n[[nodes]]\nname = "{name}"\nrole = "{role}"\nregion = "{region}"\n'
+        f'address = "127.0.0.1:{free_port()}"\nadmin = "127.0.0.1:{admin}"\n{extra}'
+    )
+    data = str(c.dir / "data" / name)
+    c.nodes.append(
+        {
+            "name": name,
+            "role": role,
+            "admin_url": f"http://127.0.0.1:{admin}",
+            "data_dir": data,
+            "argv": [binary(), "run", "--bundle", str(c.dir / "nodes" / name), "--data", data],
+        }
+    )
+    return c.nodes[-1]
+
+
+def unlist_node(c, name):
+    file = c.dir / "topology.toml"
+    file.write_text(
+        "[[nodes]]".join(
+            part for part in file.read_text().split("[[nodes]]") if f'name = "{name}"\n' not in part
+        )
+    )
+    c.nodes = [n for n in c.nodes if n["name"] != name]
+
+
+class Switch:
+    """A TCP hop on loopback that can be cut and mended."""
+
+    def __init__(self, port):
+        self.far, self.is_cut, self.open = port, False, []
+        self.server = socket.create_server(("127.0.0.1", 0))
+        self.port = self.server.getsockname()[1]
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
+        while True:
+            threading.Thread(target=self.one, args=(self.server.accept()[0],), daemon=True).start()
+
+    def one(self, near):
+        with near, contextlib.suppress(OSError):
+            if self.is_cut:
+                return
+            with socket.create_connection(("127.0.0.1", self.far)) as far:
+                while not self.is_cut:
+                    for source in select.select([near, far], [], [], 0.05)[0]:
+                        if self.is_cut or not (data := source.recv(65536)):
+                            return
+                        (far if source is near else near).sendall(data)
+
+
+def behind_switches(c, gateway):
+    """Restarts a gateway so that it reaches the ledger through hops, and returns those."""
+    end(gateway)
+    file, hops = c.dir / "nodes" / gateway["name"] / "node.toml", []
+    text = file.read_text()
+    for peer in tomllib.loads(text)["ledger"]:
+        hops.append(Switch(int(peer["address"].rsplit(":", 1)[1])))
+        text = text.replace(f'"{peer["address"]}"', f'"127.0.0.1:{hops[-1].port}"')
+    file.write_text(text)
+    c.revive(gateway)
+    heal(c)
+    return hops
+
+
+def cut(hops, is_cut=True):
+    for hop in hops:
+        hop.is_cut = is_cut
+    time.sleep(0.3)
+
+
+def verdict(ok, good, bad):
+    print(good if ok else bad, flush=True)
+    sys.exit(0 if ok else 1)

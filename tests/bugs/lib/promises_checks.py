@@ -1,0 +1,978 @@
+"""Holds a record against the promises, and then shows that each check can fail."""
+
+import bisect
+import collections
+import functools
+import itertools
+import re
+import socket
+
+from lib.promises_signature import is_signed
+from lib.promises_world import (
+    AGENT,
+    BASE_FEE,
+    DOLLAR,
+    FORWARDED,
+    TOKEN,
+    b64,
+    spend_of,
+    ticket_of,
+    unb64,
+    words,
+)
+
+ALWAYS, CAP = -1e9, 2 * DOLLAR
+RETRYABLE = {"shard_unavailable", "root_unknown", "overloaded", "in_progress", "rate_limited"}
+UNSPENT = {"not_spent", "stale_root", "generation_ended", "payment_required"}
+
+
+def grouped(items, key):
+    groups = collections.defaultdict(list)
+    for item in items:
+        groups[key(item)].append(item)
+    return groups
+
+
+def commitment(code):
+    letters = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
+    return (int("".join(f"{letters.index(c):05b}" for c in code[3:-6]), 2) >> 2).to_bytes(41, "big")[5:37]
+
+
+def price(run):
+    return BASE_FEE if run["fail"] == "500" else BASE_FEE + run["number"] + TOKEN * run["tokens"]
+
+
+class Check:
+    def __init__(self, record):
+        self.r, self.breaches, self.count = record, [], collections.Counter()
+        self.faults = [f | dict(end=f["end"] or 1e9) for f in record["faults"]]
+        for fault in self.faults:  # its effects may last until the next lull is over
+            fault["over"] = min(
+                [lull.get("ended", 1e9) for lull in record["lulls"] if lull["at"] >= fault["end"] - 0.01]
+                or [fault["end"] + 10]
+            )
+            fault["over"] = fault["end"] if fault["kind"] == "snapshots" else fault["over"]
+        self.runs, self.numbered = (
+            grouped(record["runs"], lambda run: run["tag"]),
+            {run["number"]: run for run in record["runs"]},
+        )
+        self.is_aging = record["options"]["epoch"] != "1d"
+        self.times, self.epochs = (
+            [seen["at"] for seen in record["seen"]],
+            list(itertools.accumulate((seen["epoch"] for seen in record["seen"]), max)),
+        )
+        self.epochs[-1] = max(
+            self.epochs[-1], record["status"].get("epoch") or 0
+        )  # heads are not followed during the last replays
+        for part in (
+            self.signed_spends,
+            self.majorities,
+            self.bills,
+            self.answers,
+            self.availability,
+            self.deposits,
+            self.vouchers,
+            self.books,
+            self.stored,
+            self.later,
+        ):
+            part()
+
+    def require(self, promise, holds, detail=None):
+        self.count[promise] += 1
+        if not holds:
+            self.breaches.append((promise, detail() if callable(detail) else detail))
+
+    def during(self, began, ended):
+        return [fault for fault in self.faults if fault["start"] < ended and began < fault["over"]]
+
+    def named(self, began, ended):
+        return f"{began:.1f}-{ended:.1f} s, amid {sorted({fault['kind'] for fault in self.during(began, ended)})[:5]}"
+
+    def is_costly(self, began, ended):
+        """Whether a fault was about that may cost a call its charge."""
+        return any(
+            f["grace"] != ALWAYS and not f["kind"].startswith(("relay", "wallet", "rotation"))
+            for f in self.during(began, ended)
+        )
+
+    def is_kept(self, spend, at):
+        """Whether the spend's record is still within the lifetime."""
+        return (
+            not self.is_aging
+            or self.epochs[bisect.bisect(self.times, at + 10) - 1] + 4
+            < spend.epoch + self.r["options"]["lifetime"]
+        )
+
+    def signed_spends(self):
+        r, require = self.r, self.require
+        honest = [it for it in r["spends"] if it["kind"] != "forged"]
+        for it in (it for it in r["spends"] if it["kind"] == "forged"):
+            require(
+                "5 only true proofs run",
+                it["status"] != 200 and not it["ticket"] or it["code"] == "already_spent",
+                it,
+            )
+        known = {it["tag"] for it in honest + r["calls"]}
+        for run in r["runs"]:
+            require("5 only true proofs run", run["tag"] in known or bool(r["hanging"]), run)
+        self.ticket_charges = collections.Counter()
+        for nullifier, tries in grouped(honest, lambda it: spend_of(it["spend"]).nullifier).items():
+            name, tags = nullifier.hex()[:12], {it["tag"] for it in tries} - {None}
+            runs, tickets = (
+                [run for tag in tags for run in self.runs[tag]],
+                [it for it in tries if it["ticket"]],
+            )
+            require(
+                "1 runs once",
+                len(runs) <= 1
+                and sum(it["status"] == 200 and it["kind"] != "look-up" for it in tries) <= len(runs),
+                f"{name} ran {len(runs)} times",
+            )
+            self.count["(tickets raced with two proofs)"] += (
+                len({it["tag"] for it in tries if it["kind"] == "race"}) > 1
+            )
+            racers = [it for it in tries if it["kind"] == "race"]
+            if (
+                len(racers) > 2
+                and not self.during(racers[0]["sent"] - 1, racers[0]["ended"])
+                and not any(it["code"] in UNSPENT for it in racers)
+            ):
+                require(
+                    "3 one racer wins",
+                    len(runs) == 1 or self.is_aging and bool(tickets),
+                    f"{name}: {[(it['status'], it['code']) for it in racers]}",
+                )
+            for it in tries:
+                if it["status"] >= 400:
+                    require(
+                        "10 refusals say whether to retry",
+                        (it["code"] in RETRYABLE) == it["retryable"] == ("retry-after" in it["headers"])
+                        and it["code"] in RETRYABLE | UNSPENT | {"already_spent", "backend_failed"},
+                        lambda: f"{name} {it['kind']}: {it['status']} {it['note']}",
+                    )
+                if it["code"] == "shard_unavailable" and not any(
+                    it["gateway"] in f["down"] for f in self.during(it["sent"], it["ended"])
+                ):
+                    require(
+                        "11 refuses in 3 s",
+                        it["ended"] - it["sent"] < 4.5,
+                        lambda: f"{name} {it['kind']} {self.named(it['sent'], it['ended'])}",
+                    )
+                if (
+                    runs
+                    and it["sent"] > runs[0]["at"]
+                    and it["status"]
+                    and self.is_kept(spend_of(it["spend"]), it["sent"])
+                ):
+                    is_own = spend_of(it["spend"]).epoch >= max(spend_of(x["spend"]).epoch for x in tries)
+                    require(
+                        "13 an accepted spend is never called unspent",
+                        it["code"] not in UNSPENT or not is_own,
+                        lambda: (
+                            f"{name} {it['kind']} got {it['code']} at {it['gateway']} {self.named(it['sent'], it['ended'])}; it ran at {runs[0]['at']:.1f}"
+                        ),
+                    )
+                if runs and it["code"] == "in_progress":
+                    for fault in self.faults:
+                        if (
+                            fault.get("how") == "kill"
+                            and runs[0]["gateway"] in fault["down"]
+                            and runs[0]["at"] < fault["start"] < it["sent"]
+                            and len(self.during(fault["start"], it["sent"])) == 1
+                            and len(fault["down"]) == 1
+                        ):
+                            require(
+                                "27 an orphan is refunded in 10 s",
+                                it["sent"] - fault["start"] < 10,
+                                f"{name} was in progress {it['sent'] - fault['start']:.1f} s after the kill",
+                            )
+            if runs and self.is_kept(spend_of(tries[0]["spend"]), tries[-1]["sent"]):
+                require("25 a refund is obtainable", any(it["kind"] == "look-up" for it in tickets), name)
+            elif runs:
+                self.count["(spends replayed after their lifetime)"] += 1
+                self.count["(of which pruned)"] += tries[-1]["code"] == "not_spent"
+            if not tickets:
+                continue
+            self.count["(ticket copies compared)"] += len(tickets)
+            require("24 one ticket", len({it["ticket"] for it in tickets}) == 1, name)
+            ticket = ticket_of(tickets[0]["ticket"])
+            key = r["keys"][sum(epoch <= spend_of(tickets[0]["spend"]).floor for epoch in r["switches"])]
+            require(
+                "26 a ticket is signed",
+                all(is_signed(text, key) for text in {it["ticket"] for it in tickets}),
+                name,
+            )
+            own = [
+                it for it in tries if it["tag"] and spend_of(it["spend"])[4:6] == (ticket.salt, ticket.state)
+            ]
+            if not own:  # the wallet took the spend back
+                require(
+                    "33 a ticket charges what was metered",
+                    not runs or ticket.refund,
+                    f"{name} ran, and was settled for another spend",
+                )
+                continue
+            charge = spend_of(own[0]["spend"]).reserve - ticket.refund
+            self.ticket_charges[own[0]["wallet"]] += charge
+            require(
+                "33 a ticket charges what was metered",
+                charge in (0, BASE_FEE, *map(price, runs))
+                or runs
+                and 0 < charge < price(runs[0])
+                and self.is_costly(runs[0]["at"], runs[0]["ended"] or 1e9),
+                f"{name} was charged {charge} for {runs}",
+            )
+            for it in (it for it in own if it["whole"]):
+                require(
+                    "28 a whole answer keeps its charge",
+                    charge == price(runs[0]) or charge == 0 and self.is_costly(it["sent"], it["ended"]),
+                    lambda: f"{name} was charged {charge} {self.named(it['sent'], it['ended'])}",
+                )
+        for age, gateway, verdict in r["roots"]:
+            require(
+                "16 the last 64 roots",
+                verdict == (200 if age < 64 else "stale_root"),
+                f"age {age} got {verdict} at {gateway}",
+            )
+        seen_at = grouped(r["seen"], lambda seen: seen["node"])
+        for it in (it for it in honest if it["code"] == "stale_root"):
+            if after := next((seen for seen in seen_at[it["gateway"]] if seen["sent"] > it["ended"]), None):
+                spend = spend_of(it["spend"])
+                require(
+                    "16 the last 64 roots",
+                    after["height"] - spend.height >= 64 or after["epoch"] - spend.epoch >= 2,
+                    f"{spend[:3]} was stale at {after}",
+                )
+
+    def majorities(self):
+        """Between a request's first leaving and its run, its gateway must have been able to ask, and hear from, a majority."""
+        first = {}
+        for it in self.r["spends"] + self.r["calls"]:
+            first[it["tag"]] = min(first.get(it["tag"], 1e9), it["sent"])
+        holding = [f for f in self.faults if f["held"] and (f["edges"] or f["down"])]
+        for run in (run for run in self.r["runs"] if run["tag"] in first):
+            firm, gateway = (
+                [f for f in holding if f["held"] < first[run["tag"]] and run["at"] < (f["lifted"] or 1e9)],
+                run["gateway"],
+            )
+            lost = {
+                s
+                for s in self.r["stores"]
+                for f in firm
+                if s in f["down"] or (gateway, s) in f["edges"] or (s, gateway) in f["edges"]
+            }
+            self.count["(runs beside an unreachable store)"] += bool(lost)
+            self.require(
+                "9 no majority, no run",
+                len(self.r["stores"]) - len(lost) > self.r["options"]["replicas"] // 2,
+                f"{run} without {lost}",
+            )
+        self.count["(refusals for want of a majority)"] = sum(
+            it["code"] == "shard_unavailable" for it in self.r["spends"]
+        )
+
+    def bills(self):
+        """Each charge in a wallet's history names one run."""
+        r, self.paid = self.r, collections.defaultdict(list)
+        owner = {it["tag"]: it["wallet"] for it in r["calls"] + r["spends"]}
+        for name, history in r["histories"].items():
+            fees_only = 0
+            for entry in history:
+                amount = entry["amount"]
+                if entry["kind"] == "fee":
+                    self.require("59 a built-in call costs one base fee", amount in (0, BASE_FEE), entry)
+                elif entry["kind"] == "call" and amount:
+                    tokens, number = divmod(amount - BASE_FEE, TOKEN)
+                    if number < 1000:  # a base fee, or an estimate with no count from the backend
+                        fees_only += 1
+                        self.count["(estimates without counts)"] += amount != BASE_FEE
+                        continue
+                    run = self.numbered.get(number)
+                    self.require(
+                        "33 a charge is one run's usage",
+                        run
+                        and owner.get(run["tag"], name) == name
+                        and tokens <= run["sent"]
+                        and (tokens == run["tokens"] or run["model"] == "live"),
+                        f"{name}: {entry} for {run}",
+                    )
+                    run and self.paid[run["tag"]].append((run, amount))
+            unbilled = {
+                it["tag"] for it in r["calls"] + r["spends"] if it["wallet"] == name and it["tag"]
+            } - {tag for tag in self.paid if self.paid[tag]}
+            self.require(
+                "34 a base fee has a call",
+                fees_only <= len(unbilled),
+                f"{name}: {fees_only} fees for {len(unbilled)} calls",
+            )
+        for _tag, charges in list(self.paid.items()):
+            self.require("49 a request is charged once", len(charges) <= 1, charges)
+
+    def answers(self):
+        for it in self.r["calls"] + [it for it in self.r["spends"] if it["kind"] in ("race", "replay")]:
+            runs, where = (
+                self.runs[it["tag"]],
+                lambda: (
+                    f"{it['wallet']} {it['tag']} {it['status']} {it['code']} {self.named(it['sent'], it['ended'])}"
+                ),
+            )
+            own = [run for run in runs if "".join(words(run, run["sent"])).startswith(it["text"])]
+            if it["status"] == 200:
+                self.require(
+                    "37 the answer is the backend's",
+                    own and (not it["whole"] or it["text"] == "".join(words(own[-1], own[-1]["tokens"]))),
+                    where,
+                )
+                self.require(
+                    "37 a cut answer never looks whole",
+                    it["whole"] or it["erred"] or not it["clean"],
+                    lambda: f"{where()} {it['note']!r}",
+                )
+            if "request" not in it:
+                continue
+            paid = self.paid.get(it["tag"], [])
+            if it["status"] == 200 and it["text"] and own:
+                self.require(
+                    "49 a request is charged once",
+                    all(run in own for run, _ in paid),
+                    lambda: f"another run was charged: {where()}",
+                )
+            if it["whole"] and own:
+                self.count["(whole answers that were free)"] += not paid
+                self.require(
+                    "28 a whole answer keeps its charge",
+                    [amount for _, amount in paid] == [price(own[-1])]
+                    or not paid
+                    and self.is_costly(it["sent"], it["ended"]),
+                    where,
+                )
+            if it["hung_up"] and paid and not self.during(it["sent"], it["ended"] + 2):
+                self.require(
+                    "35 a stopped call pays for its work",
+                    paid[0][1] >= 0.8 * TOKEN * (paid[0][0]["sent"] - 3),
+                    lambda: f"{where()} {paid}",
+                )
+            if "quietmeter-cost" in it["headers"] and it["status"] == 200:
+                self.require(
+                    "52 the app is told the cost",
+                    int(it["headers"]["quietmeter-cost"]) == sum(amount for _, amount in paid),
+                    lambda: f"{where()} {paid}",
+                )
+            if it["headers"].get("x-should-retry") == "true" and it["code"] != "backend_failed":
+                self.require(
+                    "51 a call that may be retried is free and over",
+                    not paid and all(run["at"] < it["ended"] for run in runs),
+                    where,
+                )
+            self.count["(requests that ran again)"] += len(runs) > 1
+            self.require(
+                "50 a request runs again only after a full refund",
+                len(runs) <= 1 or self.is_costly(it["sent"], it["ended"]),
+                where,
+            )
+            self.require(
+                "57 no honest fault looks like a cheat",
+                it["code"] != "provider_inconsistent" or it["headers"].get("x-should-retry") == "true",
+                lambda: f"{where()} {it['note']}",
+            )
+
+    def availability(self):
+        r, self.slowest = self.r, collections.defaultdict(float)
+        for it in r["calls"]:
+            _, tokens, pace, fail = it["request"]["messages"][0]["content"].split()
+            faults = self.during(it["sent"], it["ended"])
+            self.count[
+                f"(apps got {it['status']} {it['code'] or ''}{'' if it['status'] != 200 or it['whole'] or it['hung_up'] or it['code'] else 'cut'})".replace(
+                    " )", ")"
+                )
+            ] += 1
+            if it["wallet"] != "poor":
+                self.require(
+                    "47 a funded wallet is not told that it lacks funds",
+                    it["code"] != "insufficient_funds",
+                    lambda: f"{it['wallet']} {self.named(it['sent'], it['ended'])} {it['note']}",
+                )
+            if (
+                it["wallet"] in ("poor", "capped")
+                or it.get("is_killed")
+                or any(
+                    f["grace"] is None or it["sent"] < (f["held"] or f["start"]) + f["grace"] for f in faults
+                )
+            ):
+                continue
+            is_served = (
+                it["status"] == 500
+                if fail == "500"
+                else it["status"] == 200 and (it["whole"] or it["hung_up"] or fail == "break")
+            )
+            kind = faults[-1]["kind"] if faults else "no fault"
+            self.slowest[kind] = max(self.slowest[kind], it["ended"] - it["sent"] - int(tokens) * float(pace))
+            self.require(
+                "18 a new deposit pays at once" if it.get("is_fresh") else "67 no call is refused",
+                is_served,
+                lambda: (
+                    f"[{kind}] {it['wallet']} {it['status']} {it['code']} retry={it['headers'].get('x-should-retry')} ran={len(self.runs[it['tag']])} "
+                    f"{it['sent']:.1f}-{it['ended']:.1f} s (fault {faults and round(faults[-1]['start'], 1)}-{faults and round(faults[-1]['end'], 1)}) {it['problem'] or it['note'][-200:]!r}"
+                ),
+            )
+        for probe in r["probes"]:
+            self.require(*probe)
+        for lull in r["lulls"]:
+            self.require("77 the cluster heals by itself", lull["healthy"] is not None, lull)
+            self.require(
+                "58 wallets pay again",
+                not lull.get("unpaid") and max(lull["paid"].values(), default=0) < 60,
+                lull,
+            )
+            self.require("53 calls end", not lull.get("hanging"), lull)
+        self.require("53 calls end", not r["hanging"], r["hanging"])
+        self.require("82 no process exits by itself", not r["deaths"], r["deaths"][:3])
+        self.require("82 no process exits by itself", not r["trouble"], r["trouble"][:3])
+
+    def deposits(self):
+        r, seen_at = self.r, grouped(self.r["seen"], lambda seen: seen["node"])
+        leaves = [
+            (r["tiles"][i : i + 32], int.from_bytes(r["tiles"][i + 32 : i + 40], "little"))
+            for i in range(0, len(r["tiles"]), 40)
+        ]
+        self.deposited, self.lags, self.waits = collections.Counter(), [], collections.defaultdict(float)
+        for it in r["deposits"]:
+            leaf, said = (
+                (commitment(it["code"]), it["amount"]),
+                collections.Counter(result["status"] for result in it["results"]),
+            )
+            self.deposited[it["wallet"]] += it["amount"] * (leaf in leaves)
+            faults = self.during(it["offered"], it["answered"] or 1e9)
+            if not any(f.get("no_deposits") or f["grace"] is None for f in faults):
+                kind = faults[-1]["kind"] if faults else "no fault"
+                self.waits[kind] = max(self.waits[kind], (it["answered"] or 1e9) - it["offered"])
+                self.require(
+                    "19 deposits go on beside one failed ledger node",
+                    it["answered"] and it["answered"] - it["offered"] < 15 and not said["refused"],
+                    lambda: f"{it['results']} {self.named(it['offered'], it['answered'] or 1e9)}",
+                )
+            if said["refused"] or not said:
+                self.require("20 a deposit is where billing was told", leaf not in leaves or not said, it)
+                continue
+            index = it["results"][0]["index"]
+            self.require(
+                "20 a deposit is where billing was told",
+                all(result["index"] == index for result in it["results"])
+                and leaves[index : index + 1] == [leaf],
+                it,
+            )
+            self.require(
+                "21 a code is funded once",
+                [c for c, _ in leaves].count(leaf[0]) == 1
+                and said["funded"] <= 1
+                and (not it["other"] or it["other"].get("reason") == "other_payment"),
+                it,
+            )
+            for node, sights in seen_at.items():
+                if not any(node in f["late"] for f in self.during(it["answered"] - 1, it["answered"] + 3)):
+                    lag = max(
+                        [seen["sent"] - it["answered"] for seen in sights if seen["size"] <= index] + [0]
+                    )
+                    self.lags.append(lag)
+                    self.require(
+                        "18 a root is everywhere in 3 s",
+                        lag <= 3,
+                        lambda: (
+                            f"{node} lacked it after {lag:.1f} s, {self.named(it['answered'], it['answered'] + lag)}"
+                        ),
+                    )
+        for height, versions in r["heads"].items():
+            self.require("22 one root for each height", len(versions) == 1, height)
+        for node, sights in seen_at.items():
+            for before, after in zip(sights, sights[1:], strict=False):
+                if node.startswith("gateway"):
+                    self.require(
+                        "22 heads never go back",
+                        after["height"] >= before["height"] and after["epoch"] >= before["epoch"],
+                        (before, after),
+                    )
+                    self.require(
+                        "16 a gateway shows 64 roots", after["roots"] == min(64, after["height"] + 1), after
+                    )
+
+    def vouchers(self):
+        self.redeemed, self.unredeemed = collections.Counter(), collections.Counter()
+        for it in self.r["vouchers"]:
+            said = collections.Counter(verdict.get("reason", verdict["status"]) for verdict in it["verdicts"])
+            is_paid = bool(said["redeemed"] + said["already_redeemed"])
+            self.redeemed[it["wallet"]] += it["amount"] * is_paid
+            self.count["(vouchers that lapsed)"] += bool(said["lapsed"])
+            self.require(
+                "83 a withdrawal gives one voucher",
+                len({text for _, text in it["texts"]}) == 1 and bool(said),
+                it,
+            )
+            self.require(
+                "84 a voucher is redeemed once",
+                said["redeemed"] <= 1
+                and all(
+                    (v["nano_dollars"], v["payee"]) == (it["amount"], it["payee"])
+                    for v in it["verdicts"]
+                    if v["status"] != "refused"
+                ),
+                it,
+            )
+            self.require(
+                "85 a voucher is paid or lapses",
+                said.keys() <= {"redeemed", "already_redeemed"} or said.keys() == {"lapsed"},
+                it,
+            )
+
+    def books(self):
+        r, gone = self.r, 0
+        for name, balance in r["balances"].items():
+            is_asleep = name in ("sleeper", "fresh", "poor") and self.is_aging
+            self.require(
+                "48 nothing stays pending",
+                balance["passed"]
+                and balance["current"]
+                and not balance["pending"]
+                and (is_asleep or not balance["unresolved"]),
+                f"{name}: {balance}",
+            )
+            if "balance" not in balance:
+                continue
+            spent = sum(entry["amount"] for entry in r["histories"][name] if entry["kind"] in ("call", "fee"))
+            missing = self.deposited[name] - sum(
+                balance[part] for part in ("balance", "pending", "expired", "unresolved", "withdrawn")
+            )
+            gone += missing
+            # A copy's fees are in no history that is kept.
+            self.require(
+                "47 a wallet adds up",
+                missing == spent
+                or name == "twin"
+                and self.ticket_charges[name] <= missing
+                and (self.is_aging or (missing - self.ticket_charges[name]) % BASE_FEE == 0),
+                f"{name} deposited {self.deposited[name]}, was charged {spent}, is off by {missing - spent}, and shows {balance}",
+            )
+            self.require(
+                "30 charges stay within deposits", spent + self.redeemed[name] <= self.deposited[name], name
+            )
+            self.require(
+                "85 withdrawn is what was redeemed",
+                balance["withdrawn"] == self.redeemed[name],
+                f"{name}: {balance}, redeemed {self.redeemed[name]}",
+            )
+            self.require(
+                "87 no credit is left behind",
+                is_asleep or balance["expired"] <= 100 * BASE_FEE,
+                f"{name}: {balance}",
+            )
+            if name in r["copies"] and not self.is_aging:
+                self.require(
+                    "61 a backup catches up",
+                    r["copies"][name].get("balance") == balance["balance"],
+                    f"{r['copies'][name]} against {balance}",
+                )
+        books = dict(
+            deposited=self.deposited.total(),
+            charged=gone,
+            paid_out=self.redeemed.total(),
+            redeemed=self.redeemed.total(),
+            open_claims=0,
+        )
+        audit = {key: (r["audit"] or {}).get(key) for key in books}
+        self.require(
+            "31 the audit is exact", audit == books, f"the audit says {audit}, and the wallets {books}"
+        )
+        for before, after in zip(r["audits"], r["audits"][1:], strict=False):
+            self.require(
+                "32 an audit passes, and never falls",
+                after["passed"] and after["charged"] >= before["charged"],
+                lambda: f"{before} then {after} {self.named(after['sent'], after['ended'])}",
+            )
+
+    def later(self):
+        r, seen_at = self.r, grouped(self.r["seen"], lambda seen: seen["node"])
+        if "capped" in r["histories"]:
+            spent = sum(entry["amount"] for entry in r["histories"]["capped"] if entry["kind"] == "call")
+            self.count["(refusals at the day's cap)"] = sum(it["code"] == "cap_reached" for it in r["calls"])
+            self.require("60 a day's cap holds", spent <= CAP, spent)
+        for it in r["backups"] * (not self.is_aging):
+            true = r["balances"][it["wallet"]]
+            self.require(
+                "61 a backup catches up",
+                all((it["balance"] or {}).get(part) == true.get(part) for part in ("balance", "pending")),
+                f"{it} against {true}",
+            )
+        for it in r["calls"]:
+            paid, runs = self.paid.get(it["tag"], []), self.runs[it["tag"]]
+            if it.get("receipt"):
+                self.require(
+                    "52 a receipt gives the cost",
+                    it["receipt"].get("cost") == sum(amount for _, amount in paid),
+                    lambda: f"{it['receipt']} {paid} {self.named(it['sent'], it['ended'])}",
+                )
+            if (
+                it["hung_up"]
+                and len(runs) == 1
+                and runs[0]["model"] == "live"
+                and runs[0]["ended"]
+                and not self.during(it["sent"], it["ended"] + 2)
+            ):
+                self.require(
+                    "65 hanging up stops the call",
+                    runs[0]["ended"] - it["ended"] < 0.5 + r["options"].get("distance", 0) / 300,
+                    lambda: f"{runs[0]} left at {it['ended']:.2f}",
+                )
+            if (
+                it["code"] == "answer_lost"
+                and "was charged" in (it["note"] or "")
+                and "may" not in it["note"]
+            ):
+                self.require(
+                    "96 a call that is said to have run did run",
+                    bool(runs),
+                    lambda: f"{it['wallet']} {it['note']} {self.named(it['sent'], it['ended'])}",
+                )
+        for it in (it for it in r["spends"] if it["kind"] in ("race", "replay")):
+            generation = sum(epoch <= spend_of(it["spend"]).floor for epoch in r["switches"])
+            if (
+                generation < len(r["switches"])
+                and (
+                    heard := next(
+                        (seen for seen in seen_at[it["gateway"]] if seen["generation"] > generation), None
+                    )
+                )
+                and heard["at"] < it["sent"]
+            ):
+                self.require(
+                    "88 no call is sold for old credit",
+                    it["status"] != 200,
+                    lambda: f"{it['gateway']} {self.named(it['sent'], it['ended'])}",
+                )
+        for verdict in (
+            verdict for it in r["vouchers"] for verdict in it["verdicts"] if verdict["status"] == "redeemed"
+        ):
+            self.require(
+                "86 nothing is redeemed while payouts are off",
+                not any(
+                    f["kind"] == "payouts off"
+                    and f["held"]
+                    and f["held"] < verdict["sent"]
+                    and verdict["ended"] < (f["lifted"] or 0)
+                    for f in self.faults
+                ),
+                verdict,
+            )
+        if self.is_aging and r["seen"]:
+            length, first = float(r["options"]["epoch"].rstrip("s")), r["seen"][0]
+            for seen in r["seen"][::20]:
+                self.require(
+                    "23 no epoch is hurried",
+                    seen["epoch"] - first["epoch"]
+                    <= (seen["at"] - first["at"] + 3) / length + 2 + 2 * len(r["switches"]),
+                    seen,
+                )
+
+    def stored(self):
+        r = self.r
+
+        def forms(raw):
+            return [
+                raw[:12],
+                raw[::-1][:12],
+                raw.hex()[:24].encode(),
+                raw[::-1].hex()[:24].encode(),
+                b64(raw)[:16].encode(),
+            ]
+
+        nullifiers = sorted({spend_of(it["spend"]).nullifier for it in r["spends"]})
+        secrets = [
+            FORWARDED.encode(),
+            AGENT.encode(),
+            *(form for n in nullifiers[:: len(nullifiers) // 30 + 1] for form in forms(n)),
+        ]
+        secrets += [
+            form
+            for address in r["addresses"]
+            for form in (address.encode(), b"\0\0\xff\xff" + socket.inet_aton(address))
+        ]
+        commitments = tuple(
+            form
+            for it in r["deposits"][:10]
+            for form in forms(commitment(it["code"])) + [it["code"].encode()]
+        )
+        for name, data in r["files"].items():
+            self.require("82 no process panics", b"panicked" not in data, name)
+            if name.split("/")[-1].removesuffix(".log") not in r["users"]:
+                found = secrets_in(data, (*secrets, *(() if "ledger" in name else commitments)))
+                self.require("38 nothing is stored", not found, f"{name} holds {found}")
+                self.count["(ledger files with commitments, as a control)"] += "ledger" in name and bool(
+                    secrets_in(data, commitments)
+                )
+        for run in r["runs"]:
+            self.require(
+                "42 the backend learns nothing",
+                run["gateway"].startswith("gateway")
+                and run["headers"] <= {"host", "content-type", "content-length", "accept-encoding"},
+                run,
+            )
+        self.require("43 no wallet goes round its relays", not r["bypasses"], r["bypasses"])
+
+
+@functools.cache
+def secrets_in(data, secrets):
+    return [secret for secret in secrets if secret in data] + re.findall(rb"tag[0-9a-f]{16}", data)[:1]
+
+
+def plants(r):
+    """Copies of the record, each with one breach, and the promise that must notice it."""
+    base = Check(r)
+
+    def more(field, *items):
+        return {field: r[field] + list(items)}
+
+    def edit(field, old, **new):
+        return {field: [item | new if item is old else item for item in r[field]]}
+
+    served = next(
+        it
+        for it in reversed(r["spends"])
+        if it["wallet"] == "signer"
+        and it["whole"]
+        and it["ticket"]
+        and spend_of(it["spend"]).reserve - ticket_of(it["ticket"]).refund > BASE_FEE
+    )
+    run, raw, mine = (
+        base.runs[served["tag"]][0],
+        bytearray(unb64(served["ticket"])),
+        lambda it: spend_of(it["spend"]).nullifier == spend_of(served["spend"]).nullifier,
+    )
+    raw[73] ^= 1  # the amount refunded
+    later = served | dict(
+        kind="replay",
+        sent=served["ended"] + 1,
+        ended=served["ended"] + 2,
+        ticket=None,
+        whole=False,
+        headers={},
+    )
+    first = min(it["sent"] for it in r["spends"] if it["tag"] == served["tag"])
+    fault = dict(
+        kind="planted",
+        grace=None,
+        late=set(),
+        edges=set(),
+        down=set(),
+        start=first - 1,
+        held=first - 1,
+        lifted=run["at"] + 0.01,
+        end=run["at"] + 0.01,
+    )
+    deposit, seen = (
+        next(it for it in r["deposits"] if it["answered"]),
+        next(it for it in r["seen"] if it["node"].startswith("gateway")),
+    )
+
+    def wallet(**new):
+        return {"balances": r["balances"] | {"signer": r["balances"]["signer"] | new}}
+
+    def history(name, *entries):
+        return {"histories": r["histories"] | {name: r["histories"][name] + list(entries)}}
+
+    yield from [
+        ("1 runs once", more("runs", run | dict(number=999999))),
+        (
+            "5 only true proofs run",
+            more("runs", run | dict(tag="tag" + "0" * 16, number=999999)) | dict(hanging=[]),
+        ),
+        (
+            "9 no majority, no run",
+            more("faults", fault | dict(edges={(store, run["gateway"]) for store in r["stores"][1:]})),
+        ),
+        (
+            "10 refusals say whether to retry",
+            more("spends", later | dict(status=503, code="shard_unavailable", retryable=False)),
+        ),
+        (
+            "11 refuses in 3 s",
+            more(
+                "spends",
+                later | dict(status=503, code="shard_unavailable", gateway="other", ended=later["sent"] + 5),
+            ),
+        ),
+        (
+            "13 an accepted spend is never called unspent",
+            more("spends", later | dict(status=404, code="not_spent")),
+        ),
+        ("16 the last 64 roots", more("roots", (63, "planted", "stale_root"))),
+        (
+            "18 a root is everywhere in 3 s",
+            more("seen", seen | dict(node="relay-9", sent=deposit["answered"] + 3.1, size=0)),
+        ),
+        (
+            "20 a deposit is where billing was told",
+            edit("deposits", deposit, results=[dict(status="funded", index=10**6)]),
+        ),
+        ("21 a code is funded once", edit("deposits", deposit, other=dict(status="funded"))),
+        ("22 one root for each height", {"heads": r["heads"] | {1: {1, 2}}}),
+        ("22 heads never go back", more("seen", seen | dict(height=0, roots=1))),
+        ("24 one ticket", more("spends", later | dict(status=409, code="already_spent", ticket=b64(raw)))),
+        (
+            "25 a refund is obtainable",
+            {"spends": [it for it in r["spends"] if not (mine(it) and it["kind"] == "look-up")]},
+        ),
+        ("26 a ticket is signed", edit("spends", served, ticket=b64(raw))),
+        (
+            "27 an orphan is refunded in 10 s",
+            {
+                "lulls": [],
+                "faults": [fault | dict(how="kill", down={run["gateway"]}, start=run["at"] + 0.001, end=1e8)],
+            }
+            | more("spends", later | dict(status=409, code="in_progress", sent=run["at"] + 11)),
+        ),
+        ("28 a whole answer keeps its charge", edit("runs", run, tokens=run["tokens"] + 1)),
+        ("30 charges stay within deposits", history("signer", dict(kind="call", amount=10**15))),
+        ("31 the audit is exact", {"audit": (r["audit"] or {}) | dict(charged=1)}),
+        ("32 an audit passes, and never falls", more("audits", r["audits"][-1] | dict(charged=-1))),
+        ("33 a ticket charges what was metered", edit("runs", run, number=run["number"] - 1)),
+        ("33 a charge is one run's usage", history("sleeper", dict(kind="call", amount=price(run)))),
+        ("37 the answer is the backend's", edit("spends", served, text="other")),
+        ("37 a cut answer never looks whole", edit("spends", served, whole=False, clean=True)),
+        ("38 nothing is stored", {"files": {"data/store-0/planted": b"x" + r["addresses"][1].encode()}}),
+        ("42 the backend learns nothing", edit("runs", run, headers={"x-forwarded-for"})),
+        ("43 no wallet goes round its relays", {"bypasses": 1}),
+        ("47 a wallet adds up", wallet(balance=1)),
+        ("48 nothing stays pending", wallet(pending=1)),
+        ("59 a built-in call costs one base fee", history("signer", dict(kind="fee", amount=2000))),
+        ("82 no process exits by itself", more("deaths", "planted")),
+        ("82 no process panics", {"files": {"logs/ann.log": b"panicked"}}),
+        ("85 withdrawn is what was redeemed", wallet(withdrawn=1)),
+        ("87 no credit is left behind", wallet(expired=DOLLAR)),
+    ]
+    if r["calls"]:
+        call = next(
+            it
+            for it in r["calls"]
+            if it["whole"]
+            and base.paid.get(it["tag"])
+            and it["wallet"] == "ann"
+            and "quietmeter-cost" in it["headers"]
+        )
+        ran, lull = base.runs[call["tag"]][0], r["lulls"][0]
+        yield from [
+            ("49 a request is charged once", history("ann", dict(kind="call", amount=price(ran)))),
+            ("50 a request runs again only after a full refund", more("runs", ran | dict(number=999999))),
+            (
+                "51 a call that may be retried is free and over",
+                edit("calls", call, headers={"x-should-retry": "true"}),
+            ),
+            ("52 the app is told the cost", edit("calls", call, headers={"quietmeter-cost": "1"})),
+            ("53 calls end", {"hanging": [-1]}),
+            ("57 no honest fault looks like a cheat", edit("calls", call, code="provider_inconsistent")),
+            ("58 wallets pay again", more("lulls", lull | dict(unpaid={"planted"}))),
+            ("67 no call is refused", edit("calls", call, status=503, note="")),
+            ("77 the cluster heals by itself", more("lulls", lull | dict(healthy=None, after="planted"))),
+            ("52 a receipt gives the cost", edit("calls", call, receipt=dict(cost=1))),
+            ("60 a day's cap holds", history("capped", dict(kind="call", amount=CAP + BASE_FEE))),
+            (
+                "96 a call that is said to have run did run",
+                more(
+                    "calls",
+                    call
+                    | dict(
+                        tag="tag" + "1" * 16,
+                        status=502,
+                        whole=False,
+                        code="answer_lost",
+                        note="was charged",
+                        headers={},
+                        receipt=None,
+                    ),
+                ),
+            ),
+            (
+                "88 no call is sold for old credit",
+                {"switches": r["switches"] + [10**9], "keys": r["keys"] * 2}
+                | more("spends", later | dict(gateway="planted"))
+                | more("seen", seen | dict(node="planted", generation=999, at=0)),
+            ),
+        ]
+    if not base.is_aging:
+        yield "61 a backup catches up", more("backups", dict(wallet="signer", balance=dict(balance=1)))
+    if paid := next(
+        (verdict for it in r["vouchers"] for verdict in it["verdicts"] if verdict["status"] == "redeemed"),
+        None,
+    ):
+        yield (
+            "86 nothing is redeemed while payouts are off",
+            more("faults", fault | dict(kind="payouts off", held=paid["sent"] - 1, lifted=paid["ended"] + 1)),
+        )
+    if voucher := next(
+        (it for it in r["vouchers"] if it["verdicts"] and it["verdicts"][0]["status"] != "refused"), None
+    ):
+        yield from [
+            ("83 a withdrawal gives one voucher", edit("vouchers", voucher, texts=[(0, "a"), (1, "b")])),
+            (
+                "84 a voucher is redeemed once",
+                edit("vouchers", voucher, verdicts=[voucher["verdicts"][0] | dict(status="redeemed")] * 2),
+            ),
+            (
+                "85 a voucher is paid or lapses",
+                edit(
+                    "vouchers",
+                    voucher,
+                    verdicts=voucher["verdicts"] + [dict(status="refused", reason="lapsed")],
+                ),
+            ),
+        ]
+
+
+def judge(record, evidence=None):
+    check, options = Check(record), record["options"]
+    known = {(promise, str(detail)) for promise, detail in check.breaches}
+    caught = {
+        promise: any(
+            p == promise and (p, str(d)) not in known
+            for p, d in Check(collections.defaultdict(list, record | changes)).breaches
+        )
+        for promise, changes in plants(record)
+    }
+    print(
+        f"{options['plan']}, seed {options['seed']}, {options['replicas']} replicas, epochs of {options['epoch']}, load average {record['load'][0]:.0f}:",
+        f"{len(record['calls'])} calls of apps, {len(record['spends'])} direct exchanges, {len(record['runs'])} runs, {len(record['switches'])} rotations",
+    )
+    print("faults:", dict(collections.Counter(fault["kind"] for fault in record["faults"])))
+    print("checked:", dict(sorted((+check.count).items())))
+    print(
+        "slowest call where none may be refused, s:",
+        {kind: round(seconds, 1) for kind, seconds in check.slowest.items() if seconds > 2},
+    )
+    print(
+        "slowest deposit, s:",
+        {kind: round(seconds, 1) for kind, seconds in check.waits.items() if seconds > 4},
+    )
+    print(
+        "longest lulls, s:",
+        sorted(
+            ((round(it.get("ended", 1e9) - it["at"]), it["after"]) for it in record["lulls"]), reverse=True
+        )[:4],
+        f"longest lag of a root: {max(check.lags, default=0):.1f} s",
+    )
+    print(
+        f"planted breaches caught: {sum(caught.values())} of {len(caught)}",
+        *(promise for promise in caught if not caught[promise]),
+    )
+    for promise, breaches in grouped(check.breaches, lambda breach: breach[0]).items():
+        print(f"BROKEN {promise}: {len(breaches)} of {check.count[promise]}")
+        for group in grouped(breaches, lambda breach: re.match(r"(\[.*?\])?", str(breach[1]))[0]).values():
+            [print("    " + str(detail)[:600]) for _, detail in group[:4]]
+            len(group) > 4 and print(f"    and {len(group) - 4} more")
+    is_void = not all(caught.values()) or len(record["runs"]) < 12
+    evidence and (check.breaches or is_void) and print("the evidence is in", evidence)
+    print(
+        f"FAIL: {len(check.breaches)} breaches"
+        if check.breaches
+        else "VOID: the run proved too little"
+        if is_void
+        else "PASS: every promise that was checked held"
+    )
+    return 1 if check.breaches else 2 if is_void else 0

@@ -1,0 +1,310 @@
+"""Drives the product from outside, through the names in its manual.
+
+Scripts run in the project's root, after `cargo build --release --workspace`.
+"""
+
+import contextlib
+import fcntl
+import http.client
+import http.server
+import json
+import os
+import pathlib
+import queue
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.parse
+
+CHAT = "/v1/chat/completions"
+DOLLAR = 10**9
+RELEASED = "7989ded"  # 0.2.0
+
+
+give_up = sys.exit  # Helpers that tell a broken set-up from the bug replace this.
+
+
+def need(ok, why):
+    if not ok:
+        give_up(why)
+
+
+def binary(name="quietmeter"):
+    path = pathlib.Path("target/release", name).resolve()
+    need(path.exists(), f"no release build of {name}")
+    return str(path)
+
+
+def released(name="quietmeter"):
+    """That binary of 0.2.0, built on first use."""
+    home = pathlib.Path("target", RELEASED).resolve()
+    home.mkdir(parents=True, exist_ok=True)
+    with (home / "building").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (home / "target/release" / name).exists():
+            subprocess.run(
+                ["tar", "-xC", home], input=subprocess.check_output(["git", "archive", RELEASED]), check=True
+            )
+            subprocess.run(
+                ["cargo", "build", "-q", "--release", "--locked", "-p", "quietmeter", "-p", "quietmeter-lab"],
+                cwd=home,
+                check=True,
+            )
+    return str(home / "target/release" / name)
+
+
+def run(*args, name="quietmeter", timeout=50, program=None):
+    done = subprocess.run(
+        [program or binary(name), *map(str, args)], capture_output=True, text=True, timeout=timeout
+    )
+    need(done.returncode == 0, f"{name} {args[0]} failed: {' '.join(done.stderr.split())[-150:]}")
+    return done.stdout.strip()
+
+
+def lab(*args):
+    return json.loads(run(*args, "--json", name="quietmeter-lab", timeout=55))
+
+
+def priced(cost, prompt, completion):
+    """Whether `cost` is the `sim` price of that usage, allowing five base fees."""
+    return 1000 <= cost - 1000 * prompt - 4000 * completion <= 5000
+
+
+def until(check, seconds, why):
+    deadline = time.time() + seconds
+    while not (value := check()):
+        need(time.time() < deadline, why)
+        time.sleep(0.1)
+    return value
+
+
+def chat(tag, **more):
+    return json.dumps(
+        {"model": "sim", "max_tokens": 200, "messages": [{"role": "user", "content": tag}], **more}
+    )
+
+
+def post(url, body, headers=None, path=CHAT, source=None, timeout=40):
+    link = http.client.HTTPConnection(
+        urllib.parse.urlsplit(url).netloc, timeout=timeout, source_address=source
+    )
+    with contextlib.closing(link):
+        link.request("POST", path, body, {"Content-Type": "application/json", **(headers or {})})
+        reply = link.getresponse()
+        return reply.status, reply.headers, reply.read()
+
+
+def pay(url, body, spend):
+    return post(url, body, {"Authorization": spend})
+
+
+class Backend(http.server.ThreadingHTTPServer):
+    """Records each call by its prompt. `usage` maps a prompt to the usage to report, `hold` delays answers."""
+
+    request_queue_size = 256
+    daemon_threads = True
+
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), Answer)
+        self.calls, self.raw, self.usage, self.delay = [], [], {}, 0
+        self.hold = threading.Event()
+        self.hold.set()
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def handle_error(self, *_):
+        pass  # a killed gateway resets its connection
+
+
+class Answer(http.server.BaseHTTPRequestHandler):
+    def log_message(self, *_):
+        pass
+
+    def do_POST(self):
+        raw = self.rfile.read(int(self.headers["Content-Length"]))
+        request = json.loads(raw)
+        tag = request["messages"][0]["content"]
+        self.server.calls.append(tag)
+        self.server.raw.append(bytes(self.headers) + raw)
+        self.server.hold.wait(40)
+        time.sleep(self.server.delay)
+        usage = self.server.usage.get(tag, {"prompt_tokens": 10, "completion_tokens": 20, "total_tokens": 30})
+        head, said = {"id": "x", "model": "sim", "created": 1}, {"role": "assistant", "content": "ok"}
+        if request.get("stream"):
+            events = [
+                {**head, "choices": [{"index": 0, "delta": said, "finish_reason": "stop"}]},
+                {**head, "choices": [], "usage": usage},
+            ]
+            kind = "text/event-stream"
+            body = "".join(f"data: {json.dumps(e)}\n\n" for e in events) + "data: [DONE]\n\n"
+        else:
+            kind = "application/json"
+            body = json.dumps(
+                {**head, "choices": [{"index": 0, "message": said, "finish_reason": "stop"}], "usage": usage}
+            )
+        self.send_response(200)
+        self.send_header("Content-Type", kind)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body.encode())
+
+
+class Distance:
+    """A TCP hop that adds a round trip, also to connecting, and keeps the bytes that it has `seen`."""
+
+    def __init__(self, url, round_trip):
+        self.far, self.round_trip, self.seen = urllib.parse.urlsplit(url), round_trip, bytearray()
+        self.server = socket.create_server(("127.0.0.1", 0))
+        self.url = self.far._replace(netloc=f"127.0.0.1:{self.server.getsockname()[1]}").geturl()
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
+        while True:
+            near, far = self.server.accept()[0], socket.create_connection((self.far.hostname, self.far.port))
+            for source, sink in (near, far), (far, near):
+                sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                line = queue.Queue()
+                threading.Thread(target=self.read, args=(source, line), daemon=True).start()
+                threading.Thread(target=self.write, args=(sink, line), daemon=True).start()
+
+    def read(self, source, line):
+        time.sleep(self.round_trip)
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                self.seen += data
+                line.put((time.time() + self.round_trip / 2, data))
+        line.put(None)
+
+    def write(self, sink, line):
+        with contextlib.suppress(OSError):
+            while item := line.get():
+                time.sleep(max(0, item[0] - time.time()))
+                sink.sendall(item[1])
+            sink.shutdown(socket.SHUT_WR)
+
+
+class Wallet:
+    def __init__(self, cluster, path, program=None):
+        self.cluster, self.path, self.codes, self.program = cluster, path, [], program or cluster.program
+
+    def __call__(self, *args):
+        return run("wallet", "--dir", self.path, *args, program=self.program)
+
+    def fund(self, dollars):
+        self.codes.append(self("deposit-code"))
+        run("deposit", "--cluster", self.cluster.dir, self.codes[-1], dollars, program=self.cluster.program)
+        time.sleep(3)  # the promised bound
+
+    def sign(self, body):
+        return self("sign", CHAT, "--data", body)
+
+    def balance(self):
+        return json.loads(self("balance", "--json"))
+
+    def settled(self, seconds=15):
+        return until(lambda: (b := self.balance())["pending"] == 0 and b, seconds, "money is still pending")[
+            "balance"
+        ]
+
+    def serve(self, *prefix):
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            port = probe.getsockname()[1]
+        self.cluster.spawn(
+            [
+                *prefix,
+                self.program,
+                "wallet",
+                "--dir",
+                str(self.path),
+                "serve",
+                "--listen",
+                f"127.0.0.1:{port}",
+            ]
+        )
+
+        def listening():
+            with socket.socket() as client:
+                return client.connect_ex(("127.0.0.1", port)) == 0
+
+        until(listening, 15, "the wallet's proxy did not start")
+        return f"http://127.0.0.1:{port}"
+
+
+class Cluster:
+    """A `dev` cluster in front of a recording backend."""
+
+    def __init__(self, *flags, program=None):
+        self.flags, self.children, self.program = flags, [], program or binary()
+
+    def __enter__(self):
+        self.temp = tempfile.TemporaryDirectory()
+        self.root = pathlib.Path(self.temp.name)
+        self.dir, self.backend = self.root / "cluster", Backend()
+        return self.start()
+
+    def start(self):
+        log = self.spawn(
+            [self.program, "dev", "--dir", str(self.dir), "--backend", self.backend.url, *self.flags]
+        )
+        try:
+            until(
+                lambda: any(row.startswith("ready") for row in log.read_text().splitlines()),
+                30,
+                "dev never got ready",
+            )
+        except SystemExit:
+            self.__exit__()
+            raise
+        self.nodes = json.loads((self.dir / "cluster.json").read_text())["nodes"]
+        self.gateways = [n["url"] for n in self.role("gateway")]
+        return self
+
+    def __exit__(self, *_):
+        for child in self.children:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(child.pid, signal.SIGTERM)
+        for child in self.children:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                child.wait(3)
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(child.pid, signal.SIGKILL)
+        self.temp.cleanup()
+
+    def spawn(self, argv):
+        log = self.root / f"child-{len(self.children)}.log"
+        with log.open("w") as out:
+            self.children.append(subprocess.Popen(argv, stdout=out, stderr=out, start_new_session=True))
+        return log
+
+    def role(self, role):
+        return [n for n in self.nodes if n["role"] == role]
+
+    def kill(self, node):
+        os.kill(node["pid"], signal.SIGKILL)
+        time.sleep(0.3)
+
+    def revive(self, node):
+        self.spawn(node["argv"])
+        node["pid"] = self.children[-1].pid
+
+    def status(self):
+        done = subprocess.run(
+            [binary(), "status", "--cluster", self.dir, "--json"], capture_output=True, text=True
+        )
+        return json.loads(done.stdout or "{}")
+
+    def heal(self):
+        until(lambda: self.status().get("healthy"), 20, "the cluster did not become healthy")
+
+    def charged(self):
+        return json.loads(run("audit", "--cluster", self.dir, "--json"))["charged"]
+
+    def wallet(self, name="wallet", dollars=20, program=None):
+        wallet = Wallet(self, self.root / name, program)
+        wallet("init", *self.gateways)
+        wallet.fund(dollars)
+        return wallet
