@@ -5,6 +5,8 @@ import json
 import logging
 import os
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import stripe
@@ -22,7 +24,9 @@ DOLLARS = (5, 20, 100)
 EVENTS = {
     "payment_intent.succeeded": "id",
     "charge.refunded": "payment_intent",
+    "refund.failed": "payment_intent",
     "charge.dispute.created": "payment_intent",
+    "charge.dispute.closed": "payment_intent",
 }
 
 
@@ -84,12 +88,31 @@ def make_app(shop: Shop, webhook_secret: str, site: str | None) -> Flask:
     return app
 
 
-def reconcile(shop: Shop) -> None:
-    for order in map(shop.follow_up, shop.orders.unfinished()):
-        if order.state != "open":
-            print(f"order {order.id} is {order.state}")
+def reconcile(shop: Shop) -> bool:
+    """Holds the orders against Stripe's payments. Returns whether nothing is left to see to."""
+    failures = []
+
+    @contextmanager
+    def attempt(subject: str) -> Iterator[None]:
+        try:
+            yield
+        except (Unavailable, UnknownOrder, stripe.StripeError) as error:
+            log.error("%s has to wait: %s", subject, error)
+            failures.append(subject)
+
+    for order in shop.orders.unfinished():
+        with attempt(f"order {order.id}"):
+            if (state := shop.follow_up(order).state) != "open":
+                print(f"order {order.id} is {state}")
+    with attempt("the list of payments"):
+        for intent_id in shop.unsettled():
+            with attempt(f"payment {intent_id}"):
+                shop.settle(intent_id)
     for order in shop.orders.losses():
         print(f"order {order.id} got {order.cents} cents of credit, and {order.kept_cents} remain paid")
+    for order in (debts := shop.orders.debts()):
+        print(f"order {order.id} is owed {order.kept_cents} cents, and its refund has not gone through")
+    return not failures and not debts
 
 
 def serve(app: Flask, listen: str) -> None:
@@ -128,7 +151,7 @@ def main() -> None:
     client = stripe.StripeClient(secret("STRIPE_SECRET_KEY"), base_addresses={"api": options.stripe})
     shop = Shop(Orders(options.orders), ledger, client)
     if options.command == "reconcile":
-        return reconcile(shop)
+        sys.exit(0 if reconcile(shop) else 1)
     serve(make_app(shop, secret("STRIPE_WEBHOOK_SECRET"), options.site), options.listen)
 
 

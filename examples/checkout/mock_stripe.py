@@ -1,4 +1,4 @@
-"""Stands in for the four calls of Stripe's API that the checkout makes, its payment page and its webhooks."""
+"""Stands in for the calls of Stripe's API that the checkout makes, its payment page and its webhooks."""
 
 import argparse
 import hashlib
@@ -15,6 +15,10 @@ from flask import Flask, redirect, request
 from flask.typing import ResponseReturnValue
 
 Object = dict[str, Any]
+
+# Shorter than is asked for, so that a reader of the first page alone is noticed.
+PAGE = 5
+METADATA = "payment_intent_data[metadata]["
 
 
 def new(kind: str, prefix: str, **fields: Any) -> Object:
@@ -34,6 +38,8 @@ class MockStripe:
         self.app.post("/v1/checkout/sessions")(self.create_session)
         self.app.get("/v1/checkout/sessions/<key>")(self.retrieve)
         self.app.get("/v1/payment_intents/<key>")(self.retrieve)
+        self.app.get("/v1/payment_intents")(self.list_payments)
+        self.app.get("/v1/<any(dispute, refund):kind>s")(self.list_of_payment)
         self.app.post("/v1/refunds")(self.create_refund)
         self.app.route("/pay/<key>", methods=["GET", "POST"])(self.payment_page)
 
@@ -50,6 +56,25 @@ class MockStripe:
         found = self.objects[key]
         return found | {field: self.objects[found[field]] for field in request.args.values()}
 
+    def all_of(self, kind: str) -> list[Object]:
+        """Newest first."""
+        return [it for it in reversed(list(self.objects.values())) if it["object"] == kind]
+
+    def page(self, found: list[Object]) -> Object:
+        ids, after = [it["id"] for it in found], request.args.get("starting_after")
+        rest = found[ids.index(after) + 1 :] if after else found
+        return {"object": "list", "url": request.path, "data": rest[:PAGE], "has_more": len(rest) > PAGE}
+
+    def list_payments(self) -> Object:
+        payments = self.all_of("payment_intent")
+        return self.page([it | {"latest_charge": self.charge_of(it["id"])} for it in payments])
+
+    def list_of_payment(self, kind: str) -> Object:
+        return self.page(self.of_payment(kind, request.args["payment_intent"]))
+
+    def of_payment(self, kind: str, intent_id: str) -> list[Object]:
+        return [it for it in self.all_of(kind) if it["payment_intent"] == intent_id]
+
     def payment_page(self, key: str) -> ResponseReturnValue:
         if request.method == "GET":
             return '<form method="post"><button>Pay with a mock card</button></form>'
@@ -61,7 +86,7 @@ class MockStripe:
         """Returns the id of the payment."""
         form = self.forms[session_id]
         cents = int(form["line_items[0][price_data][unit_amount]"])
-        metadata = {"quietmeter_order": form["payment_intent_data[metadata][quietmeter_order]"]}
+        metadata = {key[len(METADATA) : -1]: value for key, value in form.items() if key.startswith(METADATA)}
         intent = self.keep(new("payment_intent", "pi", status="succeeded", metadata=metadata))
         charge = new("charge", "ch", amount_captured=cents, amount_refunded=0, disputed=False)
         intent["latest_charge"] = self.keep(charge | {"payment_intent": intent["id"]})["id"]
@@ -72,13 +97,28 @@ class MockStripe:
     def charge_of(self, intent_id: str) -> Object:
         return self.objects[self.objects[intent_id]["latest_charge"]]
 
-    def refund(self, intent_id: str, cents: int) -> None:
+    def refund(self, intent_id: str, cents: int) -> Object:
+        made = self.keep(new("refund", "re", amount=cents, payment_intent=intent_id, status="succeeded"))
         self.charge_of(intent_id)["amount_refunded"] += cents
         self.announce("charge.refunded", self.charge_of(intent_id))
+        return made
 
     def dispute(self, intent_id: str) -> None:
         self.charge_of(intent_id)["disputed"] = True
-        self.announce("charge.dispute.created", new("dispute", "dp", payment_intent=intent_id))
+        dispute = new("dispute", "dp", payment_intent=intent_id, status="needs_response")
+        self.announce("charge.dispute.created", self.keep(dispute))
+
+    def close_dispute(self, intent_id: str, status: str) -> None:
+        dispute = self.of_payment("dispute", intent_id)[0]
+        dispute["status"] = status
+        self.announce("charge.dispute.closed", dispute)
+
+    def fail_refund(self, intent_id: str) -> None:
+        """The card's bank has sent the money back to the shop."""
+        refund = self.of_payment("refund", intent_id)[0]
+        refund["status"] = "failed"
+        self.charge_of(intent_id)["amount_refunded"] -= refund["amount"]
+        self.announce("refund.failed", refund)
 
     def create_refund(self) -> ResponseReturnValue:
         once, intent_id = request.headers["Idempotency-Key"], request.form["payment_intent"]
@@ -89,8 +129,7 @@ class MockStripe:
                     return {
                         "error": {"type": "invalid_request_error", "code": "charge_already_refunded"}
                     }, 400
-                self.refunds[once] = new("refund", "re", amount=rest, payment_intent=intent_id)
-                self.refund(intent_id, rest)
+                self.refunds[once] = self.refund(intent_id, rest)
         return self.refunds[once]
 
     def announce(self, kind: str, subject: Object) -> None:

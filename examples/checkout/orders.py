@@ -1,5 +1,6 @@
 """The orders, in SQLite. Each change is on disk before the step that depends on it begins."""
 
+import hashlib
 import secrets
 import sqlite3
 from contextlib import closing
@@ -9,6 +10,7 @@ from typing import Any, Literal, NamedTuple
 NANO_DOLLARS_PER_CENT = 10**7
 
 # open -> sending -> funded, or from either of the first two -> returning -> returned.
+# A returned order is decided again if its money turns out to have stayed, or its deposit to have arrived.
 State = Literal["open", "sending", "funded", "returning", "returned"]
 
 SCHEMA = """
@@ -23,12 +25,13 @@ CREATE TABLE IF NOT EXISTS orders (
     position INTEGER,
     reason TEXT
 );
-PRAGMA user_version = 1;
+CREATE TABLE IF NOT EXISTS sealing (id INTEGER PRIMARY KEY, key BLOB NOT NULL);
+PRAGMA user_version = 2;
 """
 
 
 class Order(NamedTuple):
-    # All that Stripe is told of the order. It never sees the code.
+    # All that Stripe can read of the order. It never sees the code.
     id: str
     code: str
     # The ledger's name for the payment. It is random, so the ledger and Stripe share no identifier.
@@ -36,7 +39,7 @@ class Order(NamedTuple):
     # Stripe's Checkout Session.
     session: str | None
     state: State
-    # What is deposited. It is fixed before the first try, since a repeat must name the same amount.
+    # What is deposited. It is on disk before each try, since a repeat must name the same amount.
     cents: int
     # What is left of the card payment after refunds and disputes.
     kept_cents: int | None
@@ -55,8 +58,11 @@ class Orders:
     def __init__(self, path: Path) -> None:
         self.path = path
         path.touch(mode=0o600)
-        with closing(sqlite3.connect(path)) as database:
+        with closing(sqlite3.connect(path, timeout=30)) as database, database:
             database.executescript(SCHEMA)
+            # It is made before any order, so every backup has it.
+            database.execute("INSERT OR IGNORE INTO sealing VALUES (1, ?)", [secrets.token_bytes(32)])
+            self.key: bytes = database.execute("SELECT key FROM sealing").fetchone()[0]
 
     def run(self, statement: str, *values: object) -> list[Order]:
         with closing(sqlite3.connect(self.path, timeout=30)) as database, database:
@@ -64,7 +70,23 @@ class Orders:
 
     def add(self, code: str) -> Order:
         statement = "INSERT INTO orders (id, code, payment) VALUES (?, ?, ?) RETURNING *"
-        return self.run(statement, secrets.token_hex(16), code, secrets.token_hex(16))[0]
+        return self.run(statement, secrets.token_hex(16), "".join(code.split()), secrets.token_hex(16))[0]
+
+    def seal(self, order: Order) -> str:
+        """What `recover` needs, in a form that only this database and its backups can read."""
+        return self.masked(order.id, f"{order.id} {order.payment} {order.code}".encode()).hex()
+
+    def recover(self, order_id: str, sealed: str) -> Order | None:
+        """Puts back an order that is newer than the backup in use. `None` if another key sealed it."""
+        words = self.masked(order_id, bytes.fromhex(sealed)).decode(errors="replace").split(" ")
+        if words[0] == order_id:
+            self.run("INSERT OR IGNORE INTO orders (id, payment, code) VALUES (?, ?, ?)", *words)
+        return self.find(order_id)
+
+    def masked(self, order_id: str, text: bytes) -> bytes:
+        """An order is sealed once, so no mask is used for two texts."""
+        mask = hashlib.shake_256(self.key + order_id.encode()).digest(len(text))
+        return bytes(one ^ other for one, other in zip(text, mask, strict=True))
 
     def find(self, order_id: str) -> Order | None:
         return next(iter(self.run("SELECT * FROM orders WHERE id = ?", order_id)), None)
@@ -76,10 +98,14 @@ class Orders:
         self.run(statement, *columns.values(), order.id, order.state)
         return self.run("SELECT * FROM orders WHERE id = ?", order.id)[0]
 
+    def fund(self, order: Order, cents: int, position: int) -> Order:
+        """The ledger's word stands, whatever another request has made of the order meanwhile."""
+        statement = "UPDATE orders SET state = 'funded', cents = ?, position = ? WHERE id = ? RETURNING *"
+        return self.run(statement, cents, position, order.id)[0]
+
     def note_kept(self, order: Order, cents: int) -> None:
-        """The figure only falls, so a slow request cannot undo a refund that a quicker one noted."""
-        statement = "UPDATE orders SET kept_cents = min(coalesce(kept_cents, ?), ?) WHERE id = ?"
-        self.run(statement, cents, cents, order.id)
+        """A slow request can leave an old figure, which `reconcile` mends before it reports any."""
+        self.run("UPDATE orders SET kept_cents = ? WHERE id = ?", cents, order.id)
 
     def unfinished(self) -> list[Order]:
         return self.run("SELECT * FROM orders WHERE state NOT IN ('funded', 'returned') AND session NOT NULL")
@@ -87,6 +113,10 @@ class Orders:
     def losses(self) -> list[Order]:
         """Credit whose payment was later taken back. A deposit cannot be undone."""
         return self.run("SELECT * FROM orders WHERE state = 'funded' AND kept_cents < cents")
+
+    def debts(self) -> list[Order]:
+        """Payments that bought nothing, and have not gone back."""
+        return self.run("SELECT * FROM orders WHERE state = 'returning' AND kept_cents > 0")
 
     def for_restore(self) -> dict[str, Any]:
         """The file for `quietmeter restore --deposits`: every deposit that was sent, answered or not."""

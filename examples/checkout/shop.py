@@ -5,15 +5,21 @@ and every decision rests on what Stripe and the ledger say now. Any step can be 
 """
 
 import logging
+import secrets
+from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import Any
 
 from ledger import Ledger
-from orders import Order, Orders
+from orders import NANO_DOLLARS_PER_CENT, Order, Orders
 from stripe import Charge, InvalidRequestError, StripeClient
 
 log = logging.getLogger("checkout")
 
 TAKEN = "this code has been funded already"
+# The ends of a dispute that leave the money with the shop.
+DISPUTE_IS_VOID = ("won", "warning_closed")
+REFUND_IS_VOID = ("failed", "canceled")
 
 
 class Refused(Exception):
@@ -21,7 +27,11 @@ class Refused(Exception):
 
 
 class UnknownOrder(Exception):
-    """A payment is for an order that the database lacks."""
+    """A payment is for an order that the database lacks, and cannot rebuild."""
+
+
+def obstacle_in(checked: Any) -> str | None:
+    return None if checked["status"] == "usable" else str(checked.get("message", TAKEN))
 
 
 @dataclass
@@ -30,13 +40,9 @@ class Shop:
     ledger: Ledger
     stripe: StripeClient
 
-    def obstacle(self, code: str) -> str | None:
-        result = self.ledger.check(code)
-        return None if result["status"] == "usable" else str(result.get("message", TAKEN))
-
     def begin(self, code: str, cents: int, site: str) -> str:
         """Returns the address of Stripe's payment page. No money is taken for a code that is of no use."""
-        if obstacle := self.obstacle(code):
+        if obstacle := obstacle_in(self.ledger.check(code)):
             raise Refused(obstacle)
         order = self.orders.add(code)
         session = self.stripe.v1.checkout.sessions.create(
@@ -52,7 +58,9 @@ class Shop:
                         },
                     }
                 ],
-                "payment_intent_data": {"metadata": {"quietmeter_order": order.id}},
+                "payment_intent_data": {
+                    "metadata": {"quietmeter_order": order.id, "quietmeter_sealed": self.orders.seal(order)}
+                },
                 "success_url": f"{site}/orders/{order.id}",
                 "cancel_url": site,
             },
@@ -71,49 +79,99 @@ class Shop:
         intent = session.payment_intent
         return (self.settle(intent) if isinstance(intent, str) else None) or order
 
+    def unsettled(self) -> Iterator[str]:
+        """Every payment for credit, but those that are funded and stand at Stripe as they do here."""
+        payments = self.stripe.v1.payment_intents.list({"limit": 100, "expand": ["data.latest_charge"]})
+        for intent in payments.auto_paging_iter():
+            order_id, charge = intent.metadata.to_dict().get("quietmeter_order"), intent.latest_charge
+            if order_id is None or intent.status != "succeeded" or not isinstance(charge, Charge):
+                continue
+            order, kept = self.orders.find(order_id), charge.amount_captured - charge.amount_refunded
+            if not order or order.state != "funded" or order.kept_cents != kept or charge.disputed:
+                yield intent.id
+
     def settle(self, intent_id: str) -> Order | None:
         """Takes a payment's order as far as it can go. `None` if the payment is for something else."""
         intent = self.stripe.v1.payment_intents.retrieve(intent_id, {"expand": ["latest_charge"]})
-        order_id = intent.metadata.to_dict().get("quietmeter_order")
-        if order_id is None:
+        metadata, charge = intent.metadata.to_dict(), intent.latest_charge
+        if (order_id := metadata.get("quietmeter_order")) is None:
             return None
-        order, charge = self.orders.find(order_id), intent.latest_charge
+        sealed = metadata.get("quietmeter_sealed", "")
+        order = self.orders.find(order_id) or self.orders.recover(order_id, sealed)
         if order is None:
             raise UnknownOrder(f"{intent_id} pays for the order {order_id}, which the database lacks")
         if intent.status != "succeeded" or not isinstance(charge, Charge):
             return order
-        kept = 0 if charge.disputed else charge.amount_captured - charge.amount_refunded
-        self.orders.note_kept(order, kept)
+        kept = self.note_kept(order, intent_id, charge)
 
-        if order.state == "open":
+        is_less = order.state == "sending" and kept < order.cents
+        # A deposit that was sent and not answered may arrive after all.
+        may_be_wrong = order.state == "returned" and (kept or order.cents)
+        if order.state == "open" or is_less or may_be_wrong:
             order = self.decide(order, kept)
         if order.state == "sending":
             order = self.send(order)
         if order.state == "returning":
-            order = self.give_back(order, intent_id, kept)
+            if kept:
+                self.give_back(order, intent_id)
+                kept = self.note_kept(order, intent_id, charge)
+            order = order if kept else self.orders.change(order, state="returned")
         if order.state == "funded" and kept < order.cents:
             log.warning("order %s was funded, and its payment %s has been taken back", order.id, intent_id)
         return order
 
+    def note_kept(self, order: Order, intent_id: str, charge: Charge) -> int:
+        """What the shop has of a payment. A refund can fail days later, and a dispute can be won."""
+        kept = charge.amount_captured - charge.amount_refunded
+        if order.state in ("returning", "returned"):
+            refunds = self.stripe.v1.refunds.list({"payment_intent": intent_id}).auto_paging_iter()
+            kept = charge.amount_captured - sum(
+                it.amount for it in refunds if it.status not in REFUND_IS_VOID
+            )
+        if charge.disputed:
+            disputes = self.stripe.v1.disputes.list({"payment_intent": intent_id}).auto_paging_iter()
+            kept = kept if all(it.status in DISPUTE_IS_VOID for it in disputes) else 0
+        self.orders.note_kept(order, kept)
+        return kept
+
     def decide(self, order: Order, kept: int) -> Order:
-        """The check catches a code that the operator funded by hand, which would pass for a repeat."""
-        obstacle = self.obstacle(order.code) if kept else "the payment was refunded or disputed"
+        checked = self.ledger.check(order.code)
+        if funded := self.adopt(order, checked):
+            return funded
+        obstacle = obstacle_in(checked) if kept else order.reason or "the payment was refunded or disputed"
         if obstacle:
             return self.orders.change(order, state="returning", reason=obstacle)
         return self.orders.change(order, state="sending", cents=kept)
 
+    def adopt(self, order: Order, checked: Any) -> Order | None:
+        """The order as funded, if its own payment funded the code. A deposit to such a code changes nothing.
+
+        A code that the operator funded by hand takes any payment for a repeat, hence the made-up one.
+        """
+        if checked["status"] != "already_funded":
+            return None
+        repeat = order.deposit() | {"nano_dollars": checked["nano_dollars"]}
+        own, other = repeat, repeat | {"payment": secrets.token_hex(16)}
+        if (
+            self.ledger.deposit(own)["status"] == "refused"
+            or self.ledger.deposit(other)["status"] != "refused"
+        ):
+            return None
+        return self.orders.fund(order, checked["nano_dollars"] // NANO_DOLLARS_PER_CENT, checked["index"])
+
     def send(self, order: Order) -> Order:
         result = self.ledger.deposit(order.deposit())
-        if result["status"] == "refused":
-            return self.orders.change(order, state="returning", reason=result["message"])
-        return self.orders.change(order, state="funded", position=result["index"])
+        if result["status"] != "refused":
+            return self.orders.fund(order, order.cents, result["index"])
+        # An earlier try, for more than is left now, may have arrived first.
+        funded = self.adopt(order, self.ledger.check(order.code))
+        return funded or self.orders.change(order, state="returning", reason=result["message"])
 
-    def give_back(self, order: Order, intent_id: str, kept: int) -> Order:
+    def give_back(self, order: Order, intent_id: str) -> None:
+        """Stripe forgets the key after a day or more, and a refund that has failed is then tried again."""
         try:
-            if kept:
-                once = f"refund-{order.id}"
-                self.stripe.v1.refunds.create({"payment_intent": intent_id}, {"idempotency_key": once})
+            once = f"refund-{order.id}"
+            self.stripe.v1.refunds.create({"payment_intent": intent_id}, {"idempotency_key": once})
         except InvalidRequestError as error:
             if error.code != "charge_already_refunded":
                 raise
-        return self.orders.change(order, state="returned")

@@ -70,6 +70,11 @@ class Shop(unittest.TestCase):
     def tool(self, command):
         return subprocess.check_output([*self.command, command], env=os.environ | SECRETS, text=True)
 
+    def failed_reconcile(self):
+        done = subprocess.run([*self.command, "reconcile"], env=os.environ | SECRETS, capture_output=True)
+        self.assertEqual(done.returncode, 1)
+        return (done.stdout + done.stderr).decode()
+
     def code(self):
         return self.stack.run(*self.wallet, "deposit-code")
 
@@ -161,6 +166,120 @@ class Payments(Shop):
         self.pay(self.session(code))
         self.assertIn("is funded", self.tool("reconcile"))
         self.assertEqual(self.funded(code), 5 * DOLLAR)
+
+    def order_of(self, code):
+        return Orders(self.database).run("SELECT * FROM orders WHERE code = ?", code)[0]
+
+    def rewind(self, code, state, cents):
+        """Sets an order's row to what a backup or a crash would have left."""
+        orders = Orders(self.database)
+        return orders.change(self.order_of(code), state=state, cents=cents, position=None, kept_cents=None)
+
+    def test_an_order_that_is_open_in_a_backup_keeps_the_payment_that_funded_it(self):
+        for refunded_since in (0, 200, 500):
+            code = self.code()
+            intent, event = self.pay(self.session(code))
+            self.deliver(event)
+            funded = self.order_of(code)
+            if refunded_since:
+                self.stripe.refund(intent, refunded_since)
+            self.rewind(code, "open", 0)
+            report = self.tool("reconcile")
+            self.assertEqual(self.order_of(code), funded._replace(kept_cents=500 - refunded_since))
+            self.assertEqual(self.refunded(intent), refunded_since)
+            self.assertEqual(f"order {funded.id} got 500 cents" in report, refunded_since > 0)
+
+    def test_a_refund_while_a_deposit_waits_lowers_it_or_is_reported(self):
+        for has_arrived in (False, True):
+            for refund in (200, 500):
+                code = self.code()
+                intent, event = self.pay(self.session(code))
+                order = self.rewind(code, "sending", 500)
+                if has_arrived:
+                    self.ledger.deposit(order.deposit())
+                self.stripe.refund(intent, refund)
+                self.assertEqual((self.deliver(event), self.refunded(intent)), (204, refund))
+                self.assertEqual(self.funded(code), (500 if has_arrived else 500 - refund) * DOLLAR // 100)
+                self.assertEqual(f"order {order.id} got" in self.tool("reconcile"), has_arrived)
+
+    def test_a_deposit_that_arrives_after_its_order_was_given_up_is_reported(self):
+        code = self.code()
+        intent, event = self.pay(self.session(code))
+        order = self.rewind(code, "sending", 500)
+        self.stripe.refund(intent, 500)
+        self.deliver(event)
+        self.assertEqual(self.funded(code), 0)
+        self.ledger.deposit(order.deposit())
+        self.assertIn(f"order {order.id} got 500 cents of credit, and 0 remain", self.tool("reconcile"))
+
+    def test_an_order_that_stripe_does_not_know_holds_up_no_other(self):
+        orders, code = Orders(self.database), self.code()
+        stray = orders.change(orders.add(self.code()), session="cs_of_another_key")
+        self.addCleanup(orders.change, stray, session=None)
+        self.pay(self.session(code))
+        self.assertIn(f"order {stray.id} has to wait", self.failed_reconcile())
+        self.assertEqual((self.funded(code), orders.find(stray.id)), (5 * DOLLAR, stray))
+
+    def forget(self, code):
+        """As putting back an older backup does."""
+        Orders(self.database).run("DELETE FROM orders WHERE code = ?", code)
+
+    def test_an_order_that_the_database_has_lost_is_funded_once(self):
+        for was_funded, has_event in [(False, True), (False, False), (True, True), (True, False)]:
+            code = self.code()
+            intent, event = self.pay(self.session(code))
+            if was_funded:
+                self.deliver(event)
+            self.forget(code)
+            self.assertEqual(self.deliver(event), 204) if has_event else self.tool("reconcile")
+            self.assertEqual((self.funded(code), self.refunded(intent)), (5 * DOLLAR, 0))
+            self.assertIn(
+                "credit is ready", requests.get(f"{self.site}/orders/{self.order_of(code).id}").text
+            )
+            self.assertNotIn(code, json.dumps(self.stripe.forms))
+
+    def test_a_lost_order_that_cannot_be_rebuilt_is_named_and_not_refunded(self):
+        code = self.code()
+        intent, event = self.pay(self.session(code))
+        self.forget(code)
+        metadata = self.stripe.objects[intent]["metadata"]
+        self.addCleanup(metadata.clear)
+        for sealed in ("00" * 100, ""):
+            metadata["quietmeter_sealed"] = sealed
+            self.assertEqual((self.deliver(event), self.refunded(intent)), (503, 0))
+            self.assertIn(intent, self.failed_reconcile())
+
+    def test_a_refund_that_fails_is_named_until_one_succeeds(self):
+        code = self.code()
+        (_, first), (intent, second) = map(self.pay, [self.session(code), self.session(code)])
+        self.assertEqual([self.deliver(first), self.deliver(second), self.refunded(intent)], [204, 204, 500])
+        self.stripe.fail_refund(intent)
+        order = self.stripe.objects[intent]["metadata"]["quietmeter_order"]
+        self.assertIn(f"order {order} is owed 500 cents", self.failed_reconcile())
+        self.assertNotIn("goes back", requests.get(f"{self.site}/orders/{order}").text)
+        # Stripe forgets a request's key after a day.
+        self.stripe.refunds.clear()
+        self.tool("reconcile")
+        self.assertEqual(self.refunded(intent), 500)
+
+    def test_losses_follow_stripe_when_no_event_comes(self):
+        code = self.code()
+        intent, event = self.pay(self.session(code))
+        self.deliver(event)
+        self.stripe.dispute(intent)
+        loss = f"order {self.order_of(code).id} got 500 cents of credit, and 0 remain"
+        self.assertIn(loss, self.tool("reconcile"))
+        self.stripe.close_dispute(intent, "won")
+        self.assertNotIn(loss, self.tool("reconcile"))
+
+    def test_a_payment_that_stays_after_an_early_dispute_buys_its_credit(self):
+        for outcome, credit in [("lost", 0), ("won", 5 * DOLLAR), ("warning_closed", 5 * DOLLAR)]:
+            code = self.code()
+            intent, event = self.pay(self.session(code))
+            self.stripe.dispute(intent)
+            self.assertEqual((self.deliver(event), self.funded(code)), (204, 0))
+            self.stripe.close_dispute(intent, outcome)
+            self.assertEqual((self.deliver(self.stripe.events[-1]), self.funded(code)), (204, credit))
 
     def test_bad_input_takes_no_money_and_funds_nothing(self):
         code, sessions = self.code(), len(self.stripe.forms)
