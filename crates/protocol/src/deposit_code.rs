@@ -6,6 +6,7 @@ use std::str::FromStr;
 use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Hrp};
 
+use crate::typed::without_blanks;
 use crate::wire::{Reader, concat};
 use crate::{Commitment, DecodeError, DeploymentId, Epoch};
 
@@ -51,7 +52,7 @@ impl FromStr for DepositCode {
 
     /// Ignores case and white space, which mail and chat programs change.
     fn from_str(text: &str) -> Result<Self, DecodeError> {
-        let text = text.split_whitespace().collect::<String>().to_ascii_lowercase();
+        let text = without_blanks(text).to_ascii_lowercase();
         if !text.starts_with(PREFIX) {
             return Err(DecodeError::Prefix(PREFIX));
         }

@@ -18,6 +18,7 @@ mod refund;
 mod relays;
 mod sector;
 mod spend;
+mod typed;
 mod voucher;
 mod wire;
 
@@ -35,6 +36,7 @@ pub use refund::{Refund, RefundTicket, SIGNATURE_BYTES};
 pub use relays::{Relay, RelayList};
 pub use sector::Sector;
 pub use spend::{Claim, PROOF_BYTES, Spend};
+pub use typed::{BadPort, port_in};
 pub use voucher::{
     PAYOUT_UNIT, Payee, PayeeError, PayoutOffer, PayoutReply, PayoutRequest, Voucher, VoucherId,
     VoucherKey,

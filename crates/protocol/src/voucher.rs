@@ -6,6 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::typed::{is_blank, without_blanks};
 use crate::wire::{Reader, from_base64, to_base64};
 use crate::{DecodeError, DeploymentId, Document, Generation, HeadKey, Money, Nullifier};
 
@@ -42,7 +43,7 @@ impl TryFrom<String> for Payee {
     type Error = PayeeError;
 
     fn try_from(text: String) -> Result<Self, PayeeError> {
-        let is_plain = text == as_pasted(&text) && !text.contains(char::is_control);
+        let is_plain = text == text.trim_matches(is_blank) && !text.contains(char::is_control);
         let fits = (1..=Self::MAX_BYTES).contains(&text.len());
         (is_plain && fits).then_some(Self(text)).ok_or(PayeeError)
     }
@@ -59,7 +60,7 @@ impl FromStr for Payee {
     type Err = PayeeError;
 
     fn from_str(text: &str) -> Result<Self, PayeeError> {
-        as_pasted(text).to_owned().try_into()
+        text.trim_matches(is_blank).to_owned().try_into()
     }
 }
 
@@ -67,10 +68,6 @@ impl fmt::Display for Payee {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0)
     }
-}
-
-fn as_pasted(text: &str) -> &str {
-    text.trim_matches(|it: char| it.is_whitespace() || it == '\u{feff}')
 }
 
 /// The body of a payout call. The proof's digest covers it, and so the payee.
@@ -181,7 +178,7 @@ impl FromStr for Voucher {
     type Err = DecodeError;
 
     fn from_str(text: &str) -> Result<Self, DecodeError> {
-        let signed = from_base64(as_pasted(text).as_bytes())?;
+        let signed = from_base64(without_blanks(text).as_bytes())?;
         let (content, _) = Document::parts(&signed)?;
         let Some((fixed, payee)) = content.split_at_checked(FIXED_BYTES) else {
             let expected = Document::length(FIXED_BYTES + 1);
@@ -235,6 +232,8 @@ mod tests {
         let check = |text: &str, id| text.parse::<Voucher>()?.verify(&id, &key.public());
         let voucher = sign("Zo\u{eb} 7");
         assert_eq!(format!("\u{feff} {voucher}\r\n").parse(), Ok(voucher.clone()));
+        let text = voucher.to_string();
+        assert_eq!(format!("{}\r\n {}", &text[..72], &text[72..]).parse(), Ok(voucher.clone()));
         assert_eq!(check(&voucher.to_string(), id), Ok(()));
         assert!(check(&voucher.to_string(), DeploymentId([3; 32])).is_err());
         assert_eq!(sign("another").id(), voucher.id());

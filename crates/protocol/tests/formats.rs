@@ -137,7 +137,7 @@ fn amounts_read_as_people_type_them() {
 fn a_code_survives_mail_and_knows_its_deployment() {
     let code = DepositCode::new(&DeploymentId([3; 32]), Commitment(Element::from(4)), 9);
     let text = code.to_string().to_uppercase();
-    assert_eq!(format!(" {}\r\n{}\n", &text[..40], &text[40..]).parse(), Ok(code));
+    assert_eq!(format!("\u{feff} {}\r\n{}\n", &text[..40], &text[40..]).parse(), Ok(code));
     assert!(code.is_for(&DeploymentId([3; 32])) && !code.is_for(&DeploymentId([4; 32])));
 }
 

@@ -52,7 +52,9 @@ impl Backend {
             key.iter().flat_map(|key| key.bytes()).all(|byte| byte.is_ascii_graphic()),
             "the backend's key has a space, a line break or a character outside ASCII"
         );
-        let port = url.port_u16().unwrap_or(if scheme == "https" { 443 } else { 80 });
+        let port =
+            quietmeter_protocol::port_in(&authority).context("the backend's URL is wrong")?;
+        let port = port.unwrap_or(if scheme == "https" { 443 } else { 80 });
         let path = url.path().trim_end_matches('/');
         let mut backend = Self {
             address: format!("{host}:{port}"),

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use http::{HeaderValue, Uri};
-use quietmeter_protocol::Sector;
+use quietmeter_protocol::{BadPort, Sector, port_in};
 
 use crate::error::{Error, Result};
 
@@ -49,12 +49,10 @@ impl Address {
         if !matches!(uri.path(), "/" | "/v1" | "/v1/") || uri.query().is_some() {
             return Err("it must have no path, which could single out this wallet");
         }
-        if authority.port().is_none() && authority.as_str() != authority.host() {
-            return Err("its port is not a number below 65536");
-        }
+        let port = port_in(authority.as_str()).map_err(|_| BadPort::CAUSE)?;
         // The gateway sees its name in TLS and in `Host`, so every way to type it must give one form.
         let (host, usual) = (authority.host().to_ascii_lowercase(), if tls { 443 } else { 80 });
-        let port = authority.port_u16().unwrap_or(usual);
+        let port = port.unwrap_or(usual);
         let authority = if port == usual { host.clone() } else { format!("{host}:{port}") };
         Ok(Self {
             url: format!("{scheme}://{authority}"),
