@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::time::Duration;
 
-use quietmeter_protocol::{Checkout, Epoch, Money, Relay};
+use quietmeter_protocol::{Checkout, Epoch, Money, Relay, port_in};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// The name of a node or a region. It goes into certificates and paths, so it is one DNS label.
@@ -79,6 +79,16 @@ impl Address {
             (None, _) => [0; 4].into(),
         };
         std::net::SocketAddr::new(ip, self.port).to_string()
+    }
+
+    /// Where a port listens that strangers must not reach: on `bind` if given, and otherwise at this
+    /// very address. It never falls back to another interface, which could be the public one.
+    pub fn listen_privately(&self, bind: Option<IpAddr>) -> String {
+        if bind.is_some() || self.host == "localhost" {
+            self.listen(bind)
+        } else {
+            self.to_string()
+        }
     }
 }
 
@@ -167,11 +177,12 @@ pub(crate) fn header_name<'de, D: Deserializer<'de>>(from: D) -> Result<Option<S
 pub(crate) fn http_url<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
     let is_http =
         |url: &String| ["http://", "https://", "h2c://"].iter().any(|it| url.starts_with(it));
-    require(
-        String::deserialize(from)?,
-        is_http,
-        "the backend's URL starts with http://, https:// or h2c://",
-    )
+    let rule = "the backend's URL starts with http://, https:// or h2c://";
+    let url = require(String::deserialize(from)?, is_http, rule)?;
+    let authority = url.trim().split(['/', '?', '#']).nth(2).unwrap_or_default();
+    port_in(authority)
+        .map_err(|cause| de::Error::custom(format!("the backend's URL is wrong: {cause}")))?;
+    Ok(url)
 }
 
 /// Wallets refuse a path or a user name, which could single one of them out.

@@ -223,9 +223,24 @@ pub(crate) fn record(directory: &Path, notices: &Notices) -> Result<Option<anyho
 }
 
 impl Cluster {
-    /// The last generation whose seed has been put into a bundle, as far as this directory shows.
-    pub fn released(&self) -> Result<Generation> {
-        Ok(so_far(&self.directory, &self.deployment)?.1)
+    /// The last generation whose seed may have been put into a bundle, by this directory or another
+    /// copy of it. A generation is announced when the seed before it is handed out, so the chain shows
+    /// that even where the bundles are lost.
+    pub fn may_be_out(&self, known: &Notices) -> Result<Generation> {
+        let (recorded, released) = so_far(&self.directory, &self.deployment)?;
+        let shown =
+            |chain: &Notices| chain.announced().saturating_sub(1).max(chain.schedule().newest());
+        Ok(released.max(shown(&recorded)).max(shown(known)))
+    }
+
+    /// Gateways that could be given no seed, although their names were never revoked.
+    pub fn gateways_without_bundles(&self, revoked: &Revoked) -> Vec<&str> {
+        let (revoked, gateways) = (revoked.list(), self.topology.with_role(NodeRole::Gateway));
+        let lacks = |name: &&str| {
+            CredentialFiles::at(&self.bundle_path(name)).stated().is_none()
+                && revoked.iter().all(|it| it.name != *name)
+        };
+        gateways.map(|it| &*it.name).filter(lacks).collect()
     }
 
     /// Puts the seeds up to `generation` into the gateways' bundles, and returns a chain that holds

@@ -147,8 +147,10 @@ pub struct Node {
     pub address: Address,
     /// Health, readiness and metrics, in plain HTTP.
     pub admin: Address,
-    /// The one interface to listen on.
+    /// The one interface on which `address` listens.
     pub bind: Option<IpAddr>,
+    /// The interface on which `admin` and `billing` listen, where their addresses are not the machine's own.
+    pub private_bind: Option<IpAddr>,
     pub threads: Option<NonZeroUsize>,
     /// Gateways and relays only: serve TLS instead of plain HTTP.
     pub tls: Option<Tls>,
@@ -173,6 +175,7 @@ impl Node {
             address,
             admin,
             bind,
+            private_bind: None,
             threads,
             tls,
             backend_url,

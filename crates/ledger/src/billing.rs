@@ -12,17 +12,18 @@ use quietmeter_ledger_client::limits::{BATCH, PATIENCE};
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{CodeState, DepositRefusal, Verdict, verdict_as_json};
 use quietmeter_protocol::{DepositCode, Voucher};
-use quietmeter_transport::{Certificate, CertificateError, Role};
+use quietmeter_transport::{Certificate, CertificateError, Door, Role};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use tokio_rustls::server::TlsStream;
 
 use crate::limits::{
     BILLING_BODY_BYTES, BILLING_CONNECTIONS, BILLING_DEPOSITS, BILLING_HEADER_BYTES, BILLING_READ,
-    BILLING_REQUESTS, RETRY,
+    BILLING_REQUESTS,
 };
 use crate::node::Node;
 use crate::payment::{Deposits, Item, Order};
@@ -73,22 +74,25 @@ fn too_large(limit: usize, unit: &str) -> Rejection {
 pub async fn serve(listener: TcpListener, node: Arc<Node>) {
     let connections = Arc::new(Semaphore::new(BILLING_CONNECTIONS));
     let requests = Arc::new(Semaphore::new(BILLING_REQUESTS));
+    let mut door = Door::new(listener, BILLING_CONNECTIONS);
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
-            tokio::time::sleep(RETRY).await;
-            continue;
-        };
-        if let Ok(place) = connections.clone().try_acquire_owned() {
+        // Only a caller with a certificate takes a place.
+        if let Some(stream) = door.next(|socket| handshake(socket, node.clone())).await
+            && let Ok(place) = connections.clone().try_acquire_owned()
+        {
             let (node, requests) = (node.clone(), requests.clone());
-            tokio::spawn(async move { (connection(socket, &node, &requests).await, place).0 });
+            tokio::spawn(async move { (connection(stream, &node, &requests).await, place).0 });
         }
     }
 }
 
-async fn connection(socket: TcpStream, node: &Node, requests: &Semaphore) -> Option<()> {
+async fn handshake(socket: TcpStream, node: Arc<Node>) -> Option<TlsStream<TcpStream>> {
     socket.set_nodelay(true).ok()?;
     let acceptor = tokio_rustls::TlsAcceptor::from(node.config.credentials.server_by_address());
-    let stream = timeout(BILLING_READ, acceptor.accept(socket)).await.ok()?.ok()?;
+    timeout(BILLING_READ, acceptor.accept(socket)).await.ok()?.ok()
+}
+
+async fn connection(stream: TlsStream<TcpStream>, node: &Node, requests: &Semaphore) -> Option<()> {
     let caller = &Certificate::read(stream.get_ref().1.peer_certificates()?.first()?)?;
     let service = hyper::service::service_fn(|request| async move {
         Ok::<_, Infallible>(respond(route(node, caller, requests, request).await))

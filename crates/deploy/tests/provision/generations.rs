@@ -40,13 +40,19 @@ fn a_seed_reaches_only_unrevoked_gateways_and_only_when_released_and_a_backup_ma
     };
     let held = |name| Bundle::open(&cluster.bundle_path(name)).unwrap().generations();
     assert_eq!(held("gateway-east").unwrap().notices.announced(), 1);
-    assert_eq!((holders(0).len(), holders(1).len(), cluster.released().unwrap()), (2, 0, 0));
+    assert_eq!(
+        (holders(0).len(), holders(1).len(), cluster.may_be_out(&Default::default()).unwrap()),
+        (2, 0, 0)
+    );
 
     let operator = cluster.credentials(Role::Operator).unwrap();
     operator.revoke("gateway-west", operator.certificate().issued + 60).unwrap();
     let notices = cluster.release(&offline, 1, &Notices::default(), operator.revoked()).unwrap();
     assert_eq!(holders(1), ["nodes/gateway-east/generations.key"]);
-    assert_eq!((holders(2).len(), notices.announced(), cluster.released().unwrap()), (0, 2, 1));
+    assert_eq!(
+        (holders(2).len(), notices.announced(), cluster.may_be_out(&Default::default()).unwrap()),
+        (0, 2, 1)
+    );
     let taus = [(1, Statement::Spend), (1, Statement::Bridge), (2, Statement::Spend)];
     let [a, b, c] = taus.map(|(generation, of)| offline.trapdoor(generation, of).tau);
     assert!(a != b && a != c && b != c);

@@ -62,6 +62,7 @@ fn bundles_hold_only_their_roles_secrets_and_keys_are_made_once() {
     let bundle = Bundle::open(&gateway).unwrap();
     assert_eq!(bundle.backend_key().unwrap().as_deref(), Some("sk-secret"));
     assert_eq!(bundle.settings.node.address.listen(None), "0.0.0.0:8080");
+    assert_eq!(bundle.settings.node.admin.listen_privately(None), "gateway-east.internal:9100");
 
     let certificate = fs::read(gateway.join("identity.pem")).unwrap();
     assert_eq!(provision().unwrap().deployment, cluster.deployment);
@@ -240,6 +241,9 @@ fn a_wrong_setting_is_refused_with_its_line() {
     for (right, wrong, line, why) in [
         ("version = 1", "version = 2", 2, "only version 1"),
         ("http://models", "models", 6, "starts with http"),
+        ("internal:8000", "internal:80000", 6, "port is not a number"),
+        ("internal:8000", "internal:8O00", 6, "port is not a number"),
+        ("internal:8000", "internal:", 6, "port is not a number"),
         ("key_file", "keyfile", 7, "unknown field"),
         ("\"gateway-east\"", "\"../etc\"", 10, "lower-case letters"),
         ("role = \"gateway\"", "role = \"proxy\"", 11, "unknown variant"),

@@ -1,10 +1,12 @@
 //! A node's health, readiness and metrics, in plain HTTP.
 
 use std::convert::Infallible;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use http::{Response, StatusCode, header};
 use http_body_util::Full;
@@ -40,8 +42,20 @@ pub async fn start(
     readiness: watch::Receiver<bool>,
     stop: CancellationToken,
 ) -> Result<()> {
-    let listener =
-        TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let listener = TcpListener::bind(address).await.map_err(|error| {
+        let hint = match error.kind() {
+            ErrorKind::AddrInUse | ErrorKind::PermissionDenied => "",
+            _ => " (if that is not this machine's own address, set `private_bind` in the topology)",
+        };
+        anyhow::Error::new(error).context(format!("cannot listen on {address}{hint}"))
+    })?;
+    // Debian's /etc/hosts gives a machine's own name a loopback address.
+    if listener.local_addr()?.ip().is_loopback() && address.parse::<SocketAddr>().is_err() {
+        tracing::warn!(
+            address,
+            "here that name is loopback: set `private_bind` if other machines need this port"
+        );
+    }
     let metrics = PrometheusBuilder::new().set_buckets(&BUCKETS)?.install_recorder()?;
     for (name, help) in HELP.lines().filter_map(|line| line.split_once(' ')) {
         // The exporter keeps help by name alone, whatever the kind of metric.

@@ -39,7 +39,7 @@ pub async fn run(args: Args) -> Result<()> {
     start_logging()?;
     let (ready, readiness) = watch::channel(false);
     let node = &bundle.settings.node;
-    let (role, listen) = (node.role, node.admin.listen(node.bind));
+    let (role, listen) = (node.role, node.admin.listen_privately(node.private_bind));
     admin::start(&listen, role, &node.region, readiness, stop.clone()).await?;
     tracing::info!(node = %node.name, role = %node.role, version = env!("CARGO_PKG_VERSION"), "starting");
     roles::run(bundle, args.data, ready, stop).await?;

@@ -151,7 +151,7 @@ pub(super) fn ledger(bundle: &Bundle, data_dir: PathBuf) -> Result<quietmeter_le
     Ok(quietmeter_ledger::Config {
         credentials: credentials(bundle)?,
         listen: listen(bundle),
-        billing_listen: node.billing.as_ref().map(|address| address.listen(node.bind)),
+        billing_listen: node.billing.as_ref().map(|it| it.listen_privately(node.private_bind)),
         peers: settings.ledger.clone(),
         data_dir,
         deployment: bundle.deployment()?,
