@@ -268,3 +268,28 @@ async fn a_certificate_that_outlasts_its_holder_is_named_until_it_is_revoked() -
     assert!(said.contains("4 of 6") && said.contains("no majority"), "{said}");
     Ok(())
 }
+
+/// Nodes that do not answer may be cut off beside the thief, and two of three would take his claims.
+#[tokio::test]
+async fn a_revocation_is_not_done_while_a_majority_of_a_shard_may_not_know_it() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    let away = ["store-0", "store-1"];
+    away.iter().for_each(|name| testbed.process(name).kill());
+    for command in [&["revoke", "gateway-0"][..], &["rotate", "--now"]] {
+        let said = quietmeter(&testbed, command).expect_err("it succeeded").to_string();
+        assert!(said.contains("store-0, store-1 may still accept"), "{said}");
+        assert!(!said.contains("confirmed it or is revoked"), "{said}");
+    }
+    assert!(quietmeter(&testbed, &["status"])?.contains("store-0, store-1 may still accept"));
+    // Billing's certificate gives no right at a store node.
+    quietmeter(&testbed, &["revoke", "billing"])?;
+
+    testbed.process("store-1").start()?;
+    eventually("it succeeds", async || Ok(quietmeter(&testbed, &["revoke", "gateway-0"]).ok()))
+        .await?;
+    assert!(!quietmeter(&testbed, &["status"])?.contains("may still accept"));
+    // A stolen store node is itself one vote.
+    let said = quietmeter(&testbed, &["revoke", "store-2"]).expect_err("it succeeded").to_string();
+    assert!(said.contains("store-0 may still accept"), "{said}");
+    Ok(())
+}

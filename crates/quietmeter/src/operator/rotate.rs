@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep};
 
 use super::Operator;
 use super::page::Page;
-use super::status::{degraded, some_of};
+use super::revoke::Unaware;
+use super::status::{PATIENCE, degraded, some_of};
 
 /// How long gateways are given to read their bundles, or to hear of a switch.
 const GATEWAYS_TIME: Duration = Duration::from_secs(10);
@@ -30,6 +31,8 @@ pub struct Rotation {
     pub first_epoch: Epoch,
     pub has_begun: bool,
     roll: Roll,
+    /// A revoked gateway is not on the roll, which holds only if the store refuses it.
+    unaware: Unaware,
 }
 
 /// The gateways that are not revoked, and are behind.
@@ -59,7 +62,14 @@ impl Operator {
             let seeds = pages.iter().filter_map(|page| page.figure(NEWEST_SEED));
             // A stolen gateway could say anything, so none is believed beyond what is announced.
             let shown = (seeds.fold(0.0, f64::max) as Generation).min(known.announced());
-            generation = 1 + shown.max(self.cluster.released()?).max(known.schedule().newest());
+            generation = 1 + shown.max(self.cluster.may_be_out(&known)?);
+            let lacking = self.cluster.gateways_without_bundles(self.credentials.revoked());
+            ensure!(
+                lacking.is_empty(),
+                "nodes/ has no bundle for {}, so the switch would stop them. Run `quietmeter \
+                 provision`, and then this again",
+                some_of(&lacking)
+            );
         }
         let release = |known: &Notices| {
             self.cluster.release(&offline, generation, known, self.credentials.revoked())
@@ -93,13 +103,16 @@ impl Operator {
                     first_epoch,
                     has_begun: false,
                     roll: Roll::default(),
+                    unaware: Unaware::default(),
                 });
             }
             sleep(POLL).await;
         }
         let is_over = |roll: &Roll| roll.unseeded.is_empty() && roll.unconfirmed.is_empty();
         let roll = self.roll_until(generation, generation, is_over).await?;
-        Ok(Rotation { generation, first_epoch, has_begun: true, roll })
+        let map = self.ledger.clone().with_patience(PATIENCE).status().await.ok().map(|it| it.map);
+        let unaware = self.unaware_stores(map.as_ref()).await;
+        Ok(Rotation { generation, first_epoch, has_begun: true, roll, unaware })
     }
 
     /// What `status` says of gateways that are behind `schedule` in `epoch`.
@@ -191,7 +204,8 @@ impl Roll {
 impl Rotation {
     /// Fails if the switch has been made and some gateway has not followed it.
     pub fn check(&self) -> Result<()> {
-        let problems = self.roll.problems(self.generation, self.generation);
+        let mut problems = self.roll.problems(self.generation, self.generation);
+        problems.extend(self.unaware.problem(Unaware::ANY).map(|it| (it, Unaware::ADVICE)));
         let lines: Vec<_> =
             problems.iter().map(|(problem, advice)| format!("{problem}. {advice}.")).collect();
         ensure!(

@@ -12,6 +12,7 @@ use quietmeter_shardmap::{Concern, Duty, Severity, ShardMap};
 use serde::Serialize;
 
 use super::page::Page;
+use super::revoke::Unaware;
 use super::{Operator, gateways, upkeep};
 use crate::fetch;
 
@@ -110,6 +111,8 @@ impl Operator {
         let nodes: Vec<_> = nodes.map(|(node, state)| NodeStatus::new(node, state, map)).collect();
         attention.extend(node_concerns(&nodes, map.is_some()));
         attention.extend(reported.iter().flat_map(|reported| reported.concerns()));
+        let unaware = self.unaware_stores(map).await.problem(Unaware::ANY);
+        attention.extend(unaware.map(|it| degraded(it, &format!("{}.", Unaware::ADVICE))));
         let head = reported.as_ref().map(|reported| reported.head);
         let notices = chain.ok().and_then(|chain| chain.verify(&self.cluster.deployment).ok());
         let known = notices.as_ref().zip(head).map(|(it, head)| (it.schedule(), head.epoch));

@@ -52,6 +52,30 @@ async fn a_planned_switch_waits_for_every_seed_and_an_emergency_passes_a_seed_th
 }
 
 #[tokio::test]
+async fn a_directory_that_has_lost_its_bundles_passes_a_seed_that_is_out() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    testbed.process("gateway-1").kill();
+    let (stolen, running) =
+        (testbed.scratch("stolen"), testbed.directory().join("nodes/gateway-0"));
+    // The planned rotation stops at its first step, with the seed of generation 1 in one bundle.
+    let kept = testbed.scratch("kept");
+    fs::rename(&running, &kept)?;
+    quietmeter(&testbed, &["rotate"]).await.expect_err("no running gateway has the seed");
+    assert_eq!(seeds(&testbed, "gateway-1")?, 2);
+    fs::rename(testbed.directory().join("nodes/gateway-1"), stolen)?;
+
+    quietmeter(&testbed, &["revoke", "gateway-1"]).await?;
+    let said = quietmeter(&testbed, &["rotate", "--now"]).await.expect_err("it has no bundle");
+    assert!(said.to_string().contains("no bundle for gateway-0"), "{said}");
+    assert_eq!(testbed.operator.status().await.generation, Some(0));
+
+    fs::rename(kept, running)?;
+    let said = quietmeter(&testbed, &["rotate", "--now"]).await?;
+    assert!(said.starts_with("generation 2 began"), "{said}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_gateway_that_has_not_confirmed_is_named_until_it_has() -> Result<()> {
     let mut testbed = common::start(Shape::default()).await;
     testbed.process("gateway-1").kill();
