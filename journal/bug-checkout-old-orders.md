@@ -1,0 +1,33 @@
+# The checkout both refunded and funded a payment, or did neither
+
+| Script | Found by | What happened |
+|---|---|---|
+| `checkout-old-orders` | The first independent check of 0.3.0 | An order that was open in a backup had its payment refunded, though that payment had funded the code |
+| `checkout-refunded-then-funded` | The same | A payment that was refunded while its deposit waited was deposited in full |
+| `reconcile-stops-at-one-order` | Testing of the connectors | One order that Stripe did not know ended `reconcile`, every day |
+| `checkout-restored-keeps-payment` | A later tester of the operator's tools | A payment for an order newer than the backup got neither credit nor refund |
+| `checkout-failed-refund` | The same | A refund that failed was taken for done |
+| `checkout-dispute-keeps-payment` | The same | A dispute before the deposit was taken for final, even when the shop won it |
+| `reconcile-misses-chargeback` | The same | A loss was listed only if its event had come |
+
+**Cause.** The example said that every decision rests on what Stripe and the ledger say now, but it trusted its own rows: for what a funded code means, for the amount
+to send, for an order being over, and for which payments exist.
+
+**Fix.**
+
+- Before any refund, an order asks whether its own payment funded the code. A deposit to a funded code changes nothing, so it sends its own `payment`, and then a made-up one.
+  Only a code that accepts the first and refuses the second is its own. A code that was funded by hand accepts both.
+- An order is decided again when less is left than it was about to send, when its money turns out to have stayed, and when a deposit that it gave up may have arrived.
+- It is `returned` only once Stripe's list of refunds shows nothing kept.
+- Each payment carries its order's code and `payment`, masked under a key in `orders.db`. So any backup can rebuild a later order, and Stripe still sees no code.
+- `reconcile` reads Stripe's list of payments, goes on past a failure, and exits 1 if anything is left.
+
+**What lost.** Refunding a payment whose order is unknown pays twice if it had been funded. Reading the status of the new refund misses one that fails days later,
+and Stripe repeats its first answer for a day. Whether `amount_refunded` falls again after a failed refund is not in the SDK's text, so the list of refunds is read.
+Keeping `kept_cents` from ever rising, which guarded against slow requests, was wrong for a dispute that is won.
+
+**Tests.** Nine new ones in `tests/outside/checkout/test_checkout.py`. With the old example, that suite had nine failures.
+The mock's disputes and failed refunds follow the types in Stripe's SDK, and have not been run against Stripe.
+
+**Cost.** `orders.db` is version 2, with one more table, and an old file gets it when it is opened. Payments from before that cannot be rebuilt, and are named.
+`reconcile` makes one request for each 100 payments ever taken, and a few for each returned or disputed one.
