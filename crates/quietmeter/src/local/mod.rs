@@ -9,7 +9,7 @@ mod trial;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use quietmeter_deploy::{Cluster, NodeRole, files};
 pub use rustix::process::Signal;
 use serde_json::json;
@@ -67,7 +67,11 @@ impl LocalCluster {
     }
 
     pub async fn until_healthy(&self) -> Result<()> {
-        until_healthy(&self.operator).await
+        until_healthy(&self.operator).await.with_context(|| {
+            let last = |it: &NodeProcess| format!("{}: {}", it.node.name, it.last_log_line());
+            let lines: Vec<_> = self.processes.iter().map(last).collect();
+            format!("the nodes last logged:\n{}", lines.join("\n"))
+        })
     }
 
     pub fn process(&mut self, name: &str) -> &mut NodeProcess {
