@@ -264,10 +264,12 @@ class Cluster:
         return self
 
     def __exit__(self, *_):
-        for child in self.children:
+        # The id of a child that was waited for long ago may be another process's by now.
+        children = [child for child in self.children if child.returncode is None]
+        for child in children:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(child.pid, signal.SIGTERM)
-        for child in self.children:
+        for child in children:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 child.wait(3)
             with contextlib.suppress(ProcessLookupError):
