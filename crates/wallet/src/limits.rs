@@ -55,10 +55,18 @@ pub const SETTLE_TIME: Duration = Duration::from_secs(30);
 pub const SPENDS_PER_CALL: usize = 4;
 /// A gateway is this silent about a spend before another one is asked whether it arrived.
 pub const SILENCE: Duration = Duration::from_secs(10);
-/// An answer that stalls for this long is over. A gateway gives its backend ten minutes.
+/// An answer that stalls for this long is over, unless the store shows it running. A gateway gives its backend ten minutes.
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(660);
-/// The slowest upload that is not taken for silence, in bytes a second.
+/// A connection that has shown no sign of life for this long is dead, and its answers are lost.
+pub const DEAD_TIME: Duration = Duration::from_secs(30);
+/// How long relays and gateways give a request to arrive.
+pub const ARRIVAL_TIME: Duration = Duration::from_secs(120);
+/// A spend is not offered a second time before its upload could have ended at so many bytes a second.
 pub const SLOW_UPLOAD: u64 = 50_000;
+/// What the kernel may hold of a connection's bytes before it has sent them.
+pub const UNSENT_BYTES: u32 = 32 << 10;
+/// A backlog arrives in reads of at least this size, even in Tor's cells. Pings and resets are smaller.
+pub const PACKET_BYTES: usize = 400;
 /// The mean pause between two look-ups while catching up.
 pub const CATCH_UP_PACE: Duration = Duration::from_millis(5);
 

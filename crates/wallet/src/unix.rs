@@ -11,8 +11,12 @@ use std::time::{Duration, SystemTime};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
 use tokio::process::Child;
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::limits;
 
 /// It runs on while the machine sleeps.
 pub(crate) fn since_boot() -> Duration {
@@ -42,6 +46,23 @@ pub(crate) fn allow_huge_pages(are_allowed: bool) {
     let _ = rustix::thread::disable_transparent_huge_pages(!are_allowed);
     #[cfg(not(target_os = "linux"))]
     let _ = are_allowed;
+}
+
+/// Linux would take megabytes at once, and writes would then say nothing of the other end's pace.
+pub(crate) fn hold_little_unsent(socket: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(socket).set_tcp_notsent_lowat(limits::UNSENT_BYTES)?;
+    #[cfg(not(target_os = "linux"))]
+    let _ = socket;
+    Ok(())
+}
+
+/// Has the kernel end a quiet connection whose other end has been gone for [`limits::DEAD_TIME`].
+pub(crate) fn keep_alive(socket: &TcpStream) -> io::Result<()> {
+    const TRIES: u32 = 4;
+    let interval = (limits::DEAD_TIME - limits::SILENCE) / TRIES;
+    let probes = TcpKeepalive::new().with_time(limits::SILENCE).with_interval(interval);
+    SockRef::from(socket).set_tcp_keepalive(&probes.with_retries(TRIES))
 }
 
 /// Tells a file from a copy of it: its inode, and its time of birth where that is known.

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -21,6 +23,8 @@ pub enum Act {
     /// Passes the request on, and hangs up in place of the reply.
     LoseReply,
     Freeze,
+    /// Passes the request on once this has ended, whether or not its sender has hung up.
+    After(BoxFuture<'static, ()>),
     Reply(u16, Bytes),
     /// Replies with this body and status 200, after a pause.
     Late(Duration, Bytes),
@@ -99,12 +103,12 @@ impl StandIn {
     ) -> Result<Response<Full<Bytes>>> {
         let (head, body) = request.into_parts();
         let request = Request::from_parts(head, body.collect().await?.to_bytes());
-        let act = self.rule.lock().unwrap()(&request);
+        let mut act = self.rule.lock().unwrap()(&request);
         let mut onward = request.clone();
         *onward.uri_mut() = format!("{}{}", self.gateway, request.uri()).parse()?;
         // Like many balancers it carries no trailers, so the ticket comes in a header.
         onward.headers_mut().remove("te");
-        let mut reply = match &act {
+        let mut reply = match &mut act {
             Act::LoseRequest => None,
             Act::Freeze => std::future::pending().await,
             Act::Reply(status, body) => {
@@ -113,6 +117,10 @@ impl StandIn {
             Act::Late(pause, body) => {
                 tokio::time::sleep(*pause).await;
                 Some(Response::new(body.clone()))
+            }
+            Act::After(wait) => {
+                let wait = std::mem::replace(wait, Box::pin(async {}));
+                Some(tokio::spawn(wait.then(|()| fetch::send(onward))).await??)
             }
             _ => Some(fetch::send(onward).await?),
         };

@@ -1,5 +1,7 @@
 //! The body of a reply, however it travels.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use http::response::Parts;
 use http_body_util::BodyExt;
@@ -8,7 +10,6 @@ use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::time::timeout;
 
 use super::{describe, kept};
-use crate::limits;
 use crate::net::sealed::Opener;
 
 /// Dropping it tells the other end to stop.
@@ -28,13 +29,16 @@ impl Body {
         }
     }
 
-    /// All of it. A refund ticket in the trailers moves to `head`.
-    pub async fn whole(mut self, head: &mut Parts, limit: usize) -> Result<Bytes, String> {
+    /// All of it, unless it stalls for `patience`. A refund ticket in the trailers moves to `head`.
+    pub async fn whole(
+        mut self,
+        head: &mut Parts,
+        limit: usize,
+        patience: Duration,
+    ) -> Result<Bytes, String> {
         let mut bytes = Vec::new();
         let stalled = |_| "the reply stalled".to_owned();
-        while let Some(frame) =
-            timeout(limits::READ_TIME, self.frame()).await.map_err(stalled)??
-        {
+        while let Some(frame) = timeout(patience, self.frame()).await.map_err(stalled)?? {
             bytes.extend(frame.data_ref().map_or(&[][..], |data| data));
             if bytes.len() > limit {
                 return Err(format!("the reply is over {limit} bytes"));

@@ -57,17 +57,32 @@ struct Sealing {
 /// Takes one request to a gateway: sealed to `key` if it leads through a relay.
 pub(crate) struct Channel<'a> {
     gateways: &'a Gateways,
+    pub line: Line,
     connection: Connection,
     key: Option<Arc<SealingKey>>,
 }
 
-impl Channel<'_> {
-    pub fn pulse(&self) -> Pulse {
-        self.connection.pulse()
-    }
+/// The connection that a request takes. Its reply has this among its extensions.
+#[derive(Clone)]
+pub(crate) struct Line {
+    pub hop: Hop,
+    pub pulse: Pulse,
+}
 
+impl Channel<'_> {
     /// An error leaves open whether a gateway got the request.
     pub async fn send(
+        self,
+        request: Request<Bytes>,
+        sector: Option<Sector>,
+    ) -> Result<Response<Body>, String> {
+        let line = self.line.clone();
+        let mut reply = self.carry(request, sector).await?;
+        reply.extensions_mut().insert(line);
+        Ok(reply)
+    }
+
+    async fn carry(
         self,
         request: Request<Bytes>,
         sector: Option<Sector>,
@@ -141,7 +156,7 @@ async fn whole_unless(
         if flows(&head) {
             return Ok((Response::from_parts(head, Bytes::new()), Some(body)));
         }
-        let body = body.whole(&mut head, limit).await?;
+        let body = body.whole(&mut head, limit, limits::READ_TIME).await?;
         Ok((Response::from_parts(head, body), None))
     };
     tokio::select! {
@@ -219,7 +234,19 @@ impl Gateways {
             None => None,
         };
         let connection = self.open(to, bytes + limits::LEAST_SEALED_BYTES).await?;
-        Ok(Channel { gateways: self, connection, key })
+        let line = Line { hop: to.clone(), pulse: connection.pulse() };
+        Ok(Channel { gateways: self, line, connection, key })
+    }
+
+    /// Ends if `hop` reacts to a new connection, whose request is the same for every wallet (P2).
+    pub async fn probe(&self, hop: &Hop) {
+        let began = Instant::now();
+        let ask =
+            async { Ok::<_, Miss>(self.open(hop, 0).await?.send(get(SEALING_KEYS_PATH)?).await?) };
+        // A gateway that is being stopped refuses connections at once, and still finishes its calls.
+        if ask.await.is_err() && began.elapsed() > limits::PONG_HEDGES * hop.hedge {
+            std::future::pending().await
+        }
     }
 
     /// A request for a gateway itself, with its whole reply.
@@ -241,7 +268,8 @@ impl Gateways {
         flows: fn(&Parts) -> bool,
     ) -> Result<(Response<Bytes>, Option<Body>), Miss> {
         let channel = self.connect(with, 0).await?;
-        whole_unless(flows, with, channel.pulse(), channel.send(request, None), limit).await
+        whole_unless(flows, with, channel.line.pulse.clone(), channel.send(request, None), limit)
+            .await
     }
 
     fn sealing(&self) -> &Sealing {

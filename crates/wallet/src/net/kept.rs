@@ -1,8 +1,8 @@
 //! The HTTP/2 connections that are kept to one relay (R7).
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
 use bytes::Bytes;
 use h2::client::SendRequest;
@@ -11,11 +11,9 @@ use http::header::CONTENT_LENGTH;
 use http::{Request, Response};
 use hyper::body::Frame;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
-use tokio_util::io::InspectReader;
 
-use super::{Address, Connection, Connector, Io, describe};
+use super::{Address, Connection, Connector, Pulse, Reached, describe};
 use crate::limits;
 use crate::net::round::Miss;
 
@@ -36,16 +34,13 @@ struct Link {
     sender: SendRequest<Bytes>,
     /// The bytes of the sealed requests whose streams are open.
     load: AtomicUsize,
-    is_retired: AtomicBool,
-    ping: Arc<Notify>,
-    /// Changes whenever a byte arrives, and closes with the connection.
-    heard: watch::Receiver<()>,
+    pulse: Pulse,
 }
 
 enum Opened {
     Link(Arc<Link>),
     /// The relay speaks only HTTP/1.1.
-    Single(Box<dyn Io>),
+    Single(Reached),
 }
 
 impl Pool {
@@ -68,10 +63,10 @@ impl Pool {
         }
         match self.open().await? {
             Opened::Link(link) => Ok(Connection::Kept(self.stream_on(link, bytes))),
-            Opened::Single(stream) => {
+            Opened::Single(reached) => {
                 *turned_down = Some(Instant::now());
                 drop(turned_down);
-                Connection::single(stream, &self.address).await
+                Connection::single(reached, &self.address).await
             }
         }
     }
@@ -80,13 +75,13 @@ impl Pool {
         loop {
             let (link, count) = {
                 let mut links = self.links.lock();
-                links.retain(|link| !link.is_retired.load(Ordering::Relaxed));
+                links.retain(|link| !link.pulse.is_retired());
                 let lightest = links.iter().min_by_key(|link| link.load.load(Ordering::Relaxed));
                 (lightest?.clone(), links.len())
             };
             // This is how a relay that has closed or is draining shows.
             if link.sender.clone().ready().await.is_err() {
-                link.is_retired.store(true, Ordering::Relaxed);
+                link.pulse.retire();
                 continue;
             }
             // A lost packet or a long upload stalls every stream beside it. The next call gets a
@@ -115,15 +110,16 @@ impl Pool {
 
     /// A new link joins the pool.
     async fn open(&self) -> Result<Opened, Miss> {
-        let (stream, has_agreed) = self.connector.reach(&self.address).await?;
+        let reached = self.connector.reach(&self.address).await?;
+        let has_agreed = reached.has_agreed;
         if self.address.tls && !has_agreed {
-            return Ok(Opened::Single(stream));
+            return Ok(Opened::Single(reached));
         }
         // Without TLS nothing is agreed beforehand, and only an answer shows that HTTP/2 is spoken.
-        let link = match Link::over(stream, !has_agreed).await {
+        let link = match Link::over(reached).await {
             Ok(link) => Arc::new(link),
             Err(cause) if has_agreed => return Err(describe(cause).into()),
-            Err(_) => return Ok(Opened::Single(self.connector.reach(&self.address).await?.0)),
+            Err(_) => return Ok(Opened::Single(self.connector.reach(&self.address).await?)),
         };
         self.links.lock().push(link.clone());
         Ok(Opened::Link(link))
@@ -131,9 +127,7 @@ impl Pool {
 }
 
 impl Link {
-    async fn over(stream: Box<dyn Io>, awaits_an_answer: bool) -> Result<Self, h2::Error> {
-        let (hear, heard) = watch::channel(());
-        let stream = InspectReader::new(stream, move |_| hear.send_replace(()));
+    async fn over(Reached { stream, has_agreed, pulse }: Reached) -> Result<Self, h2::Error> {
         let mut settings = h2::client::Builder::new();
         settings
             .enable_push(false)
@@ -142,7 +136,7 @@ impl Link {
             .initial_connection_window_size(CONNECTION_WINDOW);
         let (sender, mut connection) = settings.handshake(stream).await?;
         let mut pings = connection.ping_pong().expect("it has not been taken");
-        if awaits_an_answer {
+        if !has_agreed {
             tokio::select! {
                 answer = pings.ping(Ping::opaque()) => answer.map(|_| ())?,
                 ended = &mut connection => {
@@ -150,12 +144,12 @@ impl Link {
                 }
             }
         }
-        let ping = Arc::new(Notify::new());
-        let asked = ping.clone();
+        pulse.offer_pings();
+        let own = pulse.clone();
         tokio::spawn(async move {
             let send_pings = async {
                 loop {
-                    asked.notified().await;
+                    own.asked().await;
                     let _ = pings.ping(Ping::opaque()).await;
                 }
             };
@@ -164,7 +158,7 @@ impl Link {
                 () = send_pings => {}
             }
         });
-        Ok(Self { sender, load: AtomicUsize::new(0), is_retired: false.into(), ping, heard })
+        Ok(Self { sender, load: AtomicUsize::new(0), pulse })
     }
 }
 
@@ -183,7 +177,7 @@ impl Drop for Stream {
 
 impl Stream {
     pub fn pulse(&self) -> Pulse {
-        Pulse(Some(self.link.clone()))
+        self.link.pulse.clone()
     }
 
     pub async fn send(self, request: Request<Bytes>) -> Result<Response<super::Body>, String> {
@@ -216,30 +210,5 @@ impl Body {
         let Some(piece) = self.pieces.data().await.transpose()? else { return Ok(None) };
         self.pieces.flow_control().release_capacity(piece.len())?;
         Ok(Some(Frame::data(piece)))
-    }
-}
-
-/// Tells a relay that is frozen or cut off from a call that is slow.
-#[derive(Default)]
-pub(crate) struct Pulse(Option<Arc<Link>>);
-
-impl Pulse {
-    /// Ends once the relay has sent nothing for a while, not even the answer to a ping. That
-    /// connection then gets no new streams, and those on it go on, since it may yet recover.
-    pub async fn lost(&self, hedge: Duration) {
-        let Some(link) = &self.0 else { return std::future::pending().await };
-        let mut heard = link.heard.clone();
-        loop {
-            heard.mark_unchanged();
-            match timeout(limits::PING_HEDGES * hedge, heard.changed()).await {
-                Ok(Ok(())) => continue,
-                Ok(Err(_closed)) => break,
-                Err(_) => link.ping.notify_one(),
-            }
-            if timeout(limits::PONG_HEDGES * hedge, heard.changed()).await.is_err() {
-                break;
-            }
-        }
-        link.is_retired.store(true, Ordering::Relaxed);
     }
 }

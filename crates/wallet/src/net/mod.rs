@@ -7,6 +7,7 @@ pub mod gateways;
 pub mod introduce;
 mod kept;
 mod proxy;
+mod pulse;
 pub mod relays;
 pub mod round;
 pub mod route;
@@ -24,8 +25,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(crate) use self::address::Address;
 pub(crate) use self::body::Body;
-pub(crate) use self::kept::{Pool, Pulse};
+pub(crate) use self::kept::Pool;
 use self::proxy::Proxies;
+pub(crate) use self::pulse::Pulse;
 use self::tls::Tls;
 use crate::error::Result;
 use crate::net::round::Miss;
@@ -40,9 +42,17 @@ pub(crate) struct Connector {
     tls: Tls,
 }
 
+/// A connection on which nothing has been said yet.
+struct Reached {
+    stream: Box<dyn Io>,
+    /// TLS has agreed on HTTP/2 for it.
+    has_agreed: bool,
+    pulse: Pulse,
+}
+
 /// Good for one request.
 pub(crate) enum Connection {
-    Single(SendRequest<Full<Bytes>>, HeaderValue),
+    Single(SendRequest<Full<Bytes>>, HeaderValue, Pulse),
     Kept(kept::Stream),
 }
 
@@ -63,40 +73,42 @@ impl Connector {
         Ok(self.proxies.named_for(to)?.map(|(variable, _)| variable))
     }
 
-    /// A stream, and whether TLS has agreed on HTTP/2 for it.
-    async fn reach(&self, to: &Address) -> Result<(Box<dyn Io>, bool), Miss> {
+    async fn reach(&self, to: &Address) -> Result<Reached, Miss> {
         let get_ready = async {
             if to.tls {
                 self.tls.get_ready();
             }
         };
-        let stream = tokio::join!(biased; self.proxies.reach(to), get_ready).0?;
-        if to.tls { self.tls.secure(stream, to).await } else { Ok((stream, false)) }
+        let pulse = Pulse::default();
+        let stream = pulse.taken_of(tokio::join!(biased; self.proxies.reach(to), get_ready).0?);
+        let (stream, has_agreed) =
+            if to.tls { self.tls.secure(stream, to).await? } else { (stream, false) };
+        Ok(Reached { stream, has_agreed, pulse })
     }
 
     pub async fn connect(&self, to: &Address) -> Result<Connection, Miss> {
-        Connection::single(self.reach(to).await?.0, to).await
+        Connection::single(self.reach(to).await?, to).await
     }
 }
 
 impl Connection {
-    async fn single(stream: Box<dyn Io>, to: &Address) -> Result<Self, Miss> {
+    async fn single(Reached { stream, pulse, .. }: Reached, to: &Address) -> Result<Self, Miss> {
         let (sender, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(describe)?;
         // It ends, and hangs up, when the reply is finished or dropped.
         tokio::spawn(driver);
-        Ok(Self::Single(sender, to.authority.clone()))
+        Ok(Self::Single(sender, to.authority.clone(), pulse))
     }
 
     pub fn pulse(&self) -> Pulse {
         match self {
-            Self::Single(..) => Pulse::default(),
+            Self::Single(.., pulse) => pulse.clone(),
             Self::Kept(stream) => stream.pulse(),
         }
     }
 
     pub async fn send(self, mut request: Request<Bytes>) -> Result<Response<Body>, String> {
         match self {
-            Self::Single(mut sender, authority) => {
+            Self::Single(mut sender, authority, _) => {
                 request.headers_mut().insert(HOST, authority);
                 let reply = sender.send_request(request.map(Full::new)).await;
                 Ok(reply.map_err(describe)?.map(Body::Single))

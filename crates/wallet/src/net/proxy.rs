@@ -12,6 +12,7 @@ use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio_socks::tcp::Socks5Stream;
 
 use super::{Address, Io, describe};
+use crate::unix;
 use crate::wallet::Options;
 
 pub(super) struct Proxies {
@@ -93,6 +94,8 @@ impl Proxies {
 async fn tcp(to: impl ToSocketAddrs) -> Result<TcpStream, String> {
     let stream = TcpStream::connect(to).await.map_err(describe)?;
     stream.set_nodelay(true).map_err(describe)?;
+    unix::hold_little_unsent(&stream).map_err(describe)?;
+    unix::keep_alive(&stream).map_err(describe)?;
     Ok(stream)
 }
 

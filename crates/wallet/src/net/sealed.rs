@@ -65,7 +65,8 @@ pub(crate) async fn open(
 ) -> Result<Response<Body>, Unanswered> {
     let (mut head, outer) = outer.into_parts();
     if head.status != StatusCode::OK || !has_media_type(&head.headers, SEALED_REPLY_TYPE) {
-        let body = outer.whole(&mut head, limits::REFUSAL_BYTES).await.unwrap_or_default();
+        let body = outer.whole(&mut head, limits::REFUSAL_BYTES, limits::READ_TIME);
+        let body = body.await.unwrap_or_default();
         let wants_a_new_key = refusal_in(&body).is_some_and(|it| it.code == Code::UnknownKey);
         let cause = match wants_a_new_key {
             true => "it says that no gateway has the sealing key".into(),

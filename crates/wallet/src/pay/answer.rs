@@ -6,7 +6,6 @@ use http::{HeaderMap, StatusCode};
 use quietmeter_meter::Tokens;
 use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED, TOKENS_HEADER};
 use quietmeter_protocol::{Money, RefundTicket};
-use tokio::time::sleep;
 
 use crate::clock::now;
 use crate::core::after;
@@ -16,11 +15,12 @@ use crate::error::{Error, Result};
 use crate::history::Remarks;
 use crate::limits;
 use crate::net::Body;
-use crate::net::gateways::{Found, ticket_in};
+use crate::net::gateways::{Found, Line, ticket_in};
 use crate::pay::cut_off::CapWatch;
 use crate::pay::deliver::Sent;
 use crate::pay::events::TicketFilter;
 use crate::pay::settlement;
+use crate::pay::watch::Watch;
 use crate::rpc::{Ids, Restorer};
 use crate::wallet::Wallet;
 
@@ -60,6 +60,8 @@ pub struct Answer {
     wallet: Wallet,
     start: Bytes,
     rest: Option<Body>,
+    /// Where the rest comes from.
+    line: Option<Line>,
     filter: Option<TicketFilter>,
     restorer: Option<Restorer>,
     cap: Option<CapWatch>,
@@ -98,6 +100,7 @@ impl Answer {
             wallet: wallet.clone(),
             start: reply.start,
             rest: reply.rest,
+            line: reply.head.extensions.get().cloned(),
             restorer: None,
             payment: sent.map_or(Payment::Free, Payment::Open),
             lease: None,
@@ -134,13 +137,15 @@ impl Answer {
 
     async fn next_piece(&mut self) -> Result<Option<Bytes>> {
         while self.start.is_empty() {
-            let Some(body) = &mut self.rest else { return Ok(None) };
+            let Some((body, line)) = self.rest.as_mut().zip(self.line.as_ref()) else {
+                return Ok(None);
+            };
+            let sent = if let Payment::Open(sent) = &self.payment { Some(sent) } else { None };
+            let watch = Watch { gateways: &self.wallet.home.gateways, line, sent };
             let frame = tokio::select! {
                 biased;
                 frame = body.frame() => frame,
-                () = until_hopeless(&self.wallet, &self.payment) => {
-                    return Err(Error::Interrupted("the gateway fell silent".into()));
-                }
+                cause = watch.answer() => Err(format!("{}: {cause}", line.hop.address.url)),
             };
             let ticket = match frame.map_err(Error::Interrupted)? {
                 None => {
@@ -264,17 +269,4 @@ impl Answer {
         self.lease = None;
         Ok(())
     }
-}
-
-/// A model may think for minutes, and a gateway that loses power closes no connection. So silence
-/// ends an answer once the store says that its call is over, or when no gateway would wait longer.
-async fn until_hopeless(wallet: &Wallet, payment: &Payment) {
-    let until_over = async {
-        let Payment::Open(sent) = payment else {
-            return std::future::pending().await;
-        };
-        sleep(limits::SILENCE).await;
-        settlement::until_over(&wallet.home.gateways, sent, None).await
-    };
-    let _ = tokio::time::timeout(limits::LONGEST_SILENCE, until_over).await;
 }

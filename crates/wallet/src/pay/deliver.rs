@@ -1,16 +1,20 @@
 //! Gets one spend to a gateway. [`Delivery`] keeps count of what may have become of it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::{StreamExt, stream};
 use http::{HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{Code, DETOUR_HEADER, ErrorDetail};
 use quietmeter_protocol::{Claim, Generation, Money, RefundTicket, Spend};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, mpsc, watch};
 
 use super::answer::{Reply, is_event_stream};
+use super::watch::Watch;
 use super::{jobs, settlement};
 use crate::clock::now;
 use crate::core::delivery::{Delivery, Heard};
@@ -19,11 +23,11 @@ use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::history::Remarks;
 use crate::limits;
+use crate::net::Body;
 use crate::net::gateways::{Channel, Found, Sought, refusal_in, retry_after, stranger, ticket_in};
 use crate::net::round::{Miss, persist};
 use crate::net::sealed::Authentic;
 use crate::net::way::Hop;
-use crate::net::{Body, Pulse};
 use crate::request::Request;
 use crate::wallet::Wallet;
 
@@ -68,6 +72,17 @@ enum Said {
     Refusal(ErrorDetail, Duration),
 }
 
+impl Said {
+    /// Whether it says that the ticket has been accepted elsewhere.
+    fn is_of_another_offer(&self) -> bool {
+        match self {
+            Self::Reply(_) => false,
+            Self::Spent(_) => true,
+            Self::Refusal(detail, _) => matches!(detail.code, Code::InProgress | Code::PaidOut),
+        }
+    }
+}
+
 /// A step that has been proved for a request.
 pub(crate) struct Signed<'a> {
     wallet: &'a Wallet,
@@ -92,7 +107,7 @@ pub(crate) async fn spend(
     };
     let delivery = Mutex::new(Delivery::new(signed.draft.ticket, signed.spend.claim.salt, now()));
     let courier = Courier { signed, if_running, delivery, offered_to: Mutex::default() };
-    match courier.run().await {
+    match Box::pin(courier.run()).await {
         Ok(outcome) => outcome,
         Err(cause) => courier.give_up(cause).await,
     }
@@ -137,6 +152,37 @@ impl<'a> Signed<'a> {
     }
 }
 
+/// Offers that are overdue, and stay open while the spend is offered again. Any of them may still be
+/// the one that a gateway accepts, and hanging up on that would throw away a paid answer.
+struct Overdue<'a> {
+    offers: mpsc::UnboundedSender<BoxFuture<'a, Option<Reply>>>,
+    /// Each holds a receiver.
+    open: watch::Sender<()>,
+}
+
+impl<'a> Overdue<'a> {
+    /// The future carries the offers on, and ends with the first answer that any of them brings.
+    fn new() -> (Self, impl Future<Output = Option<Reply>>) {
+        let (offers, mut kept) = mpsc::unbounded_channel();
+        let ended = stream::poll_fn(move |context| kept.poll_recv(context));
+        let mut replies = ended.buffer_unordered(usize::MAX).filter_map(std::future::ready);
+        (Self { offers, open: watch::Sender::new(()) }, async move { replies.next().await })
+    }
+
+    /// Only an answer counts. Whatever else it hears, a later offer hears too.
+    fn keep(&self, offer: impl Future<Output = Result<Said, String>> + Send + 'a) {
+        let open = self.open.subscribe();
+        let _ = self.offers.send(Box::pin(async move {
+            let (said, _open) = (offer.await, open);
+            if let Ok(Said::Reply(reply)) = said { Some(reply) } else { None }
+        }));
+    }
+
+    async fn ended(&self) {
+        self.open.closed().await
+    }
+}
+
 struct Courier<'a> {
     signed: Signed<'a>,
     if_running: IfRunning,
@@ -151,10 +197,26 @@ impl Courier<'_> {
     }
 
     async fn run(&self) -> Result<Outcome> {
+        let (overdue, late_reply) = Overdue::new();
+        let offers = async {
+            let outcome = self.persist(&overdue).await;
+            if outcome.is_err() {
+                overdue.ended().await;
+            }
+            outcome
+        };
+        tokio::select! {
+            biased;
+            outcome = offers => outcome,
+            Some(reply) = late_reply => Ok(Outcome::Answered(reply, self.signed.sent)),
+        }
+    }
+
+    async fn persist<'a>(&'a self, overdue: &Overdue<'a>) -> Result<Outcome> {
         let Signed { wallet, spend, .. } = &self.signed;
         let round = || wallet.home.gateways.for_spend(spend.claim.nullifier);
         let attempt = |hop| async move {
-            self.try_at(&hop).await.map_or_else(|cause| Ok(Err(cause)), |it| it.map(Ok))
+            self.try_at(&hop, overdue).await.map_or_else(|cause| Ok(Err(cause)), |it| it.map(Ok))
         };
         match persist(round, attempt, |asked| self.delivery().pause(asked, now())).await {
             Ok(outcome) => outcome,
@@ -167,7 +229,11 @@ impl Courier<'_> {
     }
 
     /// The inner error is this hop's alone, and the outer one ends the delivery.
-    async fn try_at(&self, hop: &Hop) -> Result<Result<Outcome, Miss>> {
+    async fn try_at<'a>(
+        &'a self,
+        hop: &Hop,
+        overdue: &Overdue<'a>,
+    ) -> Result<Result<Outcome, Miss>> {
         let Signed { wallet, request, sent, .. } = self.signed;
         let gateways = &wallet.home.gateways;
         // The disk and the handshake take their time side by side.
@@ -175,7 +241,11 @@ impl Courier<'_> {
         if !saved? {
             return Ok(Ok(Outcome::Overtaken));
         }
-        let ticket = match async { self.offer(hop, channel?).await }.await {
+        let said = async { self.offer(channel?, overdue).await }.await;
+        if said.as_ref().is_ok_and(Said::is_of_another_offer) {
+            overdue.ended().await;
+        }
+        let ticket = match said {
             Err(miss) => return Ok(Err(miss)),
             Ok(Said::Reply(reply)) => return Ok(Ok(Outcome::Answered(reply, sent))),
             Ok(Said::Spent(ticket)) => ticket,
@@ -253,22 +323,42 @@ impl Courier<'_> {
     }
 
     /// After a miss, the spend may or may not have arrived.
-    async fn offer(&self, hop: &Hop, channel: Channel<'_>) -> Result<Said, Miss> {
-        let Signed { wallet, request, spend, .. } = &self.signed;
-        let mut request = request.to_http(Some(spend));
-        if self.is_due_a_detour(hop) {
+    async fn offer<'a>(
+        &'a self,
+        channel: Channel<'a>,
+        overdue: &Overdue<'a>,
+    ) -> Result<Said, Miss> {
+        let is_overdue = Arc::new(Notify::new());
+        let mut offer = Box::pin(self.exchange(channel, is_overdue.clone()));
+        let said = tokio::select! {
+            biased;
+            said = &mut offer => said,
+            () = is_overdue.notified() => {
+                overdue.keep(offer);
+                Err("it has not acted on the spend".into())
+            }
+        };
+        Ok(said.inspect_err(|_| self.delivery.lock().heard(Heard::Silence, now()))?)
+    }
+
+    async fn exchange(&self, channel: Channel<'_>, overdue: Arc<Notify>) -> Result<Said, String> {
+        let (Signed { wallet, request, spend, sent, .. }, line) =
+            (&self.signed, channel.line.clone());
+        let (bytes, mut request) = (request.body.len(), request.to_http(Some(spend)));
+        if self.is_due_a_detour(&line.hop) {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
         }
-        self.delivery.lock().leaves(hop.relay.is_some());
-        wallet.home.lane_leases.left(lane_of(self.signed.draft.ticket));
-        let (pulse, sector) = (channel.pulse(), spend.claim.nullifier.sector());
-        let reply = tokio::select! {
+        // A gateway may refuse a payout that the store has recorded all the same.
+        let is_payout = self.signed.draft.purpose == Purpose::Payout;
+        self.delivery.lock().leaves(line.hop.relay.is_some() || is_payout);
+        wallet.home.lane_leases.left(lane_of(sent.ticket));
+        let reply = channel.send(request, Some(spend.claim.nullifier.sector()));
+        let watch = Watch { gateways: &wallet.home.gateways, line: &line, sent: Some(sent) };
+        tokio::select! {
             biased;
-            reply = channel.send(request, Some(sector)) => reply,
-            cause = self.until_hopeless(hop, pulse) => Err(cause.to_owned()),
-        };
-        let said = async { self.understand(hop, reply?).await }.await;
-        Ok(said.inspect_err(|_| self.delivery.lock().heard(Heard::Silence, now()))?)
+            said = async { self.understand(&line.hop, reply.await?).await } => said,
+            cause = watch.offer(bytes, &overdue) => Err(cause.into()),
+        }
     }
 
     /// A balancer or a relay would otherwise send each repeat to the gateway that let it down.
@@ -276,17 +366,6 @@ impl Courier<'_> {
         let (mut offered_to, url) = (self.offered_to.lock(), &hop.address.url);
         offered_to.push(url.clone());
         offered_to.iter().filter(|to| *to == url).count() % 2 == 0
-    }
-
-    /// Returns when no answer is coming, as when the gateway or relay is frozen or cut off.
-    async fn until_hopeless(&self, hop: &Hop, pulse: Pulse) -> &'static str {
-        let Signed { wallet, request, sent, .. } = &self.signed;
-        sleep(Duration::from_secs(request.body.len() as u64 / limits::SLOW_UPLOAD)).await;
-        // A relay that answers no ping is suspect at once, and new calls go to another.
-        if timeout(limits::SILENCE, pulse.lost(hop.hedge)).await.is_ok() {
-            hop.failed();
-        }
-        settlement::until_over(&wallet.home.gateways, sent, Some(hop)).await
     }
 
     /// Tells the backend's answers, which come with a refund ticket, from the gateway's own
@@ -306,7 +385,7 @@ impl Courier<'_> {
         {
             return Ok(Said::Reply(Reply { head, start: Bytes::new(), rest: Some(body) }));
         }
-        let start = body.whole(&mut head, limits::DOCUMENT_BYTES).await?;
+        let start = body.whole(&mut head, limits::DOCUMENT_BYTES, limits::LONGEST_SILENCE).await?;
         match (ticket_in(&head.headers), refusal_in(&start)) {
             (Some(ticket), Some(detail)) if detail.code == Code::AlreadySpent => {
                 Ok(Said::Spent(ticket))

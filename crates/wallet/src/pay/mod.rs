@@ -13,4 +13,5 @@ pub mod patience;
 mod pool;
 pub mod proofs;
 pub mod settlement;
+mod watch;
 mod withdraw;

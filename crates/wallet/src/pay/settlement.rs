@@ -14,7 +14,6 @@ use crate::error::{Error, Result};
 use crate::history::{Event, Remarks};
 use crate::limits;
 use crate::net::gateways::{Found, Gateways};
-use crate::net::way::Hop;
 use crate::wallet::Wallet;
 use crate::warnings::Funds;
 
@@ -34,30 +33,6 @@ pub(crate) async fn await_decision(
             found => return found,
         }
         pause = (2 * pause).min(limits::LOOK_AGAIN);
-    }
-}
-
-/// A model may think for minutes, so silence alone proves nothing. This returns, and says why, once
-/// the store shows that no more is coming. It asks the `silent` hop only if no other answers.
-pub(crate) async fn until_over(
-    gateways: &Gateways,
-    sent: &Sent,
-    silent: Option<&Hop>,
-) -> &'static str {
-    let mut pause = limits::SILENCE;
-    loop {
-        match gateways
-            .look_up_besides(silent, sent.sought(), (sent.claim.epoch, sent.claim.epoch))
-            .await
-        {
-            Ok(Found::NotSpent) => return "it did not act on the spend",
-            Ok(Found::Settled(_) | Found::PaidOut) => {
-                sleep(limits::SILENCE / 2).await;
-                return "it did not send the answer";
-            }
-            Ok(Found::InProgress) | Err(_) => pause = (2 * pause).min(6 * limits::SILENCE),
-        }
-        sleep(pause).await;
     }
 }
 

@@ -62,10 +62,11 @@ impl Delivery {
         self.reach = self.reach.max(Reach::Saved);
     }
 
-    /// Call before each offer.
-    pub fn leaves(&mut self, through_a_relay: bool) {
+    /// Call before each offer. It `outlives_a_refusal` if it goes through a relay, or is a payout.
+    pub fn leaves(&mut self, outlives_a_refusal: bool) {
         assert!(self.is_saved(), "a spend is saved before it leaves (C11)");
-        self.reach = self.reach.max(if through_a_relay { Reach::Relayed } else { Reach::Refused });
+        self.reach =
+            self.reach.max(if outlives_a_refusal { Reach::Relayed } else { Reach::Refused });
     }
 
     pub fn heard(&mut self, heard: Heard, now: Millis) {

@@ -1,0 +1,136 @@
+//! Lines that are slow, which must cost no answer, and lines that are dead, which must end the wait.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use quietmeter::local::{Shape, Signal};
+use quietmeter_deploy::NodeRole;
+use quietmeter_wallet::{Error, Options};
+use tokio::time::timeout;
+
+use super::line::Line;
+use super::stand_in::{Act, StandIn, spend_in};
+use super::*;
+
+/// Far more than the wallet's limits add up to, and far less than the ten minutes of a backend.
+const AT_LAST: Duration = Duration::from_secs(240);
+
+/// A wallet that has made a call through a line to its only relay.
+pub async fn behind_a_line(testbed: &Testbed) -> Result<(Wallet, Line)> {
+    let line = Line::to(&testbed.urls(NodeRole::Relay)[0])?;
+    testbed.wallet("w", "20").await?;
+    Cli(testbed.scratch("w")).run(&["gateways", "--relay", &line.url]).await?;
+    let options = Options { parallel: true, ..Options::default() };
+    let wallet = Wallet::open_with(&testbed.scratch("w"), options)?;
+    pay(&wallet, "warm").await?;
+    Ok((wallet, line))
+}
+
+async fn echo(wallet: &Wallet, body: &str) -> Result<()> {
+    let mut answer = wallet.call(&Request::post("/echo", body.to_owned())?).await?;
+    ensure!(answer.bytes().await? == body.as_bytes(), "the answer is not whole");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_offer_that_its_look_up_overtakes_stays_open_and_brings_the_answer() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let (release, held) = tokio::sync::watch::channel(0);
+    stand_in.rule(move |request| {
+        if spend_in(request).is_none() {
+            return Act::Pass;
+        }
+        release.send_modify(|offers| *offers += 1);
+        let mut held = held.clone();
+        let is_first = *held.borrow() == 1;
+        // The first arrives once the second has left, and the second when the first is running.
+        Act::After(Box::pin(async move {
+            match is_first {
+                true => drop(held.wait_for(|offers| *offers > 1).await),
+                false => tokio::time::sleep(Duration::from_secs(2)).await,
+            }
+        }))
+    });
+    pay(&wallet, "[sim mark=late delay=5s]").await?;
+    assert_eq!(testbed.runs("late").await?, 1);
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn a_spend_that_is_stuck_on_one_connection_goes_by_another_and_runs_once() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, line) = behind_a_line(&testbed).await?;
+    let warm = wallet.clone();
+    let _warm =
+        tokio_util::task::AbortOnDropHandle::new(tokio::spawn(
+            async move { warm.keep_warm().await },
+        ));
+    pay(&wallet, "warm").await?;
+    line.stall_the_open();
+    pay(&wallet, "[sim mark=stuck]").await?;
+    line.resume();
+    assert_books_balance(&testbed, &wallet).await?;
+    assert_eq!(testbed.runs("stuck").await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_answer_that_crawls_in_long_after_its_call_was_settled_is_kept() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, line) = behind_a_line(&testbed).await?;
+    // One sealed piece of this takes over 20 s, and shows nothing until it is whole.
+    *line.down.rate.lock().unwrap() = Some(2_000);
+    echo(&wallet, &"7".repeat(60_000)).await?;
+    *line.down.rate.lock().unwrap() = None;
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn uploads_that_share_a_slow_line_all_arrive() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, line) = behind_a_line(&testbed).await?;
+    *line.up.rate.lock().unwrap() = Some(40_000);
+    let photo = |number| format!("[sim mark=photo] {number} {}", "7".repeat(450_000));
+    try_join_all(Vec::from_iter((0..4).map(photo)).iter().map(|it| echo(&wallet, it))).await?;
+    assert_eq!(testbed.runs("photo").await?, 4);
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn a_dead_line_ends_a_call_that_waits_and_an_answer_that_has_begun() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, line) = behind_a_line(&testbed).await?;
+    let endless = chat("[sim tokens=900 pace=1s]").replacen('{', r#"{"stream":true,"#, 1);
+    let mut begun = wallet.call(&Request::post(CHAT, endless)?).await?;
+    let cut = async {
+        until_runs(&testbed, "waits", 1).await?;
+        line.stall();
+        anyhow::Ok(begun.bytes().await)
+    };
+    let both = async { tokio::join!(pay(&wallet, "[sim mark=waits delay=60s]"), cut) };
+    let (waiting, rest) = timeout(AT_LAST, both).await?;
+    assert!(!waiting.unwrap_err().downcast::<Error>()?.is_transient());
+    assert!(matches!(rest?, Err(Error::Interrupted(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_answer_that_was_paid_first_ends_when_its_gateway_freezes() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    let wallet = wallet_via(&testbed, "w", &[&testbed.gateways()[0]]).await?;
+    // More than the sockets hold.
+    let mut answer = wallet.call(&Request::post("/echo", vec![b'7'; 30 << 20])?).await?;
+    testbed.process("gateway-0").signal(Signal::STOP);
+    assert!(matches!(timeout(AT_LAST, answer.bytes()).await?, Err(Error::Interrupted(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_model_may_think_for_longer_than_a_dead_line_is_waited_for() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let direct = wallet_via(&testbed, "direct", &[&testbed.gateways()[0]]).await?;
+    let relayed = testbed.wallet("relayed", "1").await?;
+    try_join_all([&direct, &relayed].map(|it| pay(it, "[sim delay=45s]"))).await.map(drop)
+}

@@ -1,0 +1,226 @@
+//! What a connection's socket shows of its progress, which tells a slow line from a dead one.
+//!
+//! A connection *moves* while a backlog crosses it in either direction. It *lives* while it moves, or
+//! anything at all arrives on it.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::Io;
+use crate::limits;
+
+/// Every wait is made of so many sleeps. A wallet that is suspended loses one of them, and so does
+/// not wake up to take its own silence for the other end's.
+const STEPS: u32 = 8;
+
+/// The signs of life of one connection.
+#[derive(Clone, Default)]
+pub(crate) struct Pulse(Arc<Signs>);
+
+#[derive(Default)]
+struct Signs {
+    lived: Count,
+    moved: Count,
+    uploaded: Count,
+    /// A write has had to wait since anything last arrived, so a ping may be behind an upload.
+    has_backlog: AtomicBool,
+    has_pings: AtomicBool,
+    is_retired: AtomicBool,
+    ping: Notify,
+}
+
+#[derive(Default)]
+struct Count(AtomicU64);
+
+impl Count {
+    fn add(&self) {
+        self.0.fetch_add(1, Relaxed);
+    }
+
+    fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    async fn rises_within(&self, time: Duration) -> bool {
+        let before = self.get();
+        for _ in 0..STEPS {
+            sleep(time / STEPS).await;
+            if self.get() != before {
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn stands_for(&self, time: Duration) {
+        while self.rises_within(time).await {}
+    }
+}
+
+impl Pulse {
+    /// `socket` must lie below TLS, which holds back a record until it is whole.
+    pub(super) fn taken_of(&self, socket: Box<dyn Io>) -> Box<dyn Io> {
+        Box::new(Watched { socket, signs: self.0.clone(), is_blocked: false })
+    }
+
+    /// Makes this the pulse of an HTTP/2 connection, which must send a ping for each [`Self::asked`].
+    pub(super) fn offer_pings(&self) {
+        self.0.has_pings.store(true, Relaxed);
+    }
+
+    pub(super) async fn asked(&self) {
+        self.0.ping.notified().await
+    }
+
+    pub fn has_pings(&self) -> bool {
+        self.0.has_pings.load(Relaxed)
+    }
+
+    /// The connection gets no new streams. Those on it go on, since it may yet recover.
+    pub(super) fn retire(&self) {
+        self.0.is_retired.store(true, Relaxed);
+    }
+
+    pub(super) fn is_retired(&self) -> bool {
+        self.0.is_retired.load(Relaxed)
+    }
+
+    /// Ends once no upload has made progress for `time`.
+    pub async fn has_uploaded(&self, time: Duration) {
+        self.0.uploaded.stands_for(time).await
+    }
+
+    /// Ends once the connection has not moved for `time`, and then answers a ping if it has those.
+    /// Whatever was waiting its turn would have come before that answer.
+    pub async fn is_drained(&self, time: Duration) {
+        loop {
+            self.0.moved.stands_for(time).await;
+            let before = self.0.moved.get();
+            if !self.has_pings() || self.answers(time).await && self.0.moved.get() == before {
+                return;
+            }
+        }
+    }
+
+    async fn answers(&self, within: Duration) -> bool {
+        let (answered, ()) = tokio::join!(biased; self.0.lived.rises_within(within), async {
+            self.0.ping.notify_one()
+        });
+        answered
+    }
+
+    /// Ends once a relay has sent nothing for a moment, not even the answer to a ping, and retires the
+    /// connection. It never ends on a connection that has no pings.
+    pub async fn lost(&self, hedge: Duration) {
+        if !self.has_pings() {
+            return std::future::pending().await;
+        }
+        loop {
+            self.0.lived.stands_for(limits::PING_HEDGES * hedge).await;
+            let has_backlog = self.0.has_backlog.load(Relaxed);
+            let patience = if has_backlog { limits::SILENCE } else { Duration::ZERO };
+            if !self.answers(patience.max(limits::PONG_HEDGES * hedge)).await {
+                return self.retire();
+            }
+        }
+    }
+
+    /// Ends once the connection has not lived for [`limits::DEAD_TIME`], and retires it. Where there
+    /// are no pings, the end of a `probe` stands for the answer to one.
+    pub async fn dead<F: Future<Output = ()>>(&self, probe: impl Fn() -> F) {
+        loop {
+            self.0.lived.stands_for(limits::SILENCE).await;
+            let lives = tokio::select! {
+                biased;
+                answered = self.answers(limits::DEAD_TIME - limits::SILENCE) => answered,
+                () = async { probe().await }, if !self.has_pings() => true,
+            };
+            if !lives {
+                return self.retire();
+            }
+        }
+    }
+}
+
+struct Watched {
+    socket: Box<dyn Io>,
+    signs: Arc<Signs>,
+    is_blocked: bool,
+}
+
+impl Watched {
+    /// A write that the kernel takes at once proves nothing. One that had to wait goes through only
+    /// when the other end has acknowledged earlier bytes.
+    fn wrote(&mut self, outcome: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        let (signs, was_blocked) =
+            (&self.signs, std::mem::replace(&mut self.is_blocked, outcome.is_pending()));
+        if was_blocked || self.is_blocked {
+            signs.has_backlog.store(true, Relaxed);
+        }
+        if was_blocked && matches!(outcome, Poll::Ready(Ok(_))) {
+            [&signs.lived, &signs.moved, &signs.uploaded].into_iter().for_each(Count::add);
+        }
+        outcome
+    }
+}
+
+impl AsyncRead for Watched {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        let outcome = Pin::new(&mut self.socket).poll_read(context, buffer);
+        let bytes = buffer.filled().len() - before;
+        if bytes > 0 {
+            self.signs.lived.add();
+            self.signs.has_backlog.store(self.is_blocked, Relaxed);
+        }
+        if bytes >= limits::PACKET_BYTES {
+            self.signs.moved.add();
+        }
+        outcome
+    }
+}
+
+impl AsyncWrite for Watched {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let outcome = Pin::new(&mut self.socket).poll_write(context, bytes);
+        self.wrote(outcome)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        pieces: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let outcome = Pin::new(&mut self.socket).poll_write_vectored(context, pieces);
+        self.wrote(outcome)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
