@@ -22,6 +22,8 @@ pub struct Ticket {
     pub settlement: Option<Settlement>,
     /// Whether a gateway could have signed it.
     pub signed: bool,
+    /// When a gateway first did.
+    pub ended: Option<Tick>,
     pub orphaned: Option<Tick>,
     /// Claims of it that have yet to end, and whether one was lost with its gateway.
     pub claiming: usize,
@@ -71,6 +73,7 @@ impl Checker {
             ran: None,
             settlement: None,
             signed: false,
+            ended: None,
             orphaned: None,
             claiming: 0,
             interrupted: false,

@@ -199,6 +199,8 @@ impl Profile {
         );
         Self {
             faults,
+            // Or every call would lie within the window that a reopening gives up.
+            duration: if weather == Ruin { dice.pick(&[20_000, 80_000]) } else { mild.duration },
             fault_gap: dice.pick(&[200, 800, 3_000]),
             epoch: dice.pick(&[1_000, 3_000, 60_000]),
             lifetime: dice.pick(&[1, 2, 3]),

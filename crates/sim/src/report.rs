@@ -30,6 +30,8 @@ pub struct Counts {
     pub covers: u64,
     pub restarts_beside_the_dead: u64,
     pub reopened: u64,
+    /// Calls that had ended before a reopening's window, and were seen to be kept.
+    pub remembered: u64,
     pub faults: BTreeMap<Fault, u64>,
 }
 
@@ -63,6 +65,7 @@ impl Report {
         sum.copied += more.copied;
         sum.files += more.files;
         sum.reopened += more.reopened;
+        sum.remembered += more.remembered;
         sum.covers += more.covers;
         sum.searches += more.searches;
         sum.restarts_beside_the_dead += more.restarts_beside_the_dead;

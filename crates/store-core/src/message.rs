@@ -14,13 +14,15 @@ use crate::{
 };
 
 /// Raised whenever a message changes its meaning or encoding.
-pub const PROTOCOL_VERSION: u16 = 2;
-/// That of the last release, so that a cluster can be upgraded node by node.
+pub const PROTOCOL_VERSION: u16 = 3;
+/// That of version 0.2.0, so that a cluster can be upgraded node by node.
 pub const OLDEST_PROTOCOL_VERSION: u16 = 1;
 /// A peer that speaks only an earlier version needs every settlement to keep its arrival number.
 pub const BATCHES_SINCE: u16 = 2;
 /// A caller that speaks only an earlier version cannot read a payout.
 pub const PAYOUTS_SINCE: u16 = 2;
+/// A peer that speaks only an earlier version cannot read what a summary has [`LeftOut`].
+const LEFT_OUT_SINCE: u16 = 3;
 
 /// Drawn at random for one question, so that no answer meant for another can be counted for it.
 pub type Tag = u64;
@@ -162,15 +164,20 @@ pub enum PeerMessage {
 impl PeerMessage {
     /// This message as a peer that speaks `version` understands it.
     pub fn for_version(self, version: u16) -> Self {
-        match self {
-            Self::Fetched { tag, shard, fetched: Fetched::Summary(mut summary, order) }
+        let Self::Fetched { tag, shard, fetched } = self else { return self };
+        let fetched = match fetched {
+            Fetched::Summary(mut summary, order, _) | Fetched::BareSummary(mut summary, order)
                 if version < BATCHES_SINCE =>
             {
                 summary.cursors = order.cursors;
-                Self::Fetched { tag, shard, fetched: Fetched::UnbatchedSummary(summary) }
+                Fetched::UnbatchedSummary(summary)
             }
-            message => message,
-        }
+            Fetched::Summary(summary, order, _) if version < LEFT_OUT_SINCE => {
+                Fetched::BareSummary(summary, order)
+            }
+            fetched => fetched,
+        };
+        Self::Fetched { tag, shard, fetched }
     }
 }
 
@@ -213,7 +220,30 @@ pub enum Fetched {
     Settled(Page),
     /// Empty at the end of the file.
     Sealed(Vec<u8>),
-    Summary(Box<Summary>, Box<Order>),
+    /// Version 2's summary.
+    BareSummary(Box<Summary>, Box<Order>),
+    Summary(Box<Summary>, Box<Order>, LeftOut),
+}
+
+impl Fetched {
+    pub fn summary(&self) -> Option<&Summary> {
+        match self {
+            Self::UnbatchedSummary(summary)
+            | Self::BareSummary(summary, _)
+            | Self::Summary(summary, ..) => Some(summary),
+            _ => None,
+        }
+    }
+}
+
+/// What a reader may still lack once it holds all that a summary lists (S16).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeftOut {
+    /// The fingerprint of all sealed files. While it stays the same, so do the epochs that only a
+    /// thorough summary lists.
+    pub sealed: u128,
+    /// Whether an undecided record's call may have ended longer ago than a sweep should take.
+    pub has_overdue: bool,
 }
 
 /// What a source knows of the order of arrival, its own and its peers'.

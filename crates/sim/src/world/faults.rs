@@ -10,6 +10,8 @@ use crate::disk::SimDisk;
 use crate::profile::{Fault, Weather};
 
 const YEAR: Tick = 365 * 24 * 3_600_000;
+/// A longer run loses disks only so near its end.
+const LOSING_DISKS: Tick = 20_000;
 const MAX_BACKUPS: usize = 3;
 const MAX_ZOMBIES: usize = 3;
 
@@ -27,6 +29,7 @@ impl World {
         let node = NodeId(self.dice.below(self.profile.nodes) as u32);
         let outage = self.dice.between(0..=self.profile.outage);
         let happened = match fault {
+            Fault::EmptyDisk if self.now + LOSING_DISKS < self.profile.duration => false,
             Fault::EmptyDisk
             | Fault::StaleDisk
             | Fault::Zombie

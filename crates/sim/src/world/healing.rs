@@ -1,11 +1,7 @@
 //! The end of a run: the faults stop, and everything must finish without help.
 
-use std::collections::BTreeMap;
-
-use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{Bench, Command, NodeId, ShardId};
-use quietmeter_store_core::reopening::{Prospect, prospect};
-use quietmeter_store_core::{Node, Storage, Tick, Trust};
+use quietmeter_store_core::{Node, Tick};
 
 use super::World;
 use super::network::Network;
@@ -17,7 +13,7 @@ use crate::profile::Weather;
 /// Long enough for a slow clock to wait out the longest back-off, and a round of sealed epochs.
 const PATIENCE: Tick = 400_000;
 /// Outlasts every late message.
-const QUIET: Tick = 17_000;
+pub(super) const QUIET: Tick = 17_000;
 
 impl World {
     pub(super) fn heal(&mut self) -> Verdict {
@@ -83,61 +79,7 @@ impl World {
         self.pass(QUIET)
     }
 
-    /// S16: a shard with any whole disk left serves again, and still has all that that disk had filed.
-    fn reopen(&mut self) -> Verdict {
-        self.wait_for("every call to end", |world| {
-            world.calls.is_empty() && world.errands.is_empty()
-        })?;
-        self.pass(QUIET)?;
-        let (map, mut commands, mut kept) = (self.map.clone(), Vec::new(), Vec::new());
-        for (id, shard) in map.shards() {
-            let mut said = BTreeMap::new();
-            for node in shard.nodes() {
-                let Ok(pid) = self.machine(node).running else { continue };
-                let now = self.now;
-                let now = self.process(pid).clock(now);
-                let store = self.store(node).expect("it runs");
-                said.extend(store.inspect(now, id).map(|inspection| (node, inspection)));
-            }
-            match prospect(id, shard, |node| said.get(&node)) {
-                Prospect::Recovers => {}
-                Prospect::Reopens { command, .. } => commands.push(command),
-                Prospect::Unknown(_) | Prospect::Gone => return Ok(()),
-            }
-            let whole = said.iter().filter(|(_, inspection)| inspection.trust > Trust::Blank);
-            kept.extend(whole.map(|(node, _)| (id, *node)));
-        }
-        // Rot that has yet to be found would take a survivor too.
-        let rots = self.nodes().any(|node| self.disk(node).has_rot());
-        if commands.is_empty() || rots || !self.profile.benching {
-            return Ok(());
-        }
-        let mut filed = Vec::new();
-        for slot in self.checker.tickets.iter().map(|ticket| ticket.slot).collect::<Vec<_>>() {
-            for &(_, node) in kept.iter().filter(|(shard, _)| *shard == slot.shard) {
-                let found = self.disk(node).find(slot, 0..=Epoch::MAX).expect("nothing has rot");
-                filed.extend(found.map(|settlement| (slot, settlement)));
-            }
-        }
-        self.lapsed = self.checker.tickets.len();
-        commands.iter().for_each(|command| self.apply(command));
-        self.counts.reopened += commands.len() as u64;
-        self.wait_for("the reopened shards to catch up", Self::is_healthy)?;
-        self.pass(QUIET)?;
-        for (slot, settlement) in filed {
-            let shard = self.map.shard(slot.shard).expect("it exists").clone();
-            let holds =
-                |node: &NodeId| self.disk(*node).find(slot, 0..=Epoch::MAX) == Ok(Some(settlement));
-            let is_kept = shard.nodes().filter(holds).count() >= shard.majority();
-            ensure(is_kept || settlement.epoch < self.map.announced_horizon(), || {
-                "a reopened shard forgot what a survivor had filed".into()
-            })?;
-        }
-        self.pids().into_iter().for_each(|pid| self.report_links(pid));
-        self.check_service()
-    }
-
-    fn pass(&mut self, time: Tick) -> Verdict {
+    pub(super) fn pass(&mut self, time: Tick) -> Verdict {
         let end = self.now + time;
         while self.now < end {
             self.step()?;
@@ -225,7 +167,7 @@ impl World {
         self.finish_errands()
     }
 
-    fn check_service(&mut self) -> Verdict {
+    pub(super) fn check_service(&mut self) -> Verdict {
         for shard in self.shards() {
             let number = self.issue(shard, self.epoch);
             self.spend(number)?;

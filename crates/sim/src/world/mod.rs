@@ -5,6 +5,7 @@ mod faults;
 mod healing;
 mod network;
 mod process;
+mod reopening;
 mod restores;
 mod wallets;
 

@@ -201,6 +201,7 @@ impl World {
                 Outcome::Settled(settlement),
             ) => {
                 self.checker.settled(ticket, settlement)?;
+                self.checker.tickets[ticket].ended.get_or_insert(self.now);
                 let due = self.checker.tickets[ticket].ran.map(|terms| due(ticket, &terms));
                 let robbed =
                     matches!(errand, Errand::Settle { .. }) && Some(settlement.charge) != due;

@@ -4,6 +4,7 @@ mod benching;
 mod costs;
 mod leases;
 mod pitfalls;
+mod reopening;
 mod searches;
 mod slowness;
 mod stage;

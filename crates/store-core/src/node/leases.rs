@@ -5,7 +5,9 @@
 
 use super::Node;
 use super::replica::{Replica, Role};
-use crate::limits::{DEADLINE, LEASE, MAX_NAMED_CALLS, MAX_SWEEPS, SWEEP_INTERVAL, SWEEP_STAGGER};
+use crate::limits::{
+    DEADLINE, LEASE, MAX_NAMED_CALLS, MAX_SWEEPS, SWEEP_INTERVAL, SWEEP_STAGGER, SWEPT_WITHIN,
+};
 use crate::{Coordinator, Key, Record, Slot, Storage, Tick};
 
 /// An undecided record.
@@ -15,16 +17,24 @@ pub(super) struct Open {
     pub lease: Tick,
     /// The sweep leaves the record alone until then, because someone has just tried to decide it.
     swept: Tick,
+    /// When a coordinator last showed that the call had no settlement. A loaded or copied record
+    /// may be of any age.
+    pub heard: Option<Tick>,
 }
 
 impl Open {
     pub fn leased(record: Record, until: Tick) -> Self {
-        Self { record, lease: until, swept: 0 }
+        Self { record, lease: until, swept: 0, heard: None }
     }
 
     /// For a record that a ballot has brought.
     pub fn being_decided(record: Record, now: Tick) -> Self {
-        Self { record, lease: 0, swept: now + DEADLINE }
+        Self { record, lease: 0, swept: now + DEADLINE, heard: None }
+    }
+
+    /// S16: whether the call may have ended before the window that a reopening allows for sweeps.
+    pub fn is_overdue(&self, now: Tick) -> bool {
+        self.heard.is_none_or(|heard| now >= heard + SWEPT_WITHIN)
     }
 }
 
@@ -35,6 +45,9 @@ impl<S: Storage> Node<S> {
             let Some(replica) = self.replicas.get_mut(&shard) else { continue };
             if let Some(open) = replica.open.get_mut(&key) {
                 open.lease = now + LEASE;
+                if open.record.accepted.is_none() {
+                    open.heard = Some(now);
+                }
             }
             // Even beside a record, which may be a rival's claim that is about to be released.
             if self.named_calls < MAX_NAMED_CALLS || replica.named.contains_key(&key) {

@@ -176,7 +176,7 @@ impl<S: Storage> Node<S> {
     pub fn inspect(&self, now: Tick, shard: ShardId) -> Option<Inspection> {
         let replica = self.replicas.get(&shard).filter(|replica| replica.seat.is_some())?;
         let copies =
-            replica.pulls.iter().filter_map(|(id, pull)| Some((*id, now - pull.copied_at?)));
+            replica.pulls.iter().filter_map(|(id, pull)| Some((*id, now - pull.copied.at?)));
         let (view, trust) = (replica.view.view_number, replica.trust());
         Some(Inspection { view, trust, copied_ago: copies.collect() })
     }
@@ -297,7 +297,7 @@ impl<S: Storage> Node<S> {
             fetched = replica.serve(io, fetch, self.map.announced_horizon())?;
         }
         // A cursor that ran ahead of this disk would cost the reader a full copy after a crash.
-        let counts = matches!(fetched, Fetched::Summary(..));
+        let counts = fetched.summary().is_some();
         let output = Output::Peer(from, PeerMessage::Fetched { tag, shard, fetched });
         if counts {
             io.send_when_synced(output)
@@ -316,12 +316,10 @@ impl<S: Storage> Node<S> {
     ) -> Result<(), Damaged> {
         let (me, io) = (self.member(), &mut self.io);
         let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
-        match &fetched {
-            Fetched::OtherView(Some(view)) => replica.adopt(io, me, view),
-            Fetched::Summary(summary, _) | Fetched::UnbatchedSummary(summary) => {
-                replica.adopt(io, me, &summary.view);
-            }
-            _ => {}
+        if let Fetched::OtherView(Some(view)) = &fetched {
+            replica.adopt(io, me, view);
+        } else if let Some(summary) = fetched.summary() {
+            replica.adopt(io, me, &summary.view);
         }
         self.due = io.now;
         replica.on_fetched(io, from, tag, fetched)

@@ -34,12 +34,20 @@ pub(super) struct Reading {
     pub undecided: Vec<(Key, Record)>,
 }
 
+/// How much of a peer this process is sure to hold (S16).
+#[derive(Default)]
+pub(super) struct Copied {
+    /// When the last round began that left this replica with all that a voter knew to have ended.
+    pub at: Option<Tick>,
+    /// The peer's [`LeftOut::sealed`](crate::LeftOut::sealed) in the last full round.
+    pub sealed: Option<u128>,
+}
+
 #[derive(Default)]
 pub(super) struct Pull {
     round: Option<Round>,
     reading: Option<Reading>,
-    /// When the last round began that left this replica with all of a voter's settlements.
-    pub copied_at: Option<Tick>,
+    pub copied: Copied,
     /// When the next round begins, or the one under way repeats its fetch.
     due: Tick,
     pause: Tick,
@@ -177,8 +185,8 @@ impl Replica {
             }
             Step::Failed => pull.pause = longer(PULL_BUSY),
             Step::Finished => {
-                let (news, closing) = (round.news, round.closing);
-                pull.copied_at = round.copy_of_voter().or(pull.copied_at);
+                let has_sealed = !round.account(&mut pull.copied);
+                let (news, closing) = (round.news || has_sealed, round.closing);
                 let pause = if news { PULL_BUSY } else { longer(PULL_IDLE).max(PULL_BUSY) };
                 let retry = longer(PULL_BUSY);
                 if let Some(reading) = round.into_reading() {
@@ -189,7 +197,7 @@ impl Replica {
                     }
                     pull.thorough_due = io.now + PULL_THOROUGH;
                     pull.reading = Some(reading);
-                } else if closing.is_some() {
+                } else if closing.is_some() || has_sealed {
                     pull.thorough_due = io.now;
                 }
                 let voter = pull.reading.as_ref().is_none_or(|read| read.trust == Trust::Voting);

@@ -182,10 +182,11 @@ impl Replica {
         };
         let (answer, record) = rules::vote(undecided, tag, question);
         if let Some(record) = record {
-            let fresh = match question {
+            let mut fresh = match question {
                 Question::Claim(_) => Open::leased(record, io.now + LEASE),
                 _ => Open::being_decided(record, io.now),
             };
+            fresh.heard = Some(io.now);
             self.put(io, key, fresh);
         }
         Ok(answer)

@@ -9,13 +9,13 @@ use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::NodeId;
 
 use super::io::Io;
-use super::pull::Reading;
+use super::pull::{Copied, Reading};
 use super::replica::{Replica, Role};
 use crate::limits::{LEASE, MAX_FETCH_RESEND, PAGE_SETTLEMENTS, RESEND};
 use crate::rules::{Cursors, Span};
 use crate::{
-    Batches, Damaged, Fetch, Fetched, Filed, Key, Order, Output, Page, PeerMessage, Record,
-    Storage, Summary, Tag, Tick, Totals, Trust,
+    Batches, Damaged, Fetch, Fetched, Filed, Key, LeftOut, Order, Output, Page, PeerMessage,
+    Record, Storage, Summary, Tag, Tick, Totals, Trust,
 };
 
 pub(super) enum Step {
@@ -55,6 +55,8 @@ pub(super) struct Round {
     inheritance: [Vec<(NodeId, Epoch, Totals)>; 2],
     /// An import that fails is not tried again in this round. The settlements are read instead.
     imported: Option<Epoch>,
+    /// `None` if the source was blank, or is of a release that does not say.
+    left_out: Option<LeftOut>,
     begun: Tick,
     heard: Tick,
 }
@@ -82,6 +84,7 @@ impl Round {
             epochs: Vec::new(),
             inheritance: Default::default(),
             imported: None,
+            left_out: None,
             begun: io.now,
             heard: io.now,
         }
@@ -103,9 +106,19 @@ impl Round {
         long && now < self.heard + MAX_FETCH_RESEND
     }
 
-    /// When it began, if the source was caught up throughout.
-    pub fn copy_of_voter(&self) -> Option<Tick> {
-        (self.reading.trust == Trust::Voting).then_some(self.begun)
+    /// S16: notes in `copied` what this finished round has proved. Returns false if the source has
+    /// sealed something that only a full round would find.
+    pub fn account(&self, copied: &mut Copied) -> bool {
+        let sealed = self.left_out.map(|left_out| left_out.sealed);
+        if self.full {
+            copied.sealed = sealed;
+        }
+        let has_all = self.full || sealed.is_some() && sealed == copied.sealed;
+        let has_overdue = self.left_out.is_some_and(|left_out| left_out.has_overdue);
+        if has_all && !has_overdue && self.reading.trust == Trust::Voting {
+            copied.at = Some(self.begun);
+        }
+        has_all || sealed.is_none()
     }
 
     pub fn into_reading(self) -> Option<Reading> {
@@ -164,7 +177,11 @@ impl Round {
                 }
                 return Ok(Step::Continue);
             }
-            (Stage::Summary, Fetched::Summary(summary, order)) => {
+            (Stage::Summary, Fetched::Summary(summary, order, left_out)) => {
+                self.on_summary(replica, io, *order, *summary);
+                self.left_out = (self.reading.trust > Trust::Blank).then_some(left_out);
+            }
+            (Stage::Summary, Fetched::BareSummary(summary, order)) => {
                 self.on_summary(replica, io, *order, *summary);
             }
             (Stage::Summary, Fetched::UnbatchedSummary(summary)) => {

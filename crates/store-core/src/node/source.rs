@@ -10,7 +10,7 @@ use super::replica::Replica;
 use crate::limits::{
     MAX_SHARED_BATCHES, MAX_SHARED_CURSORS, PAGE_BYTES, PAGE_RECORDS, PAGE_SETTLEMENTS,
 };
-use crate::{Damaged, Fetch, Fetched, Key, Order, Storage, Summary, Totals};
+use crate::{Damaged, Fetch, Fetched, Key, LeftOut, Order, Storage, Summary, Totals};
 
 impl Replica {
     /// The caller has had this replica adopt the fetch's view, so from now on it votes in no older
@@ -42,6 +42,11 @@ impl Replica {
             }
             Fetch::Summary { thorough, pruned_below, .. } => {
                 let mut filed = io.storage.filed(self.id);
+                let sealed = filed.iter().map(|(_, filed)| filed.sealed.fingerprint);
+                let left_out = LeftOut {
+                    sealed: sealed.fold(0, u128::wrapping_add),
+                    has_overdue: self.open.values().any(|open| open.is_overdue(io.now)),
+                };
                 filed.retain(|(_, filed)| thorough || filed.all != filed.sealed);
                 // A reader may inherit only cursors into epochs that it has compared.
                 let is_listed =
@@ -65,7 +70,7 @@ impl Replica {
                     closable: self.closable(announced),
                     closing: self.awaits_copies(),
                 };
-                Fetched::Summary(Box::new(summary), Box::new(order))
+                Fetched::Summary(Box::new(summary), Box::new(order), left_out)
             }
             Fetch::Settled { epoch, arrivals, after } => Fetched::Settled(io.storage.read(
                 self.id,

@@ -1,0 +1,79 @@
+//! Plays the operator who gives up lost disks, and holds the shards to what the command says (S16).
+
+use std::collections::BTreeMap;
+
+use quietmeter_protocol::Epoch;
+use quietmeter_shardmap::NodeId;
+use quietmeter_store_core::reopening::{Prospect, prospect};
+use quietmeter_store_core::{Storage, Trust};
+
+use super::World;
+use super::healing::QUIET;
+use crate::checker::{Checker, Verdict, ensure};
+
+impl World {
+    /// A shard with any whole disk left serves again. It still has all that that disk had filed, and
+    /// every call that ended before its window.
+    pub(super) fn reopen(&mut self) -> Verdict {
+        self.wait_for("every call to end", |world| {
+            world.calls.is_empty() && world.errands.is_empty()
+        })?;
+        self.pass(QUIET)?;
+        let (map, mut commands, mut kept) = (self.map.clone(), Vec::new(), Vec::new());
+        let mut filed = Vec::new();
+        for (id, shard) in map.shards() {
+            let mut said = BTreeMap::new();
+            for node in shard.nodes() {
+                let Ok(pid) = self.machine(node).running else { continue };
+                let now = self.now;
+                let now = self.process(pid).clock(now);
+                let store = self.store(node).expect("it runs");
+                said.extend(store.inspect(now, id).map(|inspection| (node, inspection)));
+            }
+            match prospect(id, shard, |node| said.get(&node)) {
+                Prospect::Recovers => {}
+                Prospect::Reopens { command, window } => {
+                    commands.push(command);
+                    // A slow clock makes the window too short.
+                    let window = window.filter(|_| !self.profile.skew).unwrap_or(self.now);
+                    let promised = self.checker.tickets.iter().filter(|ticket| {
+                        ticket.slot.shard == id
+                            && ticket.ended.is_some_and(|at| at + window < self.now)
+                    });
+                    filed.extend(promised.filter_map(|it| Some((it.slot, it.settlement?))));
+                }
+                Prospect::Unknown(_) | Prospect::Gone => return Ok(()),
+            }
+            let whole = said.iter().filter(|(_, inspection)| inspection.trust > Trust::Blank);
+            kept.extend(whole.map(|(node, _)| (id, *node)));
+        }
+        // Rot that has yet to be found would take a survivor too.
+        let rots = self.nodes().any(|node| self.disk(node).has_rot());
+        if commands.is_empty() || rots || !self.profile.benching {
+            return Ok(());
+        }
+        self.counts.remembered += filed.len() as u64;
+        for slot in self.checker.tickets.iter().map(|ticket| ticket.slot).collect::<Vec<_>>() {
+            for &(_, node) in kept.iter().filter(|(shard, _)| *shard == slot.shard) {
+                let found = self.disk(node).find(slot, 0..=Epoch::MAX).expect("nothing has rot");
+                filed.extend(found.map(|settlement| (slot, settlement)));
+            }
+        }
+        self.lapsed = self.checker.tickets.len();
+        commands.iter().for_each(|command| self.apply(command));
+        self.counts.reopened += commands.len() as u64;
+        self.wait_for("the reopened shards to catch up", Self::is_healthy)?;
+        self.pass(QUIET)?;
+        for (slot, settlement) in filed {
+            let shard = self.map.shard(slot.shard).expect("it exists").clone();
+            let holds =
+                |node: &NodeId| self.disk(*node).find(slot, 0..=Epoch::MAX) == Ok(Some(settlement));
+            let is_kept = shard.nodes().filter(holds).count() >= shard.majority();
+            ensure(is_kept || settlement.epoch < self.map.announced_horizon(), || {
+                format!("a reopened shard forgot ticket {}", Checker::number(slot))
+            })?;
+        }
+        self.pids().into_iter().for_each(|pid| self.report_links(pid));
+        self.check_service()
+    }
+}
