@@ -14,6 +14,8 @@ Found by a model that tested the core. The documents promised about 5 s.
 Heartbeats come every 625 ms, and the lease is 6.5 s. The first change alone leaves a worst case of under 3 s on paper, so all were needed.
 The sweep's turns are 500 ms apart in place of 600, which keeps an orphan's refund within 10 s. A compile-time assertion ties the lease to the 5 s.
 
+A later seed showed that a call's age must count from its claim and not from its win. A slow claim's first lease is already partly spent.
+
 **Tests.** The simulator's `ShortCut` takes a gateway off for up to 5 s and allows no robbed call. `a_gateway_names_its_calls_as_soon_as_a_link_is_back`
 failed before the fix. `a_path_that_heals_is_found_at_once` covers the dials. On real processes 80 to 230 ms apart, 0 of 54 calls were free, against 11% before.
 

@@ -82,7 +82,7 @@ pub struct Coordinator {
     /// By the tag of the question that each is asking now.
     operations: FxHashMap<Tag, Box<Operation>>,
     audits: BTreeMap<Tag, Audit>,
-    /// The calls that hold a permit or are being settled, and when they won it.
+    /// The calls that hold a permit or are being settled, and when their claims began.
     running: FxHashMap<Slot, Tick>,
     /// No operation or audit is due before this.
     due: Tick,
@@ -256,7 +256,7 @@ impl Coordinator {
             return;
         };
         if matches!(outcome, Outcome::Won(_)) {
-            self.running.insert(operation.slot, self.wire.now);
+            self.running.insert(operation.slot, operation.begun);
         } else if operation.is_settling() {
             self.running.remove(&operation.slot);
         }
@@ -268,7 +268,7 @@ impl Coordinator {
     /// S5. Every member is told, so one that has restarted or is new needs nothing else.
     fn name_running_calls(&mut self, now: Tick, is_told: impl Fn(NodeId) -> bool, within: Tick) {
         let mut by_node: BTreeMap<NodeId, Vec<Slot>> = BTreeMap::new();
-        for (slot, _) in self.running.iter().filter(|(_, won)| **won + HEARTBEAT / 2 <= now) {
+        for (slot, _) in self.running.iter().filter(|(_, begun)| **begun + HEARTBEAT / 2 <= now) {
             for node in self.wire.members(slot.shard).filter(|node| is_told(*node)) {
                 by_node.entry(node).or_default().push(*slot);
             }

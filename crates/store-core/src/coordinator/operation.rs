@@ -44,8 +44,8 @@ pub(super) struct Operation {
     pub slot: Slot,
     pub tag: Tag,
     pub due: Tick,
+    pub begun: Tick,
     purpose: Purpose,
-    begun: Tick,
     question: Question,
     asked_at: Tick,
     /// How long the first asking of this question may be held back.
