@@ -77,14 +77,13 @@ impl Request {
     /// The first format that has this request.
     pub fn format(&self) -> Format {
         match self {
-            Self::Change(command) if !command.is_original() => 2,
+            Self::Change(command) => command.format(),
             Self::Phase
             | Self::Found(_)
             | Self::Deposit(_)
             | Self::CheckCode(_)
             | Self::Totals
             | Self::Status
-            | Self::Change(_)
             | Self::WatchHeads(_)
             | Self::WatchMap(_)
             | Self::Tile(_)

@@ -1,4 +1,4 @@
-//! Notices which store nodes are up, and moves seats as [`quietmeter_shardmap::plan`] says.
+//! Notices which store nodes are up, and moves seats as a [`Mover`] says.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use quietmeter_shardmap::limits::{MAX_NODES, SILENCE};
-use quietmeter_shardmap::{Command, Liveness, Severity, ShardMap, concerns, plan};
+use quietmeter_shardmap::{Command, Liveness, Mover, Severity, ShardMap, concerns};
 
 use crate::limits::{CONTROL_EVERY, PEER_POLL};
 use crate::node::Node;
@@ -66,6 +66,7 @@ pub async fn control(node: &Node, replica: &Replica) {
     let (mut listening_since, mut last_round) = (Instant::now(), Instant::now());
     // Planning for hundreds of nodes takes too long to repeat while nothing changes.
     let mut at_rest_with = None;
+    let (mut mover, began) = (Mover::default(), Instant::now());
     loop {
         tokio::time::sleep(CONTROL_EVERY).await;
         let leading = replica.raft.is_leader() && replica.was_current_within(SILENCE);
@@ -82,8 +83,8 @@ pub async fn control(node: &Node, replica: &Replica) {
             let state = |(id, _)| (liveness.is_up(id), liveness.is_dead(id));
             let facts = Some((map.version(), map.nodes().map(state).collect::<Vec<_>>()));
             if facts != at_rest_with {
-                let steps = plan(&map, &liveness);
-                at_rest_with = facts.filter(|_| steps.is_empty());
+                let steps = mover.plan(&map, &liveness, began.elapsed());
+                at_rest_with = facts.filter(|_| steps.is_empty() && mover.is_idle());
                 report(Some((&map, &liveness)));
                 join_all(steps.into_iter().map(|step| take(replica, &map, step))).await;
             }
@@ -92,8 +93,16 @@ pub async fn control(node: &Node, replica: &Replica) {
 }
 
 async fn take(replica: &Replica, map: &ShardMap, step: Command) {
-    let outcome = replica.commit(Change::Map(step.clone())).await;
-    if let (Ok(Outcome::Map(Ok(_))), Command::Replace { shard, from, to }) = (outcome, step) {
+    let (Command::Replace { shard, from, to } | Command::Vacate { shard, from, to }) = step else {
+        return;
+    };
+    // A ledger that is being upgraded goes on moving seats as its older members do.
+    let is_known = replica.applied().state.format >= step.format();
+    let step = if is_known { step } else { Command::Replace { shard, from, to } };
+    let outcome = replica.commit(Change::Map(step)).await;
+    let has_moved =
+        || replica.applied().state.map.shard(shard).is_some_and(|it| it.seat_of(to).is_some());
+    if matches!(outcome, Ok(Outcome::Map(Ok(_)))) && has_moved() {
         let name = |id| map.node(id).map(|store| store.spec.name.as_str());
         tracing::info!(%shard, from = name(from), to = name(to), "moved a seat");
         counter!("quietmeter_ledger_seats_moved_total").increment(1);

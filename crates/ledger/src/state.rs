@@ -94,12 +94,10 @@ impl Change {
     /// The first format that has this change. It is not committed until the ledger is in that one.
     pub fn format(&self) -> Format {
         match self {
-            Self::Map(command) if !command.is_original() => 2,
-            Self::Deposit(_)
-            | Self::Publish { .. }
-            | Self::Checkpoint
-            | Self::Tick(_)
-            | Self::Map(_) => FIRST_FORMAT,
+            Self::Map(command) => command.format(),
+            Self::Deposit(_) | Self::Publish { .. } | Self::Checkpoint | Self::Tick(_) => {
+                FIRST_FORMAT
+            }
             Self::Upgrade(format) => *format,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
             Self::Notices(..) | Self::Hurry(_) | Self::Payouts(_) | Self::Date(..) => 2,

@@ -158,7 +158,8 @@ async fn until_seatless(testbed: &Testbed, name: &str) -> Result<()> {
     eventually("its seats have moved", async || {
         let map = testbed.operator.ledger.status().await?.map;
         let node = map.node_named(name).context("no such node")?;
-        let filled = map.shards().all(|(_, shard)| shard.is_caught_up());
+        // A newcomer catches up on the bench, and a move is done once it has left that.
+        let filled = map.shards().flat_map(|(_, shard)| &shard.seats).all(|seat| seat.votes());
         Ok((filled && map.shards_of(node).count() == 0).then_some(()))
     })
     .await

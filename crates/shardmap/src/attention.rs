@@ -88,6 +88,9 @@ fn kinds(shard: &Shard, liveness: &Liveness) -> Vec<(Kind, Vec<NodeId>)> {
     let behind = nodes(&|seat, is_up| is_up && !seat.votes());
     // Only these hold up a rejoin (S13).
     let needed = nodes(&|seat, is_up| !is_up && seat.bench != Bench::Covered);
+    let is_source = |seat: &Seat, is_up: bool| {
+        seat.bench == Bench::Covered || is_up && seat.standing == Standing::CaughtUp
+    };
     let up = shard.seats.len() - down.len();
     if !shard.open {
         vec![(Kind::Unopened, [down, behind].concat())]
@@ -103,11 +106,14 @@ fn kinds(shard: &Shard, liveness: &Liveness) -> Vec<(Kind, Vec<NodeId>)> {
             (Kind::Covered, nodes(&|seat, _| seat.bench == Bench::Covered)),
         ];
         all.into_iter().filter(|(_, nodes)| !nodes.is_empty()).collect()
-    } else if shard.seats.len() - needed.len() == shard.majority() {
-        // A rejoin reads as many other seats as make a majority (S8).
-        vec![(Kind::SourceDown, behind), (Kind::Down, needed)]
-    } else {
+    } else if needed.is_empty() {
         vec![(Kind::MajorityBehind, behind)]
+    } else if nodes(&is_source).len() >= shard.majority() {
+        vec![(Kind::MajorityBehind, behind), (Kind::Down, needed)]
+    } else {
+        // Short of a majority of such sources, a rejoin needs every seat to answer (S9).
+        let waiting = nodes(&|seat, is_up| is_up && seat.standing != Standing::CaughtUp);
+        vec![(Kind::SourceDown, waiting), (Kind::Down, needed)]
     }
 }
 

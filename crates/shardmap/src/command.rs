@@ -70,15 +70,23 @@ pub enum Command {
         view: ViewNumber,
         lost: Vec<NodeId>,
     },
+    /// From the ledger: one step in moving the seat of a node that lives. It benches the seat, and
+    /// once that is covered gives it away (S17).
+    Vacate {
+        shard: ShardId,
+        from: NodeId,
+        to: NodeId,
+    },
 }
 
 impl Command {
-    /// Whether version 0.2.0 has this command.
-    pub fn is_original(&self) -> bool {
-        !matches!(
-            self,
-            Self::Show { .. } | Self::WriteOff(_) | Self::Observe { .. } | Self::Reopen { .. }
-        )
+    /// The first of the ledger's formats that has this command.
+    pub fn format(&self) -> u16 {
+        match self {
+            Self::Vacate { .. } => 3,
+            Self::Show { .. } | Self::WriteOff(_) | Self::Observe { .. } | Self::Reopen { .. } => 2,
+            _ => 1,
+        }
     }
 }
 
@@ -118,6 +126,7 @@ impl ShardMap {
                 self.header.announced > before
             }
             Command::Replace { shard, from, to } => self.replace(*shard, *from, *to, next)?,
+            Command::Vacate { shard, from, to } => self.vacate(*shard, *from, *to, next)?,
             Command::Add(spec) => {
                 let changed = self.add(spec, next)?;
                 self.heed_operator(self.node_named(&spec.name).expect("it was added"), changed)
@@ -228,7 +237,7 @@ impl ShardMap {
         Ok(changed)
     }
 
-    fn replace(
+    pub(crate) fn replace(
         &mut self,
         id: ShardId,
         from: NodeId,

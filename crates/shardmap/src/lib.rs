@@ -1,4 +1,4 @@
-//! Which store node holds which shard, and the rules for changing that (S7, S9, S10, S12, S13, S15).
+//! Which store node holds which shard, and the rules for changing that (S7, S9, S10, S12, S13, S15 to S18).
 //!
 //! Nothing here has a clock, a socket or a disk. The ledger replicates a [`ShardMap`] and applies
 //! [`Command`]s to it; the simulator does the same in one process.
@@ -17,6 +17,7 @@ mod plan;
 mod shard;
 mod showing;
 mod topology;
+mod vacate;
 
 pub use attention::{Concern, Severity, concerns, is_healthy};
 pub use bench::{Bench, Outlook};
@@ -29,6 +30,7 @@ pub use plan::plan;
 pub use shard::{Member, Seat, Shard, ShardId, Standing, View};
 pub use showing::{Holding, NamedSeat, NamedView, Roster, Showing};
 pub use topology::{NodeSpec, RoundTrip, Topology};
+pub use vacate::Mover;
 
 /// Counts the changes to a map. It never repeats or falls, even when a ledger is restored.
 pub type Version = u64;

@@ -26,3 +26,6 @@ pub const MOVES_PER_PLAN: usize = 64;
 /// cause is more likely the network than the nodes, and nothing is moved.
 pub const OUTAGE_OF_REGION: usize = 2;
 pub const OUTAGE_OF_CLUSTER: usize = 10;
+/// A shard whose seat has been benched so often without moving is left alone for this long.
+pub const BENCHINGS_PER_MOVE: u32 = 6;
+pub const MOVE_PAUSE: Duration = Duration::from_secs(300);

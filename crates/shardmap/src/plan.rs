@@ -11,7 +11,16 @@ use crate::{Bench, Command, Duty, Liveness, NodeId, Shard, ShardId, ShardMap, St
 /// as they finish. [`ShardMap::apply`] checks the fault budget again, so a plan made from a stale map
 /// is harmless.
 pub fn plan(map: &ShardMap, liveness: &Liveness) -> Vec<Command> {
-    let mut planner = Planner::new(map, liveness);
+    plan_without(map, liveness, &|_| false)
+}
+
+/// Benches no seat of a shard that `is_paused`.
+pub(crate) fn plan_without(
+    map: &ShardMap,
+    liveness: &Liveness,
+    is_paused: &dyn Fn(ShardId) -> bool,
+) -> Vec<Command> {
+    let mut planner = Planner::new(map, liveness, is_paused);
     let outage = liveness.is_outage(map);
     let draining = |node| map.node(node).is_some_and(|node| node.duty == Duty::Draining);
     let leaving = |node| draining(node) || (liveness.is_dead(node) && !outage);
@@ -19,7 +28,9 @@ pub fn plan(map: &ShardMap, liveness: &Liveness) -> Vec<Command> {
     let mut at_rest = true;
     for (id, shard) in map.shards() {
         let mut nodes: Vec<NodeId> = shard.nodes().collect();
-        at_rest &= shard.open && nodes.iter().all(|n| planner.votes(shard, *n) && !leaving(*n));
+        // A seat that is benched on its way to another node must not stop its own move.
+        let is_sound = |node: &NodeId| liveness.is_up(*node) && !leaving(*node);
+        at_rest &= shard.open && shard.is_caught_up() && nodes.iter().all(is_sound);
         // A node that is down goes first, since a move of any other would stop the shard.
         nodes.sort_by_key(|node| liveness.is_up(*node));
         let from = nodes.into_iter().find(|node| leaving(*node) && planner.may_move(shard, *node));
@@ -29,13 +40,15 @@ pub fn plan(map: &ShardMap, liveness: &Liveness) -> Vec<Command> {
     }
     // Tidying uses up fault budget too, so it waits until nothing else is wrong or under way.
     if at_rest {
-        planner.improve(map);
+        planner.improve();
     }
     planner.moves
 }
 
 struct Planner<'a> {
+    map: &'a ShardMap,
     liveness: &'a Liveness,
+    is_paused: &'a dyn Fn(ShardId) -> bool,
     regions: Regions,
     /// Nodes that can take seats.
     targets: Vec<NodeId>,
@@ -50,7 +63,11 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(map: &ShardMap, liveness: &'a Liveness) -> Self {
+    fn new(
+        map: &'a ShardMap,
+        liveness: &'a Liveness,
+        is_paused: &'a dyn Fn(ShardId) -> bool,
+    ) -> Self {
         let mut copies = vec![0; map.nodes.len()];
         for seat in map.shards.iter().flat_map(|shard| &shard.seats) {
             copies[seat.member.node.0 as usize] += usize::from(seat.standing == Standing::Copying);
@@ -70,7 +87,9 @@ impl<'a> Planner<'a> {
         let heeds_benching = map.nodes.iter().map(|node| node.heeds_benching).collect();
         let moves = Vec::new();
         Self {
+            map,
             liveness,
+            is_paused,
             regions,
             targets,
             loads,
@@ -131,35 +150,55 @@ impl<'a> Planner<'a> {
 
     /// Each such move lowers crowding, or else the spread of loads, so they come to an end. Those that
     /// bring a seat nearest to its neighbours go first.
-    fn improve(&mut self, map: &ShardMap) {
+    fn improve(&mut self) {
         let mut candidates = Vec::new();
-        for (id, shard) in map.shards() {
+        for (id, shard) in self.map.shards() {
             let nodes: Vec<NodeId> = shard.nodes().collect();
-            for &from in &nodes {
+            // While a seat is benched, no other moves. It goes first, since it is halfway there.
+            let is_begun = shard.has_benched();
+            for &from in nodes.iter().filter(|node| !(is_begun && shard.is_active(**node))) {
                 let Some((crowd, to)) = self.best_target(id, shard, from) else { continue };
                 let before = self.regions.held(&nodes, self.regions.of(from)) - 1;
                 let is_spare = self.load(from) > self.fair_load;
                 let nearer = self.distance(id, from) - self.distance(id, to);
                 if crowd <= before {
-                    candidates.push((crowd < before, is_spare, nearer, id, from, to));
+                    candidates.push((is_begun, crowd < before, is_spare, nearer, id, from, to));
                 }
             }
         }
         candidates.sort_unstable();
         let mut moved = BTreeSet::new();
-        for (uncrowds, _, _, id, from, to) in candidates.into_iter().rev() {
+        for (_, uncrowds, _, _, id, from, to) in candidates.into_iter().rev() {
             if (uncrowds || self.load(to) + 1 < self.load(from)) && moved.insert(id) {
                 self.propose(id, from, to);
             }
         }
     }
 
+    /// How a seat gets to `to`, if it can just now.
+    fn step(&self, id: ShardId, from: NodeId, to: NodeId) -> Option<Command> {
+        let shard = self.map.shard(id)?;
+        let is_up = |node| self.liveness.is_up(node);
+        // Only a seat that could vote is worth keeping until it is covered.
+        let could_vote = is_up(from) && shard.seat_of(from)?.standing != Standing::Copying;
+        if !could_vote || !self.map.may_vacate(shard, to) {
+            return Some(Command::Replace { shard: id, from, to });
+        }
+        let must_wait = shard.is_active(from) && (self.is_paused)(id);
+        (shard.can_spare(from, is_up) && !must_wait).then_some(Command::Vacate {
+            shard: id,
+            from,
+            to,
+        })
+    }
+
     fn propose(&mut self, shard: ShardId, from: NodeId, to: NodeId) {
+        let Some(step) = self.step(shard, from, to) else { return };
         if self.moves.len() < MOVES_PER_PLAN && self.copies[to.0 as usize] < COPIES_PER_NODE {
             self.loads[from.0 as usize] -= 1;
             self.loads[to.0 as usize] += 1;
             self.copies[to.0 as usize] += 1;
-            self.moves.push(Command::Replace { shard, from, to });
+            self.moves.push(step);
         }
     }
 }

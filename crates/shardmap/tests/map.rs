@@ -274,6 +274,19 @@ fn added_nodes_fill_and_drained_nodes_empty() {
 }
 
 #[test]
+fn after_a_power_cut_four_of_five_are_told_to_vouch_until_a_majority_votes() {
+    let mut map = running(&topology(5, 5, 5));
+    let members: Vec<Member> = (1..5).map(|node| start(&mut map, NodeId(node))).collect();
+    for member in &members[..3] {
+        let worst = concerns(&map, &dead([0])).remove(0);
+        assert!(worst.problem.contains("cannot rejoin") && worst.advice.contains("vouch"));
+        assert!(worst.problem.contains(&format!("store-{}", member.node)), "{worst:?}");
+        catch_up(&mut map, member.node);
+    }
+    assert_eq!(concerns(&map, &dead([0]))[0].severity, Severity::Degraded);
+}
+
+#[test]
 fn a_restart_beside_a_dead_node_asks_for_a_vouch() {
     let mut map = running(&topology(3, 3, 3));
     let member = start(&mut map, NodeId(1));

@@ -43,10 +43,12 @@ pub enum Fault {
     CutLink,
     /// A gateway reaches no store node, for a little less than its calls' leases can bear.
     ShortCut,
+    /// The operator drains a node, or takes one back, and the ledger's planner moves the seats.
+    Drain,
 }
 
 impl Fault {
-    pub const ALL: [Self; 23] = {
+    pub const ALL: [Self; 24] = {
         use Fault::*;
         [
             Crash,
@@ -72,6 +74,7 @@ impl Fault {
             GatewayCrash,
             CutLink,
             ShortCut,
+            Drain,
         ]
     };
 }
@@ -86,6 +89,8 @@ pub enum Weather {
     Rolling,
     /// One cut at a time, amid long calls. No running call is robbed, and a cut link refuses none.
     Frayed,
+    /// Seats move and are benched while a minority of nodes dies. The others serve without the dead.
+    Moving,
     /// Anything within the fault budget. No answer is wrong, and afterwards everything finishes.
     Storm,
     /// Any number of disks are lost. No answer is wrong, but a shard may never come back.
@@ -156,8 +161,11 @@ impl Profile {
     pub fn draw(dice: &mut Dice) -> Self {
         use Fault::*;
         use Weather::*;
-        let weather =
-            if dice.percent(60) { Storm } else { dice.pick(&[Calm, Rolling, Frayed, Ruin]) };
+        let weather = if dice.percent(60) {
+            Storm
+        } else {
+            dice.pick(&[Calm, Rolling, Frayed, Moving, Ruin])
+        };
         let replicas = dice.pick(&[3, 3, 3, 5]);
         let mild = Self {
             weather,
@@ -173,6 +181,9 @@ impl Profile {
             benching: dice.percent(75),
             ..Self::quiet()
         };
+        let all_but = |unwanted: &[Fault]| {
+            Fault::ALL.into_iter().filter(|it| !unwanted.contains(it)).collect()
+        };
         let menu: Vec<Fault> = match weather {
             Calm => return Self { faults: vec![GatewayCrash], ..mild },
             Rolling => {
@@ -185,10 +196,14 @@ impl Profile {
                 let faults = vec![dice.pick(&[CutLink, ShortCut])];
                 return Self { faults, call: 15_000, outage: 12_000, ..mild };
             }
-            Storm => Fault::ALL.into(),
-            Ruin => {
-                Fault::ALL.into_iter().filter(|f| ![StaleDisk, Zombie, Vouch].contains(f)).collect()
+            Moving => {
+                let faults = vec![Drain, Drain, FalseAlarm, Death];
+                let (nodes, fault_gap) = (mild.nodes + 1, dice.pick(&[200, 800, 3_000]));
+                return Self { faults, nodes, fault_gap, benching: true, ..mild };
             }
+            // The planner cannot see damage, and would move seats beyond the budget.
+            Storm => all_but(&[Drain]),
+            Ruin => all_but(&[Drain, StaleDisk, Zombie, Vouch]),
         };
         let mut faults: Vec<Fault> = (0..2 + dice.below(8)).map(|_| dice.pick(&menu)).collect();
         faults.extend((weather == Ruin).then_some(EmptyDisk));
@@ -217,7 +232,7 @@ impl Profile {
     pub fn budget(&self) -> usize {
         match self.weather {
             Weather::Calm | Weather::Rolling | Weather::Frayed => 1,
-            Weather::Storm => self.replicas / 2,
+            Weather::Moving | Weather::Storm => self.replicas / 2,
             Weather::Ruin => self.replicas,
         }
     }

@@ -29,6 +29,7 @@ pub struct Counts {
     /// Benchings that became covers, and runs in which all living nodes then restarted at once.
     pub covers: u64,
     pub restarts_beside_the_dead: u64,
+    pub planned_moves: u64,
     pub reopened: u64,
     /// Calls that had ended before a reopening's window, and were seen to be kept.
     pub remembered: u64,
@@ -66,6 +67,7 @@ impl Report {
         sum.files += more.files;
         sum.reopened += more.reopened;
         sum.remembered += more.remembered;
+        sum.planned_moves += more.planned_moves;
         sum.covers += more.covers;
         sum.searches += more.searches;
         sum.restarts_beside_the_dead += more.restarts_beside_the_dead;

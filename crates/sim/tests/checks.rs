@@ -13,6 +13,7 @@ fn a_slice_of_seeds_meets_every_fault_and_breaks_no_promise() {
     let reached = [counts.accepted, counts.refunded, counts.audits, counts.horizons, counts.files];
     assert!(reached.iter().all(|count| *count >= 100), "{counts:?}");
     assert!(counts.payouts >= 100, "{counts:?}");
+    assert!(counts.planned_moves >= 10, "{counts:?}");
     assert!(counts.searches >= 100, "{counts:?}");
     assert!(counts.covers >= 100 && counts.restarts_beside_the_dead >= 10, "{counts:?}");
 }

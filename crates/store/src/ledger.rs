@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use quietmeter_ledger_client::LedgerClient;
-use quietmeter_ledger_client::message::{Request, Success};
+use quietmeter_ledger_client::message::{FIRST_FORMAT, Request, Success};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{Command, NodeId, ShardMap};
 use tokio::sync::{mpsc, watch};
@@ -59,7 +59,8 @@ impl Ledger {
 
     /// May drop the report. The node repeats each until the map shows it.
     pub fn report(&self, command: Command) {
-        let queue = if command.is_original() { &self.reports } else { &self.later_reports };
+        let queue =
+            if command.format() == FIRST_FORMAT { &self.reports } else { &self.later_reports };
         let _ = queue.try_send(command);
     }
 }

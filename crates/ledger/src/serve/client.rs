@@ -49,6 +49,8 @@ fn is_allowed(role: Role, request: &Request) -> bool {
             }
             // A horizon deletes records for good, so only the ledger's own time may raise it.
             Command::AnnounceHorizon(_) => false,
+            // Only the ledger's controller knows which nodes are up.
+            Command::Vacate { .. } => false,
         },
         Request::Found(_)
         | Request::Status

@@ -38,6 +38,7 @@ impl World {
             Fault::FalseAlarm => self.raise_false_alarm(node, outage),
             Fault::Death => self.kill_for_good(node),
             Fault::MoveShard => self.move_shard(node).is_some(),
+            Fault::Drain => self.drain_or_add(node),
             Fault::Vouch => self.vouch(node).is_some(),
             Fault::LedgerRestore => self.restore_ledger(),
             _ => {
@@ -265,6 +266,9 @@ impl World {
         self.publish_map();
         if self.profile.faults.contains(&Fault::LedgerRestore) {
             self.operate();
+        }
+        if self.profile.weather == Weather::Moving && !self.healing {
+            self.control();
         }
         let pid = self.dice.pick(&self.pids());
         self.report_links(pid);

@@ -65,6 +65,9 @@ impl World {
             let mut seats = world.map.shards().flat_map(|(_, shard)| &shard.seats);
             seats.all(|seat| seat.bench == Bench::Covered || !dead.contains(&seat.member.node))
         };
+        if self.profile.weather == Weather::Moving {
+            self.wait_for("the living to serve beside the dead", are_ready)?;
+        }
         let may_bench = self.map.shards().all(|(_, it)| it.has_view() && self.map.may_bench(it));
         if self.profile.benching && may_bench && are_ready(self) {
             self.wait_for("the dead to be covered", are_covered)?;

@@ -3,6 +3,7 @@
 mod cuts;
 mod faults;
 mod healing;
+mod moves;
 mod network;
 mod process;
 mod reopening;
@@ -15,7 +16,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap, Topology, Version};
+use quietmeter_shardmap::{Command, Mover, NodeId, ShardId, ShardMap, Topology, Version};
 use quietmeter_store_core::{Job, Tick};
 use rustc_hash::FxHasher;
 
@@ -26,7 +27,7 @@ use self::wallets::{Call, Errand};
 use crate::checker::{Checker, Verdict};
 use crate::dice::Dice;
 use crate::disk::SimDisk;
-use crate::profile::{Fault, Profile};
+use crate::profile::{Fault, Profile, Weather};
 use crate::report::Counts;
 
 #[derive(Debug)]
@@ -72,6 +73,7 @@ pub struct World {
     events: Vec<Option<Event>>,
     network: Network,
     map: Arc<ShardMap>,
+    mover: Mover,
     restores: Restores,
     epoch: Epoch,
     processes: Vec<Option<Process>>,
@@ -113,6 +115,7 @@ impl World {
             machines: (0..profile.nodes).map(machine).collect(),
             restores: Restores::new(&map),
             map,
+            mover: Mover::default(),
             profile,
             dice,
             now: 0,
@@ -142,7 +145,10 @@ impl World {
         self.gateways = (0..self.profile.gateways).map(|_| self.start_gateway()).collect();
         self.schedule(0, Event::Upkeep);
         // In other runs, founding gets its share of the faults.
-        if self.profile.is_mild() || self.dice.percent(80) {
+        if self.profile.weather == Weather::Moving {
+            let heeds = |world: &mut Self| world.map.nodes().all(|(_, node)| node.heeds_benching);
+            self.wait_for("the shards to open", |world| world.serves() && heeds(world))?;
+        } else if self.profile.is_mild() || self.dice.percent(80) {
             self.wait_for("the shards to open", Self::serves)?;
         }
         for event in [Event::Work, Event::Fault, Event::NextEpoch] {

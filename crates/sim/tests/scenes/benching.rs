@@ -1,6 +1,11 @@
-//! S12 to S14, and S16: schedules that a simulator seldom reaches, each up to the step that would be fatal.
+//! S12 to S14, S16 and S17: schedules that a simulator seldom reaches, each up to the step that would be fatal.
 
-use quietmeter_shardmap::{Bench, Command, Member, NodeId, Outlook, Refusal, Seat};
+use std::time::Duration;
+
+use quietmeter_shardmap::limits::BENCHINGS_PER_MOVE;
+use quietmeter_shardmap::{
+    Bench, Command, Liveness, Member, Mover, NodeId, Outlook, Refusal, Seat,
+};
 use quietmeter_store_core::reopening::{Prospect, prospect};
 use quietmeter_store_core::{Outcome, Request};
 
@@ -41,6 +46,13 @@ impl Stage {
         assert_eq!(self.bench_of(node), Bench::Benched);
     }
 
+    fn lose_links(&mut self, from: &[Pid], to: &[usize]) {
+        for &pid in from {
+            let now = self.now;
+            to.iter().for_each(|node| self.node(pid).on_link(now, NodeId(*node as u32), None));
+        }
+    }
+
     fn restart_cleanly(&mut self, pid: Pid) -> Pid {
         let mut disk = self.stop(pid);
         disk.sync(disk.writes());
@@ -52,10 +64,7 @@ impl Stage {
 fn a_dead_peer_is_covered_and_then_a_lost_disk_needs_no_operator() {
     let mut stage = Stage::new(3, 0);
     assert!(stage.grants(X, A) && stage.grants(Z, A));
-    for pid in [X, Y] {
-        let now = stage.now;
-        stage.node(pid).on_link(now, NodeId(2), None);
-    }
+    stage.lose_links(&[X, Y], &[Z]);
     stage.talk(&[X, Y], 2_500);
     assert_eq!(stage.bench_of(Z), Bench::Covered);
 
@@ -153,6 +162,69 @@ fn a_replica_that_is_benched_again_and_again_waits_unless_it_is_needed() {
     stage.node(Z).on_link(now, NodeId(0), None);
     stage.talk(&[Y, Z], 100);
     assert!(stage.grants(Y, A) && stage.grants(Z, A));
+}
+
+#[test]
+fn two_benched_replicas_return_together_to_make_three_of_five() {
+    let mut stage = Stage::new(5, 0);
+    for node in [X, Y] {
+        stage.bench(node);
+        stage.talk(&[2, 3, 4], A_WHILE);
+    }
+    stage.lose_links(&[X, Y, Z], &[3, 4]);
+    stage.talk(&[X, Y, Z], A_WHILE);
+    assert!([X, Y, Z].iter().all(|pid| stage.grants(*pid, A)));
+}
+
+#[test]
+fn a_shard_serves_again_by_itself_whenever_nodes_die_during_a_drain() {
+    for (replicas, rounds) in [3, 5].into_iter().flat_map(|n| (1..6).map(move |rounds| (n, rounds)))
+    {
+        let mut stage = Stage::new(replicas, 1);
+        let (newcomer, mut mover) = (usize::from(replicas), Mover::default());
+        let old: Vec<Pid> = (0..newcomer).collect();
+        assert!(old.iter().all(|pid| stage.grants(*pid, A)));
+        stage.map.apply(&Command::Drain(NodeId(0))).unwrap();
+        // The newcomer is slow, and has copied nothing when the others die.
+        for _ in 0..rounds {
+            let now = Duration::from_millis(stage.now);
+            for step in mover.plan(&stage.map, &Liveness::default(), now) {
+                stage.map.apply(&step).unwrap();
+            }
+            stage.talk(&old, 500);
+        }
+        let dead: Vec<Pid> = (1..=newcomer / 2).collect();
+        let living: Vec<Pid> = (0..=newcomer).filter(|pid| !dead.contains(pid)).collect();
+        stage.lose_links(&living, &dead);
+        stage.talk(&living, A_WHILE);
+
+        let shard = stage.map.shard(SHARD).unwrap().clone();
+        assert!(rounds < 3 || shard.seat_of(NodeId(0)).is_none(), "the seat did not move");
+        let seated = living.iter().filter(|pid| shard.seat_of(NodeId(**pid as u32)).is_some());
+        for &pid in seated {
+            assert!(stage.votes(pid) && !stage.grants(pid, B), "{replicas} seats, {rounds} rounds");
+        }
+    }
+}
+
+#[test]
+fn a_drain_whose_cover_never_finishes_leaves_the_seat_its_vote_and_tries_again_later() {
+    let (mut stage, mut mover, mut benchings) = (Stage::new(3, 1), Mover::default(), 0);
+    stage.map.apply(&Command::Drain(NodeId(0))).unwrap();
+    stage.deaf = Some(Y);
+    while stage.map.shard(SHARD).unwrap().seat_of(NodeId(0)).is_some() {
+        assert!(stage.now < 400_000, "the seat never moved");
+        let now = Duration::from_millis(stage.now);
+        for step in mover.plan(&stage.map, &Liveness::default(), now) {
+            benchings += u32::from(stage.bench_of(X) == Bench::Active);
+            stage.map.apply(&step).unwrap();
+        }
+        stage.talk(&[X, Y, Z, 3], 500);
+        if stage.now > 200_000 && stage.deaf.take().is_some() {
+            assert!(benchings == BENCHINGS_PER_MOVE && stage.votes(X), "{benchings}");
+        }
+    }
+    assert_eq!(stage.deaf, None);
 }
 
 #[test]

@@ -105,7 +105,13 @@ impl Replica {
             // A shard that lacks a majority takes any vote. Otherwise one that comes and goes must wait.
             let has_waited = has_passed(self.benching.return_time(now));
             let majority = listed.majority();
-            let is_welcome = reached + 1 == majority || reached >= majority && has_waited;
+            // With five seats it may take two from the bench, so each counts on the other.
+            let could_vote = listed.seats.iter().filter(|seat| {
+                let node = seat.member.node;
+                Some(node) == me || seat.standing == Standing::CaughtUp && !links.is_down(node)
+            });
+            let is_welcome =
+                if reached < majority { could_vote.count() >= majority } else { has_waited };
             outlook.returns = self.role == Role::Voting && is_welcome;
         }
         (outlook, due)

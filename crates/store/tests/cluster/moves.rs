@@ -1,8 +1,9 @@
 //! Shards that move under load.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_shardmap::{Command, NodeId};
+use quietmeter_shardmap::{Command, NodeId, Shard, ShardMap};
 use quietmeter_testkit::until;
 
 use crate::support::calls::{Load, pay_many};
@@ -25,7 +26,7 @@ async fn every_node_is_swapped_for_a_new_one_and_audits_stay_exact() {
                 (2000, history.charged())
             );
             assert!(audit.charged() >= std::mem::replace(&mut audited, audit.charged()));
-            cluster.seats(old) == 0
+            cluster.has_left(old)
         })
         .await;
         cluster.until_caught_up().await;
@@ -34,6 +35,30 @@ async fn every_node_is_swapped_for_a_new_one_and_audits_stay_exact() {
     history.absorb(load.finish().await);
     assert_eq!(history.refusals, 0);
     history.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_node_that_dies_during_a_drain_shuts_no_shard() {
+    let mut cluster = Cluster::start(Plan { devices: true, stores: 4, ..Plan::default() }).await;
+    let gateway = cluster.gateway().await;
+    let mut history = pay_many(&gateway, 500, 1).await;
+    let before = cluster.maps.borrow().clone();
+    let has_first = |shard: &Shard| shard.seat_of(NodeId(0)).is_some();
+    // Seats of shards that lack store-3 can go only there, and it is slow to fill them.
+    cluster.devices[3].state().log_sync_takes = Duration::from_secs(1);
+    cluster.ledger.change_map(Command::Drain(NodeId(0))).await.unwrap();
+    let has_begun = |map: &Arc<ShardMap>| {
+        map.shards_of(NodeId(3)).any(|(id, shard)| {
+            let old = before.shard(id).unwrap();
+            has_first(old) && old.seat_of(NodeId(3)).is_none() && !has_first(shard)
+        })
+    };
+    cluster.maps.wait_for(has_begun).await.unwrap();
+    cluster.stop_store(1).await;
+    cluster.devices[3].state().log_sync_takes = Duration::ZERO;
+
+    history.absorb(pay_many(&gateway, 500, 1).await);
+    history.check_replays(&gateway).await;
 }
 
 #[tokio::test]

@@ -258,6 +258,12 @@ impl Cluster {
         .await;
     }
 
+    /// `index` holds no seat, and each seat votes.
+    pub fn has_left(&self, index: usize) -> bool {
+        let map = self.maps.borrow().clone();
+        self.seats(index) == 0 && map.shards().flat_map(|(_, it)| &it.seats).all(|it| it.votes())
+    }
+
     pub async fn gateway(&self) -> StoreClient {
         let credentials = self.credentials("gateway", Role::Gateway);
         let config = quietmeter_store_client::Config {
