@@ -44,7 +44,8 @@ pub enum Error {
         "up to {} may be out of reach. This state is from a backup or was rebuilt, and the provider \
          no longer knows how that credit was spent. Put back a newer `state` or `state.spare` as \
          `state`, and do not delete the files named `state.kept-*`. If there is none, or the credit \
-         just went unused, `quietmeter wallet repair --accept-loss` counts it as expired",
+         just went unused, `quietmeter wallet repair --accept-loss` counts it as expired, and frees \
+         any credit that is waiting to move to a new refund key",
         Dollars((*.0).into())
     )]
     OutOfReach(u64),
@@ -235,7 +236,7 @@ impl std::fmt::Display for Shortfall {
                 f,
                 ". Signed spends lock their lanes until they are sent, or taken back by `quietmeter wallet cancel`"
             )?;
-        } else if balance >= price.nanos() {
+        } else if balance >= price.nanos() && out_of_reach == 0 {
             write!(f, ", less the base fees for bringing it into one lane")?;
         }
         write!(

@@ -12,7 +12,7 @@ use quietmeter_protocol::Payee;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::wall;
-use crate::core::lanes::{Millis, Purpose};
+use crate::core::lanes::{Lanes, Millis, Purpose};
 use crate::disk::envelope::{MAGIC, VERSION};
 use crate::disk::files::{Files, Name, failed, open_private};
 use crate::error::Result;
@@ -71,6 +71,8 @@ pub enum Event {
     Expired,
     /// The reserve of a spend whose lane expired before its refund was collected.
     Unresolved,
+    /// Credit that was written off as expired, and then found where another copy had moved it.
+    Recovered,
     /// All that another copy of the wallet was charged, as found by catching up.
     OtherCopy,
     /// Money that left as a voucher. The payee is unknown if another copy of the wallet chose it.
@@ -127,7 +129,7 @@ impl History {
 
     fn enter(&mut self, entry: Entry, now: Millis) {
         let Entry { at, ref event, amount, .. } = entry;
-        let is_credit = matches!(event, Event::Deposit | Event::Lapsed { .. });
+        let is_credit = matches!(event, Event::Deposit | Event::Lapsed { .. } | Event::Recovered);
         self.net += if is_credit { amount as i64 } else { -(amount as i64) };
         if *event == Event::Deposit {
             self.after_last_deposit = self.net.try_into().unwrap_or(0);
@@ -151,10 +153,15 @@ impl History {
         self.today.0 = carry(self.today.0).min(now + DAY_MS);
     }
 
-    /// Accounts for any difference between the entries and the money that is `held`.
-    pub fn reconcile(&mut self, held: u64, now: Millis) {
-        if let Ok(missing @ 1..) = u64::try_from(self.net - held as i64) {
-            self.record(Event::OtherCopy, missing, now);
+    /// Accounts for any difference between the entries and the money that `lanes` hold.
+    pub fn reconcile(&mut self, lanes: &mut Lanes, now: Millis) {
+        let missing = self.net - lanes.held() as i64;
+        let (event, amount) = match missing {
+            0.. => (Event::OtherCopy, missing.unsigned_abs()),
+            _ => (Event::Recovered, lanes.recover(missing.unsigned_abs())),
+        };
+        if amount > 0 {
+            self.record(event, amount, now);
         }
     }
 

@@ -10,7 +10,9 @@ use std::time::Duration;
 use http::Method;
 use quietmeter_meter::{Api, Kind, PriceTable};
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{DeploymentId, DepositCode, Epoch, Money, Provider, Spend, Statement};
+use quietmeter_protocol::{
+    DeploymentId, DepositCode, Dollars, Epoch, Money, Provider, Spend, Statement,
+};
 use serde::Serialize;
 use tokio::time::sleep;
 
@@ -319,6 +321,14 @@ impl Wallet {
         }
         let (deployment, epoch) = (&self.home.identity.deployment, state.deposits.epoch());
         let totals = state.lanes.totals(epoch, deployment.lifetime());
+        if let waiting @ 1.. = state.lanes.kept_back(epoch, deployment.lifetime(), &state.schedule)
+        {
+            self.home.options.say(format_args!(
+                "{} of the balance is under an old refund key, and may be waiting for the credit \
+                 that is out of reach",
+                Dollars(waiting.into())
+            ));
+        }
         let expires_at = totals.last_epoch.map(|last| {
             let epochs = u64::from(last.saturating_sub(epoch));
             wall().saturating_add(epochs.saturating_mul(deployment.epoch_ms)) / 1000

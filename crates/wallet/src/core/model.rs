@@ -1,7 +1,7 @@
 //! A model of the store and the statement, and a wallet process that runs the real planner on it
 //! one small step at a time. A seed decides every interleaving and every fault.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::{
@@ -50,6 +50,14 @@ impl Record {
 pub struct Store {
     deposits: BTreeMap<TicketId, u64>,
     records: BTreeMap<TicketId, Record>,
+    /// Every ticket that was ever spent, and what each was sent. A real store knows neither.
+    spent: BTreeSet<TicketId>,
+    sent: BTreeMap<TicketId, Money>,
+    /// A copy that may not know all the money has sent to a gate. It cannot see another copy's transfer
+    /// there until that gate is spent, so two may collide.
+    crosses_blind: bool,
+    /// The gates at which they did.
+    pub collisions: BTreeSet<TicketId>,
     pub deposited: u64,
     pub charged: u64,
     pub fees: BTreeMap<String, u64>,
@@ -117,11 +125,41 @@ impl Store {
         let sent = draft.send.map_or(Money::ZERO, |(_, amount)| amount);
         let left = money(total.checked_sub(claim.reserve.nanos() + sent.nanos()).expect("C4"));
         let state = State { left, sent, to: draft.send.map(|(to, _)| to) };
+        self.check_transfers(draft);
         self.records.insert(
             draft.ticket,
             Record { message: message.clone(), state, ticket: None, is_paid_out: false },
         );
         true
+    }
+
+    /// C12 and K7, which no proof shows: a spend that is accepted destroys no transfer.
+    fn check_transfers(&mut self, draft: &Draft) {
+        assert!(self.spent.insert(draft.ticket), "a ticket is spent twice");
+        let taken = draft.incoming.map(|transfer| transfer.amount);
+        let takes_all = taken == self.sent.get(&draft.ticket).copied();
+        assert!(takes_all || self.collisions.contains(&draft.ticket), "a transfer is left behind");
+        if let Some((to, amount)) = draft.send.filter(|(_, amount)| *amount > Money::ZERO)
+            && (self.sent.insert(to, amount).is_some() || self.spent.contains(&to))
+        {
+            let is_blind = draft.purpose == Purpose::Cross && self.crosses_blind;
+            assert!(is_blind, "money is sent to a ticket that is spent or has been sent some");
+            self.collisions.insert(to);
+        }
+    }
+
+    /// The money that a wallet which knew everything could still spend, once no spend is running.
+    pub fn alive(&self, epoch: Epoch, lifetime: Epoch) -> u64 {
+        let opened = self.deposits.keys().chain(self.sent.keys()).filter(|it| it.index() == 0);
+        let opened = opened.map(|it| (*it, it.opened(), self.deposits.get(it).map_or(0, |it| *it)));
+        let carried = self.records.iter().filter_map(|(id, record)| {
+            let refund = record.ticket?.refund;
+            Some((id.next()?, refund.epoch, record.state.left.nanos() + refund.amount.nanos()))
+        });
+        (opened.chain(carried))
+            .filter(|(id, born, _)| !self.spent.contains(id) && epoch <= born + lifetime)
+            .map(|(id, _, own)| own + self.sent.get(&id).map_or(0, |sent| sent.nanos()))
+            .sum()
     }
 
     pub fn settle(&mut self, id: TicketId, charge: u64) {
@@ -159,6 +197,16 @@ impl Store {
                 self.lapses += 1;
             }
         }
+    }
+
+    fn find(&self, id: TicketId, of: Generation, search: Filed, now: Epoch) -> Option<&Record> {
+        let epochs = match search {
+            Filed::Between(first, last) => first..=last,
+            Filed::Since(born) => born..=now,
+        };
+        let is_found =
+            |Claim { epoch, floor, .. }| epochs.contains(&epoch) && self.schedule.of(floor) == of;
+        self.records.get(&id).filter(|record| is_found(record.message.claim))
     }
 
     pub fn runs_of(&self, digest: Element) -> usize {
@@ -199,6 +247,7 @@ pub enum Goal {
 enum Phase {
     Planning,
     Looking(LaneId),
+    Tracing(LaneId),
     Proving(Draft),
     Sent(Message, Delivery),
 }
@@ -213,6 +262,14 @@ struct Task {
     job: Option<Job>,
     /// If the goal is a call that the wallet sends itself.
     call: Option<(Element, Call)>,
+}
+
+/// A second copy of the wallet and its process, suspended while the first one runs.
+#[derive(Default)]
+pub struct Twin {
+    saved: (Lanes, Vec<TicketId>),
+    tasks: Vec<Task>,
+    may_cross_in: Option<Generation>,
 }
 
 pub struct World {
@@ -296,6 +353,15 @@ impl World {
             self.lanes.deposit(*ticket, money(*amount), self.now);
             self.lanes.fall_behind();
         }
+    }
+
+    /// Suspends this copy of the wallet wherever it is, and resumes the other.
+    pub fn swap(&mut self, other: &mut Twin) {
+        let (saved, tasks) = (self.backup(), std::mem::take(&mut self.tasks));
+        let other =
+            std::mem::replace(other, Twin { saved, tasks, may_cross_in: self.may_cross_in });
+        self.restore(&other.saved);
+        (self.tasks, self.may_cross_in) = (other.tasks, other.may_cross_in);
     }
 
     pub fn backup(&self) -> (Lanes, Vec<TicketId>) {
@@ -392,6 +458,10 @@ impl World {
             Phase::Planning => self.plan(&mut task, &scene, queue),
             Phase::Looking(lane) => {
                 self.look(lane, &scene, lose);
+                None
+            }
+            Phase::Tracing(target) => {
+                self.trace(target, &scene, lose);
                 None
             }
             Phase::Proving(draft) => self.send(&mut task, draft, &scene),
@@ -491,6 +561,7 @@ impl World {
         let phase = match job.start() {
             Start::Spend(step) => self.draft(step, scene),
             Start::Look(lane) => Phase::Looking(lane),
+            Start::Trace(target) => Phase::Tracing(target),
             Start::CatchUp => {
                 self.lanes.catch_up_to_cross(scene);
                 self.may_cross_in = Some(scene.generation());
@@ -509,18 +580,22 @@ impl World {
         });
     }
 
-    fn look(&mut self, lane: LaneId, scene: &Scene, lose: bool) {
-        let (ticket, generation, search) = self.lanes.look_up(lane, scene).unwrap();
-        let epochs = match search {
-            Filed::Between(first, last) => first..=last,
-            Filed::Since(born) => born..=scene.epoch,
-        };
+    fn trace(&mut self, target: LaneId, scene: &Scene, lose: bool) {
+        let Some((source, generation, search)) = self.lanes.trace(target, scene) else { return };
         self.looks += 1;
-        let record = self.store.records.get(&ticket);
-        let is_found = |Claim { epoch, floor, .. }| {
-            epochs.contains(&epoch) && self.store.schedule.of(floor) == generation
+        let found = match self.store.find(source, generation, search, scene.epoch) {
+            _ if lose => return self.lanes.trace_failed(target, self.now),
+            None | Some(Record { ticket: None, is_paid_out: true, .. }) => Traced::NotFound,
+            Some(Record { ticket: None, .. }) => Traced::Running,
+            Some(Record { ticket: Some(ticket), state, .. }) => Traced::Settled(*ticket, *state),
         };
-        match record.filter(|record| is_found(record.message.claim)) {
+        self.lanes.traced(target, source, found, scene);
+    }
+
+    fn look(&mut self, lane: LaneId, scene: &Scene, lose: bool) {
+        let Some((ticket, generation, search)) = self.lanes.look_up(lane, scene) else { return };
+        self.looks += 1;
+        match self.store.find(ticket, generation, search, scene.epoch) {
             _ if lose => self.lanes.unreachable(ticket, self.now),
             None => {
                 self.lanes.payout_not_found(ticket, scene);
@@ -562,6 +637,8 @@ impl World {
         if !self.lanes.begin(&draft, claim, ("", None, digest), self.now) {
             return self.go_on(task, &draft, scene, Call::overtaken);
         }
+        self.store.crosses_blind |=
+            draft.purpose == Purpose::Cross && self.lanes.may_miss_a_lane(scene);
         let mut delivery = Delivery::new(draft.ticket, salt, self.now);
         delivery.saved();
         delivery.leaves(self.has_hostile_relay);

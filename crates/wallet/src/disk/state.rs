@@ -58,7 +58,7 @@ impl State {
     /// Enters in the history what another copy has spent, once all of that is known.
     pub fn reconcile(&mut self) {
         if !self.is_behind() {
-            self.history.reconcile(self.lanes.held(), now());
+            self.history.reconcile(&mut self.lanes, now());
         }
     }
 

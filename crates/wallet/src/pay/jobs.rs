@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures_util::future::join_all;
-use quietmeter_protocol::Money;
+use quietmeter_protocol::{Epoch, Money};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -14,7 +14,7 @@ use super::patience::{Patience, Tally};
 use super::settlement::{self, absorb};
 use crate::clock::now;
 use crate::core::lanes::{
-    Busy, Filed, Job, LaneId, Lanes, Plan, Purpose, Scene, Settled, Start, Step, lane_of,
+    Busy, Filed, Job, LaneId, Lanes, Plan, Purpose, Scene, Settled, Start, Step, Traced, lane_of,
 };
 use crate::disk::leases::Lease;
 use crate::disk::state::State;
@@ -179,6 +179,7 @@ async fn run_one(wallet: &Wallet, job: Job, fee: Money) -> Result<Vec<Purpose>> 
     let mut step = match job.start() {
         Start::Spend(step) => step,
         Start::Look(lane) => return look(wallet, lane, fee).await.map(|()| Vec::new()),
+        Start::Trace(target) => return trace(wallet, target, fee).await.map(|()| Vec::new()),
         Start::CatchUp => return crossing::catch_up(wallet, fee).await.map(|()| Vec::new()),
     };
     let mut paid = Vec::new();
@@ -217,6 +218,51 @@ pub(crate) async fn built_in(
     }
 }
 
+/// The first and the last epoch to search.
+fn epochs_of(wallet: &Wallet, search: Filed, scene: &Scene) -> (Epoch, Epoch) {
+    match search {
+        Filed::Between(first, last) => (first, last),
+        Filed::Since(born) => {
+            (wallet.home.identity.floor(&scene.schedule, born, scene.epoch), scene.epoch)
+        }
+    }
+}
+
+/// Asks what became of the ticket that `target` is held for.
+async fn trace(wallet: &Wallet, target: LaneId, fee: Money) -> Result<()> {
+    let (home, state) = (&wallet.home, wallet.home.state.snapshot().await?);
+    let scene = scene(wallet, &state, fee);
+    let Some((source, generation, search)) = state.lanes.trace(target, &scene) else {
+        return Ok(());
+    };
+    let nullifier = home.identity.secret.nullifier(source);
+    let sought = Sought { nullifier, generation: scene.name_of(generation) };
+    let found = async {
+        Ok(match home.gateways.look_up(sought, epochs_of(wallet, search, &scene)).await? {
+            Found::Settled(ticket) => {
+                let key = home.refund_key(generation).await?;
+                Traced::Settled(ticket, home.identity.open(source, &ticket, &key)?)
+            }
+            Found::InProgress => Traced::Running,
+            _ => Traced::NotFound,
+        })
+    };
+    match found.await {
+        Ok(found) => {
+            let take_in = move |state: &mut State| {
+                state.lanes.traced(target, source, found, &Scene { now: now(), ..scene });
+                state.reconcile();
+                Ok(())
+            };
+            home.state.change(take_in).await
+        }
+        Err(cause) => {
+            home.state.note(move |lanes| lanes.trace_failed(target, now())).await?;
+            Err(cause)
+        }
+    }
+}
+
 /// Asks what became of a lane's ticket.
 async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
     let state = wallet.home.state.snapshot().await?;
@@ -227,12 +273,7 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
     if state.lanes.is_behind() {
         sleep(limits::CATCH_UP_PACE.mul_f64(2.0 * rand::random::<f64>())).await;
     }
-    let epochs = match search {
-        Filed::Between(first, last) => (first, last),
-        Filed::Since(born) => {
-            (wallet.home.identity.floor(&scene.schedule, born, scene.epoch), scene.epoch)
-        }
-    };
+    let epochs = epochs_of(wallet, search, &scene);
     let nullifier = wallet.home.identity.secret.nullifier(ticket);
     let generation = scene.name_of(generation);
     let sought = Sought { nullifier, generation };

@@ -1,8 +1,8 @@
 //! Moving credit out of an ended generation (K7).
 //!
 //! Each deposit has one gate into the next generation, which passes at most that deposit and is used
-//! up by whatever passes. So a generation's money is first merged into one lane, which fills the gates
-//! from the largest down. Each gate is then spent over the bridge, and becomes an ordinary lane.
+//! up by whatever passes. So a generation's money is first merged into one lane, which takes the smallest
+//! gate that it fits, or else fills the largest. Each gate is then spent over the bridge, and becomes an ordinary lane.
 //!
 //! Nothing records how far a crossing has got. The next step follows from the lanes alone, so a
 //! process that is killed, or a backup that has caught up, goes on where the money is.
@@ -10,7 +10,7 @@
 use std::cmp::Ordering;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Generation, Money};
+use quietmeter_protocol::{Epoch, Generation, Money, Schedule};
 
 use super::{Job, Lane, Lanes, Plan, Purpose, Scene, Status, Step, elapsed, lane_of};
 use crate::limits;
@@ -49,7 +49,7 @@ impl Lane {
 }
 
 impl Lanes {
-    /// The next steps. `None` when all the money that can cross has done so.
+    /// The next steps. `None` when all the money that can cross has done so, or is kept back.
     pub(super) fn cross(&self, urgency: Urgency, scene: &Scene) -> Option<Plan> {
         let old = || self.lanes.values().filter(|lane| !lane.is_current(scene));
         let may_go = |lane: &Lane| urgency == Urgency::Urgent || !lane.is_resting(scene);
@@ -83,9 +83,11 @@ impl Lanes {
         let room =
             limits::CROSSING_MERGES.saturating_sub(old().filter(is_moving).count().div_ceil(2));
         jobs.extend(idle.chunks_exact(2).filter_map(|pair| pair[1].merge_from(pair[0])).take(room));
-        let source =
-            idle.last().filter(|it| jobs.is_empty() && self.next_gate(it, scene).is_some());
-        jobs.extend(source.map(|lane| Job::Cross { lane: lane.id() }));
+        if let Some(source) = idle.last().filter(|it| jobs.is_empty() && self.is_alone(it, scene)) {
+            // Money that is kept back holds up no call, since only the owner can end that.
+            self.next_gate(source, scene)?;
+            jobs.push(Job::Cross { lane: source.id() });
+        }
         Some(if jobs.is_empty() { Plan::Wait } else { Plan::Run(jobs) })
     }
 
@@ -110,14 +112,55 @@ impl Lanes {
     /// Has every lane looked up before anything is sent to a gate. Unlike [`Self::fall_behind`], it does
     /// not take an expired lane for a sign that a newer copy has its money.
     pub fn catch_up_to_cross(&mut self, scene: &Scene) {
+        self.is_routine_pass |= !self.is_behind();
         for lane in self.lanes.values_mut() {
             lane.unchecked |= !lane.is_expired(scene.epoch, scene.lifetime);
             lane.look = None;
         }
+        if self.may_miss_a_lane(scene) {
+            self.search_gates(scene);
+        }
+    }
+
+    /// Whether credit has expired here that another copy may have kept alive. Dust expires in every copy.
+    pub fn may_miss_a_lane(&self, scene: &Scene) -> bool {
+        let totals = self.totals(scene.epoch, scene.lifetime);
+        let left = self.lanes.values().filter(|lane| lane.left_behind);
+        let left = left.filter(|lane| !lane.is_expired(scene.epoch, scene.lifetime));
+        let left: u64 = left.map(Lane::value).sum();
+        self.lost_track || totals.expired + totals.unresolved > left + 2 * scene.fee.nanos()
+    }
+
+    /// The money of ended generations, if it may have to wait for the gates that credit out of reach needs.
+    pub fn kept_back(&self, epoch: Epoch, lifetime: Epoch, schedule: &Schedule) -> u64 {
+        let waits = |lane: &&Lane| {
+            schedule.of(lane.born) < schedule.of(epoch)
+                && !(lane.left_behind || lane.is_expired(epoch, lifetime))
+        };
+        self.lanes.values().filter(|_| self.out_of_reach > 0).filter(waits).map(Lane::value).sum()
     }
 
     /// The gate that `source` may send to now, and how much.
+    ///
+    /// What a gate does not pass is gone, so one is left part empty only if the others have room for
+    /// all that a newer copy may hold. Late in its lifetime, the money in hand goes first.
     pub(super) fn next_gate(&self, source: &Lane, scene: &Scene) -> Option<(TicketId, Money)> {
+        let rest = Money::from_nanos(source.value())?.checked_sub(scene.fee)?;
+        let mut gates: Vec<_> = self.free_gates(source, scene).collect();
+        let all: u128 = gates.iter().map(|(room, _)| u128::from(room.nanos())).sum();
+        let age = scene.epoch.saturating_sub(source.born);
+        if age < scene.lifetime - scene.lifetime.div_ceil(4) {
+            let leaves_room =
+                |room: Money| all - u128::from(room.nanos()) >= self.out_of_reach.into();
+            gates.retain(|(room, _)| *room <= rest || leaves_room(*room));
+        }
+        gates.sort();
+        let (room, gate) = *gates.iter().find(|(room, _)| *room >= rest).or(gates.last())?;
+        self.is_alone(source, scene).then_some((gate, rest.min(room)))
+    }
+
+    /// Whether `source` has all the money that is next to cross.
+    fn is_alone(&self, source: &Lane, scene: &Scene) -> bool {
         // Two lanes that are too large to merge cross one after the other.
         let may_join =
             |other: &Lane| !self.is_free(other, scene) || source.merge_from(other).is_some();
@@ -127,12 +170,7 @@ impl Lanes {
                 Ordering::Equal => other.id() != source.id() && may_join(other),
                 Ordering::Greater => false,
             };
-        if !scene.may_cross || source.is_gate() || self.to_cross(scene).any(is_in_the_way) {
-            return None;
-        }
-        let (room, gate) = self.largest_gate(source, scene)?;
-        let rest = Money::from_nanos(source.value())?.checked_sub(scene.fee)?;
-        Some((gate, rest.min(room)))
+        scene.may_cross && !source.is_gate() && !self.to_cross(scene).any(is_in_the_way)
     }
 
     /// Whether a ticket other than `source` has sent to `gate`, or may yet turn out to have.
@@ -155,11 +193,13 @@ impl Lanes {
         }
     }
 
-    /// Whether `source` holds a target, and expired as this epoch began. Gateways still take its merge,
-    /// so only a proof of the epoch before can end the hold before the next.
+    /// Whether `source` expired as this epoch began, and holds a target or has a spend out that would
+    /// need a gate. Gateways still take such spends, so only a proof of the epoch before can decide the
+    /// ticket before the next.
     pub(super) fn has_a_last_word(&self, source: &Lane, scene: &Scene) -> bool {
+        let may_arrive = source.attempts.iter().any(|it| it.claim.epoch + 1 >= scene.epoch);
         scene.epoch == source.born.saturating_add(scene.lifetime + 1)
-            && self.is_awaited(source)
+            && (self.is_awaited(source) || may_arrive && !source.is_current(scene))
             && !self.is_held(source, scene)
     }
 
@@ -171,7 +211,7 @@ impl Lanes {
             false => {
                 lane.is_worth_moving(scene)
                     && (!scene.may_cross && !lane.left_behind
-                        || self.largest_gate(lane, scene).is_some())
+                        || self.free_gates(lane, scene).next().is_some())
             }
         }
     }
@@ -181,7 +221,9 @@ impl Lanes {
         self.lanes.values().filter(|lane| {
             !lane.is_current(scene)
                 && match self.status(lane, scene) {
-                    Status::Expired => false,
+                    Status::Expired => {
+                        self.has_a_last_word(lane, scene) && lane.cancel(scene).is_some()
+                    }
                     Status::Idle | Status::Promised if lane.left_behind => {
                         self.can_cross(lane, scene)
                             || self.is_awaited(lane) && lane.cancel(scene).is_some()
@@ -191,13 +233,16 @@ impl Lanes {
         })
     }
 
-    fn largest_gate(&self, source: &Lane, scene: &Scene) -> Option<(Money, TicketId)> {
-        let switch = scene.schedule.first_epoch(source.generation(scene) + 1)?;
-        let gates = scene
-            .leaves
-            .iter()
-            .filter_map(|(ticket, amount)| Some((*amount, ticket.gate(switch)?)));
-        gates.filter(|(room, gate)| *room > scene.fee && !self.is_taken(*gate, source.ticket)).max()
+    /// The gates out of the generation of `source` that it could use, each with its room.
+    fn free_gates<'a>(
+        &'a self,
+        source: &'a Lane,
+        scene: &'a Scene,
+    ) -> impl Iterator<Item = (Money, TicketId)> {
+        let switch = scene.schedule.first_epoch(source.generation(scene) + 1);
+        let leaves = scene.leaves.iter();
+        let gates = leaves.filter_map(move |(ticket, room)| Some((*room, ticket.gate(switch?)?)));
+        gates.filter(|(room, gate)| *room > scene.fee && !self.is_taken(*gate, source.ticket))
     }
 
     /// A signed spend does not hold its lane here, since an ended generation buys nothing.

@@ -12,7 +12,7 @@ fn fees(world: &World) -> u64 {
 }
 
 /// The money that can pay for calls.
-fn current(world: &World) -> u64 {
+pub(super) fn current(world: &World) -> u64 {
     let scene = world.scene();
     let is_alive = |lane: &&Lane| !lane.is_expired(scene.epoch, scene.lifetime);
     let lanes = world.lanes.lanes.values().filter(is_alive);
@@ -218,7 +218,11 @@ fn a_source_that_expires_with_its_merge_on_the_way_does_not_hold_up_the_crossing
     world.switch();
     world.epoch = 366;
     world.start(Goal::Upkeep);
-    while world.network.iter().all(|message| message.draft.send.is_none()) {
+    while world
+        .network
+        .iter()
+        .all(|message| message.draft.send.is_none_or(|it| it.1 == Money::ZERO))
+    {
         world.round(true);
     }
     world.kill();

@@ -5,13 +5,17 @@
 
 #[cfg(test)]
 mod ahead_tests;
+#[cfg(test)]
+mod copies_tests;
 mod crossing;
 #[cfg(test)]
 mod crossing_tests;
+mod holds;
 mod payouts;
 mod plan;
 pub mod rehearsal;
 mod spend;
+mod strays;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -23,6 +27,8 @@ use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, RefundTicket
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) use self::crossing::Remainder;
+use self::holds::Trace;
+pub(crate) use self::holds::Traced;
 pub(crate) use self::payouts::{PayoutNews, Withdrawal};
 pub(crate) use self::plan::{Demand, Job, Plan, Start};
 pub(crate) use self::spend::{Draft, Filed, Settled, Step};
@@ -57,9 +63,15 @@ pub(crate) struct Lanes {
     closed_payouts: u64,
     /// Transfers met while catching up, whose targets have not been reached yet.
     ahead: Vec<(TicketId, Transfer)>,
+    /// The last tickets of the lanes that have ended meanwhile. What was sent to those has moved on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    closed: BTreeSet<TicketId>,
     /// A spend of another copy has been met since the lanes were last marked unchecked.
     #[serde(default)]
     news_in_pass: bool,
+    /// They were marked before a crossing, with no sign of another copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_routine_pass: bool,
     /// Credit that outlived its lifetime, in nano-dollars.
     written_off: u64,
     /// The reserves that were still out when their lanes were written off.
@@ -90,6 +102,11 @@ struct Lane {
     incoming: Option<Transfer>,
     /// A ticket that may yet send to this one. Spending first would lose that money (C12).
     held_for: Option<TicketId>,
+    /// The last epoch in which a gateway could accept that transfer, once that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    held_until: Option<Epoch>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    trace: Option<Trace>,
     /// Proofs of `ticket` that have left the machine. The store may accept any one of them.
     attempts: Vec<Attempt>,
     /// What a gateway last said about `ticket`.
@@ -99,6 +116,9 @@ struct Lane {
     /// Another copy's spend issued `ticket`, perhaps as the first half of a merge.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_anothers: bool,
+    /// All that is known is that `ticket` has been spent. Its refund ticket will tell the rest.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_lead: bool,
     /// Its value has been counted as out of reach.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     untraceable: bool,
@@ -137,7 +157,8 @@ pub(crate) struct Attempt {
     /// The gate that it sends to.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     gate: Option<TicketId>,
-    /// If this attempt is the one accepted, the lane's next ticket is held for that source.
+    /// The hold of a first half that a release up to 0.3.0 made, which sealed none in its state.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     then_hold: Option<TicketId>,
     at: Millis,
     /// Every gateway that it reached refused it, so it will not be charged.
@@ -267,10 +288,13 @@ impl Lane {
             carried: None,
             incoming: None,
             held_for: None,
+            held_until: None,
+            trace: None,
             attempts: Vec::new(),
             look: None,
             unchecked: false,
             is_anothers: false,
+            is_lead: false,
             untraceable: false,
             left_behind: false,
             paid_out: false,
@@ -382,7 +406,7 @@ impl Lanes {
 
     /// Makes every lane wait for a look-up, because another copy may have used any of them.
     pub fn fall_behind(&mut self) {
-        self.news_in_pass = false;
+        (self.news_in_pass, self.is_routine_pass) = (false, false);
         for lane in self.lanes.values_mut() {
             lane.unchecked = true;
             lane.look = None;
@@ -412,7 +436,8 @@ impl Lanes {
     pub fn retime(&mut self, carry: impl Fn(Millis) -> Millis, now: Millis) {
         for lane in self.lanes.values_mut() {
             let attempts = lane.attempts.iter_mut().map(|attempt| &mut attempt.at);
-            let look = lane.look.as_mut().map(|look| &mut look.at);
+            let look = lane.look.as_mut().map(|look| &mut look.at).into_iter();
+            let look = look.chain(lane.trace.as_mut().map(|trace| &mut trace.at));
             for time in attempts.chain(look).chain(&mut lane.failed_at).chain([&mut lane.used_at]) {
                 *time = carry(*time).min(now);
             }
@@ -494,22 +519,6 @@ impl Lanes {
             None if self.is_held(lane, scene) => Status::Held,
             None => Status::Idle,
         }
-    }
-
-    fn source_of(&self, held: &Lane) -> Option<&Lane> {
-        let source = held.held_for?;
-        self.lanes.get(&lane_of(source)).filter(|lane| lane.ticket == source)
-    }
-
-    /// A source that a higher fee has made unspendable would otherwise hold its target for good.
-    /// It may have sent its money under the lower fee, though, so it is looked up first.
-    fn is_held(&self, lane: &Lane, scene: &Scene) -> bool {
-        let may_send =
-            |source: &Lane| source.value() >= scene.fee.nanos() || source.may_be_claimed();
-        // Catching up does not wait for a lane with a call out, which may be that merge's source.
-        let may_be_a_target =
-            lane.is_anothers && lane.incoming.is_none() && lane.attempts.is_empty();
-        self.source_of(lane).is_some_and(may_send) || may_be_a_target && self.is_behind()
     }
 
     fn with_status(&self, status: Status, scene: &Scene) -> impl Iterator<Item = &Lane> {

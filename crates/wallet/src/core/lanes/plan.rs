@@ -12,8 +12,8 @@ use std::cmp::Reverse;
 use quietmeter_protocol::{Element, Money};
 
 use super::crossing::Urgency;
+use super::holds::Hold;
 use super::lane_of;
-use super::spend::Hold;
 use super::{Busy, Lane, LaneId, Lanes, Millis, Purpose, Scene, Status, Step, elapsed};
 use crate::limits;
 
@@ -63,6 +63,10 @@ pub(crate) enum Job {
     Cross {
         lane: LaneId,
     },
+    /// Looks up the ticket that `target` is held for.
+    Trace {
+        target: LaneId,
+    },
     /// Finds every deposit and its path, and calls [`Lanes::catch_up_to_cross`].
     CatchUp,
 }
@@ -71,6 +75,7 @@ pub(crate) enum Job {
 pub(crate) enum Start {
     Spend(Step),
     Look(LaneId),
+    Trace(LaneId),
     CatchUp,
 }
 
@@ -84,6 +89,7 @@ impl Job {
                 Start::Spend(Step::Hold { target, source })
             }
             Self::Cross { lane } => Start::Spend(Step::Cross { lane }),
+            Self::Trace { target } => Start::Trace(target),
             Self::CatchUp => Start::CatchUp,
         }
     }
@@ -101,6 +107,7 @@ impl Job {
             Self::Look { lane } | Self::Turn { lane, .. } | Self::Cross { lane } => {
                 vec![(lane, Busy::Tending)]
             }
+            Self::Trace { target } => vec![(target, Busy::Tending)],
             Self::Split { lane, .. } => vec![(lane, Busy::Splitting)],
             Self::Merge { target, source } => [target, source].map(|id| (id, Busy::Tending)).into(),
             Self::Refill { target, source, .. } => {
@@ -419,7 +426,9 @@ impl<'a> Planner<'a> {
         let mut open = self.with(&[Status::Open, Status::Promised, Status::Expired]);
         match open.find(|lane| !asked(lane)) {
             Some(lane) => Some(Job::Look { lane: lane.id() }.into()),
-            None => self.all.release(self.with(&[Status::Idle]), self.scene).map(Plan::from),
+            None => (self.all.release(self.with(&[Status::Idle, Status::Expired]), self.scene))
+                .or_else(|| self.all.trace_for(self.with(&[Status::Held]), self.scene))
+                .map(Plan::from),
         }
     }
 

@@ -3,29 +3,12 @@
 use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, Refund, RefundTicket, Salt};
 
+use super::holds::{Hold, last_arrival, sealed_in};
 use super::{
     Attempt, Earlier, Lane, LaneId, Lanes, Look, Loss, Millis, PayoutNews, Purpose, Scene,
     Transfer, lane_of,
 };
 use crate::limits;
-
-/// The right to send to a held ticket (C12).
-///
-/// Only [`Lanes::settle`] makes one, for the task whose own spend has just issued the target, and it
-/// is never saved. A hold read from disk may be a backup's, whose target has since been spent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Hold {
-    source: TicketId,
-    target: TicketId,
-    /// What to send, if not all.
-    amount: Option<Money>,
-}
-
-impl Hold {
-    pub(super) fn limited_to(self, amount: Money) -> Self {
-        Self { amount: Some(amount), ..self }
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
@@ -54,7 +37,7 @@ pub(crate) enum Step {
     PayOut {
         lane: LaneId,
     },
-    /// Sends as much as it can to the largest gate that is left (K7).
+    /// Sends as much as it can to a gate (K7).
     Cross {
         lane: LaneId,
     },
@@ -78,7 +61,6 @@ pub(crate) struct Draft {
     pub reserve: Money,
     pub send: Option<(TicketId, Money)>,
     pub purpose: Purpose,
-    then_hold: Option<TicketId>,
     works_ahead: bool,
 }
 
@@ -134,7 +116,8 @@ impl Lanes {
             Step::Hold { source, .. } => [lane, self.lanes.get(&source)?]
                 .iter()
                 .all(|it| it.generation(scene) == generation && !it.is_gate()),
-            Step::Turn { .. } | Step::Merge(_) | Step::Cross { .. } => true,
+            Step::Merge(hold) => !hold.has_run_out(scene),
+            Step::Turn { .. } | Step::Cross { .. } => true,
         };
         let funds = Money::from_nanos(lane.funds())?;
         let is_late = matches!(step, Step::Turn { .. }) && self.has_a_last_word(lane, scene);
@@ -145,27 +128,20 @@ impl Lanes {
             _ => (scene.fee, epoch.saturating_sub(scene.lifetime)),
         };
         let rest = funds.checked_sub(reserve)?;
-        let (send, then_hold) = match step {
-            Step::Pay { .. } | Step::Turn { .. } | Step::PayOut { .. } => (None, None),
-            Step::Split { amount, .. } => {
-                (Some((amount <= rest).then_some((new_lane, amount))?), None)
-            }
+        let send = match step {
+            Step::Pay { .. } | Step::Turn { .. } | Step::PayOut { .. } => None,
+            Step::Split { amount, .. } => Some((amount <= rest).then_some((new_lane, amount))?),
             // A lane that ends up empty is forgotten, so it must not be a target.
             Step::Hold { .. } if rest == Money::ZERO => return None,
-            Step::Hold { source, .. } => (None, Some(self.lanes.get(&source)?.ticket)),
-            Step::Merge(Hold { source, target, amount }) => {
+            // A transfer of nothing is how the state names the source.
+            Step::Hold { source, .. } => Some((self.lanes.get(&source)?.ticket, Money::ZERO)),
+            Step::Merge(Hold { source, target, amount, .. }) => {
                 let held = self.lanes.get(&lane_of(target))?;
                 let intact =
                     (lane.ticket, held.ticket, held.held_for) == (source, target, Some(source));
-                (
-                    Some(
-                        intact
-                            .then_some((target, amount.map_or(rest, |amount| amount.min(rest))))?,
-                    ),
-                    None,
-                )
+                Some(intact.then_some((target, amount.map_or(rest, |amount| amount.min(rest))))?)
             }
-            Step::Cross { .. } => (Some(self.next_gate(lane, scene)?), None),
+            Step::Cross { .. } => Some(self.next_gate(lane, scene)?),
         };
         let usable = (oldest..=epoch).contains(&lane.born) && !self.is_held(lane, scene);
         (is_allowed && usable).then_some(Draft {
@@ -181,7 +157,6 @@ impl Lanes {
             reserve,
             send,
             purpose,
-            then_hold,
             works_ahead: scene.works_ahead,
         })
     }
@@ -208,10 +183,7 @@ impl Lanes {
         if lane.attempts.len() == limits::ATTEMPTS {
             lane.fold_an_attempt();
         }
-        // The hold is saved with the attempt, not with the refund. A backup taken in between would
-        // otherwise see an ordinary spend of its own, and go on to spend the held ticket.
-        let Draft { purpose, then_hold, .. } = *draft;
-        let path = path.to_owned();
+        let (purpose, path) = (draft.purpose, path.to_owned());
         lane.attempts.push(Attempt {
             claim,
             purpose,
@@ -220,7 +192,7 @@ impl Lanes {
             digest,
             named: Some(draft.named).filter(|named| *named != claim.epoch),
             gate: draft.gate(),
-            then_hold,
+            then_hold: None,
             at: now,
             refused: false,
             never_arrived: false,
@@ -276,6 +248,7 @@ impl Lanes {
             Some((first, last)) if !lane.unchecked && !ending && !seen_running => {
                 Filed::Between(first, last)
             }
+            _ if lane.is_lead => lane.any_epoch(scene),
             _ => Filed::Since(lane.born),
         };
         Some((lane.ticket, lane.generation(scene), search))
@@ -284,8 +257,12 @@ impl Lanes {
     /// Takes in that a look-up in `scene` found nothing. Returns what expired with that.
     pub fn not_spent(&mut self, ticket: TicketId, search: Filed, scene: &Scene) -> Option<Loss> {
         let lane = self.lanes.get(&lane_of(ticket)).filter(|lane| !lane.paid_out)?;
+        if lane.is_lead && lane.ticket == ticket {
+            return Some(self.lose_lead(lane.id()));
+        }
         let is_alive = scene.epoch <= lane.born.saturating_add(scene.lifetime);
         let left_behind = is_alive && !lane.is_current(scene) && !self.can_cross(lane, scene);
+        let may_be_old = !self.is_routine_pass;
         let lane = self.at(ticket)?;
         let thorough = matches!(search, Filed::Since(_));
         if lane.unchecked && !thorough {
@@ -299,6 +276,7 @@ impl Lanes {
         // Another copy may have spent it in an epoch that the store has forgotten. Dust is never
         // renewed, so it expires in every copy.
         let untraceable = lane.unchecked
+            && may_be_old
             && lane.is_expired(scene.epoch, scene.lifetime)
             && lane.is_worth_moving(scene);
         // Catching up may pass over a lane more than once.
@@ -308,18 +286,8 @@ impl Lanes {
         // Only a gate that was searched for, and not found, is a lane with nothing in it.
         let is_empty = lane.value() == 0;
         let lost = (thorough && lane.is_beyond_recall(scene)).then(|| lane.loss());
-        // An expired source can send nothing more, and its target may have only this epoch left.
-        let may_yet_send = |attempt: &Attempt| {
-            attempt.purpose == Purpose::Merge
-                && scene.epoch <= attempt.claim.epoch.saturating_add(1)
-        };
-        if thorough
-            && lane.is_expired(scene.epoch, scene.lifetime)
-            && !lane.attempts.iter().any(may_yet_send)
-        {
-            for target in self.lanes.values_mut() {
-                target.held_for.take_if(|source| *source == ticket);
-            }
+        if thorough && lane.is_past_its_last_chance(scene) {
+            self.end_holds_for(ticket);
         }
         if is_empty || lost.is_some() {
             self.lanes.remove(&lane_of(ticket));
@@ -348,10 +316,10 @@ impl Lanes {
         let Some(lane) = self.at(spent) else { return Ok(Settled::default()) };
         let refund = ticket.refund;
         // The epoch says whose key signed it, and an earlier generation's may have been stolen.
-        if refund.epoch < lane.born {
+        if refund.epoch < lane.born && !lane.is_lead {
             return Err(Mismatch);
         }
-        let was_searched_for = lane.funds() == 0 && spent.index() == 0;
+        let was_searched_for = lane.funds() == 0 && spent.index() == 0 && !lane.is_lead;
         let own = match lane.attempts.iter().find(|attempt| attempt.claim.salt == refund.salt) {
             None => lane.folded_attempt(&refund, &state)?,
             Some(attempt) => {
@@ -364,20 +332,25 @@ impl Lanes {
         let unchecked = lane.unchecked && !just_sent;
         let used_at =
             if own.as_ref().is_none_or(|own| own.0.purpose.is_call()) { now } else { lane.used_at };
+        let held_for = sealed_in(&state).or(own.as_ref().and_then(|own| own.0.then_hold));
+        let filed = own.as_ref().map(|(attempt, _)| attempt.claim.epoch);
         let next = Lane {
             own: state.left.checked_add(refund.amount).ok_or(Mismatch)?,
             carried: Some(ticket),
-            held_for: own.as_ref().and_then(|(attempt, _)| attempt.then_hold),
+            held_for,
+            held_until: held_for.and(filed).map(last_arrival),
             unchecked,
             is_anothers: own.is_none(),
             ..Lane::new(spent.next().ok_or(Mismatch)?, refund.epoch, used_at)
         };
-        let hold = next.held_for.filter(|_| just_sent);
-        let hold = hold.map(|source| Hold { source, target: next.ticket, amount: None });
+        let hold = held_for.zip(filed).filter(|_| just_sent);
+        let hold =
+            hold.map(|(source, filed)| Hold { source, target: next.ticket, filed, amount: None });
         let payout = self.close_payout(spent, own.as_ref(), next.own);
 
         if next.own == Money::ZERO {
             self.lanes.remove(&next.id());
+            self.closed.insert(spent);
         } else {
             self.lanes.insert(next.id(), next);
         }
@@ -392,6 +365,7 @@ impl Lanes {
         self.used_gates.extend(was_searched_for.then_some(spent));
         self.last_spent = self.last_spent.max(refund.epoch);
         self.news_in_pass |= own.is_none();
+        self.end_holds_for(spent);
         if fell_behind {
             self.fall_behind();
         }
@@ -403,13 +377,11 @@ impl Lanes {
         self.lanes.get_mut(&lane_of(ticket)).filter(|lane| lane.ticket == ticket)
     }
 
-    /// Delivers transfers to their targets, and ends the holds whose sources are decided.
+    /// Delivers transfers to their targets, and sees whether catching up has ended.
     pub(super) fn tidy_up(&mut self) {
         for (to, transfer) in std::mem::take(&mut self.ahead) {
-            match self.lanes.get_mut(&lane_of(to)) {
-                Some(lane) if lane.ticket == to => {
-                    (lane.incoming, lane.left_behind) = (lane.incoming.or(Some(transfer)), false);
-                }
+            match self.lanes.get_mut(&lane_of(to)).filter(|lane| !lane.is_lead) {
+                Some(lane) if lane.ticket == to => lane.receive(transfer),
                 // The copy that made the transfer has spent the target too, and took it along.
                 Some(lane) if lane.ticket > to => {}
                 _ => self.ahead.push((to, transfer)),
@@ -417,17 +389,11 @@ impl Lanes {
         }
         // Catching up ends only with a pass over all lanes that meets nothing new. This may be a
         // backup taken halfway through a pass, and the lanes checked by then may have moved on.
-        if !self.is_behind() {
-            match self.news_in_pass {
-                true => self.fall_behind(),
-                // These went to lanes that have since closed.
-                false => self.ahead.clear(),
-            }
+        if !self.is_behind() && self.news_in_pass {
+            self.fall_behind();
         }
-        let ended = |lane: &&Lane| lane.held_for.is_some() && self.source_of(lane).is_none();
-        for ticket in self.lanes.values().filter(ended).map(|lane| lane.ticket).collect::<Vec<_>>()
-        {
-            self.at(ticket).expect("it was just listed").held_for = None;
+        if !self.is_behind() {
+            self.follow_strays();
         }
     }
 }
@@ -503,10 +469,13 @@ impl Lane {
     }
 
     /// Gateways take proofs of the previous epoch too, so a ticket's last chance lasts one more.
+    fn is_past_its_last_chance(&self, scene: &Scene) -> bool {
+        scene.epoch > self.born.saturating_add(scene.lifetime).saturating_add(1)
+    }
+
     /// A held lane stays, so that what was sent to it is counted as expired too.
     pub(super) fn is_beyond_recall(&self, scene: &Scene) -> bool {
-        scene.epoch > self.born.saturating_add(scene.lifetime).saturating_add(1)
-            && self.held_for.is_none()
+        self.is_past_its_last_chance(scene) && self.held_for.is_none()
     }
 
     /// Whether a call of this wallet's own is out, and no look-up has been made since.

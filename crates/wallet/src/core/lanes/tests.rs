@@ -3,7 +3,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::*;
-use crate::core::model::{FEE, Goal, Message, World, money};
+use crate::core::model::{FEE, Goal, Message, Twin, World, money};
 
 pub(super) const DOLLAR: u64 = 1_000_000_000;
 pub(super) const CENT: u64 = DOLLAR / 100;
@@ -21,7 +21,25 @@ pub(super) fn run_with_faults_in(seed: u64, switches: bool, prepare: fn(&mut Wor
     let mut world = World::new(seed, if restores { 1000 } else { 6 });
     world.deposit(DOLLAR);
     prepare(&mut world);
-    let mut backups = vec![world.backup()];
+    run_in(&mut world, Weather { restores, switches, has_a_twin: false });
+    world.finish();
+    if restores {
+        world.lanes.fall_behind();
+    }
+    world.start(Goal::Cancel(world.now));
+    world.finish();
+    world
+}
+
+pub(super) struct Weather {
+    pub restores: bool,
+    pub switches: bool,
+    /// A second copy is in use too, and the store forgets what it may.
+    pub has_a_twin: bool,
+}
+
+pub(super) fn run_in(world: &mut World, Weather { restores, switches, has_a_twin }: Weather) {
+    let (mut backups, mut twin) = (vec![world.backup()], Twin::default());
     for _ in 0..3000 {
         world.now += world.rng.random_range(0..40);
         match world.rng.random_range(0..1000) {
@@ -45,8 +63,6 @@ pub(super) fn run_with_faults_in(seed: u64, switches: bool, prepare: fn(&mut Wor
             60..61 => world.deposit(DOLLAR / 2),
             61..90 => backups.push(world.backup()),
             90..96 if restores => {
-                // The stated limit: a merge must not be on its way while another copy is in use.
-                world.network.retain(|message| message.draft.purpose.is_call());
                 let recent =
                     backups.len().saturating_sub(*[2, 6, 100].choose(&mut world.rng).unwrap());
                 let backup = backups[recent..].choose(&mut world.rng).unwrap();
@@ -64,6 +80,10 @@ pub(super) fn run_with_faults_in(seed: u64, switches: bool, prepare: fn(&mut Wor
                     world.store.settle(id, if charge == 0 { 0 } else { charge.max(FEE) });
                 }
             }
+            330..350 if has_a_twin => {
+                world.swap(&mut twin);
+                world.store.forget_before(world.epoch.saturating_sub(world.lifetime + 1));
+            }
             _ if world.tasks() > 0 => {
                 let (at, lose) =
                     (world.rng.random_range(0..world.tasks()), world.rng.random_ratio(1, 40));
@@ -72,13 +92,6 @@ pub(super) fn run_with_faults_in(seed: u64, switches: bool, prepare: fn(&mut Wor
             _ => {}
         }
     }
-    world.finish();
-    if restores {
-        world.lanes.fall_behind();
-    }
-    world.start(Goal::Cancel(world.now));
-    world.finish();
-    world
 }
 
 #[test]
@@ -302,15 +315,15 @@ fn a_ticket_that_differs_from_the_attempt_is_refused() {
 
 /// Begins a step as a wallet would, and returns the message that carries it.
 pub(super) fn begun(world: &mut World, step: Step, salt: u64) -> Message {
-    let draft = world.lanes.draft(step, &world.scene(), TicketId::first(1, 0)).unwrap();
-    let (nullifier, state) = (Nullifier(0.into()), salt.into());
-    let claim = Claim { nullifier, salt, state, reserve: draft.reserve, epoch: 1, floor: 0 };
+    let draft = world.lanes.draft(step, &world.scene(), TicketId::first(world.epoch, 0)).unwrap();
+    let (nullifier, state, epoch) = (Nullifier(0.into()), salt.into(), draft.epoch);
+    let claim = Claim { nullifier, salt, state, reserve: draft.reserve, epoch, floor: draft.born };
     assert!(world.lanes.begin(&draft, claim, ("", None, Element::default()), world.now));
     Message { draft, claim, digest: Element::default() }
 }
 
-fn accepted(world: &mut World, message: &Message) -> Settled {
-    assert!(world.store.claim(message, 1));
+pub(super) fn accepted(world: &mut World, message: &Message) -> Settled {
+    assert!(world.store.claim(message, world.epoch));
     world.store.settle(message.draft.ticket, FEE);
     let ticket = world.store.ticket(message.draft.ticket).unwrap();
     world.lanes.settle(ticket, Some(message.claim.salt), world.now).unwrap()

@@ -42,7 +42,7 @@ impl Lane {
 }
 
 impl Lanes {
-    /// `None` once every lane is known to be at its next unspent ticket.
+    /// `None` once every lane is known to be at its next unspent ticket, with all that was sent to it.
     pub(super) fn catch_up(&self, scene: &Scene) -> Option<Plan> {
         // A call of this wallet's own tells, when it ends, whether its lane was up to date.
         let calling = |lane: &Lane| self.status(lane, scene) == Status::Paying;
@@ -51,7 +51,10 @@ impl Lanes {
         if behind.clone().any(|lane| scene.busy.get(&lane.id()) == Some(&Busy::Tending)) {
             return Some(Plan::Wait);
         }
-        behind.clone().next()?;
+        if behind.clone().next().is_none() {
+            let rested = self.lanes.values().filter(|lane| !lane.is_resting(scene));
+            return self.trace_for(rested, scene).map(Plan::from);
+        }
         let due = |lane: &&Lane| {
             !scene.busy.contains_key(&lane.id())
                 && lane.look.is_none_or(|look| {
@@ -140,7 +143,7 @@ impl Lanes {
                 rested(Status::Expired).find(|lane| lane.is_beyond_recall(scene) || awaited(lane))
             })
             .map(look)
-            .or_else(|| self.release(rested(Status::Idle), scene))
+            .or_else(|| self.release(rested(Status::Idle).chain(rested(Status::Expired)), scene))
             .or_else(|| {
                 let lane = rested(Status::Idle).filter(ageing).min_by_key(|lane| lane.born)?;
                 Some(Job::Turn { lane: lane.id(), purpose: Purpose::Renew })
@@ -168,19 +171,6 @@ impl Lanes {
             Status::Open if lane.is_due_a_look(scene) => Some(Job::Look { lane: lane.id() }),
             _ => None,
         })
-    }
-
-    /// Ends a hold that an interrupted merge left, by deciding its source without a transfer.
-    pub(super) fn release<'a>(
-        &self,
-        idle: impl Iterator<Item = &'a Lane>,
-        scene: &Scene,
-    ) -> Option<Job> {
-        idle.filter(|lane| self.is_awaited(lane)).find_map(|source| source.cancel(scene))
-    }
-
-    pub(super) fn is_awaited(&self, source: &Lane) -> bool {
-        self.lanes.values().any(|lane| lane.held_for == Some(source.ticket))
     }
 
     pub(super) fn merge_smallest<'a>(
