@@ -18,6 +18,10 @@ it is applied. A plain `Replace`, planned from a map that showed the cover, coul
 - Giving the seat back is safe only if the newcomer never voted, which the ledger cannot know of an active seat.
 - Ignoring the benched node's wish to return leaves the shard stuck if a peer's disk hangs during the cover. So the node returns and is benched again, with a growing pause, up to six times.
 
+**What the fix brought to light.** A move now changes a shard's view five times or so, and a test that allows no refusal failed in about one run of four under load. Two seats had granted a claim in
+different views, and the newcomer refused it because it had copied it. After half a second the gateway took that one refusal for a lost race, and gave up. It now asks again
+for as long as a majority is willing. `a_claim_that_a_majority_grants_in_different_views_is_asked_again_and_wins` failed before that.
+
 **Tests.** The simulator has a weather in which the ledger's own planner moves seats while a minority dies, and the living must then serve without the dead.
 `a_shard_serves_again_by_itself_whenever_nodes_die_during_a_drain` kills at each stage of a move, and `a_node_that_dies_during_a_drain_shuts_no_shard` does it on real sockets and files. `planted.toml` puts the bug back.
 Two older tests took a move for done once the newcomer had caught up. They now wait until it votes, as `status` does.

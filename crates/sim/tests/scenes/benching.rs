@@ -6,8 +6,9 @@ use quietmeter_shardmap::limits::BENCHINGS_PER_MOVE;
 use quietmeter_shardmap::{
     Bench, Command, Liveness, Member, Mover, NodeId, Outlook, Refusal, Seat,
 };
+use quietmeter_store_core::limits::RESEND;
 use quietmeter_store_core::reopening::{Prospect, prospect};
-use quietmeter_store_core::{Outcome, Request};
+use quietmeter_store_core::{Effect, Outcome, Record, ReplicaAnswer, Reply, Request};
 
 use crate::stage::{A, B, Pid, SHARD, Stage, charged, proof, slot};
 
@@ -277,4 +278,28 @@ fn a_clean_stop_is_believed_once() {
     let rolled_back = stage.restore(x, &stopped);
     stage.talk(&[rolled_back, Z], A_WHILE);
     assert!(!stage.votes(rolled_back));
+}
+
+/// A newcomer has copied the claim, and so refuses it, while the others' views are still changing.
+#[test]
+fn a_claim_that_a_majority_grants_in_different_views_is_asked_again_and_wins() {
+    let mut stage = Stage::new(3, 0);
+    let mut gateway = stage.coordinator();
+    gateway.claim(stage.now, 0, slot(0), proof(A));
+    let (mut view, changes_until) = (stage.view(), stage.now + 2 * RESEND);
+    loop {
+        for effect in gateway.effects().collect::<Vec<_>>() {
+            let Effect::Send { to, request: Request::Ask { tag, .. }, .. } = effect else {
+                let has_won = matches!(effect, Effect::Done { outcome: Outcome::Won(_), .. });
+                return assert!(has_won, "{effect:?}");
+            };
+            view += u64::from(stage.now < changes_until);
+            let record = Box::new(Record::copy(None, &Record::claim(None, tag, proof(A))));
+            let copied = ReplicaAnswer::Open { record, running: true };
+            let answer = if to == NodeId(0) { copied } else { ReplicaAnswer::Yes };
+            gateway.on_reply(stage.now, to, Reply { tag, view, answer });
+        }
+        stage.now += 1;
+        gateway.tick(stage.now);
+    }
 }

@@ -222,7 +222,7 @@ impl Operation {
             Reach::Nobody => return self.launch(wire),
             Reach::Nearest => self.widen(wire),
             // The seat that could break the tie has stayed silent.
-            Reach::Everyone if self.is_opposed() && wire.now - self.asked_at >= RESEND => {
+            Reach::Everyone if self.is_outvoted() && wire.now - self.asked_at >= RESEND => {
                 return self.refused(wire);
             }
             Reach::Everyone => {
@@ -267,8 +267,11 @@ impl Operation {
         (self.reach, self.due) = (Reach::Everyone, wire.now + RESEND);
     }
 
-    fn is_opposed(&self) -> bool {
+    /// Whether a seat has said no, and no majority has said yes. With enough votes in different views,
+    /// the views will agree in a moment.
+    fn is_outvoted(&self) -> bool {
         self.poll.count(|vote| vote == Vote::No) > 0
+            && self.poll.count(|vote| vote.view().is_some()) < self.poll.majority()
     }
 
     /// Acts on the votes so far.
@@ -292,11 +295,10 @@ impl Operation {
         if awaited(&self.poll) > 0 {
             return Next::Wait;
         }
-        // With enough votes in different views, the views will agree in a moment.
+        if self.is_outvoted() {
+            return self.refused(wire);
+        }
         if willing < self.poll.majority() {
-            if self.is_opposed() {
-                return self.refused(wire);
-            }
             let up =
                 wire.members(self.slot.shard).filter(|node| !wire.links.is_down(*node)).count();
             if !self.is_settling() && self.evidence.busy {
