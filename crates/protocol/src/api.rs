@@ -32,6 +32,8 @@ pub const PAYOUT_PATH: &str = "/quietmeter/v1/payout";
 /// `POST`: a sealed request, which stands for any of the others. At a relay, `/` and the spend's
 /// sector may follow.
 pub const SEALED_PATH: &str = "/quietmeter/v1/sealed";
+/// `GET`: answered once the gateway has judged the sealed requests that this address sent before.
+pub const CAUGHT_UP_PATH: &str = "/quietmeter/v1/caught-up";
 /// `GET`: the signed key that requests are sealed to in this period.
 pub const SEALING_KEYS_PATH: &str = "/quietmeter/v1/sealing-keys";
 /// `GET`: the same key, unsigned, in the format of RFC 9458.
@@ -96,6 +98,12 @@ pub const ESTIMATED: &str = "estimated";
 pub const ESTIMATE_COMMENT: &str = ": quietmeter-charge estimated";
 /// The reply header with the input and output tokens that the backend counted, such as `12 34`.
 pub const TOKENS_HEADER: &str = "quietmeter-tokens";
+/// Marks a call's own answer, with or without a ticket, and never a refusal of its spend.
+pub const ANSWER_HEADER: &str = "quietmeter-answer";
+/// Its value if the gateway had the whole answer first,
+pub const WHOLE: &str = "whole";
+/// and if it passes the answer on as it arrives.
+pub const OPEN: &str = "open";
 /// How the line that gives them in an event stream begins, just before the refund ticket's.
 pub const TOKENS_COMMENT: &str = ": quietmeter-tokens ";
 /// With the value 1, asks a balancer for any gateway but that of the spend's sector.

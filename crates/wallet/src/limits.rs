@@ -67,6 +67,8 @@ pub const SLOW_UPLOAD: u64 = 50_000;
 pub const UNSENT_BYTES: u32 = 32 << 10;
 /// A backlog arrives in reads of at least this size, even in Tor's cells. Pings and resets are smaller.
 pub const PACKET_BYTES: usize = 400;
+/// An answer that is not read for this long no longer keeps its lane from other calls.
+pub const UNREAD_TIME: Duration = Duration::from_secs(5);
 /// The mean pause between two look-ups while catching up.
 pub const CATCH_UP_PACE: Duration = Duration::from_millis(5);
 
@@ -175,7 +177,13 @@ pub const REFUSAL_BYTES: usize = 64 << 10;
 pub const CONNECTIONS: usize = 2048;
 /// Receipts that the proxy keeps for apps to fetch.
 pub const RECEIPTS: usize = 1024;
-/// What the proxy holds of a whole reply, so that its head can give the cost.
+/// How long it holds back the end of a reply that came without a refund ticket, to fetch that.
+pub const RECEIPT_TIME: Duration = Duration::from_secs(2);
+/// How long it expects an SDK to repeat a request whose reply was cut.
+pub const CUT_MEMORY: Duration = Duration::from_secs(60);
+/// How long it reads on after its last reply on a connection.
+pub const LINGER_TIME: Duration = Duration::from_secs(10);
+/// What the proxy holds of a whole reply, so that its head can give the cost, or an error if it is cut.
 pub const HELD_REPLY_BYTES: usize = 16 << 20;
 /// Credit is low below this fraction of what the wallet held after its last deposit,
 pub const LOW_SHARE: u64 = 10;

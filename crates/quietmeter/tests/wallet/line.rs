@@ -27,6 +27,8 @@ pub struct Direction {
     pub rate: Mutex<Option<u32>>,
     /// The connection that carries more than so many further bytes breaks.
     pub breaks_after: Mutex<Option<usize>>,
+    /// A header whose name is spoilt on the way.
+    pub hides: Mutex<Option<&'static str>>,
     turn: tokio::sync::Mutex<()>,
 }
 
@@ -95,6 +97,11 @@ impl Line {
             if let Some(rate) = rate {
                 let _turn = direction.turn.lock().await;
                 sleep(Duration::from_secs(bytes as u64) / rate).await;
+            }
+            let hidden = direction.hides.lock().unwrap().map(str::as_bytes);
+            let find = |name: &[u8]| buffer[..bytes].windows(name.len()).position(|it| it == name);
+            if let Some(at) = hidden.and_then(find) {
+                buffer[at] = b'_';
             }
             to.write_all(&buffer[..bytes]).await?;
             let is_used_up = |left: &mut usize| {

@@ -7,6 +7,7 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod crossing;
+mod cut_replies;
 mod damage;
 mod false_relay;
 mod faults;

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use http::header::RETRY_AFTER;
-use http::response::Parts;
 use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_protocol::api::{
@@ -139,25 +138,11 @@ async fn whole(
     reply: impl Future<Output = Result<Response<Body>, String>>,
     limit: usize,
 ) -> Result<Response<Bytes>, Miss> {
-    Ok(whole_unless(|_| false, hop, pulse, reply, limit).await?.0)
-}
-
-/// The same, except that the body of a reply which `flows` is returned beside it, unread.
-async fn whole_unless(
-    flows: fn(&Parts) -> bool,
-    hop: &Hop,
-    pulse: Pulse,
-    reply: impl Future<Output = Result<Response<Body>, String>>,
-    limit: usize,
-) -> Result<(Response<Bytes>, Option<Body>), Miss> {
     let read = async {
         let replied = timeout(limits::READ_TIME, reply).await;
         let (mut head, body) = replied.map_err(|_| "it did not reply")??.into_parts();
-        if flows(&head) {
-            return Ok((Response::from_parts(head, Bytes::new()), Some(body)));
-        }
         let body = body.whole(&mut head, limit, limits::READ_TIME).await?;
-        Ok((Response::from_parts(head, body), None))
+        Ok(Response::from_parts(head, body))
     };
     tokio::select! {
         biased;
@@ -256,20 +241,8 @@ impl Gateways {
         request: Request<Bytes>,
         limit: usize,
     ) -> Result<Response<Bytes>, Miss> {
-        Ok(self.exchange_flowing(with, request, limit, |_| false).await?.0)
-    }
-
-    /// The same, except that the body of a reply which `flows` is returned beside it, unread.
-    pub async fn exchange_flowing(
-        &self,
-        with: &Hop,
-        request: Request<Bytes>,
-        limit: usize,
-        flows: fn(&Parts) -> bool,
-    ) -> Result<(Response<Bytes>, Option<Body>), Miss> {
         let channel = self.connect(with, 0).await?;
-        whole_unless(flows, with, channel.line.pulse.clone(), channel.send(request, None), limit)
-            .await
+        whole(with, channel.line.pulse.clone(), channel.send(request, None), limit).await
     }
 
     fn sealing(&self) -> &Sealing {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, StatusCode};
 use quietmeter_meter::Tokens;
-use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED, TOKENS_HEADER};
+use quietmeter_protocol::api::{ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, TOKENS_HEADER, WHOLE};
 use quietmeter_protocol::{Money, RefundTicket};
 
 use crate::clock::now;
@@ -20,6 +20,7 @@ use crate::pay::cut_off::CapWatch;
 use crate::pay::deliver::Sent;
 use crate::pay::events::TicketFilter;
 use crate::pay::settlement;
+use crate::pay::unread::WhileRead;
 use crate::pay::watch::Watch;
 use crate::rpc::{Ids, Restorer};
 use crate::wallet::Wallet;
@@ -69,15 +70,24 @@ pub struct Answer {
     /// From the reply's head.
     remarks: Remarks,
     /// The gateway had all of the reply before it sent any, so the refund ticket is close behind.
-    pub(crate) is_whole: bool,
+    is_whole: bool,
     /// Keeps the lane of a paid call until its refund is saved.
-    lease: Option<Lease>,
+    lease: Option<WhileRead>,
+}
+
+fn media_type(headers: &HeaderMap) -> Vec<u8> {
+    let value = headers.get(CONTENT_TYPE).map_or(&[][..], |value| value.as_bytes());
+    value.split(|&byte| byte == b';').next().unwrap_or_default().trim_ascii().to_ascii_lowercase()
 }
 
 pub(crate) fn has_media_type(headers: &HeaderMap, wanted: &str) -> bool {
-    let value = headers.get(CONTENT_TYPE).map_or(&[][..], |value| value.as_bytes());
-    let name = value.split(|&byte| byte == b';').next().unwrap_or_default();
-    name.trim_ascii().eq_ignore_ascii_case(wanted.as_bytes())
+    media_type(headers) == wanted.as_bytes()
+}
+
+/// Whether the body is one JSON document, of which a part is of no use.
+pub(crate) fn is_json(headers: &HeaderMap) -> bool {
+    let name = media_type(headers);
+    name == b"application/json" || name.ends_with(b"+json")
 }
 
 pub(crate) fn is_event_stream(headers: &HeaderMap) -> bool {
@@ -92,7 +102,7 @@ impl Answer {
                 estimated: said(CHARGE_HEADER) == Some(ESTIMATED.as_bytes()),
                 tokens: said(TOKENS_HEADER).and_then(Tokens::parse),
             },
-            is_whole: said("x-accel-buffering").is_none() && !is_event_stream(&reply.head.headers),
+            is_whole: said(ANSWER_HEADER) == Some(WHOLE.as_bytes()),
             status: reply.head.status,
             filter: is_event_stream(&reply.head.headers).then(TicketFilter::default),
             cap: CapWatch::new(&reply.head.headers),
@@ -110,7 +120,10 @@ impl Answer {
     }
 
     pub(crate) fn holding(self, lease: Lease) -> Self {
-        Self { lease: matches!(self.payment, Payment::Open(_)).then_some(lease), ..self }
+        Self {
+            lease: matches!(self.payment, Payment::Open(_)).then(|| WhileRead::new(lease)),
+            ..self
+        }
     }
 
     /// For a `HEAD`, which is sent as a `GET`.
@@ -125,6 +138,13 @@ impl Answer {
 
     /// The next piece of the body, as soon as it arrives.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>> {
+        self.lease.iter().for_each(|lease| lease.set_awaited(true));
+        let chunk = self.restored_piece().await;
+        self.lease.iter().for_each(|lease| lease.set_awaited(false));
+        chunk
+    }
+
+    async fn restored_piece(&mut self) -> Result<Option<Bytes>> {
         loop {
             let piece = self.next_piece().await?;
             let Some(restorer) = &mut self.restorer else { return Ok(piece) };
@@ -192,6 +212,12 @@ impl Answer {
         matches!(self.payment, Payment::Free)
     }
 
+    /// Whether a proxy should read on before it sends the head. That head can then give the cost, and
+    /// a reply that breaks off can be an error, where a broken connection would have an SDK pay again.
+    pub(crate) fn is_worth_holding(&self) -> bool {
+        !self.is_free() && (self.is_whole || is_json(&self.headers))
+    }
+
     pub(crate) fn receipt_so_far(&self) -> Option<Receipt> {
         match &self.payment {
             Payment::Done(done) => Some(done.0),
@@ -210,9 +236,11 @@ impl Answer {
         Ok(self.finish().await?.1)
     }
 
-    async fn finish(&mut self) -> Result<(Receipt, Settled)> {
+    /// Hangs up, and looks the refund ticket up unless it has come.
+    pub(crate) async fn collect_refund(&mut self) -> Result<()> {
         self.rest = None;
         if let Payment::Open(sent) = self.payment {
+            self.lease.iter().for_each(|lease| lease.set_awaited(true));
             let deadline = after(now(), limits::SETTLE_TIME);
             if let Found::Settled(ticket) =
                 settlement::await_decision(&self.wallet.home.gateways, &sent, deadline).await?
@@ -220,6 +248,11 @@ impl Answer {
                 self.absorb(ticket).await?;
             }
         }
+        Ok(())
+    }
+
+    async fn finish(&mut self) -> Result<(Receipt, Settled)> {
+        self.collect_refund().await?;
         match std::mem::replace(&mut self.payment, Payment::Free) {
             Payment::Done(done) => Ok(*done),
             Payment::Open(..) => Err(Error::Unsettled),

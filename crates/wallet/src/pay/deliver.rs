@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use http::{HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::api::{Code, DETOUR_HEADER, ErrorDetail};
+use quietmeter_protocol::api::{ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail};
 use quietmeter_protocol::{Claim, Generation, Money, RefundTicket, Spend};
 use tokio::sync::{Notify, mpsc, watch};
 
@@ -368,18 +368,19 @@ impl Courier<'_> {
         offered_to.iter().filter(|to| *to == url).count() % 2 == 0
     }
 
-    /// Tells the backend's answers, which come with a refund ticket, from the gateway's own
-    /// refusals and from the words of anything that is no gateway.
+    /// Tells the answers of an accepted spend from the gateway's own refusals, and from the words of
+    /// anything that is no gateway. They are marked, or come with a refund ticket, or both.
     async fn understand(&self, from: &Hop, reply: Response<Body>) -> Result<Said, String> {
         let (mut head, body) = reply.into_parts();
+        let is_sealed = head.extensions.get::<Authentic>().is_some();
         // A voucher comes without a ticket, and has a signature of its own.
-        let is_authentic = head.extensions.get::<Authentic>().is_some()
-            || self.signed.draft.purpose == Purpose::Payout;
+        let is_authentic = is_sealed || self.signed.draft.purpose == Purpose::Payout;
         let ticket = ticket_in(&head.headers);
         let ticket_follows =
             head.headers.contains_key(http::header::TRAILER) || is_event_stream(&head.headers);
         let may_be_a_replay = head.status == StatusCode::CONFLICT;
-        if ticket_follows
+        if head.headers.contains_key(ANSWER_HEADER)
+            || ticket_follows
             || ticket.is_some() && !may_be_a_replay
             || head.status.is_success() && (is_authentic || self.was_accepted_at(from).await)
         {
@@ -392,6 +393,9 @@ impl Courier<'_> {
             }
             (Some(_), _) => Ok(Said::Reply(Reply { head, start, rest: None })),
             (None, Some(detail)) => Ok(Said::Refusal(detail, retry_after(&head.headers))),
+            (None, None) if is_sealed && self.signed.draft.purpose.is_call() => {
+                Ok(Said::Reply(Reply { head, start, rest: None }))
+            }
             (None, None) => Err(stranger(head.status)),
         }
     }

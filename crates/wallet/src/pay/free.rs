@@ -1,62 +1,93 @@
 //! Requests that have no price.
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use http::Response;
 use http::header::CONTENT_TYPE;
-use http::response::Parts;
 use quietmeter_meter::QuoteError;
+use quietmeter_protocol::api::{ANSWER_HEADER, Code};
 use serde::de::IgnoredAny;
+use tokio::time::sleep;
 
-use super::answer::{Answer, Reply, has_media_type};
+use super::answer::{Answer, Reply, has_media_type, is_json};
+use super::watch::Watch;
 use crate::error::Result;
-use crate::home::Home;
 use crate::ledger::heads;
 use crate::limits;
-use crate::net::Body;
-use crate::net::gateways::{refusal_in, stranger};
+use crate::net::gateways::{Channel, refusal_in, stranger};
 use crate::net::round::Miss;
 use crate::net::way::Hop;
 use crate::request::{JSON, Request};
 use crate::wallet::Wallet;
 
+/// No store can tell a slow backend from a frozen gateway here. But a free request is a `GET`, which is
+/// safe to repeat, so a slow one goes to a second hop as well, and the first answer counts.
 pub(crate) async fn call(wallet: &Wallet, request: &Request) -> Result<Answer> {
-    let ask = |hop: Hop| async move {
-        let (gateways, request) = (&wallet.home.gateways, request.to_http(None));
-        let reply = gateways.exchange_flowing(&hop, request, limits::DOCUMENT_BYTES, flows);
-        let (reply, rest) = match hop.relay {
-            Some(_) => reply.await?,
-            None => unless_a_strangers(&wallet.home, &hop, reply).await?,
+    let (mut round, mut asked) = (wallet.home.gateways.shuffled()?, FuturesUnordered::new());
+    let start = |hop: Hop| async move { (ask(wallet, &hop, request).await, hop) };
+    asked.extend(round.next().map(start));
+    loop {
+        let ended = tokio::select! {
+            biased;
+            ended = asked.next() => ended,
+            () = sleep(limits::READ_TIME), if asked.len() == 1 => {
+                asked.extend(round.next().map(start));
+                continue;
+            }
         };
-        match refusal_in(reply.body()).filter(|refusal| refusal.retryable) {
-            Some(refusal) => Err(Miss::Refused(refusal, None)),
-            None => Ok((reply.into_parts(), rest)),
+        match ended.ok_or_else(|| round.error())? {
+            (Ok(reply), _) => return Ok(Answer::new(wallet, reply, None).await),
+            (Err(miss), hop) => round.missed(&hop, miss),
         }
-    };
-    let ((head, start), rest) = wallet.home.gateways.shuffled()?.first(ask).await?;
-    Ok(Answer::new(wallet, Reply { head, start, rest }, None).await)
-}
-
-/// Half of a JSON document is of no use, and one that is read whole can be asked for again.
-fn flows(head: &Parts) -> bool {
-    head.status.is_success() && !has_media_type(&head.headers, "application/json")
-}
-
-/// A free answer that is not sealed has nothing to show where it came from. So whatever gave it
-/// must also show signed heads, which a captive portal cannot.
-async fn unless_a_strangers(
-    home: &Home,
-    from: &Hop,
-    reply: impl Future<Output = Result<(Response<Bytes>, Option<Body>), Miss>>,
-) -> Result<(Response<Bytes>, Option<Body>), Miss> {
-    let heads = heads::shown_by(&home.gateways, from, &home.identity.deployment);
-    let ((reply, rest), _) = tokio::try_join!(reply, heads)?;
-    // Heads may have come from behind a balancer that answered the request itself.
-    let is_a_page = has_media_type(reply.headers(), "text/html") && !reply.status().is_success();
-    let is_json = || serde_json::from_slice::<IgnoredAny>(reply.body()).is_ok();
-    if is_a_page || reply.status().is_server_error() && !is_json() {
-        return Err(stranger(reply.status()).into());
+        asked.extend(round.next().map(start));
     }
-    Ok((reply, rest))
+}
+
+async fn ask(wallet: &Wallet, hop: &Hop, request: &Request) -> Result<Reply, Miss> {
+    let gateways = &wallet.home.gateways;
+    let channel = gateways.connect(hop, request.body.len()).await?;
+    let line = channel.line.clone();
+    let reply = tokio::select! {
+        biased;
+        reply = exchange(wallet, channel, request) => reply?,
+        () = line.pulse.lost(hop.hedge), if hop.is_hurried => {
+            return Err("it has stopped answering".into());
+        }
+        cause = Watch { gateways, line: &line, sent: None }.answer() => return Err(cause.into()),
+    };
+    match refusal_in(&reply.start).filter(|_| !reply.head.headers.contains_key(ANSWER_HEADER)) {
+        Some(refusal) if refusal.retryable => return Err(Miss::Refused(refusal, None)),
+        // The route has just been given a price.
+        Some(refusal) if refusal.code == Code::PaymentRequired => wallet.prices.forget(),
+        _ => {}
+    }
+    Ok(reply)
+}
+
+async fn exchange(wallet: &Wallet, channel: Channel<'_>, request: &Request) -> Result<Reply, Miss> {
+    let (home, hop) = (&wallet.home, channel.line.hop.clone());
+    let (mut head, body) = channel.send(request.to_http(None), None).await?.into_parts();
+    // Half of a JSON document is of no use, and one that is read whole can be asked for again.
+    let reply = if head.status.is_success() && !is_json(&head.headers) {
+        Reply { head, start: Bytes::new(), rest: Some(body) }
+    } else {
+        let start = body.whole(&mut head, limits::DOCUMENT_BYTES, limits::LONGEST_SILENCE).await?;
+        Reply { head, start, rest: None }
+    };
+    let (status, headers) = (reply.head.status, &reply.head.headers);
+    if hop.relay.is_some() || headers.contains_key(ANSWER_HEADER) {
+        return Ok(reply);
+    }
+    // Nothing shows where this came from. So its sender must show signed heads, which a captive
+    // portal cannot. Those may still come from behind a balancer that answered the request itself.
+    heads::shown_by(&home.gateways, &hop, &home.identity.deployment).await?;
+    let is_a_page = has_media_type(headers, "text/html") && !status.is_success();
+    let is_json = || serde_json::from_slice::<IgnoredAny>(&reply.start).is_ok();
+    if is_a_page || status.is_server_error() && !is_json() {
+        return Err(stranger(status).into());
+    }
+    Ok(reply)
 }
 
 /// A JSON-RPC client expects to hear of an unknown method in JSON-RPC.

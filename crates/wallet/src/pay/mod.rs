@@ -13,5 +13,6 @@ pub mod patience;
 mod pool;
 pub mod proofs;
 pub mod settlement;
+mod unread;
 mod watch;
 mod withdraw;

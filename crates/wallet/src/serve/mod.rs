@@ -1,5 +1,7 @@
 //! A local proxy that pays for whatever an unmodified SDK sends it.
 
+mod connection;
+mod cuts;
 mod guard;
 mod receipts;
 mod refusal;
@@ -10,21 +12,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::UPGRADE;
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::GracefulShutdown;
 use quietmeter_meter::{PriceTable, QuoteError};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
+use self::cuts::{Cuts, Try};
 pub use self::guard::Access;
 use self::guard::Guard;
 use self::receipts::Receipts;
@@ -32,7 +33,7 @@ use self::refusal::Refusal;
 use crate::error::{Error, Result};
 use crate::home::blocking;
 use crate::limits;
-use crate::pay::answer::Answer;
+use crate::pay::answer::{Answer, is_event_stream};
 use crate::request::Request;
 use crate::wallet::Wallet;
 
@@ -48,6 +49,7 @@ struct Handler {
     wallet: Wallet,
     guard: Guard,
     receipts: Arc<Receipts>,
+    cuts: Arc<Cuts>,
 }
 
 impl Proxy {
@@ -75,10 +77,8 @@ impl Proxy {
         }
         found.sort_by_key(SocketAddr::is_ipv6);
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
-        Ok(Self {
-            listener,
-            handler: Arc::new(Handler { wallet, guard, receipts: Arc::default() }),
-        })
+        let (receipts, cuts) = Default::default();
+        Ok(Self { listener, handler: Arc::new(Handler { wallet, guard, receipts, cuts }) })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -96,12 +96,14 @@ impl Proxy {
     pub async fn run_until(self, stop: impl Future<Output = ()>) {
         let (Self { listener, handler }, mut connections) = (self, JoinSet::new());
         let serve = async {
-            let open = GracefulShutdown::new();
+            let stopping = CancellationToken::new();
             tokio::select! {
                 () = stop => drop(listener),
-                never = handler.accept(&listener, &open, &mut connections) => match never {},
+                never = handler.accept(&listener, &stopping, &mut connections) => match never {},
             }
-            let _ = tokio::time::timeout(limits::DRAIN_TIME, open.shutdown()).await;
+            stopping.cancel();
+            let drained = async { while connections.join_next().await.is_some() {} };
+            let _ = timeout(limits::DRAIN_TIME, drained).await;
         };
         tokio::select! {
             never = handler.wallet.keep_warm() => match never {},
@@ -114,7 +116,7 @@ impl Handler {
     async fn accept(
         self: &Arc<Self>,
         listener: &TcpListener,
-        open: &GracefulShutdown,
+        stopping: &CancellationToken,
         connections: &mut JoinSet<()>,
     ) -> Infallible {
         let places = Arc::new(Semaphore::new(limits::CONNECTIONS));
@@ -126,15 +128,9 @@ impl Handler {
                 tokio::time::sleep(limits::POLL).await;
                 continue;
             };
-            let _ = stream.set_nodelay(true);
-            let (proxy, watcher) = (self.clone(), open.watcher());
+            let (handler, stopping) = (self.clone(), stopping.clone());
             connections.spawn(async move {
-                let service = service_fn(|request| async {
-                    Ok::<_, Infallible>(proxy.handle(request).await)
-                });
-                let mut server = http1::Builder::new();
-                server.timer(TokioTimer::new()).header_read_timeout(limits::KEEP_ALIVE);
-                let _ = watcher.watch(server.serve_connection(TokioIo::new(stream), service)).await;
+                connection::serve(&handler, stream, &stopping).await;
                 drop(place);
             });
         }
@@ -168,26 +164,29 @@ impl Handler {
 
     async fn forward(&self, request: http::Request<Incoming>) -> Result<Response<Body>, Refusal> {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
+        let number = Try::number_in(request.headers());
         let request = self.read(request).await.map_err(refuse)?;
+        let digest = || request.digest(&self.wallet.home.identity.id);
+        let this = number.map(|number| Try { digest: digest(), number });
+        if this.is_some_and(|this| self.cuts.is_repeat(this)) {
+            let cause = "this repeats a paid call that was cut off, and would pay again";
+            return Err(refuse(Error::Interrupted(cause.into())));
+        }
         match self.wallet.call(&request).await {
-            Ok(answer) => self.pass_on(answer).await.map_err(refuse),
+            Ok(answer) => self.pass_on(answer, this).await.map_err(refuse),
             Err(cause) if is_json_rpc(&request) => Err(refuse(cause).for_json_rpc()),
             Err(cause) => Err(refuse(cause)),
         }
     }
 
-    /// Passes each piece on as it arrives, but holds a whole reply for the moment until its cost is
-    /// known. If the app hangs up, dropping the answer hangs up too.
-    async fn pass_on(&self, mut answer: Answer) -> Result<Response<Body>> {
-        let (mut held, mut bytes) = (Vec::new(), 0);
-        while answer.is_whole
-            && !answer.is_free()
-            && answer.receipt_so_far().is_none()
-            && bytes < limits::HELD_REPLY_BYTES
-            && let Some(chunk) = answer.chunk().await?
-        {
-            bytes += chunk.len();
-            held.push(Ok(Frame::data(chunk)));
+    /// Passes each piece on as it arrives, unless the reply is [held](Answer::is_worth_holding). If the
+    /// app hangs up, dropping the answer hangs up too.
+    async fn pass_on(&self, mut answer: Answer, this: Option<Try>) -> Result<Response<Body>> {
+        let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
+        while answer.is_worth_holding() && bytes < limits::HELD_REPLY_BYTES && !has_ended {
+            let chunk = next_chunk(&mut answer).await?;
+            (bytes, has_ended) = (bytes + chunk.as_ref().map_or(0, Bytes::len), chunk.is_none());
+            held.extend(chunk.map(|chunk| Ok(Frame::data(chunk))));
         }
         let (mut response, name) = (Response::new(()), rand::random());
         *response.status_mut() = answer.status;
@@ -206,11 +205,15 @@ impl Handler {
             }
         };
         keep(&answer);
-        let rest = stream::try_unfold((answer, keep), |(mut answer, mut keep)| async {
-            let chunk = answer.chunk().await?;
+        // No SDK repeats a request whose events it has begun to hand out.
+        let this = this.filter(|_| !answer.is_free() && !is_event_stream(&answer.headers));
+        let rest = stream::try_unfold((answer, keep), move |(mut answer, mut keep)| async move {
+            let chunk = if has_ended { None } else { next_chunk(&mut answer).await? };
             keep(&answer);
             Ok(chunk.map(|chunk| (Frame::data(chunk), (answer, keep))))
         });
+        let cuts = self.cuts.clone();
+        let rest = rest.inspect_err(move |_| this.into_iter().for_each(|this| cuts.note(this)));
         Ok(response
             .map(|()| BodyExt::boxed_unsync(StreamBody::new(stream::iter(held).chain(rest)))))
     }
@@ -233,6 +236,15 @@ impl Handler {
         // A thread for each request of a burst would cost more memory than its proofs.
         if is_encoded { blocking(read).await } else { read() }
     }
+}
+
+/// A balancer may have dropped the trailer with the refund ticket, which is then fetched at the end.
+async fn next_chunk(answer: &mut Answer) -> Result<Option<Bytes>> {
+    let chunk = answer.chunk().await?;
+    if chunk.is_none() {
+        let _ = timeout(limits::RECEIPT_TIME, answer.collect_refund()).await;
+    }
+    Ok(chunk)
 }
 
 /// Some SDKs want `/v1` in their base URL and others add it, so an app's path may lack it or have

@@ -1,0 +1,154 @@
+//! Replies that break off, lack a refund ticket or are not read, and what the app sees of them.
+
+use std::time::Duration;
+
+use quietmeter::local::Shape;
+use quietmeter_protocol::api::REFUND_HEADER;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::line::Line;
+use super::slow_lines::behind_a_line;
+use super::stand_in::{Act, StandIn};
+use super::*;
+
+const SPEECH: &str = "/v1/audio/speech";
+
+/// For 1,600 bytes of sound from each character.
+fn speech(mark: &str) -> String {
+    let input = format!("[sim mark={mark}] {}", "a".repeat(1000));
+    serde_json::json!({"model": "sim", "voice": "a", "input": input}).to_string()
+}
+
+async fn as_an_sdk(url: &str, path: &str, body: &str, tries: u32) -> Result<Response<Bytes>> {
+    let request = http::Request::post(format!("{url}{path}"))
+        .header("content-type", "application/json")
+        .header("x-stainless-retry-count", tries);
+    fetch::send(request.body(body.to_owned().into())?).await
+}
+
+async fn sent_in_http_1_0(url: &str, path: &str, body: &str) -> std::io::Result<TcpStream> {
+    let mut socket = TcpStream::connect(("127.0.0.1", port_of(url))).await?;
+    let head = "Host: localhost\r\nContent-Type: application/json\r\nContent-Length";
+    let request = format!("POST {path} HTTP/1.0\r\n{head}: {}\r\n\r\n{body}", body.len());
+    socket.write_all(request.as_bytes()).await.map(|()| socket)
+}
+
+/// Writes all of a request before it reads, and reads until the connection ends.
+async fn in_http_1_0(url: &str, path: &str, body: &str) -> std::io::Result<Vec<u8>> {
+    let mut socket = sent_in_http_1_0(url, path, body).await?;
+    let mut reply = Vec::new();
+    socket.read_to_end(&mut reply).await.map(|_| reply)
+}
+
+#[track_caller]
+fn assert_is_final(reply: &Response<Bytes>) {
+    assert_eq!(reply.status(), 502);
+    assert_eq!(reply.headers()["x-should-retry"], "false");
+}
+
+#[tokio::test]
+async fn an_sdk_does_not_pay_again_for_a_reply_that_was_cut() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (_, line) = behind_a_line(&testbed).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    assert_eq!(post(&url, &chat("warm"), &[]).await?.status(), 200);
+
+    *line.down.breaks_after.lock().unwrap() = Some(700_000);
+    assert_is_final(&as_an_sdk(&url, "/echo", &"7".repeat(3_000_000), 0).await?);
+
+    // Sound is passed on as it comes, so the error has to wait for the repeat.
+    *line.down.breaks_after.lock().unwrap() = Some(700_000);
+    assert!(as_an_sdk(&url, SPEECH, &speech("sound"), 0).await.is_err());
+    assert_is_final(&as_an_sdk(&url, SPEECH, &speech("sound"), 1).await?);
+    assert_eq!(testbed.runs("sound").await?, 1);
+    assert_eq!(as_an_sdk(&url, SPEECH, &speech("sound"), 0).await?.status(), 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cut_reply_does_not_look_whole_in_http_1_0() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (_, line) = behind_a_line(&testbed).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    assert!(in_http_1_0(&url, SPEECH, &speech("whole")).await?.len() > 1_600_000);
+    *line.down.breaks_after.lock().unwrap() = Some(700_000);
+    let cut = in_http_1_0(&url, SPEECH, &speech("cut")).await.map(|reply| reply.len());
+    assert_eq!(cut.map_err(|it| it.kind()), Err(std::io::ErrorKind::ConnectionReset));
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_app_that_sends_too_much_before_it_reads_gets_its_refusal() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    let reply = in_http_1_0(&url, "/echo", &"7".repeat(33 << 20)).await?;
+    assert!(reply.starts_with(b"HTTP/1.0 413"));
+    Ok(())
+}
+
+/// That is how a gateway answers when the store is out of reach at settlement.
+#[tokio::test]
+async fn a_backends_error_without_a_ticket_reaches_the_app_with_its_receipt() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    stand_in.rule(|request| match request.uri().path() {
+        "/echo" => Act::Alter(|reply| drop(reply.headers_mut().remove(REFUND_HEADER))),
+        _ => Act::Pass,
+    });
+    let reply = as_an_sdk(&url, "/echo", "[sim mark=bare fail=400]", 0).await?;
+    assert_eq!((reply.status().as_u16(), testbed.runs("bare").await?), (400, 1));
+    assert_eq!(reply.headers()["quietmeter-cost"], FEE.to_string());
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn an_answer_that_is_not_read_does_not_keep_the_only_lane() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let streamed = chat("unread").replacen('{', r#"{"stream":true,"#, 1);
+    let mut unread = wallet.call(&Request::post(CHAT, streamed)?).await?;
+    timeout(Duration::from_secs(120), Cli(testbed.scratch("w")).call("next")).await??;
+    assert!(unread.bytes().await?.ends_with(b"data: [DONE]\n\n"));
+    assert!(unread.receipt().await?.charge.nanos() > FEE);
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn a_free_route_may_be_slow_and_may_fail_in_its_own_words() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let model = Request::new(http::Method::GET, "/v1/models/sim", &Default::default(), "".into())?;
+    let for_the_model = |act: fn() -> Act| {
+        stand_in.rule(move |it| if it.uri() == "/v1/models/sim" { act() } else { Act::Pass })
+    };
+    for_the_model(|| {
+        Act::Alter(|reply| {
+            *reply.status_mut() = http::StatusCode::NOT_FOUND;
+            reply.headers_mut().insert("content-type", "text/html".parse().unwrap());
+        })
+    });
+    assert_eq!(wallet.call(&model).await?.status, 404);
+    for_the_model(|| Act::After(Box::pin(tokio::time::sleep(Duration::from_secs(13)))));
+    assert_eq!(wallet.call(&model).await?.status, 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn speech_flows_though_a_balancer_hides_how_it_is_sent() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let line = Line::to(&testbed.gateways()[0])?;
+    *line.down.hides.lock().unwrap() = Some("x-accel-buffering");
+    wallet_via(&testbed, "w", &[&line.url]).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    let mut app = sent_in_http_1_0(&url, SPEECH, &speech("endless pace=600s")).await?;
+    let mut status = [0; 12];
+    timeout(Duration::from_secs(120), app.read_exact(&mut status)).await??;
+    assert_eq!(&status, b"HTTP/1.0 200");
+    Ok(())
+}
