@@ -65,6 +65,8 @@ pub enum Error {
     Input(String),
     #[error("a request's body is at most {} MiB", limits::REQUEST_BYTES >> 20)]
     TooLarge,
+    #[error("this route is free, so there is nothing to sign")]
+    FreeRoute,
     #[error("this request has no price: {0}")]
     Unpriced(#[from] QuoteError),
 
@@ -173,6 +175,11 @@ pub enum Error {
     )]
     AnswerLost(Money),
     #[error(
+        "the call was cut off and refunded in full, but it may have run. Sending it again could run \
+         it a second time"
+    )]
+    MayHaveRun,
+    #[error(
         "there is no voucher yet ({0}). No money is lost: run the same command again, with the same \
          payee"
     )]
@@ -180,7 +187,7 @@ pub enum Error {
     #[error("the answer broke off: {0}")]
     Interrupted(String),
     #[error(
-        "{} spends for this call ended unanswered, and none was charged. Try again",
+        "{} spends for this call were cut off, and none cost over the base fee. Try again",
         limits::SPENDS_PER_CALL
     )]
     NoProgress,

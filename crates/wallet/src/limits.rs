@@ -51,7 +51,9 @@ pub const RECOVERED_AFTER: usize = 8;
 pub const SPEND_RETRY_TIME: Duration = Duration::from_secs(3);
 /// How long to wait for a spend to be settled once its answer is over or lost.
 pub const SETTLE_TIME: Duration = Duration::from_secs(30);
-/// Spends for one call that may end unanswered and refunded in full.
+/// How long a request that was reported as refused is known again, while its spend is in doubt.
+pub const DOUBT_MEMORY: Duration = Duration::from_secs(600);
+/// Spends for one call that may be cut off, and paid again.
 pub const SPENDS_PER_CALL: usize = 4;
 /// A gateway is this silent about a spend before another one is asked whether it arrived.
 pub const SILENCE: Duration = Duration::from_secs(10);

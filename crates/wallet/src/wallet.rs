@@ -216,9 +216,13 @@ impl Wallet {
             _ if is_head => return Err(Error::Input("HEAD is only for free routes".into())),
             Kind::Paid(Api::JsonRpc) => {
                 let (request, ids) = request.renumbered()?;
-                call::pay(self, &request).await?.restoring(ids)
+                call::pay(self, &request, kind).await?.restoring(ids)
             }
-            _ => call::pay(self, &request).await?,
+            _ => match call::pay(self, &request, kind).await {
+                // The prices have just changed, and no spend is left of this call.
+                Err(Error::FreeRoute) => free::call(self, &request).await?,
+                paid => paid?,
+            },
         };
         let (gateways, keeps_length) = (&way.route.gateways, answer.is_free());
         let filter = ReplyFilter { listed: &reply_headers, options, gateways, keeps_length };
@@ -243,7 +247,7 @@ impl Wallet {
     pub async fn sign(&self, request: &Request) -> Result<Spend> {
         let prices = call::get_ready(self).await?;
         if request.quote(&prices)?.kind == Kind::Free {
-            return Err(Error::Input("this route is free, so there is nothing to sign".into()));
+            return Err(Error::FreeRoute);
         }
         self.warnings.about_the_crowd(&self.home).await?;
         call::sign(self, &request.with_listed_headers(&prices)).await

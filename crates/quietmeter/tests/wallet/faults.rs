@@ -81,6 +81,23 @@ async fn a_call_outlives_its_gateway_and_is_charged_once() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_job_whose_gateway_dies_is_not_sent_again() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    testbed.process("gateway-1").kill();
+    let (caller, job) = (wallet.clone(), Request::post("/echo", "[sim mark=job delay=40s]")?);
+    let call = tokio::spawn(async move { caller.call(&job).await.map(drop) });
+    until_runs(&testbed, "job", 1).await?;
+    testbed.process("gateway-0").kill();
+    testbed.process("gateway-1").start()?;
+    let outcome = call.await?;
+    assert_eq!(testbed.runs("job").await?, 1);
+    assert!(outcome.as_ref().is_err_and(|cause| !cause.is_transient()));
+    assert_fails_with(outcome, "may have run");
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
 async fn an_answer_ends_when_its_gateway_falls_silent_for_good() -> Result<()> {
     let mut testbed = common::start(Shape::default()).await;
     let wallet = testbed.wallet("w", "1").await?;

@@ -86,17 +86,34 @@ async fn a_call_that_was_reported_as_refused_cannot_run_later() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_call_whose_ticket_cannot_be_closed_is_not_reported_as_refused() -> Result<()> {
+async fn a_call_whose_shard_is_down_may_be_repeated_and_runs_once() -> Result<()> {
     let mut testbed = common::start(Shape::default()).await;
-    let wallet = testbed.wallet("w", "1").await?;
+    testbed.wallet("w", "1").await?;
     let mut hoard = Hoard::new(&testbed).await?;
+    // Each try is a new process's.
+    let directory = testbed.scratch("w");
+    let repeat = async |mark| {
+        let outcome = pay(&Wallet::open(&directory)?, &format!("[sim mark={mark}]")).await;
+        anyhow::Ok(outcome.err().map(|cause| cause.downcast::<Error>()).transpose()?)
+    };
     kill_stores(&mut testbed);
-    let doubt = pay(&wallet, "never").await.unwrap_err().downcast::<Error>()?;
-    assert!(matches!(doubt, Error::InDoubt(_)) && !doubt.is_transient(), "{doubt}");
+    for _ in 0..2 {
+        let refusal = repeat("repeated").await?.context("it was served")?;
+        assert!(refusal.is_transient(), "{refusal}");
+    }
     start_stores(&mut testbed).await?;
-    assert_books_balance(&testbed, &wallet).await?;
+    assert!(repeat("repeated").await?.is_none());
     hoard.deliver_all().await?;
-    assert_eq!(testbed.all_runs().await?, 0);
+    assert_eq!(testbed.all_runs().await?, 1);
+
+    kill_stores(&mut testbed);
+    assert!(repeat("delivered").await?.is_some_and(|refusal| refusal.is_transient()));
+    start_stores(&mut testbed).await?;
+    hoard.deliver_all().await?;
+    assert_books_balance(&testbed, &Wallet::open(&directory)?).await?;
+    assert!(matches!(repeat("delivered").await?, Some(Error::AnswerLost(_))));
+    assert_eq!(testbed.runs("delivered").await?, 1);
+    assert!(repeat("delivered").await?.is_none(), "the app has been told, and may pay again");
     Ok(())
 }
 

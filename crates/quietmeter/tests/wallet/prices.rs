@@ -120,3 +120,19 @@ async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen() -> Result<
     assert_fails_with(pay(&open()?, "hello").await, "prices --accept");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_route_that_becomes_free_is_called_without_a_spend() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let wallet = wallet_via(&testbed, "w", &[&testbed.gateways()[0]]).await?;
+    let (free, paid) = ("*\"\napi = \"free\"", "*\"\napi = \"per-call\"\nprice = \"$0.00077\"");
+    reprice(&testbed, (free, paid), 770_000).await?;
+    wallet.price_list(true).await?;
+    reprice(&testbed, (paid, free), FEE).await?;
+    // This one is there only once the change before it is.
+    reprice(&testbed, ("$0.00001\"", "$0.000017\""), 17_000).await?;
+    let model = Request::new(http::Method::GET, "/v1/models/sim", &Default::default(), "".into())?;
+    let answer = wallet.call(&model).await?;
+    assert!(answer.is_free() && answer.status == 200);
+    assert_books_balance(&testbed, &wallet).await
+}

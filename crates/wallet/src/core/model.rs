@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::Millis;
-use super::delivery::{Call, Delivery, Heard, Move, Verdict};
+use super::delivery::{Call, Delivery, Doubts, Heard, Move, Verdict};
 use super::lanes::*;
 
 pub const FEE: u64 = 1_000;
@@ -61,8 +61,10 @@ pub struct Store {
     pub deposited: u64,
     pub charged: u64,
     pub fees: BTreeMap<String, u64>,
-    /// The digest of each call that was charged.
+    /// The digest of each call that was charged, or was refunded after its reply was lost.
     pub runs: Vec<Element>,
+    /// The spends whose gateway went on to the backend, and was not heard from.
+    unheard: Vec<TicketId>,
     pub schedule: Schedule,
     /// The digest and the amount of each payout that has not lapsed.
     pub payouts: BTreeMap<TicketId, (Element, u64)>,
@@ -181,7 +183,7 @@ impl Store {
             self.charged += charge;
             if !purpose.is_call() {
                 *self.fees.entry(format!("{purpose:?}")).or_default() += 1;
-            } else if charge > 0 {
+            } else if charge > 0 || self.unheard.contains(&id) {
                 self.runs.push(record.message.digest);
             }
         }
@@ -289,6 +291,7 @@ pub struct World {
     pub has_hostile_relay: bool,
     /// What the app was told of each call that got no answer.
     pub verdicts: Vec<(Element, Verdict)>,
+    pub doubts: Doubts,
     /// The generation in which this process has caught up in order to cross.
     may_cross_in: Option<Generation>,
     /// Each call makes the wallet get ready for one more than it has.
@@ -318,6 +321,7 @@ impl World {
             looks: 0,
             has_hostile_relay: false,
             verdicts: Vec::new(),
+            doubts: Doubts::default(),
             may_cross_in: None,
             works_ahead: false,
             races_ahead: false,
@@ -378,7 +382,9 @@ impl World {
     pub fn start(&mut self, goal: Goal) {
         let id = self.rng.random();
         let call = match &goal {
-            Goal::Pay(Demand { digest, .. }, Purpose::Call) => Some((*digest, Call::new(*digest))),
+            Goal::Pay(Demand { digest, .. }, Purpose::Call) => {
+                Some((*digest, Call::new(*digest, false)))
+            }
             _ => None,
         };
         self.tasks.push(Task {
@@ -606,7 +612,8 @@ impl World {
             }
             Some(Record { ticket: None, .. }) => self.lanes.in_progress(ticket, self.now),
             Some(_) => {
-                drop(self.lanes.settle(self.store.ticket(ticket).unwrap(), None, self.now).unwrap())
+                let settled = self.lanes.settle(self.store.ticket(ticket).unwrap(), None, self.now);
+                self.doubts.decided(ticket, &settled.unwrap(), self.now);
             }
         }
     }
@@ -657,8 +664,8 @@ impl World {
         let (ticket, salt) = (message.draft.ticket, message.claim.salt);
         let [is_refused, is_lost, is_for_good] =
             [2, 4, 3].map(|odds| self.has_hostile_relay && self.rng.random_ratio(1, odds));
-        if !is_refused {
-            self.store.claim(&message, self.epoch);
+        if !is_refused && self.store.claim(&message, self.epoch) && is_lost {
+            self.store.unheard.push(ticket);
         }
         if is_lost {
             delivery.heard(Heard::Silence, self.now);
@@ -689,6 +696,7 @@ impl World {
             return Some(Phase::Sent(message, delivery));
         };
         let settled = self.lanes.settle(news, Some(salt), self.now).unwrap();
+        self.doubts.decided(ticket, &settled, self.now);
         let is_answered = news.1.refund.salt == salt && !delivery.is_unanswered();
         if is_answered && message.draft.purpose == Purpose::Call {
             self.paid += 1;
@@ -696,7 +704,10 @@ impl World {
         }
         match settled.hold {
             Some(hold) => Some(self.draft(task.job.expect("only jobs merge").finish(hold), scene)),
-            None => self.go_on(task, &message.draft, scene, |call| call.decided(&settled)),
+            None => self.go_on(task, &message.draft, scene, |call| {
+                call.ended(&delivery);
+                call.decided(&settled)
+            }),
         }
     }
 
@@ -715,6 +726,9 @@ impl World {
             Move::SameTicket => Step::Pay { lane, reserve: draft.reserve, purpose: Purpose::Call },
             Move::Close => Step::Turn { lane, purpose: Purpose::Cancel },
             Move::Report(verdict) => {
+                if let Verdict::Refused(ticket) = verdict {
+                    self.doubts.add(*digest, ticket, self.now);
+                }
                 self.verdicts.push((*digest, verdict));
                 return None;
             }

@@ -4,6 +4,7 @@ use quietmeter_protocol::{Generation, Schedule};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::now;
+use crate::core::delivery::Doubts;
 use crate::core::deposits::{Deposits, Mark, Rescan};
 use crate::core::lanes::Lanes;
 use crate::error::{Error, Result};
@@ -26,6 +27,8 @@ pub(crate) struct State {
     /// How the provider's notices have contradicted each other (K1).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rival_notices: Option<String>,
+    #[serde(default, skip_serializing_if = "Doubts::is_empty")]
+    pub doubts: Doubts,
 }
 
 impl State {
@@ -38,6 +41,7 @@ impl State {
             fork: None,
             schedule: Schedule::default(),
             rival_notices: None,
+            doubts: Doubts::default(),
         }
     }
 

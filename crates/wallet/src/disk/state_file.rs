@@ -42,6 +42,7 @@ impl Saved {
             present.of_dates()
         });
         state.lanes.retime(|time| present.carry(&then, time), now());
+        state.doubts.retime(|time| present.carry(&then, time), now());
         state.history.retime(|time| present.carry(&then, time), now());
         Ok(saved)
     }

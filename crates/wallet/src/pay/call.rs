@@ -1,20 +1,20 @@
 //! Paying for a request: pricing it, getting a lane for it, and spending until it has an answer.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use quietmeter_meter::{PriceTable, Quote};
-use quietmeter_protocol::api::Code;
+use quietmeter_meter::{Kind, PriceTable, Quote};
 use quietmeter_protocol::{Element, Money, Spend};
 use tokio::time::sleep;
 
 use super::answer::Answer;
+use super::closing::{clear_doubts, close};
 use super::deliver::{IfRunning, Outcome, Signed, spend};
 use super::jobs::{self, Next};
 use super::patience::{Patience, Tally};
 use crate::clock::now;
 use crate::core::delivery::{Call, Move, Verdict};
-use crate::core::lanes::{Demand, LaneId, Plan, Purpose, Scene, Step, Totals};
+use crate::core::lanes::{Demand, LaneId, Plan, Purpose, Scene, Settled, Step, Totals};
 use crate::disk::leases::{Lease, Place};
 use crate::disk::state::State;
 use crate::error::{Error, Result, Shortfall};
@@ -36,9 +36,11 @@ pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
 }
 
 /// Makes the moves of a [`Call`] until it has an answer or a verdict.
-pub(crate) async fn pay(wallet: &Wallet, request: &Request) -> Result<Answer> {
+pub(crate) async fn pay(wallet: &Wallet, request: &Request, kind: Kind) -> Result<Answer> {
     let mut payer = Payer::new(wallet, request, Purpose::Call);
-    let (mut call, mut cause) = (Call::new(payer.digest), Error::NoProgress);
+    let may_repeat = matches!(kind, Kind::Paid(api) if api.is_for_models());
+    let (mut call, mut cause) = (Call::new(payer.digest, may_repeat), Error::NoProgress);
+    Box::pin(clear_doubts(wallet, payer.digest)).await?;
     let mut held = payer.find_lane().await?;
     let mut outcome = payer.offer(&held).await;
     loop {
@@ -46,21 +48,24 @@ pub(crate) async fn pay(wallet: &Wallet, request: &Request) -> Result<Answer> {
             Outcome::Answered(reply, sent) => {
                 return Ok(Answer::new(wallet, reply, Some(sent)).await.holding(held.lease));
             }
-            Outcome::Settled(settled) => {
+            Outcome::Settled(settled, delivery) => {
                 if settled.charge_for(payer.digest) == Some(Money::ZERO) {
                     wallet.home.options.say("the call was cut off and refunded in full");
                 }
-                call.decided(&settled)
+                delivery.inspect(|delivery| call.ended(delivery));
+                match payer.is_charged_as_unrun(&settled, held.fee).await {
+                    true => call.turned_back(),
+                    false => call.decided(&settled),
+                }
             }
             Outcome::Overtaken => call.overtaken(),
-            // These say themselves that the call may have been charged.
-            Outcome::Failed(open @ (Error::Unsettled | Error::BadTicket(_)), _) => {
-                return Err(open);
-            }
+            Outcome::Failed(open @ Error::BadTicket(_), _) => return Err(open),
             Outcome::Failed(failure, _) if call.is_closing() => {
                 cause = if matches!(cause, Error::NoProgress) { failure } else { cause };
                 call.failed(false)
             }
+            // This says itself that the call may have been charged.
+            Outcome::Failed(Error::Unsettled, _) => return Err(Error::Unsettled),
             Outcome::Failed(failure, delivery) => {
                 delivery.inspect(|delivery| call.left_open(delivery));
                 let endured = payer.patience.endure(failure).await;
@@ -79,33 +84,20 @@ pub(crate) async fn pay(wallet: &Wallet, request: &Request) -> Result<Answer> {
             Move::Close => close(wallet, held.lane, &mut payer.patience).await,
             Move::Report(Verdict::NotRun) => return Err(cause),
             Move::Report(Verdict::Ran(charge)) => return Err(Error::AnswerLost(charge)),
+            Move::Report(Verdict::Refunded) => return Err(Error::MayHaveRun),
+            Move::Report(Verdict::Refused(ticket)) => {
+                let digest = payer.digest;
+                let note = move |state: &mut State| {
+                    state.doubts.add(digest, ticket, now());
+                    Ok(())
+                };
+                let is_noted = wallet.home.state.change(note).await.is_ok();
+                let may_retry = is_noted && cause.is_transient();
+                return Err(if may_retry { cause } else { Error::InDoubt(Box::new(cause)) });
+            }
             Move::Report(Verdict::InDoubt) => return Err(Error::InDoubt(Box::new(cause))),
             Move::Report(Verdict::KeptFailing) => return Err(Error::NoProgress),
         };
-    }
-}
-
-/// Spends the ticket of `lane` on a built-in call, unless some other spend of it gets there first.
-/// It has what is left of the call's `patience`.
-async fn close(wallet: &Wallet, lane: LaneId, patience: &mut Patience) -> Outcome {
-    let cancel = || async {
-        let (step, fee) =
-            (Step::Turn { lane, purpose: Purpose::Cancel }, wallet.up_to_date().await?.base_fee());
-        jobs::built_in(wallet, step, fee, IfRunning::Wait).await
-    };
-    let mut rationed = Patience::default();
-    loop {
-        let cause = match cancel().await {
-            Ok(settled) => return settled.map_or(Outcome::Overtaken, Outcome::Settled),
-            // An ended generation's calls are rationed, and every wallet makes them at once.
-            Err(cause) if cause.code() == Some(Code::RateLimited) => {
-                rationed.endure(cause).await.err()
-            }
-            Err(cause) => patience.endure(cause).await.err(),
-        };
-        if let Some(cause) = cause {
-            return Outcome::Failed(cause, None);
-        }
     }
 }
 
@@ -156,6 +148,14 @@ impl<'a> Payer<'a> {
         spend(self.wallet, self.step(held), held.fee, self.request, IfRunning::Wait).await
     }
 
+    /// Whether the ticket says that the caller had left before any backend was called: the charge is
+    /// then just under the base `fee`. After a cut in that fee, a call that ran could cost the same.
+    async fn is_charged_as_unrun(&self, settled: &Settled, fee: Money) -> bool {
+        let charge = settled.charge_for(self.digest).filter(|charge| *charge != Money::ZERO);
+        charge.is_some_and(|charge| charge.nanos() + 1 == fee.nanos())
+            && self.wallet.prices.get(Duration::ZERO).await.is_ok_and(|it| it.base_fee() == fee)
+    }
+
     /// Under newer heads and prices, if the same reserve still covers the price.
     async fn offer_again(&mut self, held: &Held) -> Outcome {
         match self.quote().await {
@@ -173,6 +173,9 @@ impl<'a> Payer<'a> {
             Some((table, cost)) if Arc::ptr_eq(table, &prices) => *cost,
             _ => {
                 let quote = self.request.quote(&prices)?;
+                if quote.kind == Kind::Free {
+                    return Err(Error::FreeRoute);
+                }
                 self.wallet.prices.consent.check_call(&prices, self.request, &quote).await?;
                 Cost::of(&quote)
             }

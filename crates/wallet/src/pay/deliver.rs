@@ -50,7 +50,7 @@ pub(crate) enum Outcome {
     /// The spend was accepted, and this is the start of its answer.
     Answered(Reply, Sent),
     /// The ticket had been spent already, by this spend or another. Its refund is saved.
-    Settled(Settled),
+    Settled(Settled, Option<Delivery>),
     /// The lanes changed first, and nothing was paid.
     Overtaken,
     /// With how far the spend got, if one was made.
@@ -264,7 +264,7 @@ impl Courier<'_> {
             Ok(Said::Refusal(detail, _)) if detail.code == Code::PaidOut => {
                 self.delivery.lock().heard(Heard::Spent, now());
                 let settled = settlement::paid_out(wallet, sent.ticket, None).await?;
-                return Ok(Ok(Outcome::Settled(settled)));
+                return Ok(Ok(Outcome::Settled(settled, Some(self.delivery()))));
             }
             Ok(Said::Refusal(detail, _)) if !detail.retryable => {
                 return Err(Error::Refused(detail));
@@ -284,7 +284,7 @@ impl Courier<'_> {
             Some(sent.claim.salt),
             Remarks::default(),
         );
-        Ok(Ok(Outcome::Settled(settled.await?.0)))
+        Ok(Ok(Outcome::Settled(settled.await?.0, Some(self.delivery()))))
     }
 
     async fn save(&self) -> Result<bool> {

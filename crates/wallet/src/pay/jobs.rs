@@ -212,7 +212,7 @@ pub(crate) async fn built_in(
         Outcome::Answered(reply, sent) => {
             Answer::new(wallet, reply, Some(sent)).await.settled().await.map(Some)
         }
-        Outcome::Settled(settled) => Ok(Some(settled)),
+        Outcome::Settled(settled, _) => Ok(Some(settled)),
         Outcome::Overtaken => Ok(None),
         Outcome::Failed(cause, _) => Err(cause),
     }

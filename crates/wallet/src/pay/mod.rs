@@ -4,6 +4,7 @@ mod ahead;
 pub mod answer;
 pub mod background;
 pub mod call;
+mod closing;
 pub mod cut_off;
 pub mod deliver;
 pub mod events;

@@ -50,6 +50,10 @@ pub(crate) async fn absorb(
     let settle = move |state: &mut State| {
         let settled = state.lanes.settle((spent, ticket, opened), sent, now());
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
+        // A spend that was just sent is reported by its own call.
+        let unreported =
+            if sent == Some(ticket.refund.salt) { &Settled::default() } else { &settled };
+        state.doubts.decided(spent, unreported, now());
         let paid_for = settled.own.as_ref().filter(|(it, _)| it.purpose != Purpose::Payout);
         if let Some((attempt, charge)) = paid_for {
             let event = match attempt.purpose {

@@ -189,7 +189,7 @@ impl Wallet {
                 }
                 return settlement::paid_out(self, ticket, Some(voucher)).await.map(drop);
             }
-            Outcome::Settled(_) | Outcome::Overtaken => {
+            Outcome::Settled(..) | Outcome::Overtaken => {
                 // A gateway also says that a ticket was paid out when the root is stale.
                 self.forget();
                 return Ok(());

@@ -57,7 +57,9 @@ impl Refusal {
             Error::Refused(detail) if error.is_outdated() => (503, json!(detail.code)),
             Error::Refused(detail) => gateways(detail.code),
             Error::Unpriced(cause) => gateways(cause.code()),
-            Error::Input(_) | Error::UnknownFields(_) => gateways(Code::InvalidRequest),
+            Error::Input(_) | Error::UnknownFields(_) | Error::FreeRoute => {
+                gateways(Code::InvalidRequest)
+            }
             Error::TooLarge => gateways(Code::TooLarge),
             Error::InsufficientFunds(_) => (402, json!("insufficient_funds")),
             Error::CallCap { .. } | Error::DayCap { .. } => (402, json!("cap_reached")),
@@ -66,9 +68,11 @@ impl Refusal {
             Error::Unreachable(_) | Error::Distrusted(_) | Error::NoProgress => {
                 (503, json!("gateway_unreachable"))
             }
-            Error::AnswerLost(_) | Error::InDoubt(_) | Error::Unsettled | Error::Interrupted(_) => {
-                (502, json!("answer_lost"))
-            }
+            Error::AnswerLost(_)
+            | Error::MayHaveRun
+            | Error::InDoubt(_)
+            | Error::Unsettled
+            | Error::Interrupted(_) => (502, json!("answer_lost")),
             Error::Fork(..)
             | Error::RivalNotices(_)
             | Error::NoNotice(_)

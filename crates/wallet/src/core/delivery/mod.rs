@@ -4,6 +4,7 @@
 //! charged at most once. A [`Call`] follows one request of the app through all of its spends, so that
 //! it runs at most once, and never after it has been reported as not run (C13).
 
+mod doubts;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money, Salt};
 
+pub(crate) use self::doubts::Doubts;
 use super::lanes::{Lanes, Settled};
 use super::{Millis, after, elapsed};
 use crate::limits;
@@ -45,13 +47,15 @@ pub(crate) struct Delivery {
     ticket: TicketId,
     salt: Salt,
     reach: Reach,
+    /// Some offer got no word from a gateway, so a backend may have had the request.
+    met_silence: bool,
     /// When it was first offered, and later when it first went unanswered.
     since: Millis,
 }
 
 impl Delivery {
     pub fn new(ticket: TicketId, salt: Salt, now: Millis) -> Self {
-        Self { ticket, salt, reach: Reach::Proved, since: now }
+        Self { ticket, salt, reach: Reach::Proved, met_silence: false, since: now }
     }
 
     pub fn is_saved(&self) -> bool {
@@ -73,6 +77,7 @@ impl Delivery {
         if heard == Heard::Silence && !self.is_unanswered() {
             self.since = now;
         }
+        self.met_silence |= heard == Heard::Silence;
         self.reach = Reach::Unanswered;
     }
 
@@ -132,9 +137,14 @@ pub(crate) enum Verdict {
     NotRun,
     /// It ran and was charged this much.
     Ran(Money),
+    /// It was refunded in full, as when its gateway has died, and may have run before that.
+    Refunded,
+    /// Gateways refused every offer, but a relay could still deliver its spend of this ticket. It may
+    /// be repeated once that is among the [`Doubts`].
+    Refused(TicketId),
     /// It may have run, or may yet, but only once.
     InDoubt,
-    /// It was cut off and refunded in full, time after time.
+    /// It was cut off and paid again, time after time.
     KeptFailing,
 }
 
@@ -144,14 +154,19 @@ pub(crate) struct Call {
     digest: Element,
     /// The ticket of its spends that are in doubt. It pays with no other until that one is decided.
     bound: Option<TicketId>,
+    /// An offer of the ticket that is being decided went unanswered.
+    met_silence: bool,
+    /// A second run does no harm, as with a model, which only answers.
+    may_repeat: bool,
     is_closing: bool,
     has_given_up: bool,
-    refunded: usize,
+    cuts: usize,
 }
 
 impl Call {
-    pub fn new(digest: Element) -> Self {
-        Self { digest, bound: None, is_closing: false, has_given_up: false, refunded: 0 }
+    pub fn new(digest: Element, may_repeat: bool) -> Self {
+        let (bound, met_silence, is_closing, has_given_up, cuts) = Default::default();
+        Self { digest, bound, met_silence, may_repeat, is_closing, has_given_up, cuts }
     }
 
     pub fn is_closing(&self) -> bool {
@@ -160,16 +175,23 @@ impl Call {
 
     /// Takes in a spend that ended with neither an answer nor a refund ticket.
     pub fn left_open(&mut self, delivery: &Delivery) {
+        self.met_silence |= delivery.is_unanswered() && !self.is_closing;
         if delivery.is_in_doubt() {
             let bound = *self.bound.get_or_insert(delivery.ticket);
             assert_eq!(bound, delivery.ticket, "a call is in doubt on one ticket at most");
         }
     }
 
+    /// Takes in a spend that ended with a refund ticket, before [`Self::decided`].
+    pub fn ended(&mut self, delivery: &Delivery) {
+        self.met_silence |= delivery.met_silence && !self.is_closing;
+    }
+
     /// The last move failed, for a cause that `may_pass`.
     pub fn failed(&mut self, may_pass: bool) -> Move {
         if self.is_closing {
-            return Move::Report(Verdict::InDoubt);
+            let refused = self.bound.filter(|_| !self.met_silence);
+            return Move::Report(refused.map_or(Verdict::InDoubt, Verdict::Refused));
         }
         self.has_given_up = !may_pass;
         match (self.bound, may_pass) {
@@ -196,16 +218,28 @@ impl Call {
 
     /// The store has decided the last move's ticket.
     pub fn decided(&mut self, settled: &Settled) -> Move {
-        (self.bound, self.is_closing) = (None, false);
         match settled.charge_for(self.digest) {
-            // A gateway or a backend failed, which a relay cannot bring about.
-            Some(Money::ZERO) => self.refunded += 1,
-            Some(charge) => return Move::Report(Verdict::Ran(charge)),
-            None => {}
+            // A dead gateway's calls are refunded in full, however far their backends had got.
+            Some(Money::ZERO) if self.met_silence && !self.may_repeat => {
+                Move::Report(Verdict::Refunded)
+            }
+            Some(Money::ZERO) => self.turned_back(),
+            Some(charge) => Move::Report(Verdict::Ran(charge)),
+            None => self.start_over(),
         }
+    }
+
+    /// The store has settled the call's own spend, and the call may be paid for again.
+    pub fn turned_back(&mut self) -> Move {
+        self.cuts += 1;
+        self.start_over()
+    }
+
+    fn start_over(&mut self) -> Move {
+        (self.bound, self.met_silence, self.is_closing) = (None, false, false);
         if self.has_given_up {
             Move::Report(Verdict::NotRun)
-        } else if self.refunded == limits::SPENDS_PER_CALL {
+        } else if self.cuts == limits::SPENDS_PER_CALL {
             Move::Report(Verdict::KeptFailing)
         } else {
             Move::AnyTicket

@@ -3,8 +3,8 @@ use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
 use super::*;
-use crate::core::lanes::Purpose;
-use crate::core::model::{FEE, Goal, World};
+use crate::core::lanes::{Demand, Purpose};
+use crate::core::model::{FEE, Goal, World, money};
 
 const CENT: u64 = 10_000_000;
 
@@ -23,6 +23,7 @@ fn behind_a_hostile_relay(seed: u64) -> World {
                 world.call(CENT, CENT, shares, Purpose::Call);
             }
             50..55 => world.start(Goal::Upkeep),
+            300..320 => repeat_a_refused_call(&mut world),
             55..58 => world.kill(),
             58..60 => world.epoch += 1,
             60..100 => {
@@ -53,6 +54,24 @@ fn behind_a_hostile_relay(seed: u64) -> World {
     world
 }
 
+/// As an app does after a 503. The wallet lets it through only once no doubt about it is left.
+fn repeat_a_refused_call(world: &mut World) {
+    let is_refused = |(_, verdict): &(Element, Verdict)| matches!(verdict, Verdict::Refused(_));
+    let Some(at) = world.verdicts.iter().position(is_refused) else { return };
+    let (digest, since) = (world.verdicts[at].0, world.now);
+    match world.doubts.about(digest, since).map(|doubt| doubt.charge) {
+        Some(Some(charge)) => world.verdicts[at].1 = Verdict::Ran(charge),
+        Some(None) => world.start(Goal::Cancel(since)),
+        None => {
+            world.verdicts.remove(at);
+            let (price, tier, prepared) = (money(CENT), money(CENT), vec![]);
+            let (shares, queue, crowd) = (false, 0, 1);
+            let demand = Demand { price, tier, digest, since, shares, queue, crowd, prepared };
+            world.start(Goal::Pay(demand, Purpose::Call));
+        }
+    }
+}
+
 #[test]
 fn whatever_a_relay_holds_back_a_call_runs_at_most_once_and_as_reported() {
     let seeds = std::env::var("WALLET_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
@@ -64,7 +83,7 @@ fn whatever_a_relay_holds_back_a_call_runs_at_most_once_and_as_reported() {
             let expected = match verdict {
                 Verdict::NotRun | Verdict::KeptFailing => 0,
                 Verdict::Ran(_) => 1,
-                Verdict::InDoubt => continue,
+                Verdict::InDoubt | Verdict::Refunded | Verdict::Refused(_) => continue,
             };
             assert_eq!(world.store.runs_of(*digest), expected, "seed {seed}: {verdict:?}");
         }
@@ -72,7 +91,7 @@ fn whatever_a_relay_holds_back_a_call_runs_at_most_once_and_as_reported() {
         Vec::from_iter(world.verdicts.iter().map(|(_, verdict)| *verdict))
     };
     let verdicts: Vec<_> = (0..seeds).into_par_iter().flat_map(run).collect();
-    for kind in [Verdict::NotRun, Verdict::InDoubt, Verdict::Ran(Money::from_nanos(FEE).unwrap())] {
+    for kind in [Verdict::NotRun, Verdict::InDoubt, Verdict::Refunded, Verdict::Ran(money(FEE))] {
         let count = verdicts.iter().filter(|verdict| **verdict == kind).count();
         println!("{count} calls ended as {kind:?}");
         assert!(count as u64 > seeds / 10, "the relay left too little to check");
