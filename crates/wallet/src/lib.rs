@@ -38,6 +38,7 @@ mod request;
 mod rpc;
 mod serve;
 mod setup;
+mod turns;
 mod unix;
 mod wallet;
 mod warnings;

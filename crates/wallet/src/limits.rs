@@ -27,6 +27,10 @@ pub const TIER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How long a call waits for held money at all. The SDKs give up after ten minutes.
 pub const QUEUE_TIME: Duration = Duration::from_secs(540);
+/// How long a waiting call lets cheaper ones that came later go first.
+pub const OVERTAKING_TIME: Duration = Duration::from_secs(5);
+/// A call that has run for this long may well run for an hour, so nobody is held back for its end.
+pub const LONG_CALL: Duration = Duration::from_secs(120);
 /// Calls that may wait for money at once.
 pub const QUEUE: usize = 1024;
 /// How often the owner is told that calls are waiting.

@@ -17,20 +17,22 @@ use crate::home::Home;
 use crate::limits;
 use crate::net::round::Miss;
 use crate::net::way::Hop;
+use crate::turns::Turns;
 
 /// The table that was fetched last.
 pub(crate) struct Prices {
     home: Home,
     known: Mutex<Option<(Millis, Arc<PriceTable>)>>,
-    /// Also holds the table before, to tell what has risen.
-    fetching: tokio::sync::Mutex<Option<Arc<PriceTable>>>,
+    fetching: Turns,
+    /// The last table, forgotten or not, to tell what has risen.
+    last: Mutex<Option<Arc<PriceTable>>>,
     pub consent: Consent,
 }
 
 impl Prices {
     pub fn new(home: Home) -> Self {
-        let (known, fetching) = Default::default();
-        Self { consent: Consent::new(home.clone()), home, known, fetching }
+        let (known, fetching, last) = Default::default();
+        Self { consent: Consent::new(home.clone()), home, known, fetching, last }
     }
 
     /// Has the next use fetch them again.
@@ -45,22 +47,23 @@ impl Prices {
 
     /// A table that is at most `max_age` old.
     pub async fn get(&self, max_age: Duration) -> Result<Arc<PriceTable>> {
-        let Self { known, fetching, consent, .. } = self;
-        let fresh = || known.lock().clone().filter(|(at, _)| elapsed(*at, now()) <= max_age);
-        if let Some((_, prices)) = fresh() {
-            return Ok(prices);
-        }
-        let mut last = fetching.lock().await;
-        if let Some((_, prices)) = fresh() {
-            return Ok(prices);
-        }
+        let fresh = || {
+            let known = self.known.lock().clone();
+            known.filter(|(at, _)| elapsed(*at, now()) <= max_age).map(|(_, prices)| prices)
+        };
+        self.fetching.take(fresh, self.fetch()).await
+    }
+
+    async fn fetch(&self) -> Result<Arc<PriceTable>> {
+        let Self { known, last, consent, .. } = self;
         self.home.move_to_a_relay().await?;
         let (prices, ()) = tokio::try_join!(self.agreed_prices(), self.home.follow_relay_list())?;
         let prices = Arc::new(prices);
         consent.forget();
         // A damaged file stops paid calls, and need not stop a balance or a renewal.
         let consent = consent.accepted(&prices).await.ok();
-        match last.replace(prices.clone()) {
+        let before = last.lock().replace(prices.clone());
+        match before {
             Some(before) => self.report_rises(&prices, std::slice::from_ref(&before)),
             None => self.report_rises(&prices, consent.as_ref().map_or(&[], |it| it.tables())),
         }

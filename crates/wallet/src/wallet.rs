@@ -32,7 +32,7 @@ use crate::net::relays::Status;
 use crate::net::route::Setup;
 use crate::pay::answer::Answer;
 use crate::pay::proofs::Proofs;
-use crate::pay::{background, call, free, jobs};
+use crate::pay::{background, call, caps, free, jobs};
 use crate::prices::Prices;
 use crate::request::{ReplyFilter, Request};
 use crate::warnings::Warnings;
@@ -238,7 +238,7 @@ impl Wallet {
         // Removing fields and white space shortens the prompt's bound.
         let price =
             request.anonymous(&prices, kind, &self.home.options, drop)?.quote(&prices)?.price;
-        let tier = call::tier_for(self, price);
+        let tier = caps::tier_for(self, price);
         Ok(Quote { price, reserve: if kind == Kind::Free { price } else { tier } })
     }
 

@@ -3,6 +3,7 @@
 mod accidents;
 mod ahead;
 mod apps;
+mod caps;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;

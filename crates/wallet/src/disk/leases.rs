@@ -36,7 +36,18 @@ struct Table {
     reported_at: Option<Millis>,
 }
 
+/// What a call in the queue asks for, and since when.
+#[derive(Clone, Copy)]
+pub(crate) struct Wish {
+    pub price: Money,
+    pub tier: Money,
+    pub since: Millis,
+}
+
 struct Queued {
+    wish: Wish,
+    /// It has been parked at some time.
+    has_waited: bool,
     /// The planner has told it, or an earlier call with its reserve, to wait.
     is_parked: bool,
     turn: Arc<Notify>,
@@ -109,6 +120,16 @@ impl Leases {
         )
     }
 
+    /// Of the calls with a higher reserve that came before `since`, the oldest, if it has waited for
+    /// [`limits::OVERTAKING_TIME`].
+    pub fn longest_waiting_above(&self, tier: Money, since: Millis) -> Option<Wish> {
+        let table = self.table.lock();
+        let dearer = table.queue.range((tier, u64::MAX)..).filter(|(_, it)| it.has_waited);
+        let oldest = dearer.map(|(_, it)| it.wish).min_by_key(|wish| wish.since)?;
+        (oldest.since < since && elapsed(oldest.since, now()) > limits::OVERTAKING_TIME)
+            .then_some(oldest)
+    }
+
     /// See [`Forecast::expected`].
     pub fn expected(&self) -> Vec<Expected> {
         let table = self.table.lock();
@@ -122,15 +143,17 @@ impl Leases {
         reported_at.is_none().then(|| *reported_at = Some(now())).is_some()
     }
 
-    pub fn join_queue(self: &Arc<Self>, tier: Money) -> Result<Place> {
-        let mut table = self.table.lock();
+    pub fn join_queue(self: &Arc<Self>, wish: Wish) -> Result<Place> {
+        let (mut table, tier) = (self.table.lock(), wish.tier);
         if table.queue.len() >= limits::QUEUE {
             return Err(Error::QueueFull);
         }
         table.arrivals += 1;
         let (key, turn) = ((tier, table.arrivals), Arc::new(Notify::new()));
         let is_parked = table.first_parked(tier).is_some();
-        table.queue.insert(key, Queued { is_parked, turn: turn.clone() });
+        table
+            .queue
+            .insert(key, Queued { wish, has_waited: is_parked, is_parked, turn: turn.clone() });
         let running = table.leased.values().filter(|it| it.reserve == tier).count();
         let at_once = running + table.with_tier(tier).count();
         table.forecast.called(tier, at_once, now());
@@ -198,8 +221,8 @@ impl Place {
 
     fn set_parked(&self, is_parked: bool) {
         let mut table = self.lane_leases.table.lock();
-        table.queue.get_mut(&self.key).expect("a place stays until it is dropped").is_parked =
-            is_parked;
+        let queued = table.queue.get_mut(&self.key).expect("a place stays until it is dropped");
+        (queued.is_parked, queued.has_waited) = (is_parked, queued.has_waited || is_parked);
         if let Some((_, next)) = table.first_parked(self.key.0).filter(|_| !is_parked) {
             next.turn.notify_one();
         }

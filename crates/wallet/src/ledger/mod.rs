@@ -24,12 +24,13 @@ use crate::error::{Error, Result};
 use crate::history::Event;
 use crate::home::{Home, blocking};
 use crate::limits;
+use crate::turns::Turns;
 
 /// A wallet's view of the ledger.
 pub(crate) struct Ledger {
     home: Home,
     heads: Mutex<Heads>,
-    fetching_heads: tokio::sync::Mutex<()>,
+    fetching_heads: Turns,
     reading_backlog: tokio::sync::Mutex<()>,
     is_scheduled: AtomicBool,
 }
@@ -164,13 +165,10 @@ impl Ledger {
     pub async fn refresh(&self, max_age: Duration) -> Result<usize> {
         let asked = now();
         let fresh = || self.heads.lock().followed.is_some_and(|at| after(at, max_age) > asked);
-        if fresh() {
-            return Ok(0);
-        }
-        let _turn = self.fetching_heads.lock().await;
-        if fresh() {
-            return Ok(0);
-        }
+        self.fetching_heads.take(|| fresh().then_some(0), self.follow()).await
+    }
+
+    async fn follow(&self) -> Result<usize> {
         let (began, mut found) = (now(), 0);
         loop {
             let may_wait = elapsed(began, now()) < limits::DEPOSIT_DELAY;
@@ -303,7 +301,7 @@ impl Ledger {
         take: impl Fn(&mut State, Tracker) -> Result<usize> + Clone + Send + 'static,
     ) -> Result<usize> {
         loop {
-            let _still = self.fetching_heads.lock().await;
+            let _still = self.fetching_heads.hold().await;
             let Some(head) = self.home.state.snapshot().await?.deposits.head else { return Ok(0) };
             read = self.update(&read, &head, &[]).await?;
             let (read, take) = (read.clone(), take.clone());

@@ -4,7 +4,7 @@
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money};
 
-use super::call::decide;
+use super::caps::decide;
 use super::jobs::{self, Next};
 use crate::core::forecast::Expected;
 use crate::core::lanes::rehearsal::{Asked, payers};

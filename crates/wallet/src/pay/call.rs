@@ -8,14 +8,15 @@ use quietmeter_protocol::{Element, Money, Spend};
 use tokio::time::sleep;
 
 use super::answer::Answer;
+use super::caps::{decide, tier_for};
 use super::closing::{clear_doubts, close};
 use super::deliver::{IfRunning, Outcome, Signed, spend};
 use super::jobs::{self, Next};
 use super::patience::{Patience, Tally};
 use crate::clock::now;
 use crate::core::delivery::{Call, Move, Verdict};
-use crate::core::lanes::{Demand, LaneId, Plan, Purpose, Scene, Settled, Step, Totals};
-use crate::disk::leases::{Lease, Place};
+use crate::core::lanes::{Demand, LaneId, Purpose, Scene, Settled, Step, Totals};
+use crate::disk::leases::{Lease, Place, Wish};
 use crate::disk::state::State;
 use crate::error::{Error, Result, Shortfall};
 use crate::limits;
@@ -201,9 +202,9 @@ impl<'a> Payer<'a> {
     async fn find_lane(&mut self) -> Result<Held> {
         let (wallet, digest, home) = (self.wallet, self.digest, &self.wallet.home);
         let (began, since) = (Instant::now(), now());
-        let mut place = home
-            .lane_leases
-            .join_queue(reserve_for(wallet, self.quote_patiently(None).await?.0)?)?;
+        let cost = self.quote_patiently(None).await?.0;
+        let wish = Wish { price: cost.price, tier: reserve_for(wallet, cost)?, since };
+        let mut place = home.lane_leases.join_queue(wish)?;
         let mut shares = home.options.parallel || self.purpose == Purpose::Signed;
         let (mut search, mut tally) = (DepositSearch::NotBegun, Tally::default());
         while began.elapsed() < limits::QUEUE_TIME {
@@ -232,7 +233,12 @@ impl<'a> Payer<'a> {
                     tally.count(&jobs, wallet);
                     match jobs::run(wallet, jobs, fee).await {
                         // The lane is left open, and there may be others.
-                        Err(Error::Unsettled | Error::InProgress) => {}
+                        Err(Error::InProgress) => {}
+                        // The app's own request has not left, so it may be sent again.
+                        Err(Error::Unsettled) => {
+                            let cause = "a built-in call went unanswered".into();
+                            self.patience.endure(Error::Unreachable(cause)).await?;
+                        }
                         Ok(_) => self.patience.succeeded(),
                         Err(cause) => drop(self.patience.endure(cause).await?),
                     }
@@ -277,39 +283,6 @@ fn reserve_for(wallet: &Wallet, Cost { price, is_mostly_output }: Cost) -> Resul
         return Err(Error::CallCap { price, cap, is_mostly_output });
     }
     Ok(tier_for(wallet, price))
-}
-
-/// The public tier for `price` (P2), or the price itself where no tier will do.
-pub(crate) fn tier_for(wallet: &Wallet, price: Money) -> Money {
-    let is_allowed = |tier: &Money| wallet.home.options.max_call.is_none_or(|cap| *tier <= cap);
-    wallet.home.identity.deployment.tier_for(price).filter(is_allowed).unwrap_or(price)
-}
-
-/// The lanes' plan, within the owner's cap for the day.
-pub(crate) fn decide(
-    wallet: &Wallet,
-    state: &State,
-    scene: &Scene,
-    demand: Demand,
-) -> Result<Plan> {
-    let mut tier = demand.tier;
-    if let Some(cap) = wallet.home.options.max_day {
-        let spent = state.history.charged_today(scene.now);
-        let (price, room) = (demand.price, cap.nanos().saturating_sub(spent));
-        if price.nanos() > room {
-            return Err(Error::DayCap { price, spent, cap });
-        }
-        if tier.nanos() > room {
-            tier = price;
-        }
-        // Open reserves are mostly refunded, so they delay a call and do not refuse it.
-        if tier.nanos() + wallet.home.lane_leases.reserved() + state.lanes.pending_elsewhere(scene)
-            > room
-        {
-            return Ok(Plan::Wait);
-        }
-    }
-    Ok(state.lanes.plan(&Demand { tier, ..demand }, scene))
 }
 
 fn shortfall(wallet: &Wallet, state: &State, Cost { price, is_mostly_output }: Cost) -> Error {

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, mpsc, watch};
 
 use super::answer::{Reply, is_event_stream};
 use super::watch::Watch;
-use super::{jobs, settlement};
+use super::{caps, jobs, settlement};
 use crate::clock::now;
 use crate::core::delivery::{Delivery, Heard};
 use crate::core::lanes::{Draft, Lanes, Purpose, Settled, Step, lane_of};
@@ -143,10 +143,11 @@ impl<'a> Signed<'a> {
         let (home, draft, claim) = (&self.wallet.home, self.draft.clone(), self.spend.claim);
         let (path, digest) =
             (self.request.path().to_owned(), self.request.digest(&home.identity.id));
-        let model = self.request.model();
+        let (model, cap) = (self.request.model(), home.options.max_day);
         let begin = move |state: &mut State| {
             state.check_not_halted()?;
-            Ok(state.lanes.begin(&draft, claim, (&path, model, digest), now()))
+            Ok(caps::allows(cap, state, &draft, now())
+                && state.lanes.begin(&draft, claim, (&path, model, digest), now()))
         };
         home.state.change(begin).await
     }

@@ -4,6 +4,7 @@ mod ahead;
 pub mod answer;
 pub mod background;
 pub mod call;
+pub mod caps;
 mod closing;
 pub mod cut_off;
 pub mod deliver;

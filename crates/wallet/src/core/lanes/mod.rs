@@ -14,6 +14,7 @@ mod holds;
 mod payouts;
 mod plan;
 pub mod rehearsal;
+pub mod reserves;
 mod spend;
 mod strays;
 #[cfg(test)]
@@ -496,12 +497,6 @@ impl Lanes {
 
     pub fn contains(&self, id: LaneId) -> bool {
         self.lanes.contains_key(&id)
-    }
-
-    /// The reserves of open spends, apart from those of the calls that this process is making.
-    pub fn pending_elsewhere(&self, scene: &Scene) -> u64 {
-        let elsewhere = |lane: &&Lane| scene.busy.get(&lane.id()) != Some(&Busy::Paying);
-        self.lanes.values().filter(elsewhere).map(Lane::pending).sum()
     }
 
     fn status(&self, lane: &Lane, scene: &Scene) -> Status {

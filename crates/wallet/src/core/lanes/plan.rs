@@ -14,6 +14,7 @@ use quietmeter_protocol::{Element, Money};
 use super::crossing::Urgency;
 use super::holds::Hold;
 use super::lane_of;
+use super::reserves::round_reserves;
 use super::{Busy, Lane, LaneId, Lanes, Millis, Purpose, Scene, Status, Step, elapsed};
 use crate::limits;
 
@@ -210,7 +211,7 @@ impl<'a> Planner<'a> {
             .or_else(|| is_crossing.then_some(Plan::Wait))
             .or_else(|| (patient && self.will_have(with_spare)).then_some(Plan::Wait))
             // The last of the money. The price says less about the wallet than its balance would.
-            .or_else(|| self.provide(price, price.nanos()))
+            .or_else(|| round_reserves(price, tier).find_map(|it| self.provide(it, it.nanos())))
             .or_else(|| self.will_have(price.nanos()).then_some(Plan::Wait))
             .unwrap_or(Plan::Nothing)
     }
