@@ -132,6 +132,8 @@ pub const PRICE_VOTERS: usize = 5;
 pub const DEPOSIT_DELAY: Duration = Duration::from_secs(3);
 /// It usually takes much less than this.
 pub const DEPOSIT_MOMENT: Duration = Duration::from_millis(200);
+/// A wallet can go back on the roots that it saw this long before its newest, and on none twice as old.
+pub const FALLBACK_TIME: Duration = Duration::from_secs(15);
 
 /// A deposit code's number is drawn from this many, and from two more for each one funded in its
 /// epoch. Two copies of a wallet hand out the same code once in so many times, and a search for

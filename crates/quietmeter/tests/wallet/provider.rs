@@ -116,11 +116,15 @@ async fn a_head_from_the_future_stops_the_spends_that_would_name_it() -> Result<
     let (next, epoch) = (grow(&testbed, 1).await?, public.epoch + 1);
     let after_next = grow(&testbed, 1).await?;
     // Everyone else is held at `public`, while this wallet is shown later heads just once. It may go
-    // back to the tree that it held before the last, and not to an earlier epoch.
-    for (futures, falls_back) in
-        [(&[Head { epoch, ..public }][..], false), (&[next, after_next], false), (&[next], true)]
-    {
-        for future in futures {
+    // back to a tree that it held moments before the last, and not to an older one or an earlier epoch.
+    let (at_once, later) = (Duration::ZERO, 2 * quietmeter_wallet::limits::FALLBACK_TIME);
+    for (futures, pause, falls_back) in [
+        (&[Head { epoch, ..public }][..], at_once, false),
+        (&[next, after_next], later, false),
+        (&[next, after_next], at_once, true),
+    ] {
+        for (number, future) in (0..).zip(futures) {
+            tokio::time::sleep(number * pause).await;
             stand_in.replace(HEADS_PATH, signed(&testbed, &[*future])?);
             wallet.balance().await?;
         }

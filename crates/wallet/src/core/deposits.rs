@@ -10,6 +10,7 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use super::lanes::Draft;
+use super::{Millis, elapsed};
 use crate::limits;
 
 /// The epoch of a deposit code, and its number within that epoch.
@@ -43,9 +44,12 @@ pub(crate) struct Deposits {
     pub paths: Vec<(Commitment, TicketId)>,
     /// The newest head, which `tracker` stands at.
     pub head: Option<Head>,
-    /// The tree that `tracker` stood at before it last grew. The wallet falls back no further.
+    /// A tree that `tracker` stood at shortly before it last grew. The wallet falls back no further.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier: Option<Frontier>,
+    /// The tree that is to take its place, and when the wallet left that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    next_earlier: Option<(Millis, Frontier)>,
     /// The tree that proofs made ahead of time use (P2).
     pub checkpoint: Option<(Height, Frontier)>,
     /// Up to here, every leaf has been compared with codes that another copy could have made.
@@ -82,6 +86,7 @@ impl Deposits {
             paths: Vec::new(),
             head: None,
             earlier: None,
+            next_earlier: None,
             checkpoint: None,
             searched: created.clone(),
             rescan: None,
@@ -255,11 +260,24 @@ impl Deposits {
         head: Head,
         tracker: Tracker,
         checkpoint: Option<(Height, Frontier)>,
+        now: Millis,
     ) {
         if self.tracker.frontier().size() < head.size {
-            self.earlier = Some(self.tracker.frontier().clone());
+            self.remember_tree(now);
         }
         (self.head, self.tracker, self.checkpoint) = (Some(head), tracker, checkpoint);
+    }
+
+    /// Has `earlier` lie before every root of the last [`limits::FALLBACK_TIME`], and not much further back.
+    fn remember_tree(&mut self, now: Millis) {
+        let is_within = |at, time| at <= now && elapsed(at, now) < time;
+        let held = self.tracker.frontier();
+        self.earlier = Some(match &self.next_earlier {
+            Some((at, _)) if is_within(*at, limits::FALLBACK_TIME) => return,
+            Some((at, tree)) if is_within(*at, 2 * limits::FALLBACK_TIME) => tree.clone(),
+            _ => held.clone(),
+        });
+        self.next_earlier = Some((now, held.clone()));
     }
 
     /// The roots that a spend may name. The checkpoint is the one that passed the wallet's checks,

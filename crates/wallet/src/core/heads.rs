@@ -85,7 +85,7 @@ pub(crate) enum Standing {
 /// A head on offer that is older than the wallet's, and its checked tree.
 ///
 /// That happens when the ledger is down and the gateways that had its last root are gone too. The wallet
-/// goes back only to a tree that extends the one which it held before, in the same epoch. A provider
+/// goes back only to a tree that extends one which it held moments before, in the same epoch. A provider
 /// could have shown it that tree in the first place, so the step back tells it nothing new.
 pub(crate) struct Fallback {
     pub head: Head,

@@ -233,7 +233,7 @@ impl Ledger {
                     return Ok(None);
                 }
                 (state.head, state.schedule) = (Some(signed), schedule);
-                state.deposits.advance(head, tracker, checkpoint);
+                state.deposits.advance(head, tracker, checkpoint, now());
                 let found = take_in(&identity, state, &pass, reached, &codes);
                 Ok(Some((found, state.deposits.needs_rescan())))
             })
