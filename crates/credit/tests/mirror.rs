@@ -82,7 +82,8 @@ fn it_serves_a_wallet_that_goes_from_any_root_to_any_later_one() {
         }
     }
     assert_eq!(mirror.tile(id("0/257.209")), None, "no root has that deposit");
-    assert!(mirror.edge(&heads[3]).is_none(), "an older head moves nothing");
+    assert_eq!(catch_up(&mut mirror, &heads[3], tree), 0, "an older head needs no fetch");
+    assert!(mirror.tile(id("0/257.208")).is_some(), "and costs no tile");
 }
 
 #[test]
@@ -129,6 +130,27 @@ fn it_leaves_a_history_that_the_ledger_has_given_up() {
         catch_up(&mut mirror, &head(&new), &new);
         for name in ["0/0", "0/1", "0/2.88", "1/0.2"] {
             assert_eq!(mirror.tile(id(name)).as_deref(), new.tile(id(name)), "{name} of {size}");
+        }
+    }
+}
+
+#[test]
+fn it_follows_a_restored_tree_that_is_smaller_than_the_lost_one() {
+    let old = tree_of(0..600);
+    for (shared, size) in [(1, 2), (100, 300), (520, 599)] {
+        let mut mirror = Mirror::new(9999);
+        catch_up(&mut mirror, &head(&old), &old);
+        let restored = tree_of(0..shared);
+        catch_up(&mut mirror, &head(&restored), &restored);
+
+        let new = tree_of((0..shared).chain(5000..5000 + size - shared));
+        let errand = mirror.edge(&head(&new)).expect("this tree has not been checked");
+        assert!(run(&mut mirror, errand, &new).is_err());
+        let errand = mirror.whole_edge(&head(&new));
+        run(&mut mirror, errand, &new).unwrap();
+        catch_up(&mut mirror, &head(&new), &new);
+        for tile in Frontier::tiles(size) {
+            assert_eq!(mirror.tile(tile).as_deref(), new.tile(tile), "{tile} of {size}");
         }
     }
 }

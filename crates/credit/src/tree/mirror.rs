@@ -18,7 +18,7 @@ use super::{ARITY, Frontier, TILE_LEVELS, TILE_WIDTH, TileId, Tiles, TreeError, 
 pub struct Mirror {
     /// The widest copy of each tile, by level and index. Every narrower name is a prefix of it.
     levels: [BTreeMap<u64, Bytes>; TILE_LEVELS],
-    /// The size and root of the newest tree whose edge is held.
+    /// The size and root of the tree whose edge was checked last.
     tree: Option<(u64, Root)>,
     /// How many of the newest full tiles of deposits are kept. The levels above are always kept.
     room: u64,
@@ -57,7 +57,7 @@ impl Mirror {
         Self { levels: Default::default(), tree: None, room, history: 0 }
     }
 
-    /// The number of deposits in the newest tree whose edge it holds.
+    /// The number of deposits in the tree that it follows.
     pub fn size(&self) -> u64 {
         self.tree.map_or(0, |(size, _)| size)
     }
@@ -70,9 +70,9 @@ impl Mirror {
     }
 
     /// What moves it on to `head`, whose signature the caller has checked. `None` if it is there
-    /// already, or further.
+    /// already. A smaller tree is checked too, since a restored ledger's need not be part of this one.
     pub fn edge(&self, head: &Head) -> Option<Errand> {
-        if head.size < self.size() || self.tree == Some((head.size, head.root)) {
+        if self.tree == Some((head.size, head.root)) {
             return None;
         }
         Some(self.edge_with(head, |id| self.tile(id)))
@@ -140,7 +140,7 @@ impl Mirror {
                 self.levels[id.level()].insert(id.index(), tile.into());
             }
         }
-        self.tree = checked.tree.filter(|(size, _)| *size >= self.size()).or(self.tree);
+        self.tree = checked.tree.or(self.tree);
         self.levels[0] = self.levels[0].split_off(&self.oldest_kept());
     }
 }
