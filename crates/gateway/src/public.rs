@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quietmeter_credit::tree::TileId;
-use quietmeter_ledger_client::{LedgerClient, Window};
+use quietmeter_ledger_client::{HELD_HEADS_PATH, LedgerClient, Window};
 use quietmeter_meter::PriceTable;
 use quietmeter_mirror::Following;
 use quietmeter_protocol::api::{self, Code};
@@ -41,6 +41,7 @@ pub struct Public {
     pub shown: watch::Receiver<Option<Arc<Window>>>,
     tile_fetches: Quota,
     heads: Kept<Window>,
+    held_heads: Kept<Window>,
     notices: Kept<Notices>,
     prices: Kept<PriceTable>,
     prices_v2: Kept<PriceTable>,
@@ -87,6 +88,7 @@ impl Public {
             shown,
             tile_fetches: Quota::new(limits::UNPAID_IN_FLIGHT),
             heads: Kept(None.into()),
+            held_heads: Kept(None.into()),
             notices: Kept(None.into()),
             prices: Kept(None.into()),
             prices_v2: Kept(None.into()),
@@ -131,8 +133,10 @@ impl Public {
             }
             api::HEADS_PATH => {
                 let window = self.shown.borrow().clone().expect("it was there at the start");
-                let all = |it: &Window| it.heads().iter().flat_map(SignedHead::to_bytes).collect();
-                (FRESH_BYTES, self.heads.of(&window, all))
+                (FRESH_BYTES, self.heads.of(&window, end_to_end))
+            }
+            HELD_HEADS_PATH => {
+                (FRESH_BYTES, self.held_heads.of(&gateway.window.borrow(), end_to_end))
             }
             target if let Some(name) = target.strip_prefix(api::TILES_PATH) => {
                 (LASTING_BYTES, self.tile(name, gateway, &source).await?)
@@ -184,6 +188,10 @@ impl Public {
             Refusal::new(Code::RootUnknown, "this gateway cannot reach the ledger for that tile")
         })
     }
+}
+
+fn end_to_end(window: &Window) -> Bytes {
+    window.heads().iter().flat_map(SignedHead::to_bytes).collect()
 }
 
 fn parse_look_up(question: &str) -> Option<(Nullifier, RangeInclusive<Epoch>, Option<Generation>)> {

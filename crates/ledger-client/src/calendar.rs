@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
-/// For reports only. Each date is from one machine's clock, so no rule may depend on it.
+/// Each date is from one machine's clock, so no replicated rule may depend on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Calendar {
     pub epoch_ms: u64,
@@ -14,10 +14,13 @@ pub struct Calendar {
 }
 
 impl Calendar {
+    /// In place of a date, from the first epoch whose date was lost in a restore.
+    pub const UNKNOWN: u64 = 0;
+
     /// When `epoch` began, or will. An epoch before the first note is counted back from that.
     pub fn start_ms(&self, epoch: Epoch) -> Option<u64> {
         let nearest = self.starts.range(..=epoch).next_back().or(self.starts.first_key_value());
-        let (noted, start) = nearest?;
+        let (noted, start) = nearest.filter(|(_, start)| **start != Self::UNKNOWN)?;
         let epochs = i64::from(epoch) - i64::from(*noted);
         start.checked_add_signed(epochs.checked_mul(self.epoch_ms.try_into().ok()?)?)
     }

@@ -22,4 +22,4 @@ pub use payouts::{
     VoucherRefusal, verdict_as_json,
 };
 pub use status::{Phase, Routine, Status, Totals};
-pub use watch::Window;
+pub use watch::{HELD_HEADS_PATH, Window};

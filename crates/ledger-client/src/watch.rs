@@ -16,6 +16,10 @@ use crate::limits::{ATTEMPT, LAST_RETRY, WATCH_ATTEMPT};
 use crate::message::{Request, Success};
 use crate::{Error, LedgerClient, notices};
 
+/// Where a gateway serves its whole [`Window`] to `quietmeter restore`, in the form of the heads that
+/// wallets get. Those lack any head whose tiles the gateway has yet to fetch.
+pub const HELD_HEADS_PATH: &str = "/quietmeter/v1/held-heads";
+
 /// The newest signed head of each of the last 64 roots (C8), with notices that hold every switch up to
 /// the newest one's epoch. So an epoch is only ever known together with its generation (K4).
 #[derive(Clone, Debug, PartialEq, Eq)]

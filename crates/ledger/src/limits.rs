@@ -64,6 +64,11 @@ pub const TICK_MS: u64 = 60_000;
 /// An epoch's date is noted if it is further than this from the expected one. So many notes are kept.
 pub const DATE_SLACK_MS: u64 = 30_000;
 pub const DATES: usize = 1024;
+/// A restore allows for dates that are wrong by this much, and by one epoch more.
+pub const DATE_ERROR_MS: u64 = 3_600_000;
+/// A restore numbers views by its date in microseconds, which may have been wrong. A century is too
+/// little to use up the numbers.
+pub const VERSIONS_AHEAD: Duration = Duration::from_hours(100 * 365 * 24);
 pub const CHECKPOINT_AGE: Duration = Duration::from_secs(30);
 pub const CONTROL_EVERY: Duration = Duration::from_millis(500);
 

@@ -16,7 +16,7 @@ use quietmeter_protocol::{
 use quietmeter_shardmap::{Command, Refusal, Restoration, ShardMap, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{DATES, TICK_MS};
+use crate::limits::{DATE_ERROR_MS, DATES, TICK_MS};
 use crate::payment::{Payment, PaymentsHash};
 use crate::payouts::{self, AppendStubs, Now, Payouts};
 
@@ -151,11 +151,23 @@ pub struct Added {
     pub chain: Arc<Chain>,
     /// What `chain` says of switches.
     pub schedule: Schedule,
-    /// How much of [`State::time`] was skipped by switches that did not wait for their epoch.
+    /// How much of [`State::time`] was skipped, by switches that did not wait for their epoch and by
+    /// restores, which cannot tell how long the epochs since a backup really were.
     pub hurried: u64,
     pub payouts: Payouts,
     /// What [`State::calendar`] counts from.
     pub dates: BTreeMap<Epoch, u64>,
+    /// Set by a restore, if the backup's dates allow.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ceiling: Option<Ceiling>,
+}
+
+/// The furthest that a lost ledger can have come by the date of its restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ceiling {
+    pub epoch: Epoch,
+    /// Each later generation may have cut one more epoch short.
+    pub generation: Generation,
 }
 
 /// Why the ledger does not take a chain of notices.
@@ -228,13 +240,15 @@ impl State {
         heads: &[Head],
     ) -> Result<Self, Refusal> {
         self.added.payouts.pause(Pause::Restored);
+        if !self.added.dates.is_empty() {
+            // The lost ledger may have stood still since, or have cut epochs short.
+            self.added.dates.insert(self.head().epoch + 1, Calendar::UNKNOWN);
+        }
         self.heads.clear();
         heads.iter().for_each(|head| self.admit(*head));
-        if !restoration.knows_epoch {
-            // Wallets may have seen this root with a later checkpoint than the backup's.
-            self.admit(Head { checkpoint: self.head().height, ..self.head() });
-        }
-        self.time = self.time.max(self.next_epoch_at() - self.epoch_ms);
+        // Wallets may have seen this root with a later checkpoint than any of these heads has.
+        self.admit(Head { checkpoint: self.head().height, ..self.head() });
+        self.skip_to(self.head().epoch);
         let map = Arc::new(Arc::unwrap_or_clone(self.map).restored(restoration)?);
         Ok(Self { history, first_version: restoration.version, map, ..self })
     }
@@ -256,6 +270,31 @@ impl State {
 
     pub fn calendar(&self) -> Calendar {
         Calendar { epoch_ms: self.epoch_ms, starts: self.added.dates.clone() }
+    }
+
+    /// `None` if this state has no date to count from, or one that is after `now_ms`.
+    pub fn ceiling_at(&self, now_ms: u64) -> Option<Ceiling> {
+        let (calendar, epoch) = (self.calendar(), self.head().epoch);
+        let noted = calendar.starts.keys().rev().copied().filter(|noted| *noted < epoch);
+        let mut dated = [epoch].into_iter().chain(noted);
+        let (from, began) = dated.find_map(|it| Some((it, calendar.start_ms(it)?)))?;
+        let passed = (now_ms + DATE_ERROR_MS).checked_sub(began)? / self.epoch_ms;
+        let epoch = Epoch::try_from(u64::from(from) + passed + 1).ok()?;
+        Some(Ceiling { epoch, generation: self.added.schedule.of(from) })
+    }
+
+    /// The latest epoch that a store node can truthfully show a restored ledger.
+    pub fn latest_showable(&self) -> Epoch {
+        self.added.ceiling.map_or(Epoch::MAX, |Ceiling { epoch, generation }| {
+            let switches = self.added.schedule.newest().saturating_sub(generation);
+            epoch.saturating_add(switches).max(self.head().epoch)
+        })
+    }
+
+    /// Gateways take spends of the epoch before, whose floors reach back a lifetime. One more epoch
+    /// lets the calls that they took before the turn finish.
+    pub fn horizon_in(&self, epoch: Epoch) -> Epoch {
+        epoch.saturating_sub(self.lifetime).saturating_sub(2)
     }
 
     /// The ledger's chain, joined with one that gives `schedule`. A restored ledger takes a switch
@@ -340,7 +379,11 @@ impl State {
                     offers.iter().map(|(offer, paid)| self.deposit(offer, *paid, leaves));
                 return outcomes.collect::<io::Result<_>>().map(Outcome::Deposits);
             }
+            Change::Map(command @ Command::Show { showing, .. }) if self.format >= 3 => {
+                return Ok(Outcome::Map(self.show(command, showing.epoch)));
+            }
             Change::Map(command) => {
+                // As the members of format 2 do. See `show` for the later ones.
                 if let Command::Show { showing, .. } = command {
                     self.reach(showing.epoch);
                 }
@@ -446,14 +489,32 @@ impl State {
         }
     }
 
+    /// Only a restored ledger takes a store node's epoch, and only with the rest of its showing.
+    fn show(&mut self, command: &Command, epoch: Epoch) -> Result<Version, Refusal> {
+        let (was_restoring, version) = (self.map.is_restoring(), self.map.version());
+        Arc::make_mut(&mut self.map).apply(command)?;
+        if was_restoring && self.map.version() > version {
+            self.skip_to(epoch);
+            self.reach(epoch);
+        }
+        Ok(self.map.version())
+    }
+
+    /// Moves the time on to the start of `epoch`, if that is later. None of it counts as having
+    /// passed, so it brings no new day's limit on payouts.
+    fn skip_to(&mut self, epoch: Epoch) {
+        let start = u64::from(epoch.saturating_sub(1)) * self.epoch_ms;
+        let skipped = start.saturating_sub(self.time);
+        self.time += skipped;
+        self.added.hurried += skipped;
+    }
+
     /// Moves on to the start of `epoch`, if that is later. Only a restored ledger skips any (S15).
     fn reach(&mut self, epoch: Epoch) {
         if epoch > self.head().epoch {
             self.time = u64::from(epoch - 1) * self.epoch_ms;
             self.admit(Head { epoch, ..self.head() });
-            // Gateways take spends of the epoch before, whose floors reach back a lifetime. One more
-            // epoch lets the calls that they took before this turn finish.
-            let horizon = self.head().epoch.saturating_sub(self.lifetime).saturating_sub(2);
+            let horizon = self.horizon_in(epoch);
             let announced = Arc::make_mut(&mut self.map).apply(&Command::AnnounceHorizon(horizon));
             announced.expect("an announcement is never refused");
         }

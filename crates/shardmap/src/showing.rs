@@ -55,7 +55,7 @@ pub struct Showing {
 
 impl Showing {
     /// The highest version that some ledger is known to have used.
-    pub(crate) fn version(&self) -> Version {
+    pub fn version(&self) -> Version {
         let views = self.holdings.iter().filter_map(|held| held.view.as_ref());
         views.map(|view| view.number).fold(self.roster.version, Version::max)
     }

@@ -3,7 +3,7 @@
 //! Billing cannot always know the order: two requests are funded interleaved, and an answer may never
 //! come. Tiles know it, but not the payments. Nothing here is trusted until it leads to a signed root.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -11,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use quietmeter_credit::tree::{Leaf, TILE_WIDTH, TileId};
-use quietmeter_protocol::{DeploymentId, DepositCode};
+use quietmeter_ledger_client::Deposit;
+use quietmeter_protocol::{DeploymentId, DepositCode, Head};
 
 use crate::disk::{Disk, Reading};
 use crate::payment::{Deposits, Order, Payment};
@@ -24,9 +25,26 @@ pub struct Record {
     code: DepositCode,
     pub leaf: Leaf,
     pub payment: Option<Payment>,
-    /// `None` if billing got no answer, or kept none.
-    index: Option<u64>,
+    /// `None` if billing was refused, got no answer, or kept none.
+    pub index: Option<u64>,
 }
+
+impl Record {
+    pub fn deposit(&self) -> Deposit {
+        Deposit { code: self.code, amount: self.leaf.amount }
+    }
+
+    /// The same for each record of one code and amount.
+    pub fn key(&self) -> Key {
+        self.leaf.to_bytes()
+    }
+
+    pub fn cannot_have_been_made(&self) -> String {
+        format!("{self} cannot have been made: leave it out")
+    }
+}
+
+type Key = [u8; Leaf::BYTES];
 
 impl fmt::Display for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -70,19 +88,21 @@ pub struct Later {
 }
 
 impl Later {
-    /// A place is filled from a tile, or else by the record with its index, or else by the next
-    /// record that has no place.
+    /// For a file of `from` deposits. A place is filled from a tile, or else by the record with its
+    /// index, or else by the next record that has no place.
     pub async fn gather<F: Future<Output = Option<Bytes>>>(
         disk: &Disk,
-        places: Range<u64>,
+        from: u64,
+        heads: &[Head],
         records: &[Record],
         tile: &impl Fn(TileId) -> F,
     ) -> Result<Self> {
-        let mut placed = from_tiles(places.clone(), tile).await;
+        let sizes: BTreeSet<u64> = heads.iter().map(|head| head.size).collect();
+        let places = from..sizes.last().copied().unwrap_or_default();
+        let mut placed = from_tiles(places.clone(), &sizes, tile).await;
         let key = |leaf: &Leaf| *leaf.commitment.0.as_bytes();
         let mut known: HashSet<_> = placed.values().map(key).collect();
-        let (from, leaves): (_, Vec<Leaf>) =
-            (places.start, records.iter().map(|r| r.leaf).collect());
+        let leaves: Vec<Leaf> = records.iter().map(|record| record.leaf).collect();
         let in_file = move |disk: &Reading| {
             let tree = disk.tree()?;
             let find = |leaf: &Leaf| Ok(tree.find(&leaf.commitment, from)?.is_some());
@@ -101,7 +121,7 @@ impl Later {
 
         // Where two records name one code, that with an index is the one that was funded.
         let payments: HashMap<_, _> =
-            records.iter().rev().map(|r| (key(&r.leaf), r.payment)).collect();
+            records.iter().rev().map(|record| (record.key(), record.payment)).collect();
         let gaps = places.clone().filter(|index| !placed.contains_key(index)).count();
         let (missing, is_guess) =
             (gaps.saturating_sub(unplaced.len()), gaps.min(unplaced.len()) > 0);
@@ -110,10 +130,11 @@ impl Later {
         let ordered: Vec<Leaf> = ordered.collect();
         Ok(Self {
             from,
-            unrecorded: ordered.iter().filter(|it| !payments.contains_key(&key(it))).count() as u64,
+            unrecorded: ordered.iter().filter(|it| !payments.contains_key(&it.to_bytes())).count()
+                as u64,
             ordered: ordered
                 .iter()
-                .map(|it| (*it, payments.get(&key(it)).copied().flatten()))
+                .map(|it| (*it, payments.get(&it.to_bytes()).copied().flatten()))
                 .collect(),
             missing: missing as u64,
             is_guess,
@@ -131,8 +152,8 @@ impl Later {
         let tiles = "name a gateway that has kept running, with --gateway, so that its tiles give";
         match self.missing {
             0 if self.is_guess => format!(
-                "the deposits do not lead to the signed root: one {place} is out of order or has \
-                 the wrong amount; give each its `index`, or {tiles} their order"
+                "the deposits do not lead to the signed root: one {place} is out of order, was \
+                 refused or has the wrong amount; give each its `index`, or {tiles} their order"
             ),
             0 => format!(
                 "the deposits do not lead to the signed root: one {place} has the wrong code, \
@@ -147,18 +168,28 @@ impl Later {
     }
 }
 
-/// The deposits in `places` of which a gateway has the tile, in a tree that ends with them.
+/// The deposits in `places` of which a gateway has the tile, in a tree of one of these `sizes`.
 async fn from_tiles<F: Future<Output = Option<Bytes>>>(
     places: Range<u64>,
+    sizes: &BTreeSet<u64>,
     tile: &impl Fn(TileId) -> F,
 ) -> BTreeMap<u64, Leaf> {
-    let fetch = |number: u64| {
-        let name = match places.end - number * TILE_WIDTH {
-            width @ ..TILE_WIDTH => format!("0/{number}.{width}"),
-            _ => format!("0/{number}"),
-        };
-        let bytes = tile(name.parse().expect("a signed head's tree has this tile"));
-        async move { (number * TILE_WIDTH, bytes.await.unwrap_or_default()) }
+    let fetch = async |number: u64| {
+        let first = number * TILE_WIDTH;
+        let widths = sizes.range(first.max(places.start) + 1..);
+        let widths: BTreeSet<u64> = widths.map(|size| TILE_WIDTH.min(size - first)).collect();
+        // The ledger may have been lost before any gateway had the newest heads' tiles.
+        for width in widths.into_iter().rev() {
+            let name = match width {
+                TILE_WIDTH => format!("0/{number}"),
+                _ => format!("0/{number}.{width}"),
+            };
+            let id = name.parse().expect("a signed head's tree has this tile");
+            if let Some(bytes) = tile(id).await {
+                return (first, bytes);
+            }
+        }
+        (first, Bytes::new())
     };
     let numbers = places.start / TILE_WIDTH..places.end.div_ceil(TILE_WIDTH);
     let numbers = numbers.filter(|_| !places.is_empty());

@@ -3,22 +3,29 @@
 //! This brings back the deposits, the heads and the notices. The store nodes bring back the shard map (S15).
 
 mod later;
+mod log;
+mod sorted;
 
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use quietmeter_credit::tree::{Frontier, TileId, Tiles};
+use quietmeter_credit::tree::{Frontier, Leaf, TileId, Tiles};
 use quietmeter_files::Draft;
+use quietmeter_ledger_client::Deposit;
 use quietmeter_ledger_client::message::FORMAT;
 use quietmeter_protocol::{Head, Notices, SignedHead};
 use quietmeter_shardmap::{NodeSpec, Restoration, Version};
 
 use self::later::{Later, Record};
+use self::log::{Safe, safe_to_apply};
+use self::sorted::Sorted;
 use crate::Config;
+use crate::calendar::date;
 use crate::disk::{Applied, Disk, FILE_NAME, Purpose, Reading, Writing};
+use crate::payment::Payment;
 use crate::state::{Change, Offer, Outcome, State};
 
 /// What survives elsewhere of the time after a backup.
@@ -27,6 +34,10 @@ pub struct SinceBackup {
     /// Signed heads end to end, as one or more gateways serve them. Wallets halt at a ledger that
     /// contradicts a head, so the restored one has to lead to these.
     pub heads: Vec<u8>,
+    /// None of them is from a gateway that is still running, so the epoch may have turned since.
+    pub heads_are_saved: bool,
+    /// Go on although billing's indexes show that there were later heads.
+    pub forgets_later_heads: bool,
     /// Chains of notices, each as a gateway serves it or a bundle holds it.
     pub notices: Vec<Vec<u8>>,
     /// Billing's records, as bodies of requests in which a deposit may also give its `index`. They may
@@ -37,13 +48,17 @@ pub struct SinceBackup {
 }
 
 /// What a restore has made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Restored {
     pub head: Head,
+    /// If not, the ledger serves no heads and takes no deposits until the store nodes have told it.
+    pub knows_epoch: bool,
     /// Deposits that came from tiles alone. Whatever payments they named are lost.
     pub unrecorded: u64,
     /// Deposits that no head holds yet, and the next one will.
     pub unpublished: u64,
+    /// Billing's records that nothing shows to have been funded. It must send them again.
+    pub unfunded: Vec<Deposit>,
 }
 
 /// Begins a new history from `file`, in the empty data directory of a stopped node. The other nodes
@@ -71,10 +86,12 @@ pub async fn restore<F: Future<Output = Option<Bytes>>>(
             io::copy(&mut fs::File::open(file)?, &mut draft.file())?;
             let disk = Disk::open(draft.path(), Purpose::Backup)?;
             let (state, log) = read(config, &disk).await?;
-            let has_log = !log.is_empty();
+            let switched = joined_notices(config, &state, &since.notices)?.schedule().newest();
+            let Safe { changes, lacks_ticks } = safe_to_apply(log, switched);
+            let has_log = !changes.is_empty();
             let rewrite = async {
-                let state = if with_log { apply(&disk, state, log).await?.0 } else { state };
-                rewrite(config, &disk, state, since, &records, &tile).await
+                let state = if with_log { apply(&disk, state, changes).await?.0 } else { state };
+                rewrite(config, &disk, (state, !lacks_ticks), since, &records, &tile).await
             };
             match rewrite.await {
                 Ok(restored) => {
@@ -102,29 +119,14 @@ async fn read(config: &Config, disk: &Disk) -> Result<(State, Vec<Change>)> {
         openraft::EntryPayload::Normal(change) => Some(change),
         _ => None,
     });
-    Ok((applied.state, safe_to_apply(changes.collect())))
+    Ok((applied.state, changes.collect()))
 }
 
-/// Leaves out of a log's end whatever would do harm if no majority took it, and is known elsewhere if one did.
-fn safe_to_apply(log: Vec<Change>) -> Vec<Change> {
-    // A switch is hurried only once it is committed.
-    let committed = log.iter().rposition(|change| matches!(change, Change::Hurry(_))).unwrap_or(0);
-    let is_safe = |(at, change): &(usize, Change)| match change {
-        // It would give a view that never was. The store nodes know the others.
-        Change::Map(_) => false,
-        // It may since have lapsed and been refunded. Billing replays the others.
-        Change::Payouts(_) => false,
-        // Tickets that were spent after its epoch could be spent again (K4). The store nodes know the others.
-        Change::Notices(..) => *at < committed,
-        _ => true,
-    };
-    log.into_iter().enumerate().filter(is_safe).map(|(_, change)| change).collect()
-}
-
+/// `knows_epoch` is false if `state` may be missing turns of the epoch that its file had.
 async fn rewrite<F: Future<Output = Option<Bytes>>>(
     config: &Config,
     disk: &Disk,
-    state: State,
+    (state, knows_epoch): (State, bool),
     since: &SinceBackup,
     records: &[Record],
     tile: &impl Fn(TileId) -> F,
@@ -132,35 +134,45 @@ async fn rewrite<F: Future<Output = Option<Bytes>>>(
     let notices = joined_notices(config, &state, &since.notices)?;
     let heads = joined_heads(config, &state, &since.heads, &notices)?;
     let newest = *heads.last().expect("a state has a head");
-    let later = Later::gather(disk, state.frontier.size()..newest.size, records, tile).await?;
-    // These codes were young enough when they were first funded.
-    let opened = state.head().epoch;
-    let offer = |(leaf, payment)| (Offer { leaf, opened }, payment);
-    let ordered = Change::deposit(later.ordered.iter().copied().map(offer).collect());
+    let later = Later::gather(disk, state.frontier.size(), &heads, records, tile).await?;
+    let ordered = fund_again(&state, later.ordered.iter().copied());
     let (state, _) = apply(disk, state, vec![ordered]).await?;
     check_roots(disk, &state, &heads, &later).await?;
 
-    // Most are repeats by now. Any others were made after the newest head, or never answered.
-    let all = records.iter().map(|record| offer((record.leaf, record.payment))).collect();
-    let changes = vec![Change::Upgrade(FORMAT), Change::deposit(all)];
-    let (state, last) = apply(disk, state, changes).await?;
+    let sorted = Sorted::of(disk, &state, newest.size, since.forgets_later_heads, records).await?;
+    let funded = fund_again(&state, sorted.funded.iter().map(|it| (it.leaf, it.payment)));
+    let (mut state, last) = apply(disk, state, vec![Change::Upgrade(FORMAT), funded]).await?;
     if let Outcome::Deposits(outcomes) = last {
-        for (record, outcome) in records.iter().zip(outcomes) {
-            outcome.with_context(|| format!("{record} cannot have been made: leave it out"))?;
+        for (record, outcome) in sorted.funded.iter().zip(outcomes) {
+            outcome.with_context(|| record.cannot_have_been_made())?;
         }
     }
 
+    let now = date();
     let restoration = Restoration {
-        version: leap(state.map.version(), SystemTime::now()),
+        version: leap(state.map.version(), now),
         topology: since.stores.clone(),
-        knows_epoch: !since.heads.is_empty(),
+        knows_epoch: knows_epoch && !since.heads.is_empty() && !since.heads_are_saved,
     };
+    state.added.ceiling = state.ceiling_at(now.as_millis() as u64);
     let mut state = state.restored(rand::random(), &restoration, &heads)?;
     state.take_notices(notices.chain(), notices.schedule())?;
-    let (head, unpublished) = (state.head(), state.frontier.size() - newest.size);
+    let restored = Restored {
+        head: state.head(),
+        knows_epoch: restoration.knows_epoch,
+        unrecorded: later.unrecorded,
+        unpublished: state.frontier.size() - newest.size,
+        unfunded: sorted.unfunded,
+    };
     let first = Applied::first(state, &config.peers);
     disk.write(move |disk| disk.begin_history(&first)).await?;
-    Ok(Restored { head, unrecorded: later.unrecorded, unpublished })
+    Ok(restored)
+}
+
+/// Only for deposits that the lost ledger is known to have funded, whose codes were young enough then.
+fn fund_again(state: &State, deposits: impl Iterator<Item = (Leaf, Option<Payment>)>) -> Change {
+    let opened = state.head().epoch;
+    Change::deposit(deposits.map(|(leaf, payment)| (Offer { leaf, opened }, payment)).collect())
 }
 
 /// Returns the new state, and the outcome of the last change.
@@ -230,25 +242,28 @@ fn edge_tiles(disk: &Reading, size: u64) -> io::Result<Tiles> {
     Frontier::tiles(size).into_iter().map(read).collect()
 }
 
-/// A version above every view that the lost ledger numbered after the backup, which nobody knows. The
-/// fixed step covers that. The date, in microseconds, keeps two restores of one backup apart.
-fn leap(backed_up: Version, now: SystemTime) -> Version {
-    let micros = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros();
-    (backed_up + (1 << 32)).max(micros as u64)
+/// A version above every view that the lost ledger numbered after the backup, which nobody knows.
+///
+/// It is the date in microseconds, which runs faster than versions do. It must not be a later one, or
+/// the next restore's would be lower. Only a date from before the backup's version is plainly wrong,
+/// and a long step then stands in for it.
+fn leap(backed_up: Version, date: Duration) -> Version {
+    match date.as_micros() as u64 {
+        micros if micros > backed_up => micros.max(backed_up + (1 << 20)),
+        _ => backed_up + (1 << 32),
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use quietmeter_protocol::{Chain, Schedule};
-
     use super::*;
 
     #[test]
-    fn a_switch_at_the_end_of_a_log_counts_only_if_it_is_known_to_be_committed() {
-        let switch =
-            |epoch| Change::Notices(Chain::default(), Schedule::default().then(epoch).unwrap());
-        let (tick, hurry) = (|| Change::Tick(1), || Change::Hurry(5));
-        assert!(safe_to_apply(vec![switch(5), tick()]) == [tick()]);
-        assert!(safe_to_apply(vec![switch(5), hurry(), switch(6)]) == [switch(5), hurry()]);
+    fn versions_rise_from_one_restore_to_the_next_whichever_backup_each_is_from() {
+        let minute = |count: u64| Duration::from_secs(1_800_000_000 + 60 * count);
+        let first = leap(100, minute(0));
+        let second = leap(first + 100, minute(1));
+        assert!(first + 100 < second && second + 100_000 < leap(100, minute(2)));
+        assert!(leap(second, Duration::ZERO) > second + 1_000_000_000);
     }
 }

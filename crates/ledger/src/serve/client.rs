@@ -10,14 +10,14 @@ use quietmeter_ledger_client::limits::WATCH_HOLD;
 use quietmeter_ledger_client::message::{
     FIRST_FORMAT, Failure, Format, Request, Response, Success,
 };
-use quietmeter_ledger_client::{Deposit, Phase, Status};
+use quietmeter_ledger_client::{Calendar, Deposit, Phase, Status};
 use quietmeter_protocol::{Chain, Extent, Head};
 use quietmeter_shardmap::limits::MAX_SHARDS;
 use quietmeter_shardmap::{Command, Version};
 use quietmeter_transport::{Identity, Role};
 
 use super::deposit::{check_code, deposit};
-use super::notices;
+use super::{notices, showing};
 use crate::controller::liveness;
 use crate::copy::{Part, serve_part};
 use crate::disk::{Applied, Reading};
@@ -97,9 +97,7 @@ pub async fn answer(
         Request::WatchMap(known) => watch_map(&node, known).await,
         Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Success::SealingKeys),
         Request::Payouts(question) => payouts::serve::answer(&node, question).await,
-        Request::Calendar => {
-            Ok(Success::Calendar(node.replica()?.current().await?.state.calendar()))
-        }
+        Request::Calendar => calendar(&node, format).await.map(Success::Calendar),
         Request::Tile(name) => tile(&node, &name).await.map(Success::Tile),
         Request::Members => match node.replica()? {
             replica if replica.was_current_within(TOUCH_LASTS) => {
@@ -139,6 +137,13 @@ async fn deposit_for(node: &Node, format: Format, deposits: Vec<Deposit>) -> Res
     }
 }
 
+/// An older tool would take the mark of lost dates for the year 1970.
+async fn calendar(node: &Node, format: Format) -> Result<Calendar, Failure> {
+    let mut calendar = node.replica()?.current().await?.state.calendar();
+    calendar.starts.retain(|_, start| format >= 3 || *start != Calendar::UNKNOWN);
+    Ok(calendar)
+}
+
 async fn status(node: &Node) -> Result<Status, Failure> {
     let replica = node.replica()?;
     let state = &replica.current().await?.state;
@@ -169,6 +174,9 @@ async fn change_map(node: &Node, caller: &Identity, command: Command) -> Result<
     let is_caller = |applied: &Applied| applied.state.map.node_named(&caller.name) == about;
     if about.is_some() && !is_caller(&replica.applied()) && !is_caller(&*replica.current().await?) {
         return Err(refused(format!("{} may speak only for itself", caller.name)));
+    }
+    if let Command::Show { showing, .. } = &command {
+        showing::screen(replica, showing).await?;
     }
     match replica.propose(Change::Map(command)).await? {
         Outcome::Map(outcome) => outcome.map_err(refused),

@@ -4,6 +4,7 @@ mod client;
 mod deposit;
 pub mod notices;
 mod peer;
+mod showing;
 
 use std::future::ready;
 use std::sync::Arc;
@@ -25,7 +26,8 @@ pub async fn link(node: Arc<Node>, link: Link) {
         let answer = |request| {
             let (node, caller, sender) = (node.clone(), caller.clone(), sender.clone());
             async move {
-                if caller.role == Role::Billing && matches!(request, Request::Deposit(_)) {
+                let moves_money = matches!(request, Request::Deposit(_) | Request::Payouts(_));
+                if caller.role == Role::Billing && moves_money {
                     learn_revocations(&node).await?;
                 }
                 match sender.is_closed() {

@@ -190,6 +190,13 @@ impl Cluster {
         eventually("a leader", async || client.phases().await.iter().position(leads)).await
     }
 
+    /// Waits until the leader has noted when `epoch` began.
+    pub async fn dated(&self, epoch: u32) {
+        let client = self.operator();
+        eventually("a date", async || client.calendar().await.ok()?.starts.get(&epoch).copied())
+            .await;
+    }
+
     pub fn client(&self, name: &str, role: Role) -> LedgerClient {
         let credentials = self.authority.credentials(name, role).unwrap();
         LedgerClient::new(credentials, self.peers.clone()).with_patience(PATIENCE)

@@ -9,4 +9,5 @@ mod map;
 mod payouts;
 mod rejoin;
 mod restore;
+mod showing;
 mod upgrade;

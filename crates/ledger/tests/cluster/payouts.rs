@@ -22,7 +22,7 @@ pub fn voucher(cluster: &Cluster, generation: Generation, number: u64, payee: &s
 }
 
 /// With payouts on, and generation 1 announced.
-async fn paying() -> Cluster {
+pub async fn paying() -> Cluster {
     let cluster = Cluster::founded(3).await;
     let (deployment, offline) = (&cluster.deployment, HeadKey::from_seed(&[8; 32]));
     let first = Notices::begin(deployment, &head_key(), offline.public(), key(0).public()).unwrap();

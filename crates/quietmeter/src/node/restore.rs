@@ -13,6 +13,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use quietmeter_deploy::{Bundle, Node, NodeRole, Topology};
 use quietmeter_ledger::{Restored, SinceBackup};
+use quietmeter_ledger_client::HELD_HEADS_PATH;
 use quietmeter_protocol::Notices;
 use quietmeter_protocol::api::{HEADS_PATH, NOTICES_PATH, TILES_PATH};
 
@@ -51,8 +52,9 @@ pub struct Args {
     /// Billing's records since the backup, as JSON bodies of requests, in any order. May be repeated
     #[arg(long, value_name = "FILE")]
     deposits: Vec<PathBuf>,
-    /// Go on from the backup's own root. Every wallet that has seen a later one will halt
-    #[arg(long, conflicts_with_all = ["heads", "gateway"])]
+    /// Go on from the newest root in the file, in --heads or at a --gateway. Every wallet that has
+    /// seen a later one will halt
+    #[arg(long)]
     forget_later_heads: bool,
 }
 
@@ -64,6 +66,8 @@ pub async fn run(args: Args) -> Result<()> {
     let listed = |role| topology.iter().flat_map(move |topology| topology.with_role(role));
     let mut since = SinceBackup {
         heads: args.heads.as_deref().map(read).transpose()?.unwrap_or_default(),
+        heads_are_saved: true,
+        forgets_later_heads: args.forget_later_heads,
         notices: args.notices.iter().map(|path| read(path)).collect::<Result<_>>()?,
         deposits: args.deposits.iter().map(|path| read(path)).collect::<Result<_>>()?,
         stores: topology.as_ref().map(|_| listed(NodeRole::Store).map(Node::spec).collect()),
@@ -72,9 +76,15 @@ pub async fn run(args: Args) -> Result<()> {
         true => listed(NodeRole::Gateway).map(Node::url).collect(),
         false => args.gateway,
     })?;
-    since.heads.extend(gateways.heads().await);
+    let shown = gateways.heads().await;
+    since.heads_are_saved = shown.is_empty();
+    since.heads.extend(shown);
+    // A gateway shows these once it has their tiles, which the restored ledger would give it.
+    if !args.forget_later_heads {
+        since.heads.extend(gateways.all(HELD_HEADS_PATH).await.concat());
+    }
     // After the heads, so that they hold every switch that a head has passed.
-    since.notices.extend(gateways.notices().await);
+    since.notices.extend(gateways.all(NOTICES_PATH).await);
     ensure!(
         args.forget_later_heads || !since.heads.is_empty(),
         "no gateway gave its heads, and without them wallets would halt: name one that has kept \
@@ -83,13 +93,23 @@ pub async fn run(args: Args) -> Result<()> {
 
     let config = super::roles::ledger(&bundle, args.data)?;
     let tile = |tile| gateways.tile(format!("{TILES_PATH}{tile}"));
-    let Restored { head, unrecorded, unpublished } =
+    let Restored { head, knows_epoch, unrecorded, unpublished, unfunded } =
         quietmeter_ledger::restore(&config, &args.file, &since, tile).await?;
-    let epoch = match args.forget_later_heads {
-        true => format!("epoch {} or the store nodes' later one", head.epoch),
-        false => format!("epoch {}", head.epoch),
+    let epoch = match knows_epoch {
+        true => format!("epoch {}", head.epoch),
+        false => format!("epoch {} or the store nodes' later one", head.epoch),
     };
     print(format!("restored up to root {}, with {} deposits, in {epoch}", head.height, head.size))?;
+    for deposit in &unfunded {
+        print(format!("not funded: {} to {}", deposit.amount, deposit.code))?;
+    }
+    if !unfunded.is_empty() {
+        note(format!(
+            "{} of billing's deposits have no index and are under no head: once the cluster is \
+             healthy, have billing send again those that were not refused",
+            unfunded.len()
+        ));
+    }
     if unpublished > 0 {
         note(format!("the next root will add {unpublished} deposits that no head holds yet"));
     }
@@ -145,19 +165,22 @@ impl Gateways {
         heads
     }
 
-    /// A gateway of an older release has none.
-    async fn notices(&self) -> Vec<Vec<u8>> {
-        let replies = join_all(self.urls.iter().map(|url| self.get(url, NOTICES_PATH))).await;
+    /// For a route that a gateway of an older release lacks.
+    async fn all(&self, path: &str) -> Vec<Vec<u8>> {
+        let replies = join_all(self.urls.iter().map(|url| self.get(url, path))).await;
         replies.into_iter().flatten().map(Vec::from).collect()
     }
 
+    /// A gateway that lacks it first waits for the ledger, so after one miss all are asked at once.
     async fn tile(&self, path: String) -> Option<Bytes> {
-        for url in &self.urls {
-            if let Ok(tile) = self.get(url, &path).await {
-                return Some(tile);
+        let (first, others) = self.urls.split_first()?;
+        match self.get(first, &path).await {
+            Ok(tile) => Some(tile),
+            Err(_) => {
+                let replies = join_all(others.iter().map(|url| self.get(url, &path))).await;
+                replies.into_iter().flatten().next()
             }
         }
-        None
     }
 
     async fn get(&self, url: &str, path: &str) -> Result<Bytes> {

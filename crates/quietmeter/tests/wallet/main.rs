@@ -25,6 +25,7 @@ mod provider;
 mod proxy;
 mod relayed;
 mod requests;
+mod restored;
 mod roots;
 mod sectors;
 mod slow_lines;
