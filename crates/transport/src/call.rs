@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::limits::CALLS;
+use crate::limits::{CALLS, DOUBTED_SILENCE};
 use crate::{Backoff, Credentials, Endpoint, Error, Link, Protocol, Receiver, Sender, connect};
 
 /// Answers each request on `link` in a task of its own, until the link ends, and says why it did.
@@ -48,7 +48,8 @@ where
     }
 }
 
-/// Calls one node. It connects when first needed and again after a failure. Clones share the link.
+/// Calls one node. It connects when first needed, after a failure, and when a call times out on a link
+/// that has fallen silent. Clones share the link.
 pub struct Client<Request, Response> {
     dialer: Arc<Dialer<Response>>,
     request: PhantomData<fn(&Request)>,
@@ -63,6 +64,8 @@ struct Dialer<Response> {
 
 struct DialState<Response> {
     session: Option<Arc<Session<Response>>>,
+    /// The one before, which may have been only slow. Closing it would have the node drop its work.
+    replaced: Option<Arc<Session<Response>>>,
     backoff: Backoff,
     /// Until this time, calls fail at once with this cause.
     failure: Option<(Instant, String, String)>,
@@ -77,6 +80,11 @@ struct Session<Response> {
 struct Calls<Response> {
     last_number: u64,
     waiting: HashMap<u64, oneshot::Sender<Response>>,
+    /// When the last answer came, or the link was made.
+    heard: Instant,
+    /// Since then a call has timed out. A firewall may have forgotten the link, which heartbeats
+    /// take many seconds to show.
+    is_doubted: bool,
 }
 
 impl<Request, Response> Clone for Client<Request, Response> {
@@ -87,7 +95,8 @@ impl<Request, Response> Clone for Client<Request, Response> {
 
 impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Client<Request, Response> {
     pub fn new(credentials: Credentials, endpoint: Endpoint, protocol: Protocol) -> Self {
-        let state = DialState { session: None, backoff: Backoff::default(), failure: None };
+        let state =
+            DialState { session: None, replaced: None, backoff: Backoff::default(), failure: None };
         let dialer = Dialer { credentials, endpoint, protocol, state: state.into() };
         Self { dialer: Arc::new(dialer), request: PhantomData }
     }
@@ -98,8 +107,7 @@ impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Client<Req
 
     /// Sends `request` at most once. For up to a second after a failed connect, it fails at once.
     pub async fn call(&self, request: &Request, limit: Duration) -> Result<Response, Error> {
-        let call = async { self.dialer.session().await?.call(request).await };
-        tokio::time::timeout(limit, call).await.map_err(|_| Error::Timeout)?
+        Ok(self.call_since(0, request, limit).await?.expect("no version is older"))
     }
 
     /// As [`Self::call`], for a request that only protocol `version` and later can read. An older
@@ -110,13 +118,19 @@ impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Client<Req
         request: &Request,
         limit: Duration,
     ) -> Result<Option<Response>, Error> {
+        let mut used = None;
         let call = async {
-            match self.dialer.session().await? {
+            match used.insert(self.dialer.session().await?) {
                 session if session.version < version => Ok(None),
                 session => session.call(request).await.map(Some),
             }
         };
-        tokio::time::timeout(limit, call).await.map_err(|_| Error::Timeout)?
+        let outcome = tokio::time::timeout(limit, call).await;
+        if let (Err(_), Some(session)) = (&outcome, used) {
+            let mut calls = session.calls.lock();
+            calls.is_doubted |= calls.heard.elapsed() >= DOUBTED_SILENCE;
+        }
+        outcome.map_err(|_| Error::Timeout)?
     }
 }
 
@@ -134,10 +148,17 @@ impl<Response: DeserializeOwned + Send + 'static> Dialer<Response> {
         if let Some(known) = state.known() {
             return known;
         }
-        match connect(&self.credentials, &self.endpoint, self.protocol).await {
+        let dialled = connect(&self.credentials, &self.endpoint, self.protocol).await;
+        let doubted = state.session.clone().filter(|it| !it.sender.is_closed());
+        match dialled {
             Ok(link) => {
                 state.backoff.reset();
+                state.replaced = doubted;
                 Ok(state.session.insert(Arc::new(Session::start(link))).clone())
+            }
+            Err(_) if let Some(session) = doubted => {
+                session.calls.lock().is_doubted = false;
+                Ok(session)
             }
             Err(error) => {
                 if let Error::Connect { node, cause } = &error {
@@ -153,7 +174,9 @@ impl<Response: DeserializeOwned + Send + 'static> Dialer<Response> {
 impl<Response> DialState<Response> {
     fn known(&self) -> Option<Result<Arc<Session<Response>>, Error>> {
         match (&self.session, &self.failure) {
-            (Some(session), _) if !session.sender.is_closed() => Some(Ok(session.clone())),
+            (Some(session), _) if !session.sender.is_closed() => {
+                (!session.calls.lock().is_doubted).then(|| Ok(session.clone()))
+            }
             (_, Some((until, node, cause))) if Instant::now() < *until => {
                 Some(Err(Error::Connect { node: node.clone(), cause: cause.clone() }))
             }
@@ -164,14 +187,18 @@ impl<Response> DialState<Response> {
 
 impl<Response: DeserializeOwned + Send + 'static> Session<Response> {
     fn start(link: Link) -> Self {
-        let calls = Arc::new(Mutex::new(Calls { last_number: 0, waiting: HashMap::new() }));
+        let (waiting, heard) = (HashMap::new(), Instant::now());
+        let calls =
+            Arc::new(Mutex::new(Calls { last_number: 0, waiting, heard, is_doubted: false }));
         tokio::spawn(Self::deliver(link.receiver, calls.clone()));
         Self { version: link.version, sender: link.sender, calls }
     }
 
     async fn deliver(mut receiver: Receiver, calls: Arc<Mutex<Calls<Response>>>) {
         while let Ok((number, response)) = receiver.receive::<(u64, Response)>().await {
-            if let Some(caller) = calls.lock().waiting.remove(&number) {
+            let mut calls = calls.lock();
+            (calls.heard, calls.is_doubted) = (Instant::now(), false);
+            if let Some(caller) = calls.waiting.remove(&number) {
                 let _ = caller.send(response);
             }
         }

@@ -27,6 +27,8 @@ pub const SAVE_RETRY: Duration = Duration::from_secs(10);
 
 /// A peer is dead after this many heartbeat intervals of silence.
 pub const SILENT_HEARTBEATS: u32 = 4;
+/// A client dials anew if a call times out when no answer has come for this long.
+pub const DOUBTED_SILENCE: Duration = Duration::from_millis(500);
 /// What a link's buffers shrink back to after a burst.
 pub const BUFFER_BYTES: usize = 16 << 10;
 /// Unanswered requests on one link.

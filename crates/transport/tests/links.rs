@@ -210,3 +210,29 @@ fn files_from_any_editor_load_and_bad_ones_name_the_cause() {
     assert!(Authority::from_pem(&root, &other.key_pem()).is_err());
     assert!(matches!(made.issue("a.operator", Role::Store), Err(CertificateError::Name(_))));
 }
+
+#[tokio::test]
+async fn a_client_dials_anew_beside_a_link_that_has_fallen_silent() {
+    // No missed heartbeat ends the first link within the test.
+    let protocol = Protocol { heartbeat: 100 * PATIENCE, ..TEST };
+    let (mut server, gateway) = store_and_gateway(protocol).await;
+    let client = Client::<u32, u32>::new(gateway, server.endpoint.clone(), protocol);
+    let (thaw, thawed) = tokio::sync::oneshot::channel();
+    let (is_linked, linked) = tokio::sync::oneshot::channel();
+    tokio::spawn(async move {
+        let silent = server.links.recv().await.unwrap();
+        is_linked.send(()).unwrap();
+        tokio::spawn(async {
+            thawed.await.unwrap();
+            answer_calls(silent, async |_: u32| 1u32).await
+        });
+        answer_calls(server.links.recv().await.unwrap(), async |_: u32| 2u32).await
+    });
+    let (patient, ()) = tokio::join!(client.call(&0, 3 * PATIENCE), async {
+        linked.await.unwrap();
+        assert!(matches!(client.call(&0, Duration::from_secs(1)).await, Err(Error::Timeout)));
+        assert_eq!(client.call(&0, PATIENCE).await.unwrap(), 2);
+        thaw.send(()).unwrap();
+    });
+    assert_eq!(patient.unwrap(), 1);
+}
