@@ -124,6 +124,11 @@ impl Client {
         self.0.lock().phase == Phase::Open
     }
 
+    /// Has open streams outlast a `silence` that is longer than that of the settings.
+    pub fn keep_streams_through(&self, silence: Duration) {
+        self.0.lock().patience = silence;
+    }
+
     /// Asks for a sign of life now, without waiting for the connection to fall silent.
     pub fn ping(&self) {
         self.0.lock().put(frame::PING, 0, 0, &COUNTED);
@@ -132,6 +137,11 @@ impl Client {
     /// How many of those pings the server has answered. It had then read all that was sent before.
     pub fn pongs(&self) -> u64 {
         self.0.lock().pongs
+    }
+
+    /// A count that rises whenever bytes come.
+    pub fn reads(&self) -> u64 {
+        self.0.lock().reads
     }
 
     /// Whether the server has been heard from, and has not been silent since its last ping was due.
@@ -159,6 +169,8 @@ struct Driver<S, A, R> {
     /// Taken from the connection, and written up to `.1`.
     writing: (Vec<u8>, usize),
     is_flushed: bool,
+    /// The socket did not take the last write.
+    is_full: bool,
     /// When frames that could wait have to leave, if `is_gathering`.
     gathered: Pin<Box<Sleep>>,
     is_gathering: bool,
@@ -184,6 +196,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
             partial: Vec::new(),
             writing: Default::default(),
             is_flushed: true,
+            is_full: false,
             gathered: Box::pin(sleep(tick)),
             is_gathering: false,
             tick: Box::pin(sleep(tick)),
@@ -209,9 +222,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
             Ok(()) => poll_fn(|cx| self.poll(cx)).await,
             Err(end) => end,
         };
-        self.connection.lock().close(end);
+        let patience = {
+            let mut connection = self.connection.lock();
+            connection.close(end);
+            // The kernel may still hold the end of a reply, for a peer on a slow line.
+            let has_served = end == Some(Code::NoError) && !connection.is_client;
+            if has_served { connection.settings.silence } else { LINGER }
+        };
         if end.is_some() {
-            _ = timeout(LINGER, Box::pin(self.linger())).await;
+            _ = timeout(patience, Box::pin(self.linger())).await;
         }
     }
 
@@ -291,7 +310,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         let mut connection = self.connection.lock();
         let (was_shut, received) =
             (connection.window <= 0, connection.receive(&mut rest, &mut begun));
-        connection.silent_ticks = 0;
+        (connection.silent_ticks, connection.reads) = (0, connection.reads + 1);
         if was_shut && connection.window > 0 {
             connection.unblock();
         }
@@ -309,7 +328,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
     fn poll_write(&mut self, cx: &mut Context) -> Poll<std::io::Result<()>> {
         let (bytes, written) = &mut self.writing;
         while *written < bytes.len() {
-            match ready!(Pin::new(&mut self.socket).poll_write(cx, &bytes[*written..]))? {
+            let taken = Pin::new(&mut self.socket).poll_write(cx, &bytes[*written..]);
+            // A full socket has room again only if the peer is there, whose pong waits behind these bytes.
+            if std::mem::replace(&mut self.is_full, taken.is_pending()) && taken.is_ready() {
+                self.connection.lock().silent_ticks = 0;
+            }
+            match ready!(taken)? {
                 0 => return Poll::Ready(Err(std::io::ErrorKind::WriteZero.into())),
                 more => (*written, self.stalled_ticks) = (*written + more, 0),
             }
@@ -324,10 +348,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
     /// Whether there is more to write now. If not, the connection wakes this task when there is.
     fn take_frames(&mut self, cx: &mut Context) -> Result<bool, End> {
         let mut connection = self.connection.lock();
-        if connection.is_finished() {
+        if connection.is_finished() && connection.out.is_empty() {
             return Err(Some(Code::NoError));
         }
-        let mut is_due = std::mem::take(&mut connection.is_urgent);
+        let mut is_due = std::mem::take(&mut connection.is_urgent) || connection.is_finished();
         if std::mem::take(&mut connection.needs_flush) {
             is_due = true;
         } else if connection.out.is_empty() {
@@ -357,7 +381,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         self.tick.set(sleep(tick));
         connection.silent_ticks += 1;
         self.stalled_ticks += u32::from(!self.is_flushed);
-        if connection.silent_ticks.max(self.stalled_ticks) > TICKS {
+        let ticks = connection.silent_ticks.max(self.stalled_ticks);
+        if ticks > TICKS && (connection.streams.is_empty() || tick * ticks > connection.patience) {
             return Err(None);
         }
         if connection.silent_ticks == TICKS / 3 {

@@ -33,7 +33,7 @@ impl Fields {
     }
 
     /// The memory that they take.
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.names.capacity() + self.values.capacity() + size_of_val(&self.ends[..])
     }
 

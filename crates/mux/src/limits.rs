@@ -38,5 +38,6 @@ pub const READ_BYTES: usize = 64 << 10;
 pub const UNFLUSHED_BYTES: usize = 64 << 10;
 /// How often a connection that may not read asks again.
 pub const ROOM_POLL: Duration = Duration::from_millis(20);
-/// For the last bytes to leave, and for the peer to close its end.
+/// For the last bytes to leave, and for the peer to close its end. A server that ends in good order
+/// waits for as long as it bears a silence.
 pub const LINGER: Duration = Duration::from_secs(2);

@@ -106,7 +106,7 @@ impl Connection {
             }
         } else {
             let before = stream.data.capacity();
-            stream.data.extend_from_slice(content);
+            stream.data.extend_from_slice(if stream.is_discarded { &[] } else { content });
             stream.has_received_end = frame.has(frame::END_STREAM);
             if stream.is_reading {
                 stream.wake();
@@ -153,6 +153,7 @@ impl Connection {
             return self.reset(id, Code::Protocol);
         };
         match (stream.has_head, fields.status()) {
+            (true, None) if ends && stream.is_discarded => {}
             (true, None) if ends => {
                 (stream.trailer_bytes, stream.trailers) = (fields.bytes(), Some(fields.into()))
             }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -76,7 +77,11 @@ pub struct Connection {
     pub unwritten_answers: usize,
     /// Since bytes last came.
     pub silent_ticks: u32,
+    /// A longer silence than that of the settings, which is borne while streams are open.
+    pub patience: Duration,
     pub pongs: u64,
+    /// How many times bytes have come.
+    pub reads: u64,
 }
 
 /// One stream.
@@ -88,6 +93,8 @@ pub struct Open {
     pub trailers: Option<Box<Fields>>,
     pub trailer_bytes: usize,
     pub has_received_end: bool,
+    /// Nobody will read `data` or `trailers`, so neither is kept.
+    pub is_discarded: bool,
     /// How much of our window the peer has used. What is not in `data` can be given back.
     pub used: u32,
     pub has_sent_end: bool,
@@ -164,7 +171,9 @@ impl Connection {
             window_changes_left: WINDOW_CHANGES,
             unwritten_answers: 0,
             silent_ticks: 0,
+            patience: Duration::ZERO,
             pongs: 0,
+            reads: 0,
         };
         let own: &[_] = match is_client {
             true => &[(frame::ENABLE_PUSH, 0)],

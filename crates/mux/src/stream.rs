@@ -91,6 +91,16 @@ impl Stream {
         self.connection.lock().stream(self.id).splice = Some(splice);
     }
 
+    /// Drops what has arrived of the peer's body, and whatever follows.
+    pub fn discard(&mut self) {
+        let mut connection = self.connection.lock();
+        let stream = connection.stream(self.id);
+        (stream.is_discarded, stream.trailers) = (true, None);
+        let freed =
+            std::mem::take(&mut stream.data).capacity() + std::mem::take(&mut stream.trailer_bytes);
+        connection.unread -= freed;
+    }
+
     /// Whether the peer's body has been read to its end.
     pub fn is_read(&self) -> bool {
         let mut connection = self.connection.lock();

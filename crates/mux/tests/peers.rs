@@ -497,3 +497,40 @@ proptest! {
         });
     }
 }
+
+#[test]
+fn a_server_that_drains_waits_for_a_slow_peer_to_take_its_last_bytes() {
+    paused(async {
+        let ((near, slow), (far, mut server)) = (duplex(4096), server(4096));
+        let ((mut up, mut down_to), (mut down, mut up_to)) =
+            (tokio::io::split(slow), tokio::io::split(far));
+        tokio::spawn(async move { tokio::io::copy(&mut up, &mut up_to).await });
+        tokio::spawn(async move {
+            let mut piece = [0; 1000];
+            while let Ok(length @ 1..) = down.read(&mut piece).await {
+                sleep(Duration::from_millis(300)).await;
+                _ = down_to.write_all(&piece[..length]).await;
+            }
+        });
+        let client = client(near);
+        let mut asking = client.request(POST, true).unwrap();
+        let mut answering = server.next().await;
+        server.stop.send(()).unwrap();
+        sleep(Duration::from_secs(2)).await;
+        answering.send_fields(OK, false).unwrap();
+        answering.send(&[7; 60_000], true).await.unwrap();
+        drop(answering);
+        assert_eq!(read_all(&mut asking).await.map(|body| body.len()), Ok(60_000));
+    });
+}
+
+#[test]
+fn a_patient_client_keeps_its_streams_through_a_long_silence_and_no_longer() {
+    paused(async {
+        let (near, _silent) = duplex(4096);
+        let (client, began) = (client(near), Instant::now());
+        client.keep_streams_through(10 * SETTINGS.silence);
+        assert_eq!(client.request(POST, true).unwrap().closed().await, Error::Lost);
+        assert_eq!(began.elapsed().as_secs() / SETTINGS.silence.as_secs(), 10);
+    });
+}
