@@ -1,6 +1,7 @@
 //! The totals of memory and connections, and taking them back when they run short.
 
 use std::cell::Cell;
+use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
@@ -241,6 +242,17 @@ impl<S: Source> Evictor<'_, S> {
         rank(candidates.collect())
     }
 
+    /// Closing a shared connection cuts every call on it. So it is spared while its address holds more
+    /// in streams than in such connections: those streams are then the cause, and give way first.
+    fn spared(&self, holds: fn(&Account<S>) -> usize) -> impl Fn(&Account<S>) -> bool {
+        let mut in_streams = HashMap::<_, isize>::new();
+        for it in self.accounts.iter().filter(|it| it.is_shared() || it.connections() == 0) {
+            let sign = if it.is_shared() { -1 } else { 1 };
+            *in_streams.entry(Arc::as_ptr(&it.source)).or_default() += sign * holds(it) as isize;
+        }
+        move |it| it.is_shared() && in_streams.get(&Arc::as_ptr(&it.source)) > Some(&0)
+    }
+
     /// Returns how much of `excess` is still to be found. `waited` says whose time is up.
     fn among_unpaid(
         &self,
@@ -253,7 +265,8 @@ impl<S: Source> Evictor<'_, S> {
         if lacking == 0 {
             return 0;
         }
-        let unpaid = self.ranked(holds, Account::is_unpaid);
+        let spared = self.spared(holds);
+        let unpaid = self.ranked(holds, |it| it.is_unpaid() && !spared(it));
         let mut held: usize = unpaid.iter().map(|it| it.holds).sum();
         for Candidate { who, holds, .. } in unpaid {
             // Every paying caller begins as an unpaid one, so some room stays theirs.

@@ -64,6 +64,8 @@ pub(crate) struct Account<S> {
     paying_streams: AtomicUsize,
     /// And all of them.
     streams: AtomicUsize,
+    /// It has carried some, which may be many strangers'.
+    is_shared: AtomicBool,
     task: AtomicWaker,
 }
 
@@ -74,6 +76,10 @@ impl<S> Account<S> {
 
     pub fn connections(&self) -> usize {
         self.is_connection.into()
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.is_shared.load(Relaxed)
     }
 
     pub fn is_large(&self) -> bool {
@@ -173,6 +179,7 @@ impl<S: Source> Holder<S> {
             may_pay: false.into(),
             paying_streams: 0.into(),
             streams: 0.into(),
+            is_shared: false.into(),
             task: AtomicWaker::new(),
         });
         let key = budget.accounts.lock().insert(account.clone());
@@ -190,12 +197,19 @@ impl<S: Source> Holder<S> {
             return None;
         }
         account.streams.fetch_add(1, Relaxed);
+        account.is_shared.store(true, Relaxed);
         Some(Self::new(budget.clone(), self.source().clone(), Some(self.clone()), bytes))
     }
 
     /// Whether reading this connection's frames counts as paid work.
     pub fn carries_paid_calls(&self) -> bool {
         self.0.account.paying_streams.load(Relaxed) > 0 && !self.is_mostly_unpaid()
+    }
+
+    /// Whether this connection must not be read, since its streams have paid little and memory is gone.
+    pub fn must_wait_for_room(&self) -> bool {
+        let memory = &self.0.budget.memory;
+        self.is_mostly_unpaid() && memory.used.load(Relaxed) >= memory.limit()
     }
 
     fn is_mostly_unpaid(&self) -> bool {

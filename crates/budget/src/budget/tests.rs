@@ -114,3 +114,31 @@ async fn a_rush_shortens_the_grace_but_not_for_an_upload_that_may_pay() {
     }
     assert!(began.elapsed() < limits::GRACE_TIME && !upload.is_finished());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_shared_connection_outlasts_the_uploads_of_its_address() {
+    let budget = start(1000);
+    let links = [(); 2].map(|()| connect(&budget));
+    // An earlier request, which has left it quiet.
+    links.iter().for_each(|link| drop(link.stream(0)));
+    let open = links.each_ref().map(|link| hold(link.clone(), MIB, Standing::Unpaid));
+    sleep(Duration::from_secs(600)).await;
+    let upload = |_| hold(links[0].stream(0).unwrap(), 30 * MIB, Standing::Unpaid);
+    let uploads = Vec::from_iter((0..6).map(upload));
+    a_while().await;
+    assert!(gone(&uploads) > 0);
+    assert_eq!(gone(&open), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_small_stream_keeps_no_connection_open() {
+    let budget = start(1000);
+    let links = Vec::from_iter((0..135).map(|_| connect(&budget)));
+    let _streams = Vec::from_iter(links.iter().map(|link| link.stream(1000)));
+    let open = Vec::from_iter(links.iter().map(|link| hold(link.clone(), MIB, Standing::Unpaid)));
+    a_while().await;
+    drop(links);
+    let _upload = hold(connect(&budget), 30 * MIB, Standing::Claiming);
+    a_while().await;
+    assert!(gone(&open) > 0);
+}
