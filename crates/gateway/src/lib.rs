@@ -28,7 +28,7 @@ use quietmeter_meter::PriceTable;
 use quietmeter_protocol::{Deployment, DeploymentId, store_key};
 use quietmeter_store_client::StoreClient;
 use quietmeter_transport::Credentials;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -74,6 +74,8 @@ struct Gateway {
     generations: watch::Receiver<Arc<Generations>>,
     keys: keys::Keys,
     pools: upstream::Pools,
+    /// As many as callers may have connections. A relay's calls take none of those, and still need one.
+    backend_descriptors: Arc<Semaphore>,
     verifiers: call::Verifiers,
     refunds: call::Refunds,
     payouts: call::Payouts,
@@ -135,7 +137,7 @@ pub async fn run(
     let (window, store) = (loader.window.clone(), loader.store.clone());
 
     let (id, stats) = (deployment.id(), Arc::new(stats::Stats::new()));
-    let threads = config.threads.max(1);
+    let (threads, connections) = (config.threads.max(1), front::connection_limit());
     stats.takings.stock(&config.prices.borrow());
     let payouts = ledger.clone().with_patience(limits::PAYOUT_PATIENCE);
     let gateway = Arc::new(Gateway {
@@ -150,8 +152,9 @@ pub async fn run(
         generations: generations.clone(),
         keys,
         pools,
+        backend_descriptors: Semaphore::new(connections).into(),
         public,
-        budget: Budget::new(config.memory, front::connection_limit(), threads),
+        budget: Budget::new(config.memory, connections, threads),
         heavy: Heavy::new(threads.div_ceil(2)),
         readiness: ready::Readiness::default(),
         free_calls: Rate::per_second(2 * limits::FREE_CALLS),

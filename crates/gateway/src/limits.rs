@@ -16,6 +16,15 @@ pub const SMALL_SEALED_BYTES: usize = 512 << 10;
 pub const OPENED_TOGETHER: usize = 8;
 /// The rest are opened this long before the end, since an I/O thread's timers are that late.
 pub const OPENED_AHEAD: Duration = Duration::from_millis(1);
+/// Sealed requests that wait to be opened, on each thread. More are refused outside their seals.
+pub const QUEUED_SEALS: usize = 4096;
+/// While so many wait, and the oldest has waited this long,
+pub const CROWDED_SEALS: usize = 256;
+pub const SEAL_QUEUE_TIME: Duration = Duration::from_millis(500);
+/// so many are opened only to be refused, for each [`OPENED_TOGETHER`] that are served.
+pub const REFUSED_TOGETHER: usize = 3 * OPENED_TOGETHER;
+/// How long a large request waits for a thread to open or price it.
+pub const HEAVY_WAIT: Duration = Duration::from_secs(20);
 /// The most of one reply that waits, sealed, for its relay to take it.
 pub const SEALED_PIECE_BYTES: usize = 64 << 10;
 /// What a relay or a backend is allowed on one HTTP/2 connection.
@@ -40,6 +49,9 @@ pub const BODY_TIME: Duration = Duration::from_secs(120);
 pub const IDLE_TIME: Duration = Duration::from_secs(75);
 /// A peer that takes no bytes for this long is gone.
 pub const WRITE_TIME: Duration = Duration::from_secs(60);
+/// What the kernel keeps of a reply that it cannot send yet.
+#[cfg(target_os = "linux")]
+pub const UNSENT_BYTES: u32 = 64 << 10;
 /// How long a refused caller may go on sending before the connection closes under it. One past the
 /// limit of connections has as long to begin its request.
 pub const LINGER_TIME: Duration = Duration::from_secs(2);
@@ -50,10 +62,10 @@ pub const BACKEND_TIME: Duration = Duration::from_secs(600);
 pub const FAIL_OVER_TIME: Duration = Duration::from_secs(2);
 /// Gunicorn closes idle connections after 2 s, and model servers after 5.
 pub const POOLED_TIME: Duration = Duration::from_millis(1500);
-/// How long a request is kept after it was written, in case it crossed a close,
+/// How long a request is kept in case its backend turns it away unread.
 pub const CROSSING_TIME: Duration = Duration::from_secs(1);
-/// and the pauses before each look for the proof of that.
-pub const RESET_PAUSES_MS: [u64; 3] = [1, 20, 250];
+/// A request with more than this in its target and headers shares no connection to a backend.
+pub const SHARED_HEAD_BYTES: usize = 2 << 10;
 /// How often each backend's health is checked, and how long that may take.
 pub const CHECK_PERIOD: Duration = Duration::from_secs(2);
 pub const CHECK_TIME: Duration = Duration::from_secs(5);
@@ -61,6 +73,11 @@ pub const CHECK_TIME: Duration = Duration::from_secs(5);
 pub const FAILURES_IN_A_ROW: usize = 5;
 /// How long a reply is read for its usage after its caller has left.
 pub const READ_ON_TIME: Duration = Duration::from_secs(3600);
+/// A stream is behind its backend if one read brings this much once its caller has left.
+pub const BACKLOG_SIGN_BYTES: usize = 8 << 10;
+/// It is then metered for so many more bytes at most, or until it has waited this long for them in all.
+pub const BACKLOG_BYTES: usize = 32 << 20;
+pub const BACKLOG_WAIT: Duration = Duration::from_millis(200);
 /// How long a backend may take to end its reply after a stream's last event.
 pub const AFTER_LAST_EVENT_TIME: Duration = Duration::from_secs(1);
 /// For each pool's list of its models.
@@ -190,6 +207,8 @@ pub const WASTED_SPENDS: usize = 16;
 pub const WASTE_REFUSALS: u32 = 200;
 pub const FALSE_PROOF_PAUSE: Duration = Duration::from_secs(30);
 pub const REPEAT_PAUSE: Duration = Duration::from_secs(2);
+/// So many of one source's may wait. The rest are sent at once.
+pub const HELD_REFUSALS: usize = 8192;
 /// The proofs that a source may have in the first queue, for each verifier thread.
 pub const PROMPT_PROOFS: usize = BATCH;
 /// While both queues have work, the second gets one batch in so many.

@@ -121,6 +121,10 @@ impl Public {
                 (FRESH_JSON, self.prices.of(&gateway.prices.borrow(), |it| it.to_json().into()))
             }
             api::PRICES_V2_PATH => (FRESH_JSON, prices()),
+            api::CAUGHT_UP_PATH => {
+                source.unjudged.catch_up().await;
+                (FRESH_BYTES, Bytes::new())
+            }
             api::RELAYS_PATH => (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(unknown)?),
             api::SIGNED_PRICES_PATH => {
                 (FRESH_BYTES, self.signed(gateway.keys.current()?, prices()))

@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-use quietmeter_meter::{Quote, QuoteError};
-use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail};
+use quietmeter_meter::{Kind, Quote, QuoteError};
+use quietmeter_protocol::api::{ANSWER_HEADER, Code, ErrorBody, ErrorDetail, WHOLE};
 use quietmeter_protocol::{DecodeError, Money, RefundTicket};
 use quietmeter_store_client::Unavailable;
 
@@ -14,6 +14,7 @@ use crate::{Gateway, limits};
 
 pub const JSON: Header = header("content-type", "application/json");
 pub const NO_STORE: Header = header("cache-control", "no-store");
+pub const WHOLE_ANSWER: Header = header(ANSWER_HEADER, WHOLE);
 
 /// Its message may quote the request, so it goes to the caller and never to a log (P1).
 pub struct Refusal {
@@ -22,6 +23,9 @@ pub struct Refusal {
     price: Option<Money>,
     ticket: Option<Box<RefundTicket>>,
     is_worth_a_new_call: bool,
+    is_the_answer: bool,
+    /// Nobody is there to be told, so it is neither sent nor counted.
+    is_unheard: bool,
 }
 
 impl Refusal {
@@ -31,14 +35,27 @@ impl Refusal {
             let kept = &message[..message.floor_char_boundary(limits::MESSAGE_BYTES)];
             message = format!("{kept}...").into();
         }
-        Self { code, message, price: None, ticket: None, is_worth_a_new_call: false }
+        Self {
+            code,
+            message,
+            price: None,
+            ticket: None,
+            is_worth_a_new_call: false,
+            is_the_answer: false,
+            is_unheard: false,
+        }
     }
 
     pub fn with(self, ticket: Option<RefundTicket>) -> Self {
         Self { ticket: ticket.map(Box::new), ..self }
     }
 
-    /// The ticket is spent, but the same request may well succeed with another.
+    /// It ends a call that was let through, and so is all the answer that its spend will get.
+    pub fn of_a_cleared_call(self) -> Self {
+        Self { is_the_answer: true, ..self }
+    }
+
+    /// The ticket is spent, but no backend has run the request, which may well succeed with another.
     pub fn worth_a_new_call(self) -> Self {
         Self { is_worth_a_new_call: true, ..self }
     }
@@ -47,6 +64,11 @@ impl Refusal {
     pub fn overloaded(scarce: &str) -> Self {
         let message = format!("this gateway is short of {scarce}; send the same request again");
         Self::new(Code::Overloaded, message)
+    }
+
+    /// Ends a request whose caller has left before its claim.
+    pub fn caller_left() -> Self {
+        Self { is_unheard: true, ..Self::overloaded("time") }
     }
 
     pub fn no_ledger() -> Self {
@@ -65,10 +87,14 @@ impl Refusal {
         Self::new(Code::AlreadySpent, message).with(Some(ticket))
     }
 
-    /// For a request that has no price, or that comes without a reserve to cover it.
+    /// For a request that has no price, or whose spend does not fit its price.
     pub fn unpaid(quote: Result<Quote, QuoteError>) -> Self {
         match quote {
             Err(error) => Self::new(error.code(), error.to_string()),
+            Ok(Quote { kind: Kind::Free, price, .. }) => {
+                let message = "this route is free now; send the request without a spend";
+                Self { price: Some(price), ..Self::new(Code::PaymentRequired, message) }
+            }
             Ok(Quote { price, .. }) => {
                 let message =
                     format!("this request needs a Quietmeter spend that reserves at least {price}");
@@ -89,6 +115,9 @@ impl Refusal {
     }
 
     pub async fn send(self, gateway: &Gateway, caller: &mut impl Caller) {
+        if self.is_unheard {
+            return;
+        }
         gateway.stats.refused(self.code);
         let advice = match self.code.retryable() {
             true => header("retry-after", "1"),
@@ -96,9 +125,10 @@ impl Refusal {
             // The SDKs would otherwise send a 409 or a 502 again, with a ticket that is spent.
             false => header("x-should-retry", "false"),
         };
-        let headers = [JSON, NO_STORE, advice];
+        let headers = [JSON, NO_STORE, advice, WHOLE_ANSWER];
+        let headers = &headers[..headers.len() - usize::from(!self.is_the_answer)];
         let (status, ticket) = (self.code.status(), self.ticket.as_deref().copied());
-        caller.reply(ReplyHead { status, headers: &headers, ticket }, &self.body()).await;
+        caller.reply(ReplyHead { status, headers, ticket }, &self.body()).await;
     }
 }
 

@@ -22,7 +22,7 @@ pub enum QuoteError {
     UnknownMethod(Vec<u8>),
     #[error("this route does not take that query parameter")]
     Query,
-    #[error("a free route takes no body")]
+    #[error("a GET on this route takes no body")]
     Body,
     #[error("the body is not JSON that can be priced: {0}")]
     Json(#[from] serde_json::Error),
@@ -206,7 +206,10 @@ impl PriceTable {
         let kind = Kind::Paid(route.api);
         let fixed = Tariff::fixed(self.base_fee(), route.price.unwrap_or_default());
         match (route.api, route.api.dialect()) {
-            (Api::Free, _) if !body.is_empty() => Err(QuoteError::Body),
+            // A backend that leaves it unread takes it for the start of the next caller's request.
+            _ if route.method == "GET" && !route.reads_body() && !body.is_empty() => {
+                Err(QuoteError::Body)
+            }
             (Api::Free, _) => Quote::new(Kind::Free, Tariff::fixed(Money::ZERO, Money::ZERO)),
             (Api::PerCall, _) => Quote::new(kind, fixed),
             (api, None) if let Some(media) = api.media() => {

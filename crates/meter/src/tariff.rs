@@ -275,7 +275,14 @@ impl Tariff {
         Charge::new(Money::ZERO, Basis::Misconfigured)
     }
 
-    /// The backend failed before any output, or the caller left before it was called.
+    /// The caller left before any backend was called. No other charge lies between nothing and the
+    /// base fee, so the refund ticket itself tells a wallet that the call did not run.
+    pub fn unrun(&self) -> Charge {
+        let nano_dollar = Money::try_from(1).expect("it is within the limit");
+        Charge::new(self.base_fee.saturating_sub(nano_dollar), Basis::Failed)
+    }
+
+    /// The backend failed before any output.
     pub fn failed(&self) -> Charge {
         Charge::new(self.base_fee, Basis::Failed)
     }

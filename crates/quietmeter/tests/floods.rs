@@ -14,13 +14,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures_util::StreamExt;
 use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use quietmeter::fetch;
 use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::Memory;
 use quietmeter_lab::{CHAT, Lane, Terms, Testbed, chat, eventually};
-use quietmeter_protocol::api::{PRICES_PATH, PROVING_KEY_PATH, REFUNDS_PATH};
+use quietmeter_protocol::api::{
+    PRICES_PATH, PROVING_KEY_PATH, REFUND_HEADER, REFUNDS_PATH, SEALED_PATH, SEALING_KEYS_PATH,
+};
 use quietmeter_protocol::{Element, Spend};
+use quietmeter_seal::SealingKey;
 use quietmeter_wallet::Request;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket};
@@ -297,11 +302,55 @@ async fn false_proofs_leave_room_for_paid_calls_from_their_own_address() -> Resu
 /// An HTTP/2 connection's greeting, and then frames of one kind.
 fn frames(kind: u8, flags: u8, streams: impl Iterator<Item = u32>, payload: &[u8]) -> Vec<u8> {
     let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
-    for stream in streams {
-        bytes.extend([0, 0, payload.len() as u8, kind, flags]);
-        bytes.extend(stream.to_be_bytes().iter().chain(payload));
+    streams.for_each(|stream| bytes.extend(frame(kind, flags, stream, payload)));
+    bytes
+}
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// A field in HPACK, which is neither packed nor remembered.
+fn field(name: &str, value: &str) -> Vec<u8> {
+    let text = |text: &str| match text.len().checked_sub(127) {
+        None => [&[text.len() as u8], text.as_bytes()].concat(),
+        Some(more) => [&[127, more as u8 | 128, (more >> 7) as u8], text.as_bytes()].concat(),
+    };
+    [vec![0], text(name), text(value)].concat()
+}
+
+/// A connection that takes no byte of any reply, with so many of one request.
+fn unread_requests(count: u32, head: &[u8], body: &[u8], ends: bool) -> Vec<u8> {
+    let mut bytes = frames(4, 0, [0].into_iter(), &[0, 4, 0, 0, 0, 0]);
+    for stream in (0..count).map(|number| 2 * number + 1) {
+        bytes.extend(frame(1, 4, stream, head));
+        body.chunks(16 << 10).for_each(|it| bytes.extend(frame(0, ends.into(), stream, it)));
     }
     bytes
+}
+
+#[tokio::test]
+async fn bodies_heads_and_sealed_replies_that_wait_in_http2_count_against_memory() -> Result<()> {
+    let mut siege = Siege::start(2000, Shape::default()).await?;
+    let post = |path: &str| [&[0x83, 0x86][..], &field(":path", path)].concat();
+    let url = format!("{}{SEALING_KEYS_PATH}", siege.testbed.gateways()[0]);
+    let (document, deployment) =
+        (fetch::get(&url).await?, &siege.testbed.operator.cluster.deployment);
+    let key = SealingKey::verify(document.body(), &deployment.id(), &deployment.head_key)?;
+
+    let sealed = key.seal("GET", PROVING_KEY_PATH, [], b"").0;
+    let downloads = unread_requests(1000, &post(SEALED_PATH), &sealed, true);
+    let too_long = [post(CHAT), field("content-length", "99999999999")].concat();
+    let refused = unread_requests(200, &too_long, &[0; 255 << 10], false);
+    let long = [post(CHAT), field("x-a", &"a".repeat(16_000))].concat();
+    let heads = unread_requests(4000, &long, &[], false);
+    for (name, bytes) in
+        [("sealed downloads", downloads), ("refused bodies", refused), ("long heads", heads)]
+    {
+        siege.outlasts(name, ELSEWHERE, Habit::Holds, many(30, bytes)).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
@@ -319,6 +368,42 @@ async fn streams_and_frames_of_http2_give_way_as_connections_do() -> Result<()> 
     siege.outlasts("unpaid streams", ELSEWHERE, Habit::Repeats, many(50, whole)).await?;
     let idle = frames(PRIORITY, 0, streams(1_000_000), &[0; 5]);
     siege.outlasts("idle frames", ELSEWHERE, Habit::Repeats, many(200, idle)).await
+}
+
+#[tokio::test]
+async fn calls_on_a_shared_connection_are_refused_unspent_once_descriptors_run_out() -> Result<()> {
+    const ROOM: usize = 512;
+    const EXCESS: usize = 20;
+    let mut siege = Siege::start(ROOM, Shape::default()).await?;
+    let (mut lanes, body) = (siege.testbed.lanes(ROOM + EXCESS).await?, chat("[sim delay=600s]"));
+    let address = siege.testbed.process("gateway-0").node.address.to_string();
+    let (sender, connection) =
+        h2::client::handshake(tokio::net::TcpStream::connect(address).await?).await?;
+    tokio::spawn(connection);
+    let mut replies = FuturesUnordered::new();
+    for lane in &mut lanes {
+        let spend = siege.testbed.spend(lane, &body).await?.to_authorization();
+        let request =
+            http::Request::post(format!("http://gateway{CHAT}")).header("authorization", spend);
+        let request = request.header("content-type", "application/json").body(())?;
+        let (reply, mut upload) = sender.clone().ready().await?.send_request(request, false)?;
+        upload.send_data(body.clone().into(), true)?;
+        replies.push(reply);
+        // A few at a time, so that no queue of proofs refuses any.
+        if replies.len() % 64 == 0 {
+            let are_running = async || {
+                Ok((siege.testbed.all_runs().await? as usize >= replies.len()).then_some(()))
+            };
+            eventually("the calls are running", are_running).await?;
+        }
+    }
+    for _ in 0..EXCESS {
+        let reply = tokio::time::timeout(Duration::from_secs(60), replies.next()).await?;
+        let reply = reply.context("no reply")??;
+        ensure!(reply.status() == 503 && !reply.headers().contains_key(REFUND_HEADER), "{reply:?}");
+    }
+    assert_eq!(siege.testbed.all_runs().await? as usize, ROOM);
+    Ok(())
 }
 
 #[tokio::test]

@@ -8,14 +8,16 @@ use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use quietmeter_meter::{Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
 use quietmeter_protocol::RefundTicket;
-use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, TOKENS_HEADER};
+use quietmeter_protocol::api::{
+    ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, OPEN, TOKENS_HEADER,
+};
 use tokio::time::{sleep_until, timeout_at};
 
 use super::refunds::Payment;
 use crate::front::{Caller, Ending, ReplyHead};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
-use crate::refusal::{JSON, Refusal};
+use crate::refusal::{JSON, Refusal, WHOLE_ANSWER};
 use crate::upstream::{BackendReply, Kept, Outgoing, Pool, Tried};
 use crate::{Gateway, limits};
 
@@ -68,7 +70,9 @@ impl<C: Caller> Forward<'_, C> {
         let cap = expected.added_cap.filter(|_| head.is_success());
         head.headers
             .extend(cap.map(|cap| (CAP_HEADER.into(), cap.to_string().into_bytes().into())));
+        // A stream's ticket is in its body, which a 204 may not have.
         let is_stream = head.is_success()
+            && head.status != 204
             && payment.tariff.is_stream(head.header("content-type").unwrap_or_default());
         match StreamMeter::new(payment.tariff) {
             Some(meter) if is_stream => self.metered_stream(answer, meter, payment).await,
@@ -84,6 +88,7 @@ impl<C: Caller> Forward<'_, C> {
         payment: Payment<'p>,
     ) -> Option<(BackendReply, Payment<'p>)> {
         let (started, mut tried, tariff) = (Instant::now(), Tried::default(), payment.tariff);
+        let mut has_written = false;
         let sent = loop {
             let Some(link) = self.kept.link(pool, &request, &mut tried).await else {
                 let refusal = Refusal::new(Code::BackendFailed, "no backend could be reached");
@@ -91,13 +96,16 @@ impl<C: Caller> Forward<'_, C> {
                 return None;
             };
             if self.reads_on_until.is_some() || self.caller.hung_up().now_or_never().is_some() {
-                // No backend has seen anything yet.
-                drop(payment.settle(tariff.failed()));
+                drop(payment.settle(if has_written { tariff.failed() } else { tariff.unrun() }));
                 return None;
             }
             match self.attend(link.send(&request, &mut tried), tariff.on_hang_up()).await {
-                Ok(None) => {}
+                Ok(None) => has_written = true,
                 Ok(Some(sent)) => break Ok(sent),
+                Err(Stop::HungUp) if !tried.is_sent => {
+                    drop(payment.settle(tariff.failed()));
+                    return None;
+                }
                 Err(stop) => break Err(stop),
             }
         };
@@ -174,14 +182,13 @@ impl<C: Caller> Forward<'_, C> {
         let Stop::Backend(fault) = stop else { return drop(payment.settle(tariff.abandoned())) };
         let refusal =
             Refusal::new(Code::BackendFailed, format!("the backend's reply failed: {fault}"));
-        let may_pass = matches!(fault, Fault::Closed | Fault::NoRoom);
-        let refusal = if may_pass { refusal.worth_a_new_call() } else { refusal };
+        // The backend may have run the call, so an SDK is not told to make another.
         self.refuse(refusal, tariff.failed(), payment).await
     }
 
     async fn refuse(&mut self, refusal: Refusal, charge: Charge, payment: Payment<'_>) {
         let ticket = payment.settle_now(charge).await;
-        refusal.with(ticket).send(self.gateway, self.caller).await;
+        refusal.with(ticket).of_a_cleared_call().send(self.gateway, self.caller).await;
     }
 
     /// Sends a whole reply. A caller that takes trailers gets it without waiting for the store.
@@ -199,6 +206,7 @@ impl<C: Caller> Forward<'_, C> {
         headers.extend(charge.is_estimate().then_some(header(CHARGE_HEADER, ESTIMATED)));
         let tokens = charge.tokens.counted().map(|it| it.to_string().into_bytes());
         headers.extend(tokens.map(|tokens| (TOKENS_HEADER.into(), tokens.into())));
+        headers.push(WHOLE_ANSWER);
         let headers = &headers;
         let trails = self.caller.takes_trailers() && !payment.is_free() && !body.is_empty();
         if !trails {
@@ -282,6 +290,7 @@ impl<C: Caller> Forward<'_, C> {
         let mut headers = std::mem::take(&mut answer.head.headers);
         let has_own_caching = headers.iter().any(|(name, _)| *name == UNBUFFERED[0].0);
         headers.extend_from_slice(&UNBUFFERED[has_own_caching.into()..]);
+        headers.push(header(ANSWER_HEADER, OPEN));
         let head = ReplyHead { status: answer.head.status, headers: &headers, ticket };
         self.caller.begin(head, ending);
     }

@@ -33,21 +33,24 @@ pub use payouts::Payouts;
 use refunds::Payment;
 pub use refunds::Refunds;
 use signer::Signer;
+use verify::Offer;
 pub use verify::Verifiers;
 
 use crate::front::{Caller, Opener, ReplyHead, Request};
-use crate::http::header;
+use crate::http::{RequestHead, header};
 use crate::load::holder::{Holder, Paying};
 use crate::load::io_thread;
-use crate::refusal::{JSON, Refusal};
+use crate::load::unjudged::InLine;
+use crate::refusal::{JSON, Refusal, WHOLE_ANSWER};
 use crate::takings::Till;
-use crate::upstream::{Kept, Outgoing, Pool};
+use crate::upstream::{Descriptor, Kept, Outgoing, Pool};
 use crate::{Gateway, limits};
 
 /// A request that may go ahead.
 struct Cleared<'a> {
     request: Box<Outgoing>,
     pool: &'a Pool,
+    descriptor: Option<Descriptor>,
     expected: Expected,
     tariff: Tariff,
     till: &'static Till,
@@ -68,7 +71,7 @@ impl Context {
         let signer = Signer::start(gateway.clone(), runtime);
         Self {
             gateway: gateway.clone(),
-            kept: Kept::new(&gateway.pools),
+            kept: Kept::new(&gateway.pools, gateway.backend_descriptors.clone()),
             opener: Opener::start(gateway.clone(), runtime),
             signer,
         }
@@ -83,11 +86,19 @@ pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller
         Ok(Some(cleared)) => cleared,
         Ok(None) => return,
         Err(refusal) => {
-            Box::pin(holder.source().turn_to_refuse(refusal.code)).await;
+            let turn = async {
+                tokio::select! {
+                    biased;
+                    () = holder.source().turn_to_refuse(refusal.code) => {}
+                    () = caller.hung_up() => {}
+                }
+            };
+            Box::pin(turn).await;
             return refusal.send(gateway, caller).await;
         }
     };
-    let Cleared { request, pool, expected, tariff, till, claimed } = cleared;
+    let Cleared { request, pool, descriptor: _descriptor, expected, tariff, till, claimed } =
+        cleared;
     let (claimed, _paying) = claimed.unzip();
     let payment = Payment { signer, stats: &gateway.stats, till, holder, claimed, tariff };
     let forward = Forward { gateway, kept, holder, caller, reads_on_until: None };
@@ -110,6 +121,7 @@ async fn clear<'a>(
     let is_own =
         (target.starts_with(OWN_PATHS) && purpose == Purpose::Call) || target == OHTTP_KEYS_PATH;
     let (arrived, spend) = (Instant::now(), request.head.spend.take().filter(|_| !is_own));
+    let in_line = request.in_line.take().filter(|_| spend.is_some() && purpose != Purpose::Payout);
     if spend.is_none() || source.is_suspect() {
         holder.turn().await;
     }
@@ -125,9 +137,18 @@ async fn clear<'a>(
         return Box::pin(payouts::answer(gateway, request, spend, caller)).await.map(|()| None);
     }
     let (mut request, quote, digest) =
-        quote(gateway, request, spend.as_ref().and_then(|it| it.as_deref().ok())).await?;
+        quote(gateway, request, spend.as_ref().and_then(|it| it.as_deref().ok()), caller).await?;
+    let pool =
+        pool_of(gateway, &request.head, quote.as_ref().ok().and_then(|it| it.model.as_deref()));
+    let descriptor = match quote.as_ref().map(|quote| quote.kind) {
+        Ok(Kind::Free) => context.kept.reserve(pool, &request.head)?,
+        Ok(Kind::Paid(_)) if spend.is_some() => context.kept.reserve(pool, &request.head)?,
+        _ => None,
+    };
     let (quote, claimed) = match (quote, spend) {
-        (Ok(quote), spend) if quote.kind == Kind::Free => {
+        // A wallet with older prices would take an answer without a ticket for none, and ask again.
+        (Ok(quote), spend @ (None | Some(Err(_)))) if quote.kind == Kind::Free => {
+            drop(in_line);
             spend.inspect(|_| source.wasted());
             let now = arrived.into_std();
             if !source.free_calls.allows(now) || !gateway.free_calls.allows(now) {
@@ -142,12 +163,18 @@ async fn clear<'a>(
         (Err(ref error), None) if let Some(reply) = error.rpc_reply() => {
             drop(request.body);
             request.memory.set(reply.len());
-            caller.reply(ReplyHead { status: 200, headers: &[JSON], ticket: None }, reply).await;
+            caller
+                .reply(
+                    ReplyHead { status: 200, headers: &[JSON, WHOLE_ANSWER], ticket: None },
+                    reply,
+                )
+                .await;
             return Ok(None);
         }
         (quote, None) => return Err(Refusal::unpaid(quote)),
         (quote, Some(spend)) => {
-            let paid = async { pay(gateway, spend?, purpose, quote, digest, holder).await }.await;
+            let paid =
+                async { pay(gateway, spend?, purpose, quote, digest, in_line, caller).await }.await;
             // A gateway that is in trouble itself must not hold that against its callers.
             let is_ours =
                 |it: &Refusal| matches!(it.code, Code::Overloaded | Code::ShardUnavailable);
@@ -159,7 +186,7 @@ async fn clear<'a>(
     };
     let Quote { kind, model, tariff, edited_body, added_cap, unlisted_calls, .. } = quote;
     let Quote { body_type, is_stateful, mut reply_headers, units_at, .. } = quote;
-    let Request { mut head, body, mut memory } = request;
+    let Request { mut head, body, mut memory, .. } = request;
     let body = edited_body.unwrap_or(body);
     memory.set(body.capacity());
     if let BodyType::Form(content_type) = &body_type {
@@ -171,19 +198,24 @@ async fn clear<'a>(
         reply_headers.push(UNITS_HEADER.into());
     }
     let is_json = body_type == BodyType::Json;
+    let (is_paid, _memory) = (claimed.is_some(), memory);
     let request =
-        Box::new(Outgoing { head, is_json, body, is_stateful, reply_headers, _memory: memory });
+        Box::new(Outgoing { head, is_json, body, is_stateful, is_paid, reply_headers, _memory });
     let path = request.head.target.split('?').next().unwrap_or_default();
     if kind == Kind::Free && request.head.method == "GET" && path == models::PATH {
         Box::pin(models::answer(context, &request, caller)).await;
         return Ok(None);
     }
-    let in_path = path.strip_prefix(models::PATH).and_then(|rest| rest.strip_prefix('/'));
     let till = gateway.stats.takings.of(model.as_deref());
-    let pool = gateway.pools.choose(model.as_deref().or(in_path), path);
     let expected =
         Expected { kind, added_cap, unlisted_calls: unlisted_calls.map(Box::new), units_at };
-    Ok(Some(Cleared { request, pool, expected, tariff, till, claimed }))
+    Ok(Some(Cleared { request, pool, descriptor, expected, tariff, till, claimed }))
+}
+
+fn pool_of<'a>(gateway: &'a Gateway, head: &RequestHead, model: Option<&str>) -> &'a Pool {
+    let path = head.target.split('?').next().unwrap_or_default();
+    let in_path = path.strip_prefix(models::PATH).and_then(|rest| rest.strip_prefix('/'));
+    gateway.pools.choose(model.or(in_path), path)
 }
 
 /// The request's price and its digest (C7).
@@ -191,6 +223,7 @@ async fn quote(
     gateway: &Gateway,
     mut request: Request,
     spend: Option<&Spend>,
+    caller: &mut impl Caller,
 ) -> Result<(Request, Result<Quote, QuoteError>, Element), Refusal> {
     let (prices, id) = (gateway.prices.borrow().clone(), gateway.id);
     let (reserve, needs_model) =
@@ -220,11 +253,10 @@ async fn quote(
         let digest = request_digest_with(&id, method, target, headers, body, listed);
         (request, quote, digest)
     };
-    Ok(if length <= limits::SMALL_BODY_BYTES {
-        work()
-    } else {
-        gateway.heavy.run(&holder, work).await
-    })
+    if length <= limits::SMALL_BODY_BYTES {
+        return Ok(work());
+    }
+    gateway.heavy.run_unpaid(&holder, caller.hung_up(), work).await
 }
 
 /// A route with one price reads no body, but counting a prompt's tokens must reach that model's pool.
@@ -238,7 +270,12 @@ fn model_in(body: &[u8]) -> Option<Box<str>> {
 
 /// The spend's root (C8) and generation (K3). A new head reaches the gateways a few milliseconds apart, and a wallet may
 /// have it from the quickest. A short wait spares that wallet a refusal and a second's delay.
-async fn admit(gateway: &Gateway, spend: &Spend, purpose: Purpose) -> Result<Admitted, Unfit> {
+async fn admit(
+    gateway: &Gateway,
+    spend: &Spend,
+    purpose: Purpose,
+    in_line: &mut Option<InLine>,
+) -> Result<Admitted, Unfit> {
     let check = |window: &Window| {
         let root = window.root_at(spend.height);
         let (schedule, newest) = (window.notices().schedule(), window.newest());
@@ -249,6 +286,8 @@ async fn admit(gateway: &Gateway, spend: &Spend, purpose: Purpose) -> Result<Adm
     if !matches!(admitted, Err(Unfit::Unseen(_))) {
         return admitted;
     }
+    // Anyone can cause this wait, so no relay is kept waiting for it.
+    *in_line = None;
     let mut news = gateway.window.clone();
     let seen = news.wait_for(|window| !matches!(check(window), Err(Unfit::Unseen(_))));
     _ = tokio::time::timeout(limits::NEWS_TIME, seen).await;
@@ -262,16 +301,21 @@ async fn pay(
     purpose: Purpose,
     quote: Result<Quote, QuoteError>,
     digest: Element,
-    holder: &Holder,
+    mut in_line: Option<InLine>,
+    caller: &mut impl Caller,
 ) -> Result<(Quote, (Claimed, Paying)), Refusal> {
+    let holder = &caller.holder().clone();
     let (claim, source) = (spend.claim, holder.source());
     // A price table could sell another method at a built-in path, and that would run the backend.
     let is_built_in = quote.as_ref().is_ok_and(|quote| quote.kind == Kind::BuiltIn);
-    let admitted = admit(gateway, &spend, if is_built_in { purpose } else { Purpose::Call }).await;
+    let purpose = if is_built_in { purpose } else { Purpose::Call };
+    let admitted = admit(gateway, &spend, purpose, &mut in_line).await;
+    let in_line = in_line.filter(|_| admitted.is_ok());
+    let offer = |admitted| Offer { spend, admitted, digest, source, in_line };
     // A spend that cannot be served now may have been served before, under an older root or older
     // prices. Its owner needs the refund ticket then, and not the advice to pay again.
     let refusal = match (admitted, quote) {
-        (Ok(admitted), Ok(quote)) if quote.price <= claim.reserve => {
+        (Ok(admitted), Ok(quote)) if quote.kind != Kind::Free && quote.price <= claim.reserve => {
             let ration = admitted.is_ended.then_some(&source.ended_spends);
             if ration.is_some_and(|it| !it.has_room(Instant::now().into_std())) {
                 return Err(Refusal::new(
@@ -281,7 +325,7 @@ async fn pay(
             }
             let paying = holder.paying();
             let outcome =
-                gateway.verifiers.verify_and_claim(spend, admitted, digest, source).await?;
+                gateway.verifiers.verify_and_claim(offer(admitted), caller.hung_up()).await?;
             gateway.readiness.store_answered(!matches!(outcome, Err(Unavailable::NoMajority)));
             match outcome {
                 Ok(ClaimOutcome::Won(claimed)) => {
@@ -306,7 +350,7 @@ async fn pay(
             }
         }
         (Ok(admitted), quote) => {
-            gateway.verifiers.verify(spend, admitted, digest, source).await?;
+            gateway.verifiers.verify(offer(admitted), caller.hung_up()).await?;
             Refusal::unpaid(quote)
         }
         (Err(unfit @ (Unfit::Stale(_) | Unfit::Ended)), _) => unfit.into(),

@@ -11,7 +11,7 @@ use super::Context;
 use crate::front::{Caller, ReplyHead};
 use crate::limits;
 use crate::load::holder::Holder;
-use crate::refusal::{JSON, Refusal};
+use crate::refusal::{JSON, Refusal, WHOLE_ANSWER};
 use crate::upstream::{Outgoing, Pool, Tried};
 
 pub const PATH: &str = "/v1/models";
@@ -39,7 +39,7 @@ pub async fn answer(context: &Context, request: &Outgoing, caller: &mut impl Cal
         request.head.target != PATH || whole.as_ref().is_some_and(|it| it["has_more"] == true);
     if whole.is_none() && prices.sells("*") {
         let refusal = Refusal::new(Code::BackendFailed, "no backend gave a list of its models");
-        return refusal.worth_a_new_call().send(gateway, caller).await;
+        return refusal.worth_a_new_call().of_a_cleared_call().send(gateway, caller).await;
     } else if whole.is_none() || !(is_paged || prices.sells("*")) {
         let unlisted = prices.model_names().filter(|id| !seen.contains(*id));
         models.extend(unlisted.map(|id| json!({"id": id, "object": "model", "type": "model", "created": 0, "owned_by": ""})));
@@ -49,7 +49,12 @@ pub async fn answer(context: &Context, request: &Outgoing, caller: &mut impl Cal
     let (body, mut memory) = (whole.to_string(), holder.memory());
     drop((whole, seen));
     memory.set(body.len());
-    caller.reply(ReplyHead { status: 200, headers: &[JSON], ticket: None }, body.as_bytes()).await;
+    caller
+        .reply(
+            ReplyHead { status: 200, headers: &[JSON, WHOLE_ANSWER], ticket: None },
+            body.as_bytes(),
+        )
+        .await;
 }
 
 /// One pool's reply, and the models taken out of it.

@@ -10,6 +10,7 @@ use quietmeter_store_client::LookUp;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+use super::verify::Offer;
 use super::{Purpose, Unfit, admit};
 use crate::front::{Caller, ReplyHead, Request};
 use crate::load::holder::Holder;
@@ -83,7 +84,7 @@ async fn most(gateway: &Gateway, generation: Generation) -> Result<Money, Refusa
 
 async fn pay(
     gateway: &Gateway,
-    Request { head, body, memory }: Request,
+    Request { head, body, memory, .. }: Request,
     spend: Box<Spend>,
     holder: &Holder,
 ) -> Result<Voucher, Refusal> {
@@ -97,14 +98,15 @@ async fn pay(
     drop((head, body, memory));
 
     let (claim, refunds) = (spend.claim, &gateway.refunds);
-    let admitted = match admit(gateway, &spend, Purpose::Payout).await {
+    let admitted = match admit(gateway, &spend, Purpose::Payout, &mut None).await {
         Ok(admitted) => admitted,
         Err(unfit @ (Unfit::Stale(_) | Unfit::Ended)) => {
             return Err(refunds.unless_spent(&claim, unfit.into(), holder).await);
         }
         Err(unfit) => return Err(unfit.into()),
     };
-    gateway.verifiers.verify(spend, admitted, digest, holder.source()).await?;
+    let offer = Offer { spend, admitted, digest, source: holder.source(), in_line: None };
+    gateway.verifiers.verify(offer, std::future::pending()).await?;
 
     let (generation, era) = (admitted.generation, refunds.era(admitted.generation)?);
     let found = match most(gateway, generation).await.and_then(|most| check(claim.reserve, most)) {

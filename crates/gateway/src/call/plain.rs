@@ -45,6 +45,8 @@ impl<C: Caller> Forward<'_, C> {
         // A 303 says that the work is done or begun, and where its result is.
         let is_success = head.is_success()
             || (head.status == 303 && !tariff.counts_tokens() && head.header("location").is_some());
+        let for_an_error =
+            if head.status == 403 { tariff.misconfigured() } else { tariff.failed() };
         let mut meter = None;
         if tariff.counts_units() {
             let report = head.take(UNITS_HEADER);
@@ -74,7 +76,10 @@ impl<C: Caller> Forward<'_, C> {
         let collected = answer.collect(&mut body, enough, &mut memory);
         if let Err(stop) = self.attend(collected, tariff.on_hang_up()).await {
             drop((answer, body, memory));
-            return self.stopped(stop, payment).await;
+            return match stop {
+                Stop::HungUp if !is_success => drop(payment.settle(for_an_error)),
+                stop => self.stopped(stop, payment).await,
+            };
         }
         if let Some(shape) =
             shape.filter(|it| !answer.is_done() || it.awaits_trailer(&answer, takes_trailers))
@@ -98,8 +103,7 @@ impl<C: Caller> Forward<'_, C> {
         let read = move || {
             if !is_success {
                 mask.error(&mut body);
-                let is_denied = head.status == 403;
-                return (if is_denied { tariff.misconfigured() } else { tariff.failed() }, body);
+                return (for_an_error, body);
             }
             mask.answer(&mut body);
             let charge = match &mut meter {

@@ -1,9 +1,13 @@
 //! A model's event stream, metered as it passes, and read on if its caller leaves too early to tell.
 
 use std::io::Write;
+use std::time::Duration;
 
+use futures_util::FutureExt;
 use quietmeter_meter::{Flow, HangUp, StreamMeter};
 use quietmeter_protocol::api::{Code, ESTIMATE_COMMENT, REFUND_COMMENT, TOKENS_COMMENT};
+use tokio::task::unconstrained;
+use tokio::time::{Instant, timeout};
 
 use super::forward::{Forward, Stop};
 use super::gather::{self, Gather};
@@ -23,6 +27,41 @@ enum End {
     Broken(String),
     /// The caller has left, and there is no more to learn.
     Cancelled,
+}
+
+/// What a backend had sent before the call is cancelled. It waits in the sockets or behind a window
+/// if the caller was slow, and is work done all the same.
+#[derive(Default)]
+struct Backlog {
+    bytes: usize,
+    /// How much longer it is waited for, once there has been a sign of it.
+    patience: Option<Duration>,
+}
+
+impl Backlog {
+    /// Its next piece. [`Stop::HungUp`] is its end.
+    async fn next(&mut self, answer: &mut BackendReply) -> Result<Vec<u8>, Stop> {
+        let piece = match &mut self.patience {
+            _ if self.bytes > limits::BACKLOG_BYTES => None,
+            Some(patience) if !patience.is_zero() => {
+                let began = Instant::now();
+                let piece = timeout(*patience, answer.next()).await;
+                *patience = patience.saturating_sub(began.elapsed());
+                piece.ok()
+            }
+            _ => {
+                tokio::task::consume_budget().await;
+                unconstrained(answer.next()).now_or_never()
+            }
+        };
+        // The caller stopped the call first, so a failure now is not the backend's to bear.
+        let piece = piece.and_then(Result::ok).ok_or(Stop::HungUp)?;
+        self.bytes += piece.len();
+        if piece.len() >= limits::BACKLOG_SIGN_BYTES {
+            self.patience.get_or_insert(limits::BACKLOG_WAIT);
+        }
+        Ok(piece)
+    }
 }
 
 impl<C: Caller> Forward<'_, C> {
@@ -76,12 +115,12 @@ impl<C: Caller> Forward<'_, C> {
         let Some(mut answer) = answer else { return self.caller.end(&ending, None).await };
         // By now the end of the body has usually arrived, and the connection can be used again.
         ending.extend(answer.reached().unwrap_or_default());
-        let deadline = tokio::time::Instant::now() + limits::AFTER_LAST_EVENT_TIME;
+        let deadline = Instant::now() + limits::AFTER_LAST_EVENT_TIME;
         Box::pin(self.pass_on(answer, ending, Some(deadline))).await;
     }
 
     async fn pass_events(&mut self, answer: &mut BackendReply, meter: &mut StreamMeter) -> End {
-        let mut next = answer.arrived().map_err(Stop::Backend);
+        let (mut next, mut backlog) = (answer.arrived().map_err(Stop::Backend), Backlog::default());
         let (mut gather, mut memory) = (None, self.holder.memory());
         let mut count = |bytes: usize, answer: &BackendReply| {
             memory.set(bytes.saturating_sub(limits::UNCOUNTED_BYTES) + answer.decoder_bytes())
@@ -121,6 +160,7 @@ impl<C: Caller> Forward<'_, C> {
             let later = gather.and_then(|it| it.waker(meter.events(), bytes, gather::longest()));
             next = match self.attend(gather::waking(later, answer.next()), on_hang_up).await {
                 Err(Stop::HungUp) if !had_left => Ok(Vec::new()),
+                Err(Stop::HungUp) => Box::pin(backlog.next(answer)).await,
                 next => next,
             };
         }

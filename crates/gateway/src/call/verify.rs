@@ -5,11 +5,13 @@
 //! false proofs nor one busy relay can fill the queue that everybody else is in.
 
 use std::io;
-use std::sync::Arc;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::thread::{self, Thread};
 use std::time::Instant;
 
+use futures_util::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use quietmeter_credit::public_inputs;
 use quietmeter_protocol::api::Code;
@@ -25,6 +27,7 @@ use crate::generations::Eras;
 use crate::limits::{PROMPT_PROOFS, QUEUED_PROOFS, SECOND_QUEUE_SHARE};
 use crate::load::io_thread::time_worked;
 use crate::load::source::Source;
+use crate::load::unjudged::InLine;
 use crate::refusal::Refusal;
 use crate::stats::Stats;
 
@@ -58,8 +61,20 @@ struct Job {
     wants_claim: bool,
     source: Arc<Source>,
     queued: Instant,
+    /// Its caller holds the other end for as long as it is there.
+    wanted: Weak<()>,
+    _in_line: Option<InLine>,
     /// Dropped if the proof is false.
-    verified: oneshot::Sender<Option<Claiming>>,
+    verified: oneshot::Sender<Result<Option<Claiming>, Refusal>>,
+}
+
+/// A spend that has been admitted, and the request that it is offered for.
+pub struct Offer<'a> {
+    pub spend: Box<Spend>,
+    pub admitted: Admitted,
+    pub digest: Element,
+    pub source: &'a Arc<Source>,
+    pub in_line: Option<InLine>,
 }
 
 /// Some jobs, and the round of the first.
@@ -103,23 +118,19 @@ impl Verifiers {
 
     pub async fn verify(
         &self,
-        spend: Box<Spend>,
-        admitted: Admitted,
-        digest: Element,
-        source: &Arc<Source>,
+        offer: Offer<'_>,
+        hung_up: impl Future<Output = ()>,
     ) -> Result<(), Refusal> {
-        self.submit(spend, admitted, digest, source, false).await.map(drop)
+        self.submit(offer, hung_up, false).await.map(drop)
     }
 
     /// The claim leaves from the verifier's thread, with the rest of its batch.
     pub async fn verify_and_claim(
         &self,
-        spend: Box<Spend>,
-        admitted: Admitted,
-        digest: Element,
-        source: &Arc<Source>,
+        offer: Offer<'_>,
+        hung_up: impl Future<Output = ()>,
     ) -> Result<Result<ClaimOutcome, Unavailable>, Refusal> {
-        let claiming = self.submit(spend, admitted, digest, source, true).await?;
+        let claiming = self.submit(offer, hung_up, true).await?;
         let Claiming { outcome, since, began } = claiming.expect("the job asked for a claim");
         let outcome = outcome.await;
         self.stats.claim.count(1, since.elapsed());
@@ -131,21 +142,41 @@ impl Verifiers {
         Ok(outcome)
     }
 
+    /// A spend whose caller has left before its batch begins is neither verified nor claimed.
     async fn submit(
         &self,
-        spend: Box<Spend>,
-        admitted: Admitted,
-        digest: Element,
-        source: &Arc<Source>,
+        Offer { spend, admitted, digest, source, in_line }: Offer<'_>,
+        hung_up: impl Future<Output = ()>,
         wants_claim: bool,
     ) -> Result<Option<Claiming>, Refusal> {
-        let (verified, verdict) = oneshot::channel();
-        let (source, queued) = (source.clone(), Instant::now());
-        self.push(Job { spend, admitted, digest, wants_claim, source, queued, verified })?;
+        let (mut hung_up, caller) = (pin!(hung_up), Arc::new(()));
+        if (&mut hung_up).now_or_never().is_some() {
+            return Err(Refusal::caller_left());
+        }
+        let (verified, mut verdict) = oneshot::channel();
+        let (source, queued, wanted) = (source.clone(), Instant::now(), Arc::downgrade(&caller));
+        let _in_line = in_line;
+        self.push(Job {
+            spend,
+            admitted,
+            digest,
+            wants_claim,
+            source,
+            queued,
+            wanted,
+            _in_line,
+            verified,
+        })?;
         self.stats.proofs.increment(1);
-        verdict.await.map_err(|_| {
+        let verdict = tokio::select! {
+            biased;
+            verdict = &mut verdict => verdict,
+            // Its batch may have begun, and a claim must be settled.
+            () = hung_up => (drop(caller), verdict.await).1,
+        };
+        verdict.map_err(|_| {
             Refusal::new(Code::InvalidSpend, "the proof is false, or was made for another request")
-        })
+        })?
     }
 
     fn push(&self, job: Job) -> Result<(), Refusal> {
@@ -256,6 +287,9 @@ fn claim_all<'a>(
 /// Verifies each proof with its own key, and claims it under its own generation's (K3). Except while
 /// wallets cross, a batch is all of one kind.
 fn check_each_kind(eras: &Eras, stats: &Stats, (round, mut jobs): Batch) {
+    for job in jobs.extract_if(.., |job| job.wanted.strong_count() == 0) {
+        _ = job.verified.send(Err(Refusal::caller_left()));
+    }
     let kind = |job: &Job| (job.admitted.generation, job.admitted.statement);
     while let Some((generation, statement)) = jobs.first().map(kind) {
         let others = jobs.extract_if(.., |job| kind(job) != (generation, statement)).collect();
@@ -284,6 +318,6 @@ fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, (round, mut ba
         claims.into_iter().map(|outcome| Claiming { outcome, since, began: began.take() });
     batch.retain(|_| holds.next() == Some(true));
     for job in batch {
-        _ = job.verified.send(if job.wants_claim { claims.next() } else { None });
+        _ = job.verified.send(Ok(if job.wants_claim { claims.next() } else { None }));
     }
 }

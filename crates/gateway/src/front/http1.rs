@@ -68,7 +68,7 @@ impl Connection {
             Ok(head) => super::serve(context, head, self).await,
             Err(fault) => Refusal::from(fault).send(&context.gateway, self).await,
         }
-        // Closing without the last chunk is how the caller learns that a reply is not whole.
+        // A close without the last chunk, or a reset, tells the caller that a reply is not whole.
         self.keep_alive &= !self.is_replying;
         self.head_bytes = 0;
         self.count_memory(0);
@@ -107,6 +107,9 @@ impl Connection {
     }
 
     pub async fn close(&mut self) {
+        if self.is_replying && !self.takes_chunks {
+            return;
+        }
         let deadline = Instant::now() + limits::LINGER_TIME;
         // Closing a socket that has unread bytes resets it, and the caller may lose our last reply.
         let mut lingers = self.wire.close(deadline).await.is_ok() && !self.body.is_done();
@@ -123,6 +126,9 @@ impl Connection {
 
     fn queue_head(&mut self, head: ReplyHead, length: Length) {
         self.keep_alive &= self.body.is_done();
+        // Whatever followed such a head would be read as the next reply.
+        let is_bodiless = matches!(head.status, 204 | 304);
+        self.takes_body &= !is_bodiless;
         let reason =
             http::StatusCode::from_u16(head.status).ok().and_then(|s| s.canonical_reason());
         let out = &mut self.queued;
@@ -133,7 +139,7 @@ impl Connection {
             push_header(out, REFUND_HEADER, ticket.to_string());
         }
         match length {
-            Length::Known(_) if matches!(head.status, 204 | 304) => {}
+            _ if is_bodiless => {}
             Length::Known(bytes) => _ = write!(out, "content-length: {bytes}\r\n"),
             _ if self.takes_chunks => push_header(out, "transfer-encoding", "chunked"),
             _ => {}
@@ -147,11 +153,11 @@ impl Connection {
         out.extend_from_slice(b"\r\n");
     }
 
-    async fn finish(&mut self) {
+    async fn finish(&mut self) -> Result<(), Fault> {
         if !self.keep_alive {
             self.wire.hold_until_close();
         }
-        _ = self.flush().await;
+        self.flush().await
     }
 
     async fn queue_piece(&mut self, data: &[u8]) -> Result<(), Fault> {
@@ -233,11 +239,15 @@ impl Caller for Connection {
         if self.takes_body && self.queue(body).await.is_err() {
             return;
         }
-        self.finish().await;
+        _ = self.finish().await;
     }
 
     fn begin(&mut self, head: ReplyHead<'_>, ending: Ending) {
         self.is_replying = true;
+        // A close would end a reply without chunks as if it were whole, even the close of a crash.
+        if !self.takes_chunks {
+            self.wire.reset_on_close(true);
+        }
         self.queue_head(head, Length::Open(ending));
     }
 
@@ -257,7 +267,9 @@ impl Caller for Connection {
             }
             self.queued.extend_from_slice(b"\r\n");
         }
-        self.is_replying = false;
-        self.finish().await;
+        self.is_replying = self.finish().await.is_err();
+        if !self.takes_chunks {
+            self.wire.reset_on_close(self.is_replying);
+        }
     }
 }

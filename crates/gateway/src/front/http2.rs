@@ -1,7 +1,7 @@
 //! The HTTP/2 front: a relay's connection, which carries many requests at once.
 
 use futures_util::FutureExt;
-use quietmeter_mux::{Fields, Stream};
+use quietmeter_mux::{Fields, Room, Stream};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -20,6 +20,25 @@ const PROMPT_PIECES: u8 = 2;
 /// Whether the connection begins as HTTP/2 does. No method of HTTP/1.1 is called `PRI`.
 pub async fn is_spoken(wire: &mut Wire) -> bool {
     wire.begins_with(b"PRI ", Instant::now() + limits::HEAD_TIME).await
+}
+
+/// Counts what a connection holds apart from its requests.
+pub struct Buffers(pub Memory);
+
+impl Room for Buffers {
+    fn may_hold(&mut self, _: &std::task::Context, bytes: usize) -> bool {
+        self.0.set(bytes.max(limits::MULTIPLEXED_BYTES));
+        true
+    }
+
+    fn may_read_on(&mut self) -> bool {
+        !self.0.holder().must_wait_for_room()
+    }
+}
+
+/// What a request with this head is counted as.
+pub fn stream_bytes(head: &Fields) -> usize {
+    limits::STREAM_BYTES + head.bytes().saturating_sub(limits::UNCOUNTED_BYTES)
 }
 
 /// Reads one stream's request and answers it.
@@ -83,6 +102,7 @@ impl Upload for Exchange {
     async fn read(&mut self, body: &mut Vec<u8>, deadline: Instant) -> Result<(), Fault> {
         timeout_at(deadline, self.stream.read(body)).await.map_err(|_| Fault::TimedOut)??;
         io_thread::count_read();
+        drop(self.stream.trailers());
         self.on_its_way.set(if self.is_read() { 0 } else { limits::MULTIPLEXING.window as usize });
         Ok(())
     }
@@ -107,6 +127,9 @@ impl Caller for Exchange {
     }
 
     fn begin(&mut self, head: ReplyHead<'_>, _: Ending) {
+        // A refused body may go on arriving for as long as the refusal is not taken.
+        self.stream.discard();
+        self.on_its_way.set(0);
         let (status, ticket) = (head.status.to_string(), head.ticket.map(|it| it.to_string()));
         let headers = head.headers.iter().map(|(name, value)| (&**name, &**value));
         let ticket = ticket.as_ref().map(|ticket| (REFUND_HEADER, ticket.as_bytes()));

@@ -37,6 +37,9 @@ fn bound(address: SocketAddr, is_shared: bool) -> io::Result<TcpSocket> {
     socket.set_reuseport(is_shared)?;
     // Accepted sockets inherit this, so each event leaves as it is written.
     socket.set_nodelay(true)?;
+    // Otherwise a write waits until megabytes have left, and a slow reader looks like one that has stopped.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(limits::UNSENT_BYTES)?;
     socket.bind(address)?;
     Ok(socket)
 }
@@ -145,6 +148,17 @@ mod tests {
             // One that is reset keeps its place in the queue, and frees its port.
             socket.unwrap().unwrap().set_zero_linger().unwrap();
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn little_of_a_reply_waits_in_the_kernel_for_a_caller_that_does_not_read() {
+        let socket = bound(([127, 0, 0, 1], 0).into(), false).unwrap();
+        let (address, listener) = (socket.local_addr().unwrap(), socket.listen(1).unwrap());
+        let _caller = std::net::TcpStream::connect(address).unwrap();
+        let mut reply = listener.accept().await.unwrap().0.into_std().unwrap();
+        let writes = std::iter::from_fn(|| io::Write::write(&mut reply, &[0; 4096]).ok());
+        assert!(writes.sum::<usize>() < 512 << 10);
     }
 
     #[tokio::test]

@@ -25,6 +25,7 @@ use crate::call::{self, Context};
 use crate::http::{Fault, Header, RequestHead};
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
+use crate::load::unjudged::InLine;
 use crate::refusal::Refusal;
 
 const TOO_LARGE: Fault = Fault::TooLarge { what: "the body, in bytes,", limit: limits::BODY_BYTES };
@@ -35,6 +36,8 @@ pub struct Request {
     pub body: Vec<u8>,
     /// What the body takes of the gateway's memory.
     pub memory: Memory,
+    /// Its relay may be waiting to hear that it has been judged.
+    pub in_line: Option<InLine>,
 }
 
 /// What a reply says before its body.
@@ -159,5 +162,5 @@ async fn read(
             return Err(TOO_LARGE.into());
         }
     }
-    Ok(Request { head, body, memory })
+    Ok(Request { head, body, memory, in_line: None })
 }

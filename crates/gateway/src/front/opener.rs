@@ -13,36 +13,54 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Gateway;
-use crate::limits::{OPENED_AHEAD, OPENED_TOGETHER};
+use crate::call::Verifiers;
+use crate::limits::{
+    CROWDED_SEALS, OPENED_AHEAD, OPENED_TOGETHER, QUEUED_SEALS, REFUSED_TOGETHER, SEAL_QUEUE_TIME,
+};
+use crate::load::holder::Memory;
 
 struct Order {
     key: Arc<OpeningKey>,
     sealed: Vec<u8>,
-    caller: oneshot::Sender<Opened>,
+    memory: Memory,
+    queued: Instant,
+    caller: oneshot::Sender<Unsealed>,
 }
 
-/// The queue is bounded by the thread's requests, whose bodies count against the memory budget.
-pub struct Opener(mpsc::UnboundedSender<Order>);
+/// What came of opening a request.
+pub struct Unsealed {
+    pub opened: Opened,
+    pub memory: Memory,
+    /// There is no time to serve it. Only a refusal inside its seal tells a wallet that nothing was claimed.
+    pub is_excess: bool,
+}
+
+pub struct Opener(mpsc::Sender<Order>);
 
 impl Opener {
     pub fn start(gateway: Arc<Gateway>, runtime: &Handle) -> Self {
-        let (sender, orders) = mpsc::unbounded_channel();
-        runtime.spawn(open_orders(gateway, orders));
+        let (sender, orders) = mpsc::channel(QUEUED_SEALS);
+        runtime.spawn(async move { open_orders(&gateway.verifiers, orders).await });
         Self(sender)
     }
 
-    /// `None` if the thread is stopping.
-    pub async fn open(&self, key: Arc<OpeningKey>, sealed: Vec<u8>) -> Option<Opened> {
+    /// `None` if the queue is full or the thread is stopping. Dropping the future spares the opening.
+    pub async fn open(
+        &self,
+        key: Arc<OpeningKey>,
+        sealed: Vec<u8>,
+        memory: Memory,
+    ) -> Option<Unsealed> {
         let (caller, opened) = oneshot::channel();
-        self.0.send(Order { key, sealed, caller }).ok()?;
+        self.0.try_send(Order { key, sealed, memory, queued: Instant::now(), caller }).ok()?;
         opened.await.ok()
     }
 }
 
-async fn open_orders(gateway: Arc<Gateway>, mut queue: mpsc::UnboundedReceiver<Order>) {
+async fn open_orders(verifiers: &Verifiers, mut queue: mpsc::Receiver<Order>) {
     let mut orders = Vec::new();
     while queue.recv_many(&mut orders, OPENED_TOGETHER).await > 0 {
-        let held = gateway.verifiers.hold_round();
+        let held = verifiers.hold_round();
         let (ends, mut is_running) = (Instant::from_std(held.ends()) - OPENED_AHEAD, true);
         let mut end = pin!(sleep_until(ends));
         while is_running {
@@ -55,19 +73,29 @@ async fn open_orders(gateway: Arc<Gateway>, mut queue: mpsc::UnboundedReceiver<O
                         () = &mut end => false,
                     });
             if !is_running || orders.len() == OPENED_TOGETHER {
-                open_all(&mut orders);
+                // A short queue is never refused, or one pause of the process would count as overload.
+                let is_late = queue.len() >= CROWDED_SEALS
+                    && orders.first().is_some_and(|it| it.queued.elapsed() > SEAL_QUEUE_TIME);
+                open_all(&mut orders, false);
+                if is_late {
+                    queue.recv_many(&mut orders, REFUSED_TOGETHER).await;
+                    open_all(&mut orders, true);
+                }
                 after_woken_tasks().await;
             }
         }
     }
 }
 
-fn open_all(orders: &mut Vec<Order>) {
+fn open_all(orders: &mut Vec<Order>, is_excess: bool) {
+    orders.retain(|order| !order.caller.is_closed());
     while let Some(key) = orders.first().map(|order| order.key.clone()) {
         let same = orders.extract_if(.., |order| Arc::ptr_eq(&order.key, &key));
-        let (sealed, callers): (_, Vec<_>) = same.map(|order| (order.sealed, order.caller)).unzip();
-        let opened = key.open_all(sealed).into_iter();
-        opened.zip(callers).for_each(|(opened, caller)| _ = caller.send(opened));
+        let (sealed, callers): (_, Vec<_>) =
+            same.map(|it| (it.sealed, (it.caller, it.memory))).unzip();
+        for (opened, (caller, memory)) in key.open_all(sealed).into_iter().zip(callers) {
+            _ = caller.send(Unsealed { opened, memory, is_excess });
+        }
     }
 }
 
@@ -80,4 +108,46 @@ async fn after_woken_tasks() {
         false => Poll::Ready(()),
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use quietmeter_protocol::{DeploymentId, HeadKey};
+    use quietmeter_seal::KeySecret;
+
+    use super::*;
+    use crate::load::budget::Budget;
+    use crate::stats::Stats;
+
+    /// How many of so many requests are served, refused inside their seals, and refused outside, if
+    /// the thread gets to them only after `wait`.
+    async fn outcomes(requests: usize, wait: std::time::Duration) -> [usize; 3] {
+        let (head_key, id) = (HeadKey::from_seed(&[1; 32]), DeploymentId([2; 32]));
+        let secret = KeySecret::generate(1, 99, &head_key, &id);
+        let key = Arc::new(OpeningKey::new(&secret, &id, &head_key.public()).unwrap());
+        let holder = Budget::new(1 << 30, 9, 1).connection([127, 0, 0, 1].into(), 0);
+        let verifiers = Verifiers::start(0, &Arc::default(), &Stats::new().into()).unwrap();
+        let (sender, orders) = mpsc::channel(QUEUED_SEALS);
+        let opener = Opener(sender);
+        let asking =
+            join_all((0..requests).map(|_| opener.open(key.clone(), vec![], holder.memory())));
+        let opening = async {
+            tokio::time::sleep(wait).await;
+            open_orders(&verifiers, orders).await
+        };
+        let all = tokio::select! { all = asking => all, () = opening => unreachable!() };
+        let count =
+            |kind| all.iter().filter(|it| it.as_ref().map(|it| it.is_excess) == kind).count();
+        [Some(false), Some(true), None].map(count)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_that_is_long_and_late_sheds_requests_and_still_serves_some() {
+        assert_eq!(outcomes(CROWDED_SEALS, 99 * SEAL_QUEUE_TIME).await, [CROWDED_SEALS, 0, 0]);
+        assert_eq!(outcomes(QUEUED_SEALS, SEAL_QUEUE_TIME / 9).await, [QUEUED_SEALS, 0, 0]);
+        let [served, inside, outside] = outcomes(QUEUED_SEALS + 7, 2 * SEAL_QUEUE_TIME).await;
+        assert!(served >= QUEUED_SEALS / 4 && inside > QUEUED_SEALS / 2, "{served} {inside}");
+        assert_eq!(outside, 7);
+    }
 }

@@ -6,6 +6,7 @@ use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{Code, REFUND_HEADER, SEALED_REPLY_TYPE};
 use quietmeter_seal::{Error, ReplyWriter, key_id};
 
+use super::opener::Unsealed;
 use super::{Caller, Ending, ReplyHead, Request, TOO_LARGE};
 use crate::call::{self, Context};
 use crate::http::{Fault, Header, RequestHead, header, takes_trailers};
@@ -26,10 +27,17 @@ const OUTER: ReplyHead = ReplyHead { status: 200, headers: &OUTER_HEADERS, ticke
 /// Opens a request and answers it.
 pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) {
     let (gateway, Request { body, memory, .. }) = (&context.gateway, outer);
+    // A large one waits in a queue of its own, which holds up no small one.
+    let is_small = body.len() <= limits::SMALL_BODY_BYTES;
+    let in_line = is_small.then(|| caller.holder().source().unjudged.enter());
     // Boxed, so that an open stream does not carry the state of this phase.
-    let ((inner, writer), memory) = match Box::pin(open(context, body, memory)).await {
+    let opened = Box::pin(open(context, body, memory, caller)).await;
+    let ((inner, writer), memory, is_excess) = match opened {
         Ok(opened) => opened,
-        Err(refusal) => return refusal.send(gateway, caller).await,
+        Err(refusal) => {
+            drop(in_line);
+            return refusal.send(gateway, caller).await;
+        }
     };
     let quietmeter_seal::Request { method, target, headers, body } = inner;
     let (head, takes_trailers) = {
@@ -43,18 +51,26 @@ pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) 
         caller.holder().source().wasted();
     }
     let mut sealed = Sealed { outer: caller, writer: Some(writer), takes_trailers, takes_body };
-    match head.and_then(|head| (body.len() <= limits::BODY_BYTES).then_some(head).ok_or(TOO_LARGE))
-    {
-        Ok(head) => call::serve(context, Request { head, body, memory }, &mut sealed).await,
-        Err(fault) => Refusal::from(fault).send(gateway, &mut sealed).await,
-    }
+    let refusal = match head {
+        Err(fault) => fault.into(),
+        Ok(_) if body.len() > limits::BODY_BYTES => TOO_LARGE.into(),
+        Ok(_) if is_excess => Refusal::overloaded("time"),
+        Ok(head) => {
+            return call::serve(context, Request { head, body, memory, in_line }, &mut sealed)
+                .await;
+        }
+    };
+    drop(in_line);
+    refusal.send(gateway, &mut sealed).await
 }
 
+/// Also says whether the request is one [too many](Unsealed::is_excess).
 async fn open(
     Context { gateway, opener, .. }: &Context,
     sealed: Vec<u8>,
     memory: Memory,
-) -> Result<((quietmeter_seal::Request, ReplyWriter), Memory), Refusal> {
+    caller: &mut impl Caller,
+) -> Result<((quietmeter_seal::Request, ReplyWriter), Memory, bool), Refusal> {
     // Only opening it shows whether it pays.
     let holder = memory.holder().clone();
     if holder.source().is_suspect() {
@@ -64,20 +80,22 @@ async fn open(
         return Err(Refusal::overloaded("time"));
     }
     let key = key_id(&sealed).and_then(|id| gateway.keys.with_id(id).ok_or(Error::Altered));
-    let opened = match key {
-        Ok(key) if sealed.len() <= limits::SMALL_BODY_BYTES => opener
-            .open(key, sealed)
-            .await
-            .ok_or_else(|| Refusal::overloaded("time"))?
-            .map(|it| (it, memory)),
+    let at_once = |opened, memory| Unsealed { opened, memory, is_excess: false };
+    let Unsealed { opened, memory, is_excess } = match key {
+        Ok(key) if sealed.len() <= limits::SMALL_BODY_BYTES => tokio::select! {
+            biased;
+            () = caller.hung_up() => return Err(Refusal::caller_left()),
+            it = opener.open(key, sealed, memory) => it.ok_or_else(|| Refusal::overloaded("time"))?,
+        },
         // Its body is hashed on another thread, and would miss a round that it had waited for.
-        Ok(key) if sealed.len() <= limits::SMALL_SEALED_BYTES => {
-            key.open(sealed).map(|it| (it, memory))
+        Ok(key) if sealed.len() <= limits::SMALL_SEALED_BYTES => at_once(key.open(sealed), memory),
+        Ok(key) => {
+            let work = move || at_once(key.open(sealed), memory);
+            gateway.heavy.run_unpaid(&holder, caller.hung_up(), work).await?
         }
-        Ok(key) => gateway.heavy.run(&holder, move || Ok((key.open(sealed)?, memory))).await,
-        Err(error) => Err(error),
+        Err(error) => at_once(Err(error), memory),
     };
-    Ok(opened.inspect_err(|_| holder.source().wasted())?)
+    Ok((opened.inspect_err(|_| holder.source().wasted())?, memory, is_excess))
 }
 
 impl From<Error> for Refusal {
@@ -102,7 +120,14 @@ struct Sealed<'a, C> {
     takes_body: bool,
 }
 
-impl<C> Sealed<'_, C> {
+impl<C: Caller> Sealed<'_, C> {
+    /// Sealed bytes are a copy, which waits for as long as the caller does not take it.
+    fn count(&self, sealed: &Vec<u8>) -> Memory {
+        let mut memory = self.holder().memory();
+        memory.set(sealed.capacity().saturating_sub(limits::UNCOUNTED_BYTES));
+        memory
+    }
+
     fn writer(&mut self) -> &mut ReplyWriter {
         self.writer.as_mut().expect("a request has one reply")
     }
@@ -158,6 +183,7 @@ impl<C: Caller> Caller for Sealed<'_, C> {
             let next;
             (next, piece) = piece.split_at(piece.len().min(limits::SEALED_PIECE_BYTES));
             let sealed = self.writer().piece(next);
+            let _waiting = self.count(&sealed);
             self.outer.send(&sealed).await?;
             if piece.is_empty() {
                 return Ok(());
@@ -168,6 +194,7 @@ impl<C: Caller> Caller for Sealed<'_, C> {
 
     async fn end(&mut self, piece: &[u8], trailer: Option<RefundTicket>) {
         let sealed = self.last_bytes(if self.takes_body { piece } else { &[] }, trailer);
+        let _waiting = self.count(&sealed);
         self.outer.end(&sealed, None).await;
     }
 }

@@ -221,9 +221,7 @@ impl Place {
         buffers.set(limits::MULTIPLEXED_BYTES);
         let mut dealt = self.number * limits::STREAMS_IN_A_ROW;
         let accept = move |fields, stream| {
-            let (_counted, Some(holder)) = (&buffers, holder.stream(limits::STREAM_BYTES)) else {
-                return;
-            };
+            let Some(holder) = holder.stream(http2::stream_bytes(&fields)) else { return };
             dealt += 1;
             let worker = workers.for_stream(dealt);
             let (context, running) = (worker.context.clone(), worker.calls.clone());
@@ -234,12 +232,13 @@ impl Place {
             workers.tasks.spawn_on(call, &worker.runtime);
         };
         let (socket, unread) = wire.into_parts();
-        let life = quietmeter_mux::serve(
+        let life = quietmeter_mux::serve_within(
             Following::new(socket),
             unread,
             limits::MULTIPLEXING,
             stop,
             accept,
+            http2::Buffers(buffers),
         );
         self.follow_spread(Box::pin(life));
     }

@@ -26,6 +26,10 @@ const READ: [&str; 4] =
 /// What else wallets and relays send with every request. No route can list these.
 const NEVER_LISTED: [&str; 5] = ["connection", "content-length", "host", "incremental", "te"];
 const TWICE: Fault = Fault::Malformed("a header that takes one value appears twice");
+pub(super) const LONG_HEAD: Fault =
+    Fault::TooLarge { what: "the head, in bytes,", limit: limits::HEAD_BYTES };
+const MANY_HEADERS: Fault =
+    Fault::TooLarge { what: "the number of headers", limit: limits::HEADERS };
 
 /// What a request asks for, however it travelled.
 pub struct RequestHead {
@@ -68,6 +72,14 @@ impl RequestHead {
         if !target.starts_with('/') || !is_visible(target) {
             return Err(Fault::Malformed("the target is not an ASCII path"));
         }
+        // HTTP/2 and a seal bound each field, and not their sum.
+        let own = || headers.iter().filter(|it| !it.name.starts_with(':'));
+        let bytes: usize = own().map(|it| it.name.len() + it.value.len()).sum();
+        if method.len() + target.len() + bytes > limits::HEAD_BYTES {
+            return Err(LONG_HEAD);
+        } else if own().count() > limits::HEADERS {
+            return Err(MANY_HEADERS);
+        }
         let (mut read, mut others) = ([None; READ.len()], Vec::new());
         for &httparse::Header { name, value } in headers {
             let is = |it: &&str| it.eq_ignore_ascii_case(name);
@@ -83,6 +95,7 @@ impl RequestHead {
                 [name.as_bytes(), b":", value, b"\n"].iter().for_each(|it| others.extend(*it));
             }
         }
+        others.shrink_to(limits::UNCOUNTED_BYTES);
         let [forwarded @ .., authorization] = read;
         forwarded.into_iter().flatten().try_for_each(check_value)?;
         let forwarded = forwarded.map(|value| value.unwrap_or_default().to_vec());
@@ -205,9 +218,7 @@ fn check_value(value: &[u8]) -> Result<(), Fault> {
 
 fn fault(error: httparse::Error) -> Fault {
     match error {
-        httparse::Error::TooManyHeaders => {
-            Fault::TooLarge { what: "the number of headers", limit: limits::HEADERS }
-        }
+        httparse::Error::TooManyHeaders => MANY_HEADERS,
         _ => Fault::Malformed("it is not HTTP/1.1"),
     }
 }

@@ -22,6 +22,9 @@ pub use wire::Wire;
 pub enum Fault {
     #[error("the connection closed")]
     Closed,
+    /// By a reset or a damaged TLS record, which unlike a close never ends a body.
+    #[error("the connection broke")]
+    Broken,
     #[error("it took too long")]
     TimedOut,
     #[error("the gateway is short of memory")]

@@ -5,14 +5,17 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use quietmeter_protocol::api::UNITS_HEADER;
+use rustix::net::RecvFlags;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::either::Either;
 
+use super::head::LONG_HEAD;
 use super::{Alarm, Body, Fault, Socket, socket};
 use crate::limits;
 use crate::load::io_thread;
@@ -28,12 +31,15 @@ pub struct Wire {
     framing: usize,
     /// The present body's trailer [`UNITS_HEADER`].
     units: Option<Box<[u8]>>,
+    /// A read has failed. The kernel says so once, and then reports an ordinary close.
+    is_broken: bool,
     alarm: Alarm,
 }
 
 impl Wire {
     pub fn new(socket: Socket) -> Self {
-        Self { socket, unread: Vec::new(), framing: 0, units: None, alarm: Alarm::new() }
+        let (unread, alarm) = (Vec::new(), Alarm::new());
+        Self { socket, unread, framing: 0, units: None, is_broken: false, alarm }
     }
 
     /// Has `runtime` watch the socket and keep its time from now on. An error changes nothing.
@@ -86,10 +92,7 @@ impl Wire {
         match &head {
             Some((_, length)) => self.consume(*length),
             None if self.unread.len() < limits::HEAD_BYTES => {}
-            None => {
-                let limit = limits::HEAD_BYTES;
-                return Err(Fault::TooLarge { what: "the head, in bytes,", limit });
-            }
+            None => return Err(LONG_HEAD),
         }
         (self.framing, self.units) = (0, None);
         Ok(head)
@@ -138,45 +141,84 @@ impl Wire {
         }
     }
 
+    /// For a caller.
     pub async fn write(&mut self, mut bytes: &[u8]) -> Result<(), Fault> {
         let mut deadline = None;
+        poll_fn(|cx| self.poll_write(cx, &mut bytes, &mut deadline, limits::WRITE_TIME)).await
+    }
+
+    /// For a backend, which may refuse a request without reading the rest of it. False if the writing
+    /// stopped because what has arrived `is_refusal`.
+    pub async fn write_request(
+        &mut self,
+        mut bytes: &[u8],
+        is_refusal: impl Fn(&[u8]) -> bool,
+    ) -> Result<bool, Fault> {
+        let mut deadline = None;
         poll_fn(|cx| {
-            while !bytes.is_empty() {
-                match Pin::new(&mut self.socket).poll_write(cx, bytes) {
-                    Poll::Ready(Ok(written @ 1..)) => (bytes, deadline) = (&bytes[written..], None),
-                    Poll::Ready(_) => return Poll::Ready(Err(Fault::Closed)),
-                    Poll::Pending => break,
+            let written = self.poll_write(cx, &mut bytes, &mut deadline, limits::BACKEND_TIME);
+            if written.is_pending() {
+                _ = self.poll_closed(cx);
+                if is_refusal(&self.unread) {
+                    return Poll::Ready(Ok(false));
                 }
             }
-            if bytes.is_empty()
-                && let Poll::Ready(flushed) = Pin::new(&mut self.socket).poll_flush(cx)
-            {
-                return Poll::Ready(flushed.map_err(|_| Fault::Closed));
-            }
-            self.alarm
-                .poll(cx, *deadline.get_or_insert_with(|| Instant::now() + limits::WRITE_TIME))
+            written.map_ok(|()| true)
         })
         .await
+    }
+
+    /// It times out once the peer has taken nothing for `patience`.
+    fn poll_write(
+        &mut self,
+        cx: &mut Context,
+        bytes: &mut &[u8],
+        deadline: &mut Option<Instant>,
+        patience: Duration,
+    ) -> Poll<Result<(), Fault>> {
+        while !bytes.is_empty() {
+            match Pin::new(&mut self.socket).poll_write(cx, bytes) {
+                Poll::Ready(Ok(written @ 1..)) => (*bytes, *deadline) = (&bytes[written..], None),
+                Poll::Ready(_) => return Poll::Ready(Err(Fault::Closed)),
+                Poll::Pending => break,
+            }
+        }
+        if bytes.is_empty()
+            && let Poll::Ready(flushed) = Pin::new(&mut self.socket).poll_flush(cx)
+        {
+            return Poll::Ready(flushed.map_err(|_| Fault::Closed));
+        }
+        self.alarm.poll(cx, *deadline.get_or_insert_with(|| Instant::now() + patience))
     }
 
     /// Resolves when the peer closes. What it sends meanwhile is kept for the next request. Behind
     /// more of that than a head's worth, a close shows only when a write fails.
     pub async fn closed(&mut self) {
-        poll_fn(|cx| {
-            while self.unread.len() < limits::HEAD_BYTES {
-                if ready!(self.poll_fill(cx, limits::HEAD_BYTES - self.unread.len())).is_err() {
-                    return Poll::Ready(());
-                }
-            }
-            Poll::Pending
-        })
-        .await
+        poll_fn(|cx| self.poll_closed(cx)).await
     }
 
-    /// Whether the peer is known to have sent nothing since its last message, not even a close.
+    fn poll_closed(&mut self, cx: &mut Context) -> Poll<()> {
+        while self.unread.len() < limits::HEAD_BYTES {
+            if ready!(self.poll_fill(cx, limits::HEAD_BYTES - self.unread.len())).is_err() {
+                return Poll::Ready(());
+            }
+        }
+        Poll::Pending
+    }
+
+    /// Reads once, if the runtime knows of something to read.
+    pub fn look(&mut self) {
+        if self.unread.is_empty() {
+            _ = self.poll_fill(&mut Context::from_waker(Waker::noop()), limits::HEAD_BYTES);
+        }
+    }
+
+    /// Whether the peer has sent nothing since its last message, not even a close. It asks the kernel,
+    /// since a busy thread's runtime hears of a close late, and a request that crosses one is lost.
     pub fn is_quiet(&mut self) -> bool {
-        let mut nobody = Context::from_waker(Waker::noop());
-        self.unread.is_empty() && self.poll_fill(&mut nobody, limits::HEAD_BYTES).is_pending()
+        self.look();
+        let peeked = rustix::net::recv(self.tcp(), &mut [0], RecvFlags::PEEK);
+        self.unread.is_empty() && !self.is_broken && peeked == Err(rustix::io::Errno::AGAIN)
     }
 
     /// Holds back what is written until [`Self::close`], so that the end of a reply, the end of TLS
@@ -186,10 +228,9 @@ impl Wire {
         let _ = rustix::net::sockopt::set_tcp_cork(self.tcp(), true);
     }
 
-    /// After the peer has closed: whether what we wrote reached it only afterwards. Its kernel then
-    /// answers with a reset, and a reset that follows a close is reported as a broken pipe.
-    pub fn was_written_too_late(&self) -> bool {
-        matches!(self.tcp().take_error(), Ok(Some(error)) if error.kind() == io::ErrorKind::BrokenPipe)
+    /// Sets whether dropping it resets the connection.
+    pub fn reset_on_close(&self, resets: bool) {
+        _ = rustix::net::sockopt::set_socket_linger(self.tcp(), resets.then_some(Duration::ZERO));
     }
 
     /// Closes our end.
@@ -226,8 +267,10 @@ impl Wire {
             let read = ready!(Pin::new(&mut self.socket).poll_read(cx, &mut landing));
             io_thread::count_read();
             self.unread.extend_from_slice(landing.filled());
-            let got_bytes = read.is_ok() && !landing.filled().is_empty();
-            Poll::Ready(if got_bytes { Ok(()) } else { Err(Fault::Closed) })
+            // Many servers close in good order without ending TLS first.
+            self.is_broken |= read.is_err_and(|it| it.kind() != io::ErrorKind::UnexpectedEof);
+            let end = if self.is_broken { Fault::Broken } else { Fault::Closed };
+            Poll::Ready(if landing.filled().is_empty() { Err(end) } else { Ok(()) })
         })
     }
 }

@@ -8,3 +8,4 @@ pub mod quota;
 pub mod source;
 pub mod spread;
 pub mod turns;
+pub mod unjudged;

@@ -16,6 +16,7 @@ use quietmeter_protocol::api::Code;
 use tokio::sync::Semaphore;
 
 use super::quota::Rate;
+use super::unjudged::Unjudged;
 use super::{io_thread, turns};
 use crate::limits;
 
@@ -27,6 +28,7 @@ pub struct Source {
     pub(super) heavy: Semaphore,
     /// Its proofs in the verifiers' first queue.
     pub proofs: AtomicUsize,
+    pub unjudged: Unjudged,
     /// Its look-ups that wait for the store or the ledger.
     pub look_ups: AtomicUsize,
     pub free_calls: Rate,
@@ -34,6 +36,8 @@ pub struct Source {
     pub ended_spends: Rate,
     /// The refusals of its wasted spends, while it is suspect.
     refusals: Rate,
+    /// Room for those to wait. Each holds a stream, of which a relay has only so many for all its users.
+    held_refusals: Semaphore,
     /// By how many its recent spends that paid nothing outnumber those that paid.
     waste: AtomicUsize,
 }
@@ -54,7 +58,9 @@ impl Source {
             Code::AlreadySpent | Code::InProgress => limits::REPEAT_PAUSE,
             _ => return,
         };
-        if self.is_suspect() {
+        if self.is_suspect()
+            && let Ok(_held) = self.held_refusals.try_acquire()
+        {
             let pause = self.refusals.queue(tokio::time::Instant::now().into_std(), longest);
             if !pause.is_zero() {
                 tokio::time::sleep(pause).await;
@@ -115,10 +121,12 @@ impl Sources {
             places: self.threads * limits::TURNS,
             heavy: Semaphore::new(self.threads.div_ceil(2)),
             proofs: 0.into(),
+            unjudged: Unjudged::default(),
             look_ups: 0.into(),
             free_calls: Rate::per_second(limits::FREE_CALLS),
             ended_spends: Rate::per_second(limits::ENDED_SPENDS),
             refusals: Rate::per_second(limits::WASTE_REFUSALS),
+            held_refusals: Semaphore::new(limits::HELD_REFUSALS),
             waste: 0.into(),
         };
         self.known.lock().entry(name).or_insert_with(|| new().into()).clone()
@@ -155,6 +163,16 @@ mod tests {
         assert_eq!(start.elapsed().as_secs(), 10);
         flood(100 * limits::WASTE_REFUSALS as usize).await;
         assert_eq!(start.elapsed().as_secs(), 40);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_so_many_refusals_of_one_source_wait() {
+        let source = Sources::new(1).of([192, 0, 2, 1].into());
+        (0..=limits::WASTED_SPENDS).for_each(|_| source.wasted());
+        let start = tokio::time::Instant::now();
+        let refuse = async |_| (source.turn_to_refuse(Code::InvalidSpend).await, start.elapsed()).1;
+        let waits = join_all((0..2 * limits::HELD_REFUSALS).map(refuse)).await;
+        assert_eq!(waits.iter().filter(|wait| !wait.is_zero()).count(), limits::HELD_REFUSALS);
     }
 
     #[test]

@@ -28,7 +28,7 @@ pub struct Backend {
     prefix: String,
     tls: Option<(TlsConnector, ServerName<'static>)>,
     /// It speaks HTTP/2 without TLS, and so without being asked.
-    is_h2c: bool,
+    pub(super) is_h2c: bool,
     key: Option<String>,
     /// `None` sends the key as a bearer token.
     key_header: Option<http::HeaderName>,
@@ -157,12 +157,22 @@ impl Backend {
         }
     }
 
-    /// What goes before a body of `length` in HTTP/1.1.
-    pub(super) fn head(&self, head: &RequestHead, is_json: bool, length: usize) -> Vec<u8> {
+    /// What goes before a body of `length` in HTTP/1.1. Nothing is to follow one that `is_last`.
+    pub(super) fn head(
+        &self,
+        head: &RequestHead,
+        is_json: bool,
+        length: usize,
+        is_last: bool,
+    ) -> Vec<u8> {
         let mut out = Vec::with_capacity(512 + length.min(limits::SMALL_BODY_BYTES));
         _ = write!(out, "{} {}{} HTTP/1.1\r\n", head.method, self.prefix, head.target);
         push_header(&mut out, "host", &self.authority);
         self.headers(head, is_json, length, |name, value| push_header(&mut out, name, value));
+        // On a line of its own and first, which is all that some servers look at.
+        if is_last {
+            push_header(&mut out, "connection", "close");
+        }
         if head.listed.iter().any(|(name, _)| name == "te") {
             push_header(&mut out, "connection", "te");
         }
@@ -203,6 +213,8 @@ impl Backend {
             return Ok(Connection::Own(Wire::new(socket)));
         }
         let (client, driver) = quietmeter_mux::connect(socket, limits::MULTIPLEXING);
+        // A server that is busy with a call may answer no ping until that is done.
+        client.keep_streams_through(limits::BACKEND_TIME);
         tokio::spawn(driver);
         client
             .greeted()

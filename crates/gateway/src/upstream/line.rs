@@ -25,18 +25,21 @@ pub(super) struct Shared {
 
 impl Shared {
     /// Sends a request and waits for its reply to begin. `None` means that the backend did not look at it.
+    /// `is_sent` is set for that wait.
     pub async fn ask(
         client: &Client,
         head: &Fields,
         mut body: &[u8],
+        is_sent: &mut bool,
     ) -> Result<Option<Self>, Fault> {
         let Ok(mut stream) = client.request(head.iter(), body.is_empty()) else { return Ok(None) };
         // A backend that refuses a long body early has still sent a reply that is worth reading.
         while !body.is_empty() && stream.try_send(&mut body, true, false) == Ok(false) {
-            timeout(limits::WRITE_TIME, stream.room(body.len()))
+            timeout(limits::BACKEND_TIME, stream.room(body.len()))
                 .await
                 .map_err(|_| Fault::TimedOut)?;
         }
+        *is_sent = true;
         // A refusal comes within a round trip, so the request need not be kept for longer.
         let head = match timeout(limits::CROSSING_TIME, stream.head()).await {
             Ok(Err(Error::Refused)) => return Ok(None),
@@ -104,7 +107,7 @@ impl Line {
     /// Looks at the socket once.
     pub fn look(&mut self) {
         if let Self::Own(wire) = self {
-            wire.is_quiet();
+            wire.look();
         }
     }
 

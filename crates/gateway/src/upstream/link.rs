@@ -4,11 +4,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_mux::Client;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout};
 
 use super::Backend;
 use super::backend::Connection;
@@ -18,16 +18,31 @@ use super::{BackendReply, Pool, Pools};
 use crate::http::{BackendHead, Body, Fault, RequestHead, Wire};
 use crate::limits;
 use crate::load::holder::Memory;
+use crate::refusal::Refusal;
 
 /// One I/O thread's connections to each server.
-pub(crate) struct Kept(Vec<Mutex<Connections>>);
+pub(crate) struct Kept {
+    servers: Vec<Mutex<Connections>>,
+    /// The descriptors that are left for backends, on all threads. A call or an idle connection holds one.
+    descriptors: Arc<Semaphore>,
+}
+
+pub(crate) type Descriptor = OwnedSemaphorePermit;
 
 #[derive(Default)]
 struct Connections {
     /// Oldest first.
-    idle: VecDeque<(Wire, Instant)>,
+    idle: VecDeque<(Wire, Instant, Descriptor)>,
     /// Calls take the first that has room, so the others fall idle and close.
-    shared: Vec<Arc<Client>>,
+    shared: Vec<(Company, Arc<Client>)>,
+}
+
+/// Which requests share a connection in HTTP/2. A server may answer one that it dislikes by closing
+/// the whole connection, as nginx does for a long field.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Company {
+    Paid,
+    Unpaid,
 }
 
 /// A request as any backend is to get it.
@@ -38,9 +53,17 @@ pub(crate) struct Outgoing {
     pub body: Vec<u8>,
     /// Every gateway must send it to the same server.
     pub is_stateful: bool,
+    pub is_paid: bool,
     /// The headers to keep of its reply, beyond those of every route.
     pub reply_headers: Vec<String>,
     pub _memory: Memory,
+}
+
+/// A request with a long head needs a connection of its own, whatever its [`Company`].
+fn may_share(RequestHead { target, forwarded, listed, .. }: &RequestHead) -> bool {
+    let listed = listed.iter().map(|(name, value)| name.len() + value.len());
+    let headers: usize = forwarded.iter().map(Vec::len).chain(listed).sum();
+    target.len() + headers <= limits::SHARED_HEAD_BYTES
 }
 
 /// A connection that a call is about to use.
@@ -59,6 +82,8 @@ enum Way {
 pub(crate) struct Sent {
     pub(super) server: Running,
     pub(super) line: Line,
+    /// No other request may follow it on its connection.
+    is_last: bool,
 }
 
 /// What has already failed for one call.
@@ -66,19 +91,36 @@ pub(crate) struct Sent {
 pub(crate) struct Tried {
     servers: Vec<usize>,
     kept_connection: bool,
+    /// The try that is under way has sent the whole request.
+    pub is_sent: bool,
 }
 
 impl Kept {
-    pub fn new(pools: &Pools) -> Self {
-        Self(pools.servers().map(|_| Mutex::default()).collect())
+    pub fn new(pools: &Pools, descriptors: Arc<Semaphore>) -> Self {
+        Self { servers: pools.servers().map(|_| Mutex::default()).collect(), descriptors }
+    }
+
+    /// Comes before a claim, so that no ticket is spent on a call that cannot connect. A call that will
+    /// share a connection needs none.
+    pub fn reserve(&self, pool: &Pool, head: &RequestHead) -> Result<Option<Descriptor>, Refusal> {
+        if pool.is_multiplexed() && may_share(head) {
+            return Ok(None);
+        }
+        let of_an_idle_one =
+            || self.servers.iter().find_map(|it| Some(it.lock().idle.pop_front()?.2));
+        let descriptor = self.descriptors.clone().try_acquire_owned().ok().or_else(of_an_idle_one);
+        descriptor.map(Some).ok_or_else(|| Refusal::overloaded("connections to backends"))
     }
 
     /// A connection to the best server of `pool`, or `None` once all have been tried.
     pub async fn link(&self, pool: &Pool, request: &Outgoing, tried: &mut Tried) -> Option<Link> {
+        let company = if request.is_paid { Company::Paid } else { Company::Unpaid };
+        let company = may_share(&request.head).then_some(company);
         loop {
             let (server, has_others) = pool.pick(&tried.servers, request.is_stateful)?;
             let running = server.run();
-            if let Some(way) = (!tried.kept_connection).then(|| self.take(server.number)).flatten()
+            if let Some(way) =
+                (!tried.kept_connection).then(|| self.take(server.number, company)).flatten()
             {
                 return Some(Link { server: running, way, was_kept: true });
             }
@@ -87,9 +129,10 @@ impl Kept {
             let connected = Box::pin(timeout(patience, server.backend.connect())).await;
             match connected.unwrap_or_else(|late| Err(late.into())) {
                 Ok(connection) => {
+                    server.connected(&connection);
                     let link = Link::new(running, connection);
-                    if let Way::Shared(client) = &link.way {
-                        self.0[server.number].lock().shared.push(client.clone());
+                    if let (Way::Shared(client), Some(company)) = (&link.way, company) {
+                        self.servers[server.number].lock().shared.push((company, client.clone()));
                     }
                     return Some(link);
                 }
@@ -101,26 +144,31 @@ impl Kept {
     }
 
     pub fn close_expired(&self) {
-        self.0.iter().for_each(|connections| connections.lock().close_expired());
+        self.servers.iter().for_each(|connections| connections.lock().close_expired());
     }
 
-    fn take(&self, server: usize) -> Option<Way> {
-        let mut kept = self.0[server].lock();
-        if let Some(client) = kept.shared.iter().find(|it| it.has_room() && it.is_responsive()) {
+    fn take(&self, server: usize, company: Option<Company>) -> Option<Way> {
+        let mut kept = self.servers[server].lock();
+        let mut shared = kept.shared.iter().filter(|(theirs, _)| Some(*theirs) == company);
+        if let Some((_, client)) = shared.find(|(_, it)| it.has_room() && it.is_responsive()) {
             return Some(Way::Shared(client.clone()));
         }
         kept.close_expired();
         std::iter::from_fn(|| kept.idle.pop_back())
-            .find_map(|(mut wire, _)| wire.is_quiet().then_some(Way::Own(wire)))
+            .find_map(|(mut wire, ..)| wire.is_quiet().then_some(Way::Own(wire)))
     }
 
     /// Keeps the connection if its reply has arrived to the end.
     pub fn put(&self, answer: BackendReply) -> BackendHead {
-        let (head, Sent { server, line }) = answer.into_parts();
-        if let Line::Own(wire) = line {
-            let idle = &mut self.0[server.0.number].lock().idle;
-            if head.keep_alive && head.body.is_done() && idle.len() < limits::POOLED_CONNECTIONS {
-                idle.push_back((wire, Instant::now() + limits::POOLED_TIME));
+        let (head, Sent { server, line, is_last }) = answer.into_parts();
+        if let (Line::Own(wire), false) = (line, is_last) {
+            let idle = &mut self.servers[server.0.number].lock().idle;
+            if head.keep_alive
+                && head.body.is_done()
+                && idle.len() < limits::POOLED_CONNECTIONS
+                && let Ok(descriptor) = self.descriptors.clone().try_acquire_owned()
+            {
+                idle.push_back((wire, Instant::now() + limits::POOLED_TIME, descriptor));
             }
         }
         head
@@ -130,8 +178,8 @@ impl Kept {
 impl Connections {
     fn close_expired(&mut self) {
         let now = Instant::now();
-        while self.idle.pop_front_if(|(_, expires)| *expires < now).is_some() {}
-        self.shared.retain(|client| client.is_open());
+        while self.idle.pop_front_if(|(_, expires, _)| *expires < now).is_some() {}
+        self.shared.retain(|(_, client)| client.is_open());
     }
 }
 
@@ -160,19 +208,24 @@ impl Link {
         tried: &mut Tried,
     ) -> Result<Option<Sent>, Fault> {
         let Self { server, way, was_kept } = self;
+        tried.is_sent = false;
         let backend = backend.unwrap_or(&server.0.backend);
         let line = match way {
             Way::Own(wire) => {
-                let head = backend.head(head, is_json, body.len());
-                write(wire, head, body).await.map(|wire| wire.map(Line::Own))
+                let is_last = may_pass_for_a_request(&head.method, body);
+                let head = backend.head(head, is_json, body.len(), is_last);
+                let written = write(wire, head, body).await;
+                written.map(|it| it.map(|(wire, is_whole)| (Line::Own(wire), is_last || !is_whole)))
             }
             Way::Shared(client) => {
                 let head = backend.fields(head, is_json, body.len());
-                Shared::ask(&client, &head, body).await.map(|shared| shared.map(Line::Shared))
+                Shared::ask(&client, &head, body, &mut tried.is_sent)
+                    .await
+                    .map(|it| it.map(|it| (Line::Shared(it), false)))
             }
         };
         match line.inspect_err(|_| server.0.replied(None))? {
-            Some(line) => return Ok(Some(Sent { server, line })),
+            Some((line, is_last)) => return Ok(Some(Sent { server, line, is_last })),
             None if was_kept => tried.kept_connection = true,
             None => {
                 server.0.replied(None);
@@ -183,32 +236,38 @@ impl Link {
     }
 }
 
-/// Writes a request, and waits just long enough to see whether it crossed a close. If so, `None`.
-async fn write(mut wire: Wire, mut start: Vec<u8>, body: &[u8]) -> Result<Option<Wire>, Fault> {
-    let (early, rest) = body.split_at(body.len().min(limits::SMALL_BODY_BYTES));
-    start.extend_from_slice(early);
-    let mut written = wire.write(&{ start }).await;
-    if written.is_ok() && !rest.is_empty() {
-        written = wire.write(rest).await;
-    }
-    if written == Err(Fault::TimedOut) {
-        return Err(Fault::TimedOut);
-    }
-    // A backend that refuses a long body early has still sent a reply that is worth reading.
-    let is_closed = wire.fill(Instant::now() + limits::CROSSING_TIME).await == Err(Fault::Closed);
-    let is_sent = !is_closed || (written.is_ok() && !Box::pin(was_too_late(&wire)).await);
-    Ok(is_sent.then_some(wire))
+/// Whether a backend is likely to leave `body` unread, or could run it if it did. It would take the
+/// body for the next request, and give every later caller the answer of the one before.
+fn may_pass_for_a_request(method: &str, body: &[u8]) -> bool {
+    let mut start = body.trim_ascii_start().iter();
+    let begins_with_a_method = start.next().is_some_and(u8::is_ascii_uppercase)
+        && start.find(|byte| !byte.is_ascii_uppercase()).is_none_or(|it| !it.is_ascii_graphic());
+    begins_with_a_method || (!body.is_empty() && matches!(method, "GET" | "DELETE"))
 }
 
-/// The proof is a reset, which comes up to a round trip after the close.
-async fn was_too_late(wire: &Wire) -> bool {
-    for pause in limits::RESET_PAUSES_MS {
-        sleep(Duration::from_millis(pause)).await;
-        if wire.was_written_too_late() {
-            return true;
+/// Writes a request, and says whether all of it left. `None` means that the backend closed before that,
+/// and said nothing. Once all has left, no close or reset shows that it has not run.
+async fn write(
+    mut wire: Wire,
+    mut start: Vec<u8>,
+    body: &[u8],
+) -> Result<Option<(Wire, bool)>, Fault> {
+    let (early, rest) = body.split_at(body.len().min(limits::SMALL_BODY_BYTES));
+    start.extend_from_slice(early);
+    let is_refusal = |arrived: &[u8]| matches!(BackendHead::parse(arrived, &[]), Ok(Some((head, _))) if head.status >= 300);
+    let mut written = wire.write_request(&{ start }, is_refusal).await;
+    if written == Ok(true) && !rest.is_empty() {
+        written = wire.write_request(rest, is_refusal).await;
+    }
+    match written {
+        Ok(is_whole) => Ok(Some((wire, is_whole))),
+        Err(Fault::TimedOut) => Err(Fault::TimedOut),
+        // A backend that refuses a long body and closes has still sent a reply that is worth reading.
+        Err(_) => {
+            _ = wire.fill(Instant::now() + limits::CROSSING_TIME).await;
+            Ok((wire.unread() > 0).then_some((wire, false)))
         }
     }
-    false
 }
 
 impl Sent {
@@ -234,35 +293,52 @@ impl Sent {
 #[cfg(test)]
 mod tests {
     use tokio::io::AsyncReadExt;
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
-    use crate::load::budget::Budget;
-    use crate::{Backend, BackendPool};
+    use crate::BackendPool;
+
+    const BYTES: usize = 32 << 20;
+
+    /// Sends a body that is longer than the sockets hold, to a backend that does this.
+    async fn send_to(backend: impl AsyncFnOnce(TcpStream)) -> Result<Option<Sent>, Fault> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let server = Backend::new(&format!("http://{}", listener.local_addr().unwrap()), None);
+        let pools = Pools::new(vec![BackendPool::new("a", vec![server.unwrap()])]).unwrap();
+        let server = pools.servers().next().unwrap();
+        let link = Link::new(server.run(), server.backend.connect().await.unwrap());
+        let socket = listener.accept().await.unwrap().0;
+        let (head, body) = (RequestHead::new("POST", "/", &[]).unwrap(), vec![0; BYTES]);
+        let mut tried = Tried::default();
+        tokio::join!(link.send_parts(None, &head, false, &body, &mut tried), backend(socket)).0
+    }
+
+    async fn read_all(mut socket: TcpStream) {
+        let (mut read, mut piece) = (Vec::new(), vec![0; 1 << 20]);
+        while read.iter().take(999).position(|it| *it == 0).is_none_or(|at| read.len() < at + BYTES)
+        {
+            let length = socket.read(&mut piece).await.unwrap();
+            assert!(length > 0, "the gateway gave up");
+            read.extend_from_slice(&piece[..length]);
+        }
+        socket.set_zero_linger().unwrap();
+    }
 
     #[tokio::test]
     async fn only_a_request_that_the_backend_cannot_have_read_is_missed() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let backend = Backend::new(&format!("http://{}", listener.local_addr().unwrap()), None);
-        let pools = Pools::new(vec![BackendPool::new("a", vec![backend.unwrap()])]).unwrap();
-        let holder = Budget::new(1 << 30, 9, 1).connection([127, 0, 0, 1].into(), 0);
-        let head = RequestHead::new("POST", "/", &[]).unwrap();
-        let request = Outgoing {
-            head,
-            is_json: false,
-            body: Vec::new(),
-            is_stateful: false,
-            reply_headers: Vec::new(),
-            _memory: holder.memory(),
-        };
-        for closes_first in [true, false] {
-            let mut tried = Tried::default();
-            let link = Kept::new(&pools).link(&pools.all()[0], &request, &mut tried).await.unwrap();
-            let open = Some(listener.accept().await.unwrap().0).filter(|_| !closes_first);
-            let (delivery, _) = tokio::join!(link.send(&request, &mut tried), async {
-                open?.read(&mut [0; 999]).await.ok()
-            });
-            assert_eq!(matches!(delivery, Ok(None)), closes_first);
-        }
+        assert!(matches!(send_to(async |socket| drop(socket)).await, Ok(None)));
+        assert!(matches!(send_to(read_all).await, Ok(Some(_))));
+    }
+
+    #[tokio::test]
+    async fn a_busy_backend_may_leave_a_long_body_waiting() {
+        let sent = send_to(async |socket| {
+            socket.readable().await.unwrap();
+            tokio::time::pause();
+            tokio::time::sleep(limits::BACKEND_TIME / 2).await;
+            tokio::time::resume();
+            read_all(socket).await
+        });
+        assert!(matches!(sent.await, Ok(Some(_))));
     }
 }

@@ -10,7 +10,7 @@ mod server;
 mod unpack;
 
 pub use backend::Backend;
-pub(crate) use link::{Kept, Outgoing, Tried};
+pub(crate) use link::{Descriptor, Kept, Outgoing, Tried};
 pub use pool::BackendPool;
 pub(crate) use pool::{Pool, Pools};
 pub(crate) use reply::BackendReply;

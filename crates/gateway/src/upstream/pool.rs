@@ -108,6 +108,11 @@ impl Pools {
 }
 
 impl Pool {
+    /// Whether all its servers are known to speak HTTP/2.
+    pub(super) fn is_multiplexed(&self) -> bool {
+        self.servers.iter().all(|server| server.is_multiplexed())
+    }
+
     /// The healthiest and then least loaded server that is not among `tried`, and whether there is
     /// another after it. One that is down is still tried last, since the call would fail anyway.
     ///

@@ -7,8 +7,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
+use rustix::io::Errno;
 use tokio::time::{sleep, timeout};
 
+use super::backend::Connection;
 use super::link::{Link, Tried};
 use super::{Backend, BackendPool};
 use crate::call::models;
@@ -23,6 +25,8 @@ pub struct Server {
     check_period: Duration,
     running: AtomicUsize,
     is_down: AtomicBool,
+    /// It spoke HTTP/2 on the last connection.
+    is_multiplexed: AtomicBool,
     /// Since the last check.
     has_answered: AtomicBool,
     /// Calls in a row that got no reply, or one that blames the server.
@@ -45,6 +49,7 @@ impl Server {
         let up = gauge!("quietmeter_gateway_backend_up", &labels);
         up.set(1);
         Self {
+            is_multiplexed: backend.is_h2c.into(),
             backend,
             number,
             health: pool.health.clone(),
@@ -72,6 +77,14 @@ impl Server {
         Running(self.clone())
     }
 
+    pub(super) fn connected(&self, connection: &Connection) {
+        self.is_multiplexed.store(matches!(connection, Connection::Shared(_)), Relaxed);
+    }
+
+    pub fn is_multiplexed(&self) -> bool {
+        self.is_multiplexed.load(Relaxed)
+    }
+
     /// `None` is a call that got no reply.
     pub fn replied(&self, status: Option<u16>) {
         if status == Some(401) {
@@ -97,8 +110,11 @@ impl Server {
         self.key_refused.set(u8::from(is_refused));
     }
 
-    /// It is passed over until a check finds it well.
+    /// It is passed over until a check finds it well, unless the error is this machine's own.
     pub fn is_down(&self, error: &io::Error) {
+        if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) {
+            return;
+        }
         self.up.set(0);
         if !self.is_down.swap(true, Relaxed) {
             tracing::warn!(backend = self.backend.address(), %error, "cannot reach the backend");

@@ -60,8 +60,13 @@ impl Unpacker {
                 self.decoder.reinit().map_err(|_| BAD_ENCODING)?;
             }
             let before = (input.written_len(), output.written_len(), self.is_full);
-            self.has_ended =
-                self.decoder.decode(&mut input, &mut output).map_err(|_| BAD_ENCODING)?;
+            let is_starved = input.unwritten().is_empty();
+            self.has_ended = match self.decoder.decode(&mut input, &mut output) {
+                // Deflate reports an error when it has nothing more to give. A real one shows again
+                // with the next input, or as a body that stops short of its end.
+                Err(_) if is_starved => false,
+                decoded => decoded.map_err(|_| BAD_ENCODING)?,
+            };
             self.is_full = output.has_no_spare_space() && !self.has_ended;
             if before == (input.written_len(), output.written_len(), false) {
                 return Err(BAD_ENCODING);

@@ -4,6 +4,7 @@ mod cheats;
 mod client;
 mod generations;
 mod handshakes;
+mod links;
 mod metering;
 mod multiplexed;
 mod pools;

@@ -172,7 +172,7 @@ async fn the_least_loaded_server_gets_the_call_and_one_that_may_have_run_is_not_
         }
     });
     assert_eq!((reply.refusal(), rig.charge(&reply)), ("502 backend_failed".into(), BASE_FEE));
-    assert_eq!(reply.headers["x-should-retry"], "true");
+    assert_eq!(reply.headers["x-should-retry"], "false");
 }
 
 #[tokio::test]
@@ -181,12 +181,13 @@ async fn a_call_that_reaches_no_backend_costs_nothing() {
     let gateway = rig.gateway_to(vec![pool(vec![first, second])], |_| ()).await;
     let reply = rig.pay(Call::chat("")).to(&gateway).await;
     assert_eq!((reply.refusal(), rig.charge(&reply)), ("502 backend_failed".into(), 0));
+    assert_eq!(reply.headers["x-should-retry"], "true");
     assert_eq!(Call::get("/v1/models").to(&gateway).await.json()["data"][0]["id"], "sim");
 }
 
 /// The backend closes each connection about when the next request leaves, and so on both sides of it.
 #[tokio::test]
-async fn a_request_that_crosses_a_close_runs_once_or_is_worth_a_new_call() {
+async fn a_request_that_crosses_a_close_runs_at_most_once_and_is_not_advised_again() {
     let stage = Stage::start("").await;
     let (runs, count) = watch::channel(0);
     let Stage { rig, gateway, listener } = stage;
@@ -207,7 +208,7 @@ async fn a_request_that_crosses_a_close_runs_once_or_is_worth_a_new_call() {
         caller.write_all(rig.pay(Call::post("/echo", "ping")).bytes().as_bytes()).await.unwrap();
         let head = read_until(&mut caller, "\r\n\r\n").await;
         let is_served = head.starts_with("HTTP/1.1 200");
-        assert!(is_served || head.contains("x-should-retry: true"), "{head}");
+        assert!(is_served || head.contains("x-should-retry: false"), "{head}");
         read_until(&mut caller, if is_served { "pong" } else { "}}" }).await;
         served += u32::from(is_served);
     }

@@ -240,3 +240,14 @@ async fn keys_turn_with_no_failed_call_and_an_old_one_is_erased() {
     let (key, _) = verify_prices(&signed, &rig.deployment.id(), &rig.deployment.head_key).unwrap();
     assert_eq!(one.get(api::OHTTP_KEYS_PATH).await, Some(key.to_ohttp_keys()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sealed_head_has_the_limit_of_any_other() {
+    let (rig, gateway, link, key) = start().await;
+    let [long, short] = [9000, 7000].map(|bytes| "a".repeat(bytes));
+    let with = |text: &str| rig.pay(Call::chat("").with("x-a", text).with("anthropic-beta", text));
+    let refused = with(&long);
+    assert_eq!(link.call(&key, &refused).await.refusal(), "413 too_large");
+    assert_eq!(rig.refund(&gateway, &refused).await.refusal(), "404 not_spent");
+    assert_eq!(link.call(&key, &with(&short)).await.status, 200);
+}

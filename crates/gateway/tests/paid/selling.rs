@@ -110,7 +110,7 @@ async fn a_hang_up_reads_on_to_the_report() {
         let bytes = call.bytes();
         let (mut caller, (mut backend, _)) =
             tokio::join!(send_raw(&stage.gateway, &bytes), stage.request());
-        let mut reply = format!("{CHUNKED}\r\n5\r\nfirst\r\n");
+        let mut reply = format!("{CHUNKED}\r\n6\r\nfirst\n\r\n");
         if !leaves_before_the_head {
             backend.write_all(std::mem::take(&mut reply).as_bytes()).await.unwrap();
             read_until(&mut caller, "first").await;
@@ -128,7 +128,7 @@ async fn a_hang_up_reads_on_to_the_report() {
 #[tokio::test]
 async fn a_reply_with_a_length_flows_and_one_that_falls_short_of_it_costs_the_base_fee() {
     let stage = Stage::start(ROUTES).await;
-    let head = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 9\r\n\r\nfirst";
+    let head = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 10\r\n\r\nfirst\n";
     let echo = Call::post("/echo", "");
     for (call, rest, charge) in [
         (echo.clone(), "last", BASE_FEE + UNIT),

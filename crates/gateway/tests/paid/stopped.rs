@@ -156,3 +156,58 @@ async fn an_estimate_is_shown_as_one_and_a_count_is_not() {
         );
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_caller_that_has_left_before_the_claim_keeps_its_ticket() {
+    let (rig, gateway) = Rig::start().await;
+    let (call, mut caller) = (rig.pay(Call::chat("")), send_raw(&gateway, "").await);
+    // The request and the hang-up then arrive in one packet.
+    rustix::net::sockopt::set_tcp_cork(&caller, true).unwrap();
+    caller.write_all(call.bytes().as_bytes()).await.unwrap();
+    caller.shutdown().await.unwrap();
+    soon(caller.read_to_end(&mut Vec::new())).await.unwrap();
+    assert_eq!(rig.refund(&gateway, &call).await.refusal(), "404 not_spent");
+    assert_eq!(call.to(&gateway).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_stream_that_is_stopped_far_behind_its_backend_costs_the_work_that_was_sent() {
+    let stage = Stage::start("stream_usage = 'continuous'").await;
+    let call = stage.rig.pay(chat("hello".into(), true));
+    let bytes = call.bytes();
+    let (caller, (mut backend, _)) =
+        tokio::join!(send_raw(&stage.gateway, &bytes), stage.request());
+    backend.write_all(STREAM_HEAD.as_bytes()).await.unwrap();
+    // The caller reads nothing, and the backend goes on until every buffer between them is full.
+    let mut tokens = 0u64;
+    loop {
+        let usage = json!({"prompt_tokens": 10, "completion_tokens": tokens + 1});
+        let choices = json!([{"index": 0, "delta": {"content": "word"}}]);
+        let next = event(json!({"id": "0".repeat(900), "choices": choices, "usage": usage}));
+        let patience = std::time::Duration::from_millis(500);
+        match tokio::time::timeout(patience, backend.write_all(next.as_bytes())).await {
+            Ok(written) => (written.unwrap(), tokens += 1),
+            Err(_) => break,
+        };
+    }
+    drop(caller);
+    let charged = stage.charged(&call).await / 4000;
+    assert!(charged >= tokens * 8 / 10, "{charged} of {tokens} tokens");
+}
+
+#[tokio::test]
+async fn leaving_a_call_that_is_unsent_or_has_failed_costs_the_base_fee() {
+    let stage = Stage::start("").await;
+    let failing = "HTTP/1.1 503 \r\ncontent-length: 99999999\r\n\r\n".to_owned();
+    // Each is longer than the sockets hold, so the gateway is in the middle of it.
+    for (request, reply) in [(30 << 20, String::new()), (0, failing + &"x".repeat(30 << 20))] {
+        let call = stage.rig.pay(Call::post("/echo", "x".repeat(request)));
+        let caller = send_raw(&stage.gateway, &call.bytes()).await;
+        let (mut backend, _) = soon(stage.listener.accept()).await.unwrap();
+        read_until(&mut backend, "\r\n\r\n").await;
+        backend.write_all(reply.as_bytes()).await.unwrap();
+        drop(caller);
+        assert_eq!(stage.charged(&call).await, BASE_FEE);
+    }
+}

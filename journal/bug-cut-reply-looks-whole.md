@@ -1,0 +1,15 @@
+# Half a reply arrived as a whole one, and a 204 arrived with a body
+
+Scripts: `cut-reply-looks-whole` and `empty-stream-spoils-connection`. The first was found by the first independent check of 0.3.0, and the second by a later tester. Both were models.
+
+**How it showed.** A reply without a length whose backend reset the connection ended as a whole 200. So did any broken reply to an HTTP/1.0 caller. A backend's 204 to a request for a stream
+went out with chunks, which the caller's next call read in place of its answer.
+
+**Cause.** A failed read and a close were one fault. A reply without chunks ended in a close either way. And any 2xx could be a stream.
+
+**Fix.** A failed read is now `Fault::Broken`, which ends no body. The connection remembers it, because the kernel reports a reset only once. A socket that carries a reply without chunks is set to reset
+from the reply's head until its last byte, which also covers an eviction or a crash. A 204 is never a stream, and the HTTP/1.1 front writes no body after one, whoever asks.
+
+**Left as it was.** A TLS backend that closes without `close_notify` still ends such a body. Common servers do that after every whole reply.
+
+**Tests.** `a_reply_that_is_cut_never_ends_as_a_whole_one_does` and `a_stream_that_is_answered_with_204_has_its_ticket_in_the_head_and_no_body`. The fix costs two system calls for a reply in HTTP/1.0.
