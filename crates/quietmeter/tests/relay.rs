@@ -88,13 +88,16 @@ async fn a_flood_of_false_proofs_gets_no_honest_call_refused_and_leaves_no_addre
         let (sealed, mut reader) = seal(&key, &testbed.spend(lane, &body).await?, &body);
         let (status, bytes) = post(&honest, sealed).await?;
         ensure!(status == 200, "refused outside the seal: {}", String::from_utf8_lossy(&bytes));
-        let parts = [reader.feed(&bytes)?, reader.finish()?].into_iter().flatten();
-        let mut heads = parts.filter_map(|part| match part {
-            Part::Head { status, headers } => Some((status, headers)),
-            _ => None,
-        });
-        let (status, headers) = heads.next().context("no head")?;
-        ensure!(status == 200, "an honest call got {status}");
+        let (mut head, mut said) = (None, Vec::new());
+        for part in [reader.feed(&bytes)?, reader.finish()?].into_iter().flatten() {
+            match part {
+                Part::Head { status, headers } => head = Some((status, headers)),
+                Part::Body(piece) => said.extend(piece),
+                Part::End { .. } => {}
+            }
+        }
+        let (status, headers) = head.context("no head")?;
+        ensure!(status == 200, "an honest call got {status}: {}", String::from_utf8_lossy(&said));
         let (_, ticket) =
             headers.into_iter().find(|it| it.0 == api::REFUND_HEADER).context("no ticket")?;
         lane.redeem(&testbed.mint, &String::from_utf8(ticket)?.parse::<RefundTicket>()?)?;

@@ -2,18 +2,20 @@
 //!
 //! Dropping the stream to the gateway resets it, so a caller that stops stops the backend.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
 
-use futures_util::poll;
+use futures_util::future::FusedFuture;
+use futures_util::{FutureExt, poll};
 use quietmeter_budget::Paying;
 use quietmeter_mux::{Error, Fields, Stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::front::Exchange;
 use crate::gateways::{Gateways, Wish};
-use crate::link::{INCREMENTAL, Link};
+use crate::link::{INCREMENTAL, Link, Mark};
 use crate::refusal::{NO_STORE, Refusal};
 use crate::shares::{Address, Caller, Held, Holder, Memory, Resource, Turn};
 use crate::{limits, strain};
@@ -62,11 +64,13 @@ async fn deliver(
         let link = gateways.choose(wish).ok_or(Refusal::NO_GATEWAY)?;
         let Ok(mut stream) = link.post(wish.shown_sector()) else { continue };
         let _getting_on = request.as_ref().filter(|it| it.is_whole).map(|_| getting_on(holder));
-        let (mut turn, new_until) = (Some(turn), Instant::now() + limits::NEW_TIME);
+        let (mark, new_until) = (link.mark(), Instant::now() + limits::NEW_TIME);
+        let mut turn = pin!(keep_turn(&link, turn, mark, new_until).fuse());
         let outcome = tokio::select! {
             biased;
             outcome = ask(&mut stream, &mut request, exchange) => outcome,
-            () = watch_over(&link, &mut turn, new_until) => return Err(Refusal::LOST),
+            never = (&mut turn).then(|()| pending()) => never,
+            () = watch_over(&link, mark) => return Err(Refusal::LOST),
         };
         match outcome {
             Ok(Ok(head)) => return Ok((head, stream)),
@@ -76,7 +80,10 @@ async fn deliver(
             Err(refusal) => {
                 // The call keeps its turn. Otherwise hanging up at once would get round the turns,
                 // and would shower a shared connection with resets, for which a server may close it.
-                let _ = timeout_at(new_until, stream.head()).await;
+                if timeout_at(new_until, stream.head()).await.is_err() && !turn.is_terminated() {
+                    drop((stream, request));
+                    turn.await;
+                }
                 return Err(refusal);
             }
         }
@@ -84,20 +91,25 @@ async fn deliver(
     Err(Refusal::NO_GATEWAY)
 }
 
-/// Ends a call's turn once it is no longer new. Returns only if the gateway seems never to have heard it.
-async fn watch_over(link: &Link, turn: &mut Option<Turn>, new_until: Instant) {
-    let mark = link.mark();
+/// Ends a call's turn once it is no longer new. By time alone, one address could send calls faster than
+/// a slow gateway judges them, and fill the queue that all of this relay's users share there.
+async fn keep_turn(link: &Arc<Link>, _turn: Turn, mark: Mark, new_until: Instant) {
     sleep_until(new_until).await;
-    *turn = None;
+    link.catching_up(mark).await;
+}
+
+/// Returns only if the gateway seems never to have heard the call. A pong may wait behind replies,
+/// so any byte is a reason to wait on.
+async fn watch_over(link: &Link, mark: Mark) {
     let mut ticks = 0;
     while !link.has_lived_since(mark) {
-        if ticks >= limits::LOST_TICKS && link.is_silent() {
+        if ticks >= limits::LOST_TICKS && link.is_silent_for(limits::LOST_TICKS) {
             return;
         }
         sleep(limits::TICK).await;
         ticks += 1;
     }
-    std::future::pending().await
+    pending().await
 }
 
 /// Sends the request and waits for the head of the reply. It takes the request away once that could

@@ -85,12 +85,10 @@ impl Gateways {
     /// Nothing but `wish` and chance goes into the choice, or the connection would name a caller (R2).
     pub fn choose(&self, wish: Wish) -> Option<Arc<Link>> {
         let owner = wish.sector.map(|sector| sector.run_among(self.usual));
-        let own = |may_be_silent| self.all[owner?].link(may_be_silent);
-        let other = |among: std::ops::Range<usize>, may_be_silent| {
+        let own = |may_be_late| self.all[owner?].link(may_be_late);
+        let other = |among: std::ops::Range<usize>, may_be_late| {
             let others = among.filter(|number| Some(*number) != owner);
-            others
-                .filter_map(|number| self.all[number].link(may_be_silent))
-                .choose(&mut rand::rng())
+            others.filter_map(|number| self.all[number].link(may_be_late)).choose(&mut rand::rng())
         };
         let first = if wish.is_detour { None } else { own(false) };
         first
@@ -108,9 +106,7 @@ impl Gateways {
                 Ok(link) => {
                     backoff.reset();
                     last_cause.clear();
-                    gateway.links[place].store(Some(link.clone()));
-                    link.retirement().await;
-                    gateway.links[place].store(None);
+                    gateway.links[place].store(Some(link));
                 }
                 Err(cause) => {
                     let cause = format!("{cause:#}");
@@ -119,6 +115,12 @@ impl Gateways {
                     }
                     last_cause = cause;
                 }
+            }
+            // A silent link keeps its place until a new one works, and its calls after that.
+            if let Some(link) = gateway.links[place].load_full()
+                && link.trouble().await
+            {
+                gateway.links[place].store(None);
             }
             backoff.wait().await;
         }
@@ -139,9 +141,9 @@ impl Gateways {
 
 impl Gateway {
     /// Any of its fit links, each as likely as the next.
-    fn link(&self, may_be_silent: bool) -> Option<Arc<Link>> {
+    fn link(&self, may_be_late: bool) -> Option<Arc<Link>> {
         let fit =
-            |place: &ArcSwapOption<Link>| place.load_full().filter(|it| it.is_fit(may_be_silent));
+            |place: &ArcSwapOption<Link>| place.load_full().filter(|it| it.is_fit(may_be_late));
         let drawn = &self.links[rand::random_range(0..self.links.len())];
         fit(drawn).or_else(|| self.links.iter().filter_map(fit).choose(&mut rand::rng()))
     }

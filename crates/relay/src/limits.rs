@@ -69,8 +69,10 @@ pub const SHARE: usize = 8;
 /// Replies that are never read fill the buffers of each, and can be had without paying.
 pub const OPEN_PER_NEW_CALL: usize = 64;
 
-/// A call is new until its gateway answers, or for this long.
+/// A call is new until its gateway answers it, or for this long and until the gateway has caught up.
 pub const NEW_TIME: Duration = Duration::from_millis(100);
+/// How long a gateway is given to say that it has.
+pub const CATCHING_UP_TIME: Duration = Duration::from_secs(10);
 /// How long a call waits for its address to have fewer new ones.
 pub const TURN_TIME: Duration = Duration::from_secs(2);
 /// For TLS, and for the first bytes after it.
@@ -90,7 +92,8 @@ pub const CONNECT_TIME: Duration = Duration::from_secs(5);
 pub const CROSSING_TIME: Duration = Duration::from_secs(1);
 /// Ticks between pings.
 pub const PING_TICKS: u32 = 2;
-/// A connection whose ping is so many ticks late gets no new calls.
+/// A connection whose ping is so many ticks late gets no new calls. If it has brought no byte for as
+/// long, another is dialled.
 pub const SILENT_TICKS: u32 = 4;
 /// A call is given up if its gateway has shown no sign of life in so many ticks since it was sent.
 /// They are counted, so that a pause of the relay itself is not held against the gateway.

@@ -1,6 +1,6 @@
 //! One HTTP/2 connection to a gateway, which carries the calls of many strangers.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use quietmeter_protocol::{Sector, api};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
@@ -71,22 +72,46 @@ pub struct Link {
     origin: Origin,
     client: Client,
     pings: AtomicU64,
-    is_silent: AtomicBool,
+    /// Its pong is overdue, if only because it waits behind replies.
+    is_late: AtomicBool,
+    /// For how long a late link has brought no byte at all.
+    silent_ticks: AtomicU32,
+    /// Told at each tick while that is too long.
+    silence: Notify,
+    /// How many times the gateway has been asked whether it has caught up, and has answered.
+    questions: AtomicU64,
+    answers: Mutex<u64>,
     /// It takes no more calls. Those that it has may still finish.
     retired: CancellationToken,
 }
 
 /// A place in what has been sent on a link.
 #[derive(Clone, Copy)]
-pub struct Mark(u64);
+pub struct Mark {
+    pings: u64,
+    questions: u64,
+}
 
 impl Link {
     pub async fn open(origin: &Origin, tls: &TlsConnector) -> Result<Arc<Self>> {
         let socket = timeout(limits::CONNECT_TIME, origin.dial(tls)).await;
         let (client, connection) =
             quietmeter_mux::connect(socket.context("it does not answer")??, limits::GATEWAYS);
-        let (pings, is_silent, retired) = Default::default();
-        let link = Arc::new(Self { origin: origin.clone(), client, pings, is_silent, retired });
+        let (pings, is_late, silent_ticks, silence, questions, answers, retired) =
+            Default::default();
+        let origin = origin.clone();
+        let link = Self {
+            origin,
+            client,
+            pings,
+            is_late,
+            silent_ticks,
+            silence,
+            questions,
+            answers,
+            retired,
+        };
+        let link = Arc::new(link);
         let retire = link.retired.clone().drop_guard();
         tokio::spawn(async move {
             connection.await;
@@ -98,13 +123,20 @@ impl Link {
 
     /// A frozen gateway closes no connection, so each is pinged for as long as anything holds it.
     async fn watch(link: Weak<Self>) {
-        let mut ticks = 0;
+        let (mut ticks, mut reads, mut quiet_ticks) = (0, 0, 0);
         while let Some(link) = link.upgrade() {
             if !link.client.is_open() {
                 link.retired.cancel();
             }
             let is_answered = link.client.pongs() >= link.pings.load(Relaxed);
-            link.is_silent.store(!is_answered && ticks >= limits::SILENT_TICKS, Relaxed);
+            let is_late = !is_answered && ticks >= limits::SILENT_TICKS;
+            let is_quiet = std::mem::replace(&mut reads, link.client.reads()) == reads;
+            quiet_ticks = if is_quiet { quiet_ticks + 1 } else { 0 };
+            link.is_late.store(is_late, Relaxed);
+            link.silent_ticks.store(if is_late { quiet_ticks } else { 0 }, Relaxed);
+            if link.is_silent_for(limits::SILENT_TICKS) {
+                link.silence.notify_waiters();
+            }
             if is_answered && ticks >= limits::PING_TICKS {
                 link.pings.fetch_add(1, Relaxed);
                 link.client.ping();
@@ -116,26 +148,47 @@ impl Link {
         }
     }
 
-    /// Whether it should get a call. One that is merely silent is better than none.
-    pub fn is_fit(&self, may_be_silent: bool) -> bool {
-        (may_be_silent || !self.is_silent()) && self.client.has_room()
+    /// Whether it should get a call. One that is merely late is better than none.
+    pub fn is_fit(&self, may_be_late: bool) -> bool {
+        (may_be_late || !self.is_late.load(Relaxed)) && self.client.has_room()
     }
 
-    pub fn is_silent(&self) -> bool {
-        self.is_silent.load(Relaxed)
+    pub fn is_silent_for(&self, ticks: u32) -> bool {
+        self.silent_ticks.load(Relaxed) >= ticks
     }
 
     pub fn mark(&self) -> Mark {
-        Mark(self.pings.load(Relaxed))
+        Mark { pings: self.pings.load(Relaxed), questions: self.questions.load(Relaxed) }
     }
 
     /// Whether the gateway has answered a ping that was sent after `mark`.
     pub fn has_lived_since(&self, mark: Mark) -> bool {
-        self.client.pongs() > mark.0
+        self.client.pongs() > mark.pings
     }
 
-    pub async fn retirement(&self) {
-        self.retired.cancelled().await
+    /// Waits until the gateway has judged the calls before `mark`. Those who wait share one question.
+    pub async fn catching_up(self: &Arc<Self>, mark: Mark) {
+        if self.answers.try_lock().is_ok_and(|answers| *answers > mark.questions) {
+            return;
+        }
+        let link = self.clone();
+        // In a task of its own, so that the question outlives the call that led to it.
+        let asking = tokio::spawn(async move {
+            let mut answers = link.answers.lock().await;
+            if *answers <= mark.questions {
+                link.questions.fetch_add(1, Relaxed);
+                // Any outcome ends the wait. A gateway of 0.3.0 has no such route.
+                _ = link.get(api::CAUGHT_UP_PATH, 0, limits::CATCHING_UP_TIME).await;
+                *answers += 1;
+            }
+        });
+        _ = asking.await;
+    }
+
+    /// Waits until another connection is needed. True if this one will never take a call again, and
+    /// false if it has fallen silent, as it does when a firewall forgets it.
+    pub async fn trouble(&self) -> bool {
+        self.retired.run_until_cancelled(self.silence.notified()).await.is_none()
     }
 
     /// Begins a sealed call. Its head says nothing of the caller (R2). On an error nothing was sent.

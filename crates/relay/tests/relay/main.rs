@@ -3,5 +3,6 @@
 mod cache;
 mod calls;
 mod faults;
+mod links;
 mod memory;
 mod rig;

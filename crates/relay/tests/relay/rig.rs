@@ -41,6 +41,8 @@ pub struct Provider {
     pub more: HashMap<String, Vec<u8>>,
     /// The path of every GET so far.
     pub asked: Vec<String>,
+    /// While this is set, the questions whether a gateway has caught up, which it does not answer.
+    pub behind: Option<Vec<SendResponse<Bytes>>>,
     height: u64,
 }
 
@@ -59,10 +61,10 @@ impl Provider {
         };
         let secret = KeySecret::generate(1, 99, &head_key, &deployment.id());
         let key = OpeningKey::new(&secret, &deployment.id(), &deployment.head_key).unwrap();
-        let (tree, heads, more, asked, height) = Default::default();
+        let (tree, heads, more, asked, behind, height) = Default::default();
         let prices = key.sign_prices(b"{}");
         let mut provider =
-            Self { deployment, head_key, tree, heads, key, prices, more, asked, height };
+            Self { deployment, head_key, tree, heads, key, prices, more, asked, behind, height };
         provider.deposit(300);
         Arc::new(provider.into())
     }
@@ -156,6 +158,11 @@ impl Gateway {
                         }));
                     }
                     let mut provider = provider.lock();
+                    if let Some(unanswered) = &mut provider.behind
+                        && request.uri().path() == api::CAUGHT_UP_PATH
+                    {
+                        return unanswered.push(respond);
+                    }
                     provider.asked.push(request.uri().path().into());
                     let page = provider.page(request.uri().path());
                     let head = Response::builder().status(if page.is_some() { 200 } else { 404 });
