@@ -142,7 +142,12 @@ pub async fn run(
     let payouts = ledger.clone().with_patience(limits::PAYOUT_PATIENCE);
     let gateway = Arc::new(Gateway {
         verifiers: call::Verifiers::start(threads, &loader.eras, &stats)?,
-        refunds: call::Refunds::new(loader.eras.clone(), id, window.clone(), payouts.clone()),
+        refunds: call::Refunds::new(
+            loader.eras.clone(),
+            &deployment,
+            window.clone(),
+            payouts.clone(),
+        ),
         payouts: call::Payouts::new(payouts),
         deployment,
         id,

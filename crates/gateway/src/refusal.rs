@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use quietmeter_meter::{Kind, Quote, QuoteError};
 use quietmeter_protocol::api::{ANSWER_HEADER, Code, ErrorBody, ErrorDetail, WHOLE};
-use quietmeter_protocol::{DecodeError, Money, RefundTicket};
+use quietmeter_protocol::{DecodeError, Money, PayoutClaim, RefundTicket};
 use quietmeter_store_client::Unavailable;
 
 use crate::call::Unfit;
@@ -21,6 +21,7 @@ pub struct Refusal {
     pub code: Code,
     message: Cow<'static, str>,
     price: Option<Money>,
+    payout: Option<Box<PayoutClaim>>,
     ticket: Option<Box<RefundTicket>>,
     is_worth_a_new_call: bool,
     is_the_answer: bool,
@@ -39,6 +40,7 @@ impl Refusal {
             code,
             message,
             price: None,
+            payout: None,
             ticket: None,
             is_worth_a_new_call: false,
             is_the_answer: false,
@@ -82,6 +84,11 @@ impl Refusal {
         Self::new(Code::InProgress, "a call with this ticket is still running; ask again later")
     }
 
+    pub fn paid_out(claim: PayoutClaim) -> Self {
+        let refusal = Self::new(Code::PaidOut, "this ticket was paid out as a voucher");
+        Self { payout: Some(claim.into()), ..refusal }
+    }
+
     pub fn already_spent(ticket: RefundTicket) -> Self {
         let message = "this ticket is spent; its refund ticket is in the Quietmeter-Refund header";
         Self::new(Code::AlreadySpent, message).with(Some(ticket))
@@ -105,7 +112,8 @@ impl Refusal {
 
     fn body(&self) -> Vec<u8> {
         let (code, message) = (self.code, self.message.to_string());
-        let error = ErrorDetail { code, message, retryable: code.retryable(), price: self.price };
+        let (price, payout) = (self.price, self.payout.clone());
+        let error = ErrorDetail { code, message, retryable: code.retryable(), price, payout };
         serde_json::to_vec(&ErrorBody { error }).expect("an error is valid JSON")
     }
 

@@ -19,7 +19,7 @@ pub use client::{Error, LedgerClient, Peer};
 pub use deposit::{CodeState, Deposit, DepositRefusal, Receipt};
 pub use payouts::{
     Fate, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Redemption, Verdict,
-    VoucherRefusal, verdict_as_json,
+    Voids, VoucherRefusal, verdict_as_json,
 };
 pub use status::{Phase, Routine, Status, Totals};
 pub use watch::{HELD_HEADS_PATH, Window};

@@ -94,7 +94,8 @@ impl Request {
             | Self::BackupLeaves(_) => FIRST_FORMAT,
             Self::BackupPayments(_) | Self::SealingKeys(_) | Self::Members | Self::Record(_) => 2,
             Self::WatchNotices(_) | Self::OfferNotices(_) | Self::Switch { .. } => 2,
-            Self::Payouts(_) | Self::Calendar => 2,
+            Self::Payouts(question) => question.format(),
+            Self::Calendar => 2,
         }
     }
 }

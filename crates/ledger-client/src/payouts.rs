@@ -1,4 +1,4 @@
-//! Vouchers, and the operator's switches for payouts (W3, W4).
+//! Vouchers, and the operator's switches for payouts (W3, W4, W6).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,7 +7,7 @@ use quietmeter_protocol::{Epoch, Generation, Money, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::BATCH;
-use crate::message::{Request, Success};
+use crate::message::{Format, Request, Success};
 use crate::{Error, LedgerClient};
 
 /// Variants are only ever added, at the end.
@@ -21,6 +21,27 @@ pub enum PayoutQuestion {
     Set(PayoutSetting),
     /// The part of a backup that holds the redemptions at these positions.
     Backup(Range<u64>),
+    Void(Voucher),
+    /// A gateway's, for a payout of this amount that has reached an age for it.
+    VoidOld(Generation, VoucherId, Money),
+    ReplayVoids(Vec<Voucher>),
+    Voids,
+}
+
+impl PayoutQuestion {
+    /// The first format that has this question.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::Status
+            | Self::Fate(..)
+            | Self::Check(_)
+            | Self::Redeem(_)
+            | Self::Replay(_)
+            | Self::Set(_)
+            | Self::Backup(_) => 2,
+            Self::Void(_) | Self::VoidOld(..) | Self::ReplayVoids(_) | Self::Voids => 3,
+        }
+    }
 }
 
 /// Variants are only ever added, at the end.
@@ -29,6 +50,7 @@ pub enum PayoutAnswer {
     Status(PayoutStatus),
     Fate(Fate),
     Vouchers(Vec<Verdict>),
+    Voids(Voids),
 }
 
 /// What an operator may say of payouts.
@@ -77,12 +99,24 @@ impl PayoutStatus {
     }
 }
 
+/// The payouts that were closed unpaid before their generation ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voids {
+    /// How many billing or the operator asked for.
+    pub by_billing: u64,
+    /// How many gateways asked for.
+    pub by_age: u64,
+    /// Nano-dollars, by the payouts' generation.
+    pub amounts: BTreeMap<Generation, u128>,
+}
+
 /// What has become of a voucher's id. Only `Open` ever changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     /// It may yet be redeemed, or a restored ledger cannot tell.
     Open,
     Redeemed,
+    /// Its generation ended first, or it was voided.
     Lapsed,
 }
 
@@ -95,6 +129,8 @@ pub enum Redemption {
     Redeemed,
     /// For the same payee and amount. Nothing changed.
     AlreadyRedeemed,
+    /// Of a void, and of any repeat of it: it will never be redeemed.
+    Voided,
 }
 
 /// Why a voucher must not be paid, for now or for good. It serializes as its reason.
@@ -105,7 +141,7 @@ pub enum VoucherRefusal {
     InvalidVoucher,
     #[error("this payout was already redeemed, for another payee or amount")]
     OtherPayee,
-    #[error("this voucher lapsed when its generation ended, and its wallet gets the money back")]
+    #[error("this voucher has lapsed or was voided, and its wallet gets the money back")]
     Lapsed,
     #[error("payouts are off")]
     Off,
@@ -113,8 +149,10 @@ pub enum VoucherRefusal {
     Paused,
     #[error("this voucher would pass the daily limit on payouts; try again later")]
     DailyLimit,
-    #[error("redemptions can be replayed only between a restore and `quietmeter payouts resume`")]
+    #[error("vouchers can be replayed only between a restore and `quietmeter payouts resume`")]
     NotReplaying,
+    #[error("this payout was redeemed, so it cannot be voided")]
+    TooLate,
 }
 
 /// The outcome for one voucher.
@@ -146,8 +184,31 @@ impl LedgerClient {
 
     /// Whether a payout's id is closed, and how. Gateways only.
     pub async fn fate(&self, generation: Generation, id: VoucherId) -> Result<Fate, Error> {
-        match self.ask_payouts(PayoutQuestion::Fate(generation, id)).await? {
-            PayoutAnswer::Fate(fate) => Ok(fate),
+        self.fate_by(PayoutQuestion::Fate(generation, id)).await
+    }
+
+    /// As [`fate`](Self::fate), after voiding the payout if the ledger allows that. Gateways only.
+    pub async fn void_old(
+        &self,
+        generation: Generation,
+        id: VoucherId,
+        amount: Money,
+    ) -> Result<Fate, Error> {
+        self.fate_by(PayoutQuestion::VoidOld(generation, id, amount)).await
+    }
+
+    /// Closes a payout unpaid, so that its wallet gets the money back. Operator or billing only.
+    pub async fn void(&self, voucher: Voucher) -> Result<Verdict, Error> {
+        self.verdicts(PayoutQuestion::Void(voucher)).await?.pop().ok_or(Error::Mismatch)
+    }
+
+    /// Counts every void that was made before the call. Operator or billing only.
+    pub async fn voids(&self) -> Result<Voids, Error> {
+        if self.is_older_than(PayoutQuestion::Voids.format()).await {
+            return Ok(Voids::default());
+        }
+        match self.ask_payouts(PayoutQuestion::Voids).await? {
+            PayoutAnswer::Voids(voids) => Ok(voids),
             _ => Err(Error::Mismatch),
         }
     }
@@ -164,11 +225,31 @@ impl LedgerClient {
 
     /// Tells a restored ledger of vouchers that were redeemed. Operator or billing only.
     pub async fn replay(&self, vouchers: &[Voucher]) -> Result<Vec<Verdict>, Error> {
+        self.in_batches(vouchers, PayoutQuestion::Replay).await
+    }
+
+    /// The same for vouchers that were voided.
+    pub async fn replay_voids(&self, vouchers: &[Voucher]) -> Result<Vec<Verdict>, Error> {
+        self.in_batches(vouchers, PayoutQuestion::ReplayVoids).await
+    }
+
+    async fn in_batches(
+        &self,
+        vouchers: &[Voucher],
+        question: fn(Vec<Voucher>) -> PayoutQuestion,
+    ) -> Result<Vec<Verdict>, Error> {
         let mut verdicts = Vec::with_capacity(vouchers.len());
         for batch in vouchers.chunks(BATCH) {
-            verdicts.extend(self.verdicts(PayoutQuestion::Replay(batch.to_vec())).await?);
+            verdicts.extend(self.verdicts(question(batch.to_vec())).await?);
         }
         Ok(verdicts)
+    }
+
+    async fn fate_by(&self, question: PayoutQuestion) -> Result<Fate, Error> {
+        match self.ask_payouts(question).await? {
+            PayoutAnswer::Fate(fate) => Ok(fate),
+            _ => Err(Error::Mismatch),
+        }
     }
 
     async fn payout_status(&self, question: PayoutQuestion) -> Result<PayoutStatus, Error> {

@@ -27,7 +27,7 @@ use crate::limits::{
 };
 use crate::node::Node;
 use crate::payment::{Deposits, Item, Order};
-use crate::payouts::serve as payouts;
+use crate::payouts::serve::{self as payouts, Closed};
 use crate::serve;
 
 #[derive(Deserialize)]
@@ -167,12 +167,19 @@ async fn route(
         (Method::POST, "/v1/vouchers/redeem") => {
             judge(node, read_order(node, caller, body).await?, payouts::redeem).await
         }
+        (Method::POST, "/v1/vouchers/void") => {
+            judge(node, read_order(node, caller, body).await?, payouts::void).await
+        }
         (Method::POST, "/v1/vouchers/replay") => {
-            replay(node, read_order(node, caller, body).await?).await
+            replay(node, read_order(node, caller, body).await?, Closed::Redeemed).await
+        }
+        (Method::POST, "/v1/vouchers/replay-voids") => {
+            replay(node, read_order(node, caller, body).await?, Closed::Voided).await
         }
         _ => {
             let cause = "the routes are POST /v1/deposits, /v1/codes/check, /v1/vouchers/check, \
-                         /v1/vouchers/redeem and /v1/vouchers/replay";
+                         /v1/vouchers/redeem, /v1/vouchers/void, /v1/vouchers/replay and \
+                         /v1/vouchers/replay-voids";
             Err(Rejection(StatusCode::NOT_FOUND, "unknown_route", cause.into()))
         }
     }
@@ -267,11 +274,15 @@ async fn judge(
     Ok(result.to_string())
 }
 
-async fn replay(node: &Node, Replayed { vouchers }: Replayed) -> Result<String, Rejection> {
+async fn replay(
+    node: &Node,
+    Replayed { vouchers }: Replayed,
+    how: Closed,
+) -> Result<String, Rejection> {
     if vouchers.len() > BATCH {
         return Err(too_large(BATCH, "vouchers"));
     }
-    let verdicts = vouchers.iter().zip(payouts::replay(node, &vouchers).await?);
+    let verdicts = vouchers.iter().zip(payouts::replay(node, &vouchers, how).await?);
     let results = verdicts.map(|(voucher, verdict)| verdict_as_json(voucher, verdict));
     Ok(json!({"results": Vec::from_iter(results)}).to_string())
 }

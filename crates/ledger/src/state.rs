@@ -11,7 +11,7 @@ use quietmeter_ledger_client::{
 };
 use quietmeter_protocol::{
     CHECKPOINT_ROOTS, Chain, Commitment, Deployment, DeploymentId, Epoch, Fork, Generation, Head,
-    Height, Money, Notices, ROOT_WINDOW, Root, Schedule,
+    Height, Money, Notices, ROOT_WINDOW, Root, Schedule, void_ages,
 };
 use quietmeter_shardmap::{Command, Refusal, Restoration, ShardMap, Version};
 use serde::{Deserialize, Serialize};
@@ -100,7 +100,8 @@ impl Change {
             }
             Self::Upgrade(format) => *format,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
-            Self::Notices(..) | Self::Hurry(_) | Self::Payouts(_) | Self::Date(..) => 2,
+            Self::Notices(..) | Self::Hurry(_) | Self::Date(..) => 2,
+            Self::Payouts(entry) => entry.format(),
         }
     }
 }
@@ -265,7 +266,10 @@ impl State {
     /// What the rules of payouts depend on.
     pub fn now(&self) -> Now {
         let time = self.time.saturating_sub(self.added.hurried);
-        Now { generation: self.generation(), time, is_unsure: self.map.awaits_nodes() }
+        let (generation, ages) = (self.generation(), void_ages(self.lifetime));
+        let began = self.added.schedule.first_epoch(generation).unwrap_or_default().max(1);
+        let has_old_payouts = !ages.is_empty() && self.head().epoch - began >= ages.start;
+        Now { generation, time, is_unsure: self.map.awaits_nodes(), has_old_payouts }
     }
 
     pub fn calendar(&self) -> Calendar {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, Money, Statement};
+use crate::{Generation, Money, PayoutClaim, Statement};
 
 /// Every path that a gateway answers by itself starts with this.
 pub const OWN_PATHS: &str = "/quietmeter/";
@@ -193,4 +193,7 @@ pub struct ErrorDetail {
     /// With [`Code::PaymentRequired`]: the least reserve that this request needs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub price: Option<Money>,
+    /// With [`Code::PaidOut`], unless the gateway is of 0.3.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payout: Option<Box<PayoutClaim>>,
 }

@@ -1,6 +1,7 @@
 //! Payouts: the request for one, and the voucher that billing pays (W1, W2).
 
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -8,10 +9,19 @@ use sha2::{Digest, Sha256};
 
 use crate::typed::{is_blank, without_blanks};
 use crate::wire::{Reader, from_base64, to_base64};
-use crate::{DecodeError, DeploymentId, Document, Generation, HeadKey, Money, Nullifier};
+use crate::{
+    DecodeError, DeploymentId, Document, Element, Epoch, Generation, HeadKey, Money, Nullifier,
+    Salt,
+};
 
 /// Every payout is a whole number of cents, so its amount does not show a wallet's exact charges.
 pub const PAYOUT_UNIT: Money = Money::from_nanos(10_000_000).expect("it is in range");
+
+/// The ages, in epochs, at which a look-up of an unredeemed payout voids it (W6). Its refund is credit
+/// of the payout's epoch, so any later it would come too late to be renewed.
+pub fn void_ages(lifetime: Epoch) -> Range<Epoch> {
+    lifetime.div_ceil(2)..lifetime
+}
 
 /// The generation, the id and the amount, which come before the payee.
 const FIXED_BYTES: usize = 4 + 32 + 8;
@@ -88,6 +98,14 @@ pub struct PayoutReply {
 pub struct PayoutOffer {
     /// The largest single payout.
     pub most: Money,
+}
+
+/// What a gateway shows of a payout's claim when it says `paid_out`. Only the wallet can check it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayoutClaim {
+    pub salt: Salt,
+    pub state: Element,
+    pub epoch: Epoch,
 }
 
 /// Names one payout, and hides its nullifier from whoever lacks the voucher key.

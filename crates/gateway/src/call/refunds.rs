@@ -1,6 +1,6 @@
 //! Settles calls, finds earlier settlements, and signs the refund tickets of both (C9).
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Instant;
@@ -10,7 +10,8 @@ use quietmeter_ledger_client::{Fate, LedgerClient, Window};
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
-    Claim, DeploymentId, Epoch, Generation, Nullifier, Refund, RefundTicket,
+    Claim, Deployment, DeploymentId, Epoch, Generation, Nullifier, PayoutClaim, Refund,
+    RefundTicket, void_ages,
 };
 use quietmeter_store_client::{Claimed, LookUp, Payout, Urgency, wide};
 use tokio::sync::watch;
@@ -28,6 +29,7 @@ use crate::takings::Till;
 pub struct Refunds {
     eras: Arc<Eras>,
     deployment: DeploymentId,
+    void_ages: Range<Epoch>,
     window: watch::Receiver<Arc<Window>>,
     ledger: LedgerClient,
     look_ups: Quota,
@@ -39,7 +41,7 @@ pub struct Refunds {
 impl Refunds {
     pub fn new(
         eras: Arc<Eras>,
-        deployment: DeploymentId,
+        deployment: &Deployment,
         window: watch::Receiver<Arc<Window>>,
         ledger: LedgerClient,
     ) -> Self {
@@ -47,7 +49,18 @@ impl Refunds {
         let wide_look_ups = Quota::new(limits::WIDE_IN_FLIGHT);
         let wide_epochs = Mutex::default();
         let started = Instant::now();
-        Self { eras, deployment, window, ledger, look_ups, wide_look_ups, wide_epochs, started }
+        let (deployment, void_ages) = (deployment.id(), void_ages(deployment.lifetime()));
+        Self {
+            eras,
+            deployment,
+            void_ages,
+            window,
+            ledger,
+            look_ups,
+            wide_look_ups,
+            wide_epochs,
+            started,
+        }
     }
 
     /// The generation that is current in `epoch`, which the gateway must have seen.
@@ -111,7 +124,8 @@ impl Refunds {
         }
     }
 
-    /// A payout's ticket, which it has only once the ledger has closed its id (W1, W3).
+    /// A payout's ticket, which it has only once the ledger has closed its id (W1, W3). Asking for
+    /// that of an old one closes it (W6).
     pub async fn close(
         &self,
         generation: Generation,
@@ -120,8 +134,22 @@ impl Refunds {
     ) -> Result<RefundTicket, Refusal> {
         let (id, _room) =
             (self.era(generation)?.voucher_key.id(payout.nullifier()), self.room(holder)?);
-        match self.ledger.fate(generation, id).await.map_err(|_| Refusal::no_ledger())? {
-            Fate::Open => Err(Refusal::new(Code::PaidOut, "this ticket was paid out as a voucher")),
+        let Refund { salt, state, epoch, .. } = payout.lapsed();
+        let (today, current) = {
+            let window = self.window.borrow();
+            (window.newest().epoch, window.generation())
+        };
+        let fate = match self.ledger.fate(generation, id).await {
+            Ok(Fate::Open) if self.void_ages.contains(&today.saturating_sub(epoch)) => {
+                self.ledger.void_old(generation, id, payout.amount()).await.unwrap_or(Fate::Open)
+            }
+            Ok(fate) => fate,
+            // It is true whatever the ledger knows, and no crossing waits for more than that.
+            Err(_) if generation == current => Fate::Open,
+            Err(_) => return Err(Refusal::no_ledger()),
+        };
+        match fate {
+            Fate::Open => Err(Refusal::paid_out(PayoutClaim { salt, state, epoch })),
             Fate::Redeemed => self.sign(generation, &payout.redeemed()),
             Fate::Lapsed => self.sign(generation, &payout.lapsed()),
         }
@@ -169,9 +197,15 @@ impl Refunds {
         if refusal.code.retryable() {
             return refusal;
         }
-        let (generation, epochs) =
-            (self.generation_of(claim.floor), claim.epoch.saturating_sub(1)..=claim.epoch);
-        match self.find(Some(generation), claim.nullifier, epochs, holder).await {
+        let generation = Some(self.generation_of(claim.floor));
+        let find = |epochs| self.find(generation, claim.nullifier, epochs, holder);
+        let today = self.window.borrow().newest().epoch;
+        // Another proof of the ticket may have spent it since. Two narrow searches need no ration.
+        let found = match find(claim.epoch.saturating_sub(1)..=claim.epoch).await {
+            Ok(None) if claim.epoch < today => find(claim.epoch + 1..=today).await,
+            found => found,
+        };
+        match found {
             Ok(None) => refusal,
             Ok(Some(ticket)) => Refusal::already_spent(ticket),
             Err(unknown) => unknown,

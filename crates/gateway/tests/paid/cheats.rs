@@ -173,6 +173,15 @@ async fn an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew() {
     assert_eq!(attempt(Call::chat(""), epoch, 0).await, INVALID);
     assert_eq!(attempt(Call::post(BUILT_IN_PATH, ""), epoch, 0).await, "paid");
     assert_eq!(attempt(Call::post(BUILT_IN_PATH, ""), epoch, 1).await, INVALID);
+
+    // A stale proof must not be told that its ticket is unspent once a later proof has spent it.
+    let (call, ticket) = (Call::chat(""), rig.claim());
+    let offer = async |epoch| {
+        let spend = rig.prove(&call, Claim { epoch, floor: epoch - 1, ..ticket });
+        call.clone().spending(&spend).to(&gateway).await
+    };
+    let (spent, retry) = (offer(epoch).await, offer(epoch - 2).await);
+    assert_eq!((retry.refusal(), retry.ticket()), ("409 already_spent".into(), spent.ticket()));
 }
 
 #[tokio::test]

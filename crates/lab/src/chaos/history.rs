@@ -180,7 +180,7 @@ pub enum Cashing {
     Voucher(Nullifier, Voucher),
     /// The ledger's last word to billing.
     Verdict(Voucher, Verdict),
-    Ticket(RefundTicket),
+    Ticket(RefundTicket, Micros),
     /// A look-up no longer finds it.
     Forgotten {
         nullifier: Nullifier,

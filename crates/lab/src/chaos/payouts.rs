@@ -58,9 +58,13 @@ impl Payouts {
                 }
                 operator.open_payouts().await?;
                 let redemptions = Some(redeemed.len() as u64);
-                anyhow::Ok(
-                    operator.ledger.set_payouts(PayoutSetting::Resume { redemptions }).await?,
-                )
+                let resumed =
+                    operator.ledger.set_payouts(PayoutSetting::Resume { redemptions }).await;
+                if matches!(&resumed, Err(Error::Refused(why)) if why.contains("quietmeter rotate"))
+                {
+                    operator.rotate(false).await?;
+                }
+                anyhow::Ok(resumed?)
             };
             if status.pause.is_some() && resume.await.is_ok() {
                 self.note(Cashing::Resumed);
@@ -142,7 +146,7 @@ impl Payouts {
         let mut heard = Heard { ticket: ticket.transpose()?, ..Heard::default() };
         if let Some(ticket) = heard.ticket {
             self.client.mint.check(&ticket)?;
-            self.note(Cashing::Ticket(ticket));
+            self.note(Cashing::Ticket(ticket, self.client.history.now()));
         }
         if !reply.status.is_success() {
             heard.code = Some(serde_json::from_slice::<ErrorBody>(&reply.body)?.error.code);

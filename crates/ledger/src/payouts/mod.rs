@@ -1,6 +1,6 @@
-//! The replicated rules for redeeming vouchers (W3, W4). No clock, socket or disk.
+//! The replicated rules for redeeming and voiding vouchers (W3, W4, W6). No clock, socket or disk.
 //!
-//! The redemptions only grow, so they lie beside the state as the deposits do. `serve` checks a voucher's signature before
+//! The redemptions and voids only grow, so they lie beside the state as the deposits do. `serve` checks a voucher's signature before
 //! anything of it enters the log.
 
 pub mod copy;
@@ -11,13 +11,19 @@ mod tests;
 use std::collections::BTreeMap;
 use std::io;
 
-use quietmeter_ledger_client::{Fate, Pause, PayoutSetting, Redemption, Verdict, VoucherRefusal};
+use quietmeter_ledger_client::message::Format;
+use quietmeter_ledger_client::{
+    Fate, Pause, PayoutSetting, Redemption, Verdict, Voids, VoucherRefusal,
+};
 use quietmeter_protocol::{Generation, Money, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
 const HOUR_MS: u64 = 3_600_000;
 /// The daily limit counts this hour and so many before it, which covers any 24 hours.
 const HOURS: u64 = 24;
+/// Gateways show no voucher, so a stolen one could otherwise fill the disks.
+const OLD_VOIDS_A_DAY: u128 = 10_000;
+const UNFINISHED_RESTORE: &str = "finish the ledger's restore first: see `quietmeter status`";
 
 /// All that the ledger keeps of a voucher. None of it names a deposit or a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,8 +31,43 @@ pub struct Stub {
     pub id: VoucherId,
     generation: Generation,
     amount: Money,
-    /// A hash, with the id in it, so that two payouts to one payee leave no link.
+    /// A hash, with the id in it, so that two payouts to one payee leave no link. A void has its
+    /// [`Voider::mark`] here.
     payee: [u8; 16],
+}
+
+/// Who closes a payout unpaid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Voider {
+    Billing,
+    Gateway,
+}
+
+impl Voider {
+    fn mark(self) -> [u8; 16] {
+        [self as u8; 16]
+    }
+}
+
+/// A payout that is to be voided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unpaid {
+    pub id: VoucherId,
+    pub generation: Generation,
+    pub amount: Money,
+}
+
+impl From<Stub> for Unpaid {
+    fn from(Stub { id, generation, amount, .. }: Stub) -> Self {
+        Self { id, generation, amount }
+    }
+}
+
+impl Stub {
+    /// `None` for a redemption.
+    fn voider(&self) -> Option<Voider> {
+        [Voider::Billing, Voider::Gateway].into_iter().find(|it| it.mark() == self.payee)
+    }
 }
 
 impl From<&Voucher> for Stub {
@@ -38,7 +79,7 @@ impl From<&Voucher> for Stub {
     }
 }
 
-/// The number and the hash of the first so many redemptions. A copy is checked against it.
+/// The number and the hash of the first so many redemptions and voids. A copy is checked against it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub count: u64,
@@ -74,6 +115,18 @@ pub enum Entry {
     Redeem(Stub),
     Replay(Vec<Stub>),
     Set(PayoutSetting),
+    Void(Voider, Unpaid),
+    ReplayVoids(Vec<Unpaid>),
+}
+
+impl Entry {
+    /// The first format that has this entry.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::Redeem(_) | Self::Replay(_) | Self::Set(_) => 2,
+            Self::Void(..) | Self::ReplayVoids(_) => 3,
+        }
+    }
 }
 
 /// What the rules need of the rest of the ledger's state.
@@ -84,6 +137,8 @@ pub struct Now {
     pub time: u64,
     /// A restored ledger may yet hear of a switch, which would lapse vouchers that look current.
     pub is_unsure: bool,
+    /// The generation has lasted so long that gateways may void its first payouts.
+    pub has_old_payouts: bool,
 }
 
 /// Stored as JSON, so a field can be added, and must never be renamed.
@@ -98,6 +153,9 @@ pub struct Payouts {
     pub redeemed: BTreeMap<Generation, u128>,
     /// Nano-dollars, by the hour of the ledger's time.
     recent: BTreeMap<u64, u128>,
+    pub voids: Voids,
+    /// The number of gateways' voids, by the hour of the ledger's time.
+    recent_voids: BTreeMap<u64, u128>,
 }
 
 impl Payouts {
@@ -110,7 +168,24 @@ impl Payouts {
 
     /// What counts against the daily limit.
     pub fn recent(&self, now: Now) -> u128 {
-        self.recent.range(first_hour(now)..).map(|(_, sum)| sum).sum()
+        last_day(&self.recent, now)
+    }
+
+    pub fn redemptions(&self) -> u64 {
+        self.tally.count - self.voids.by_billing - self.voids.by_age
+    }
+
+    /// Whether a restore may have lost voids that billing knows nothing of. Their vouchers would be
+    /// paid although their wallets have had the money back, unless a switch makes them lapse (W6).
+    pub fn awaits_a_switch(&self, now: Now) -> bool {
+        self.pause == Some(Pause::Restored) && now.has_old_payouts
+    }
+
+    /// Whether a gateway's void of an open payout would be taken.
+    pub fn takes_old_voids(&self, now: Now) -> bool {
+        self.pause != Some(Pause::Restored)
+            && now.has_old_payouts
+            && last_day(&self.recent_voids, now) < OLD_VOIDS_A_DAY
     }
 
     /// A gateway signs a payout's refund ticket by this, so only `Open` may ever change.
@@ -122,6 +197,7 @@ impl Payouts {
         stubs: &impl Stubs,
     ) -> io::Result<Fate> {
         Ok(match stubs.stub(id, self.tally.count)? {
+            Some(stub) if stub.voider().is_some() => Fate::Lapsed,
             Some(_) => Fate::Redeemed,
             None if self.pause == Some(Pause::Restored) => Fate::Open,
             None if generation < now.generation => Fate::Lapsed,
@@ -169,6 +245,17 @@ impl Payouts {
                 all.iter().map(replay).collect::<io::Result<_>>()?
             }
             Entry::Set(setting) => return Ok(self.set(*setting, now).map(|()| Vec::new())),
+            Entry::Void(voider, unpaid) => vec![self.void(*voider, unpaid, now, stubs)?],
+            Entry::ReplayVoids(all) => {
+                let replay = |unpaid| match self.repeated_void(unpaid, stubs)? {
+                    Some(repeat) => Ok(repeat),
+                    None if self.pause == Some(Pause::Restored) => {
+                        self.record_void(Voider::Billing, unpaid, now, stubs)
+                    }
+                    None => Ok(Err(VoucherRefusal::NotReplaying)),
+                };
+                all.iter().map(replay).collect::<io::Result<_>>()?
+            }
         };
         Ok(Ok(verdicts))
     }
@@ -176,6 +263,7 @@ impl Payouts {
     fn repeat(&self, stub: &Stub, stubs: &impl Stubs) -> io::Result<Option<Verdict>> {
         Ok(stubs.stub(&stub.id, self.tally.count)?.map(|first| match first == *stub {
             true => Ok(Redemption::AlreadyRedeemed),
+            false if first.voider().is_some() => Err(VoucherRefusal::Lapsed),
             false => Err(VoucherRefusal::OtherPayee),
         }))
     }
@@ -184,13 +272,60 @@ impl Payouts {
         to.append_stub(&mut self.tally, stub)?;
         let amount = u128::from(stub.amount.nanos());
         *self.redeemed.entry(stub.generation).or_default() += amount;
-        self.recent.retain(|hour, _| *hour >= first_hour(now));
-        *self.recent.entry(now.time / HOUR_MS).or_default() += amount;
+        add_to_day(&mut self.recent, amount, now);
         Ok(Ok(Redemption::Redeemed))
     }
 
+    fn void(
+        &mut self,
+        voider: Voider,
+        unpaid: &Unpaid,
+        now: Now,
+        stubs: &mut impl AppendStubs,
+    ) -> io::Result<Verdict> {
+        if let Some(repeat) = self.repeated_void(unpaid, stubs)? {
+            return Ok(repeat);
+        }
+        Ok(Err(match voider {
+            // It may have been redeemed since the backup.
+            _ if self.pause == Some(Pause::Restored) => VoucherRefusal::Paused,
+            _ if unpaid.generation < now.generation => VoucherRefusal::Lapsed,
+            _ if unpaid.generation > now.generation => VoucherRefusal::InvalidVoucher,
+            Voider::Gateway if !self.takes_old_voids(now) => VoucherRefusal::DailyLimit,
+            _ => return self.record_void(voider, unpaid, now, stubs),
+        }))
+    }
+
+    /// Only billing's own are `Voided`, so that its count of those is the ledger's.
+    fn repeated_void(&self, unpaid: &Unpaid, stubs: &impl Stubs) -> io::Result<Option<Verdict>> {
+        Ok(stubs.stub(&unpaid.id, self.tally.count)?.map(|first| match first.voider() {
+            Some(Voider::Billing) => Ok(Redemption::Voided),
+            Some(Voider::Gateway) => Err(VoucherRefusal::Lapsed),
+            None => Err(VoucherRefusal::TooLate),
+        }))
+    }
+
+    fn record_void(
+        &mut self,
+        voider: Voider,
+        &Unpaid { id, generation, amount }: &Unpaid,
+        now: Now,
+        to: &mut impl AppendStubs,
+    ) -> io::Result<Verdict> {
+        to.append_stub(&mut self.tally, &Stub { id, generation, amount, payee: voider.mark() })?;
+        *self.voids.amounts.entry(generation).or_default() += u128::from(amount.nanos());
+        match voider {
+            Voider::Billing => self.voids.by_billing += 1,
+            Voider::Gateway => {
+                self.voids.by_age += 1;
+                add_to_day(&mut self.recent_voids, 1, now);
+            }
+        }
+        Ok(Ok(Redemption::Voided))
+    }
+
     fn set(&mut self, setting: PayoutSetting, now: Now) -> Result<(), String> {
-        let held = self.tally.count;
+        let held = self.redemptions();
         match setting {
             PayoutSetting::On { daily_limit } => self.daily_limit = Some(daily_limit),
             PayoutSetting::Off => self.daily_limit = None,
@@ -198,7 +333,7 @@ impl Payouts {
                 self.pause = None
             }
             PayoutSetting::Resume { .. } if now.is_unsure => {
-                return Err("finish the ledger's restore first: see `quietmeter status`".into());
+                return Err(UNFINISHED_RESTORE.into());
             }
             PayoutSetting::Resume { redemptions: None } => {
                 return Err(format!(
@@ -216,6 +351,15 @@ impl Payouts {
         }
         Ok(())
     }
+}
+
+fn last_day(hours: &BTreeMap<u64, u128>, now: Now) -> u128 {
+    hours.range(first_hour(now)..).map(|(_, sum)| sum).sum()
+}
+
+fn add_to_day(hours: &mut BTreeMap<u64, u128>, more: u128, now: Now) {
+    hours.retain(|hour, _| *hour >= first_hour(now));
+    *hours.entry(now.time / HOUR_MS).or_default() += more;
 }
 
 fn first_hour(now: Now) -> u64 {

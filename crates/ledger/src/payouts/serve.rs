@@ -3,12 +3,12 @@
 use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_ledger_client::{
-    PayoutAnswer, PayoutQuestion, PayoutStatus, Verdict, VoucherRefusal,
+    Fate, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Verdict, VoucherRefusal,
 };
-use quietmeter_protocol::Voucher;
+use quietmeter_protocol::{Generation, Voucher, VoucherId};
 use quietmeter_transport::Role;
 
-use super::{Entry, Stub};
+use super::{Entry, Stub, UNFINISHED_RESTORE, Unpaid, Voider};
 use crate::copy::{Part, serve_part};
 use crate::disk::Reading;
 use crate::node::Node;
@@ -17,11 +17,13 @@ use crate::state::{Change, Outcome};
 
 /// A gateway can sign vouchers, so it must never be able to redeem one (W3).
 pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
-    use PayoutQuestion::{Backup, Check, Fate, Redeem, Replay, Set, Status};
+    use PayoutQuestion::*;
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
-        Fate(..) => role == Role::Gateway,
-        Check(_) | Redeem(_) | Replay(_) => matches!(role, Role::Billing | Role::Operator),
+        Fate(..) | VoidOld(..) => role == Role::Gateway,
+        Check(_) | Redeem(_) | Replay(_) | Void(_) | ReplayVoids(_) | Voids => {
+            matches!(role, Role::Billing | Role::Operator)
+        }
         Set(_) | Backup(_) => role == Role::Operator,
     }
 }
@@ -30,12 +32,17 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
     Ok(Success::Payouts(match question {
         PayoutQuestion::Status => PayoutAnswer::Status(status(node).await?),
         PayoutQuestion::Fate(generation, id) => {
-            // A stale state could call an id lapsed that was redeemed just before the switch.
-            let agreed = node.replica()?.agreed().await?;
-            let read = move |disk: &Reading| {
-                agreed.state.added.payouts.fate(generation, &id, agreed.state.now(), disk)
-            };
-            PayoutAnswer::Fate(node.disk.read(read).await.map_err(unavailable)?)
+            PayoutAnswer::Fate(fate(node, generation, id).await?)
+        }
+        PayoutQuestion::VoidOld(generation, id, amount) => {
+            PayoutAnswer::Fate(void_old(node, Unpaid { id, generation, amount }).await?)
+        }
+        PayoutQuestion::Void(voucher) => PayoutAnswer::Vouchers(vec![void(node, &voucher).await?]),
+        PayoutQuestion::ReplayVoids(vouchers) => {
+            PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Voided).await?)
+        }
+        PayoutQuestion::Voids => {
+            PayoutAnswer::Voids(node.replica()?.agreed().await?.state.added.payouts.voids.clone())
         }
         PayoutQuestion::Check(voucher) => {
             PayoutAnswer::Vouchers(vec![check(node, &voucher).await?])
@@ -43,9 +50,11 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
         PayoutQuestion::Redeem(voucher) => {
             PayoutAnswer::Vouchers(vec![redeem(node, &voucher).await?])
         }
-        PayoutQuestion::Replay(vouchers) => PayoutAnswer::Vouchers(replay(node, &vouchers).await?),
+        PayoutQuestion::Replay(vouchers) => {
+            PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Redeemed).await?)
+        }
         PayoutQuestion::Set(setting) => {
-            propose(node, Entry::Set(setting)).await?;
+            set(node, setting).await?;
             PayoutAnswer::Status(status(node).await?)
         }
         PayoutQuestion::Backup(range) => {
@@ -54,13 +63,51 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
     }))
 }
 
+/// A stale state could call an id lapsed that was redeemed just before the switch.
+async fn fate(node: &Node, generation: Generation, id: VoucherId) -> Result<Fate, Failure> {
+    let agreed = node.replica()?.agreed().await?;
+    let read = move |disk: &Reading| {
+        agreed.state.added.payouts.fate(generation, &id, agreed.state.now(), disk)
+    };
+    node.disk.read(read).await.map_err(unavailable)
+}
+
+/// Anyone who knows a payout's nullifier can bring this about, so what would fail stays out of the log.
+async fn void_old(node: &Node, unpaid: Unpaid) -> Result<Fate, Failure> {
+    let (state, entry) =
+        (&node.replica()?.current().await?.state, Entry::Void(Voider::Gateway, unpaid));
+    if state.format >= entry.format() && state.added.payouts.takes_old_voids(state.now()) {
+        propose(node, entry).await?;
+    }
+    fate(node, unpaid.generation, unpaid.id).await
+}
+
+/// The entry for `Resume` is older than voids, and must keep its effect. So their rule is applied here.
+async fn set(node: &Node, setting: PayoutSetting) -> Result<(), Failure> {
+    let state = &node.replica()?.agreed().await?.state;
+    let (payouts, now) = (&state.added.payouts, state.now());
+    if matches!(setting, PayoutSetting::Resume { .. }) && payouts.pause == Some(Pause::Restored) {
+        if now.is_unsure {
+            return Err(refused(UNFINISHED_RESTORE));
+        }
+        if payouts.awaits_a_switch(now) {
+            return Err(refused(
+                "the refund key is over half a lifetime old, so gateways may have voided vouchers \
+                 since the backup, and those would be paid too: replay billing's vouchers, run \
+                 `quietmeter rotate --now`, and resume again",
+            ));
+        }
+    }
+    propose(node, Entry::Set(setting)).await.map(drop)
+}
+
 async fn status(node: &Node) -> Result<PayoutStatus, Failure> {
     let state = &node.replica()?.agreed().await?.state;
     let (payouts, now) = (&state.added.payouts, state.now());
     Ok(PayoutStatus {
         daily_limit: payouts.daily_limit,
         pause: payouts.pause,
-        redemptions: payouts.tally.count,
+        redemptions: payouts.redemptions(),
         recent: payouts.recent(now),
         redeemed: payouts.redeemed.clone(),
         generation: now.generation,
@@ -81,19 +128,47 @@ pub async fn check(node: &Node, voucher: &Voucher) -> Result<Verdict, Failure> {
 
 /// Returns once a majority has worked out the same verdict.
 pub async fn redeem(node: &Node, voucher: &Voucher) -> Result<Verdict, Failure> {
+    close(node, voucher, Entry::Redeem).await
+}
+
+/// Likewise. It works whether payouts are on or off.
+pub async fn void(node: &Node, voucher: &Voucher) -> Result<Verdict, Failure> {
+    close(node, voucher, |stub| Entry::Void(Voider::Billing, stub.into())).await
+}
+
+async fn close(
+    node: &Node,
+    voucher: &Voucher,
+    entry: fn(Stub) -> Entry,
+) -> Result<Verdict, Failure> {
     match genuine(node, std::slice::from_ref(voucher)).await?[0] {
-        Some(stub) => propose(node, Entry::Redeem(stub)).await?.pop().ok_or_else(mismatch),
+        Some(stub) => propose(node, entry(stub)).await?.pop().ok_or_else(mismatch),
         None => Ok(Err(VoucherRefusal::InvalidVoucher)),
     }
 }
 
-/// Tells a restored ledger of vouchers that the lost one had redeemed.
-pub async fn replay(node: &Node, vouchers: &[Voucher]) -> Result<Vec<Verdict>, Failure> {
+/// What the lost ledger had done with the vouchers of a replay.
+#[derive(Clone, Copy)]
+pub enum Closed {
+    Redeemed,
+    Voided,
+}
+
+/// Tells a restored ledger of vouchers that the lost one had closed.
+pub async fn replay(
+    node: &Node,
+    vouchers: &[Voucher],
+    how: Closed,
+) -> Result<Vec<Verdict>, Failure> {
     if vouchers.len() > BATCH {
         return Err(refused(format!("one message holds at most {BATCH} vouchers")));
     }
     let stubs = genuine(node, vouchers).await?;
-    let entry = Entry::Replay(stubs.iter().flatten().copied().collect());
+    let all = stubs.iter().flatten().copied();
+    let entry = match how {
+        Closed::Redeemed => Entry::Replay(all.collect()),
+        Closed::Voided => Entry::ReplayVoids(all.map(Unpaid::from).collect()),
+    };
     let mut verdicts = propose(node, entry).await?.into_iter();
     let invalid = Some(Err(VoucherRefusal::InvalidVoucher));
     let verdict = |stub: &Option<Stub>| stub.map_or(invalid, |_| verdicts.next());

@@ -30,7 +30,7 @@ struct Rig(Payouts, Vec<Stub>, Now);
 impl Rig {
     /// With a daily limit of $10.
     fn open() -> Self {
-        let now = Now { generation: 0, time: 0, is_unsure: false };
+        let now = Now { generation: 0, time: 0, is_unsure: false, has_old_payouts: false };
         let mut rig = Self(Payouts::default(), Vec::new(), now);
         assert_eq!(rig.redeem(stub(0, 0, "1", "a")), Err(VoucherRefusal::Off));
         rig.set(PayoutSetting::On { daily_limit: "10".parse().unwrap() }).unwrap();
@@ -51,6 +51,10 @@ impl Rig {
 
     fn replay(&mut self, stub: Stub) -> Verdict {
         self.apply(Entry::Replay(vec![stub])).unwrap()[0]
+    }
+
+    fn void(&mut self, voider: Voider, stub: Stub) -> Verdict {
+        self.apply(Entry::Void(voider, stub.into())).unwrap()[0]
     }
 
     fn fate(&self, stub: Stub) -> Fate {
@@ -112,4 +116,59 @@ fn a_restored_ledger_neither_redeems_nor_lapses_until_billing_has_replayed() {
     rig.set(resume(Some(1))).unwrap();
     assert_eq!((rig.fate(paid), rig.fate(unpaid)), (Fate::Redeemed, Fate::Lapsed));
     assert_eq!(rig.redeem(stub(1, 3, "1", "c")), Err(VoucherRefusal::DailyLimit));
+}
+
+#[test]
+fn a_payout_is_redeemed_or_voided_and_never_both() {
+    let (mut rig, paid, unpaid) = (Rig::open(), stub(0, 1, "1", "a"), stub(0, 2, "2", "b"));
+    assert_eq!(rig.redeem(paid), Ok(Redemption::Redeemed));
+    assert_eq!(rig.void(Voider::Billing, paid), Err(VoucherRefusal::TooLate));
+    for _ in 0..2 {
+        assert_eq!(rig.void(Voider::Billing, unpaid), Ok(Redemption::Voided));
+    }
+    for voucher in [unpaid, stub(0, 2, "2", "another")] {
+        assert_eq!(rig.redeem(voucher), Err(VoucherRefusal::Lapsed));
+    }
+    assert_eq!((rig.fate(paid), rig.fate(unpaid)), (Fate::Redeemed, Fate::Lapsed));
+    assert_eq!((rig.0.redemptions(), rig.0.recent(rig.2)), (1, 1_000_000_000));
+    assert_eq!((rig.0.voids.by_billing, rig.0.voids.amounts[&0]), (1, 2_000_000_000));
+}
+
+#[test]
+fn gateways_void_only_in_an_old_generation_and_only_so_many_a_day() {
+    let (mut rig, old) = (Rig::open(), stub(0, 1, "1", "a"));
+    assert!(rig.void(Voider::Gateway, old).is_err());
+    rig.2.has_old_payouts = true;
+    add_to_day(&mut rig.0.recent_voids, OLD_VOIDS_A_DAY - 1, rig.2);
+    assert_eq!(
+        (rig.fate(old), rig.void(Voider::Gateway, old)),
+        (Fate::Open, Ok(Redemption::Voided))
+    );
+    assert_eq!(rig.void(Voider::Billing, old), Err(VoucherRefusal::Lapsed));
+    assert!(rig.void(Voider::Gateway, stub(0, 2, "1", "a")).is_err());
+    assert_eq!(rig.void(Voider::Billing, stub(0, 3, "1", "a")), Ok(Redemption::Voided));
+    rig.2.time += 25 * HOUR_MS;
+    assert_eq!(rig.void(Voider::Gateway, stub(0, 2, "1", "a")), Ok(Redemption::Voided));
+}
+
+#[test]
+fn a_restored_ledger_voids_only_what_billing_replays() {
+    let (mut rig, paid, unpaid) = (Rig::open(), stub(0, 1, "1", "a"), stub(0, 2, "2", "b"));
+    let replay =
+        |rig: &mut Rig, stub: Stub| rig.apply(Entry::ReplayVoids(vec![stub.into()])).unwrap()[0];
+    assert_eq!(replay(&mut rig, unpaid), Err(VoucherRefusal::NotReplaying));
+    rig.0.pause(Pause::Restored);
+    rig.2.has_old_payouts = true;
+    for voider in [Voider::Billing, Voider::Gateway] {
+        assert_eq!(rig.void(voider, paid), Err(VoucherRefusal::Paused));
+    }
+    assert_eq!(replay(&mut rig, unpaid), Ok(Redemption::Voided));
+    let resume = PayoutSetting::Resume { redemptions: Some(1) };
+    assert!(rig.set(resume).is_err(), "a void is no redemption");
+    assert_eq!(
+        (rig.replay(paid), rig.replay(unpaid)),
+        (Ok(Redemption::Redeemed), Err(VoucherRefusal::Lapsed))
+    );
+    assert_eq!(replay(&mut rig, paid), Err(VoucherRefusal::TooLate));
+    rig.set(resume).unwrap();
 }

@@ -20,7 +20,7 @@ const EPOCHS_SHOWN: usize = 31;
 pub struct Audit {
     pub deposited: u128,
     pub charged: u128,
-    /// What has left wallets as vouchers, less those that lapsed. It is no part of `charged`.
+    /// What has left wallets as vouchers, less those that lapsed or were voided. It is no part of `charged`.
     pub paid_out: u128,
     /// The part of `paid_out` that billing has redeemed.
     pub redeemed: u128,
@@ -35,7 +35,7 @@ pub struct Audit {
 pub struct EpochTotals {
     pub spends: u64,
     pub charged: u128,
-    /// The vouchers of this epoch, whether or not they lapsed.
+    /// The vouchers of this epoch, whatever became of them.
     pub paid_out: u128,
     /// In RFC 3339, unless the ledger has noted no date. The current epoch's end is a forecast.
     pub start: Option<String>,
@@ -49,9 +49,11 @@ impl Operator {
         // Watching would wait for ever on a ledger that is down, so first see that it is not.
         self.ledger.head().await?;
         let (before, _) = self.books().await?;
+        let voids_before = self.ledger.voids().await?;
         let map = self.ledger.watch_map().await;
         let store = quietmeter_store_client::audit(&self.credentials, map).await;
         let store = store.context("cannot add up the charges: see `quietmeter status`")?;
+        let voids_after = self.ledger.voids().await?;
         let (after, calendar) = self.books().await?;
         let ledger = self.ledger.totals().await?;
 
@@ -67,11 +69,17 @@ impl Operator {
         let epochs: BTreeMap<_, _> = epochs.collect();
         // An ended generation's other payouts have lapsed, and their money may be charged again.
         let ended: u128 = after.redeemed.range(..after.generation).map(|(_, sum)| sum).sum();
+        let current = |sums: &BTreeMap<_, u128>| sums.get(&after.generation).copied().unwrap_or(0);
+        let made: u128 = epochs.range(after.since..).map(|(_, it)| it.paid_out).sum();
+        let [most, least] =
+            [voids_before, voids_after].map(|voids| made.saturating_sub(current(&voids.amounts)));
+        // The two differ only if a void came while the store was read, which may have missed its payout.
+        let redeemed = current(&before.redeemed);
         Ok(Audit {
             deposited: ledger.deposited,
             charged: epochs.values().map(|totals| totals.charged).sum(),
-            paid_out: ended + epochs.range(after.since..).map(|(_, it)| it.paid_out).sum::<u128>(),
-            redeemed: ended + before.redeemed.get(&after.generation).unwrap_or(&0),
+            paid_out: ended + redeemed.min(most).max(least),
+            redeemed: ended + redeemed,
             open_claims: store.open_claims,
             deposits: ledger.deposits,
             spends: epochs.values().map(|totals| totals.spends).sum(),

@@ -1,11 +1,13 @@
-//! `quietmeter redeem` and `quietmeter payouts` (W3, W4).
+//! `quietmeter redeem` and `quietmeter payouts` (W3, W4, W6).
 
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use quietmeter_ledger_client::{Pause, PayoutSetting, PayoutStatus, Redemption, verdict_as_json};
+use quietmeter_ledger_client::{
+    Pause, PayoutSetting, PayoutStatus, Redemption, Verdict, verdict_as_json,
+};
 use quietmeter_protocol::{Dollars, Money, PAYOUT_UNIT, Voucher};
 use serde::Serialize;
 
@@ -38,12 +40,22 @@ pub enum PayoutsCommand {
     },
     /// Stop new payouts and redemptions. Vouchers stay good
     Off(At),
-    /// Tell a restored ledger of the vouchers that billing has redeemed
+    /// Close a voucher unpaid, so that its wallet gets the money back
+    Void {
+        #[command(flatten)]
+        report: Report,
+        /// From `wallet withdraw`
+        voucher: Voucher,
+    },
+    /// Tell a restored ledger of the vouchers that billing has redeemed, or sent without an answer
     Replay {
         #[command(flatten)]
         at: At,
         /// One voucher on each line
         file: PathBuf,
+        /// These are vouchers that billing has voided
+        #[arg(long)]
+        voids: bool,
     },
     /// End the pause that follows `restore` or `reopen`
     Resume {
@@ -52,6 +64,9 @@ pub enum PayoutsCommand {
         /// After a restore: how many vouchers billing has ever redeemed
         #[arg(long, value_name = "N")]
         redemptions: Option<u64>,
+        /// After a restore: how many vouchers billing has ever voided
+        #[arg(long, value_name = "N")]
+        voids: Option<u64>,
     },
 }
 
@@ -62,21 +77,27 @@ impl Redeem {
             true => ledger.check_voucher(voucher.clone()).await?,
             false => ledger.redeem(voucher.clone()).await?,
         };
-        if report.json {
-            print(verdict_as_json(voucher, verdict))?;
-            return Ok(verdict.map(drop)?);
-        }
-        let (amount, payee) = (voucher.amount(), voucher.payee());
-        print(match verdict? {
-            Redemption::Redeemable => format!("redeemable: {amount} for {payee}"),
-            Redemption::Redeemed => format!("redeemed: pay {amount} to {payee}"),
-            Redemption::AlreadyRedeemed => {
-                format!(
-                    "already redeemed: {amount} for {payee}; nothing changed, so pay it only once"
-                )
-            }
-        })
+        show(report, voucher, verdict)
     }
+}
+
+fn show(report: &Report, voucher: &Voucher, verdict: Verdict) -> Result<()> {
+    if report.json {
+        print(verdict_as_json(voucher, verdict))?;
+        return Ok(verdict.map(drop)?);
+    }
+    let (amount, payee) = (voucher.amount(), voucher.payee());
+    print(match verdict? {
+        Redemption::Redeemable => format!("redeemable: {amount} for {payee}"),
+        Redemption::Redeemed => format!("redeemed: pay {amount} to {payee}"),
+        Redemption::AlreadyRedeemed => {
+            format!("already redeemed: {amount} for {payee}; nothing changed, so pay it only once")
+        }
+        Redemption::Voided => format!(
+            "voided: {amount} for {payee} returns to its wallet. Keep the voucher, which a restored \
+             ledger must be told of"
+        ),
+    })
 }
 
 impl PayoutsCommand {
@@ -86,13 +107,20 @@ impl PayoutsCommand {
                 return report
                     .print(&Standing::from(report.at.operator()?.ledger.payouts().await?));
             }
-            Self::Replay { at, file } => return at.operator()?.replay(&file).await,
+            Self::Void { report, voucher } => {
+                let verdict = report.at.operator()?.ledger.void(voucher.clone()).await?;
+                return show(&report, &voucher, verdict);
+            }
+            Self::Replay { at, file, voids } => return at.operator()?.replay(&file, voids).await,
             Self::On { at, daily_limit } => {
                 ensure!(daily_limit >= PAYOUT_UNIT, "the smallest payout is {PAYOUT_UNIT}");
                 (at, PayoutSetting::On { daily_limit })
             }
             Self::Off(at) => (at, PayoutSetting::Off),
-            Self::Resume { at, redemptions } => (at, PayoutSetting::Resume { redemptions }),
+            Self::Resume { at, redemptions, voids } => {
+                at.operator()?.check_voids(voids).await?;
+                (at, PayoutSetting::Resume { redemptions })
+            }
         };
         print(Standing::from(at.operator()?.ledger.set_payouts(setting).await?))
     }
@@ -107,7 +135,25 @@ impl Operator {
         Ok(())
     }
 
-    async fn replay(&self, file: &Path) -> Result<()> {
+    /// A restored ledger would pay a voucher whose void it has forgotten.
+    async fn check_voids(&self, billings: Option<u64>) -> Result<()> {
+        if self.ledger.payouts().await?.pause != Some(Pause::Restored) {
+            return Ok(());
+        }
+        match (billings, self.ledger.voids().await?.by_billing) {
+            (None, held @ 1..) => bail!(
+                "the restored ledger knows of {held} voids, and would pay any other voucher that was \
+                 voided: have billing replay its own with --voids, and give their number as --voids"
+            ),
+            (Some(made), held) if made > held => bail!(
+                "the restored ledger knows of only {held} of billing's {made} voids: have billing \
+                 replay the rest"
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    async fn replay(&self, file: &Path, are_voids: bool) -> Result<()> {
         let place = |line| format!("line {line} of {}", file.display());
         let text = std::fs::read_to_string(file);
         let text = text.with_context(|| format!("cannot read {} as UTF-8", file.display()))?;
@@ -118,12 +164,26 @@ impl Operator {
             text.parse().with_context(|| format!("nothing changed: {} is no voucher", place(*line)))
         };
         let vouchers = lines.iter().zip(texts).map(parse).collect::<Result<Vec<Voucher>>>()?;
-        let mut new = 0;
-        for (line, verdict) in lines.iter().zip(self.ledger.replay(&vouchers).await?) {
-            let replayed = verdict.with_context(|| format!("{} was not taken", place(*line)))?;
-            new += usize::from(replayed == Redemption::Redeemed);
-        }
-        print(format!("replayed {} vouchers, of which the ledger lacked {new}", vouchers.len()))
+        let closed = async || {
+            anyhow::Ok(match are_voids {
+                true => self.ledger.voids().await?.by_billing,
+                false => self.ledger.payouts().await?.redemptions,
+            })
+        };
+        let before = closed().await?;
+        let verdicts = match are_voids {
+            true => self.ledger.replay_voids(&vouchers).await?,
+            false => self.ledger.replay(&vouchers).await?,
+        };
+        let refusal = |(line, verdict): (&usize, Verdict)| {
+            verdict.err().map(|why| format!("{} was not taken: {why}", place(*line)))
+        };
+        let refusals: Vec<_> = lines.iter().zip(verdicts).filter_map(refusal).collect();
+        let (taken, new) =
+            (vouchers.len() - refusals.len(), closed().await?.saturating_sub(before));
+        print(format!("replayed {taken} vouchers, of which the ledger lacked {new}"))?;
+        ensure!(refusals.is_empty(), "{}", refusals.join("\n"));
+        Ok(())
     }
 }
 

@@ -94,8 +94,13 @@ mod tests {
         for switch in 0..=limits::SWITCHES_PER_CALL {
             patience.failing_since = Instant::now().checked_sub(2 * limits::RETRY_TIME);
             let (code, message) = (Code::GenerationEnded, String::new());
-            let ended =
-                Error::Refused(ErrorDetail { code, message, retryable: false, price: None });
+            let ended = Error::Refused(ErrorDetail {
+                code,
+                message,
+                retryable: false,
+                price: None,
+                payout: None,
+            });
             assert_eq!(patience.endure(ended).await.is_ok(), switch < limits::SWITCHES_PER_CALL);
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use quietmeter_ledger_client::{Redemption, Verdict, VoucherRefusal};
-use quietmeter_protocol::{Claim, Money, Nullifier, RefundTicket, Voucher};
+use quietmeter_protocol::{Claim, Money, Nullifier, RefundTicket, Voucher, void_ages};
 
 use super::super::history::{Cashing, Event, Micros};
 use super::{Findings, Index, Promise};
@@ -20,7 +20,7 @@ struct Tale<'a> {
     offers: Vec<&'a Claim>,
     is_served: bool,
     vouchers: Vec<&'a Voucher>,
-    tickets: Vec<&'a RefundTicket>,
+    tickets: Vec<(&'a RefundTicket, Micros)>,
     forgotten: Option<Micros>,
 }
 
@@ -33,7 +33,9 @@ pub(super) fn check(index: &Index<'_>, findings: &mut Findings) -> Sums {
             Cashing::Offered(claim) => tales.entry(claim.nullifier).or_default().offers.push(claim),
             Cashing::Served(of) => tales.entry(*of).or_default().is_served = true,
             Cashing::Voucher(of, voucher) => tales.entry(*of).or_default().vouchers.push(voucher),
-            Cashing::Ticket(it) => tales.entry(it.refund.nullifier).or_default().tickets.push(it),
+            Cashing::Ticket(it, at) => {
+                tales.entry(it.refund.nullifier).or_default().tickets.push((it, *at))
+            }
             Cashing::Forgotten { nullifier, at } => {
                 tales.entry(*nullifier).or_default().forgotten = Some(*at);
             }
@@ -49,9 +51,9 @@ pub(super) fn check(index: &Index<'_>, findings: &mut Findings) -> Sums {
             findings.require(holds, promise, || format!("{}: {what}", nullifier.0));
         };
         let reserve = tale.offers.first().map_or(Money::ZERO, |claim| claim.reserve);
-        let is_alone = tale.tickets.iter().all(|ticket| *ticket == tale.tickets[0]);
+        let is_alone = tale.tickets.iter().all(|(ticket, _)| *ticket == tale.tickets[0].0);
         require(is_alone, Promise::OneTicket, "it got two different tickets");
-        let refund = tale.tickets.first().map(|ticket| ticket.refund.amount);
+        let refund = tale.tickets.first().map(|(ticket, _)| ticket.refund.amount);
         let Some(first) = tale.vouchers.first() else {
             require(refund.is_some(), Promise::NoStrandedRefund, "it got no ticket and no voucher");
             let charge = reserve.saturating_sub(refund.unwrap_or(reserve)).nanos();
@@ -63,7 +65,8 @@ pub(super) fn check(index: &Index<'_>, findings: &mut Findings) -> Sums {
         require(tale.vouchers.iter().all(is_same), Promise::PaidOnce, "its vouchers differ");
         require(!tale.is_served, Promise::PaidOnce, "a served call was cashed");
         let verdicts = verdicts.get(&first.id().0).map_or(&[][..], Vec::as_slice);
-        let may_lapse = (first.generation() as usize) < index.switches.len();
+        let may_lapse =
+            (first.generation() as usize) < index.switches.len() || was_voided(tale, index);
         let due = if was_paid(verdicts, may_lapse, &mut require) { Money::ZERO } else { reserve };
         sums.paid_out += u128::from(reserve.saturating_sub(due).nanos());
         let is_right = refund.is_none_or(|refund| refund == due);
@@ -75,6 +78,15 @@ pub(super) fn check(index: &Index<'_>, findings: &mut Findings) -> Sums {
         require(tale.forgotten.is_none_or(expired), Promise::NeverForgotten, "it was not found");
     }
     sums
+}
+
+/// Whether its refund ticket came when the payout was old enough for a gateway to void it (W6).
+fn was_voided(tale: &Tale<'_>, index: &Index<'_>) -> bool {
+    let is_old = |(ticket, at): &(&RefundTicket, Micros)| {
+        let from = ticket.refund.epoch + void_ages(index.lifetime).start;
+        index.ledger_after(*at).is_some_and(|head| head.epoch >= from)
+    };
+    tale.tickets.first().is_some_and(is_old)
 }
 
 /// An answer that was lost makes every later one a repeat, so `Redeemed` need not be among them.
@@ -115,7 +127,7 @@ mod tests {
         };
         let ticket = |charge| {
             let refund = Refund::after(&claim, charge).unwrap();
-            Cashing::Ticket(RefundTicket { refund, signature: [0; _] })
+            Cashing::Ticket(RefundTicket { refund, signature: [0; _] }, 0)
         };
         let violations = |more: Cashing| {
             let redeemed = Cashing::Verdict(voucher(1, "a"), Ok(Redemption::Redeemed));
