@@ -15,7 +15,7 @@ use quietmeter_protocol::{AmountError, DeploymentId, Money, Payee, Provider};
 use self::call::{CallArgs, RequestArgs};
 use self::proxy::ServeArgs;
 use self::show::{show_balance, show_entry, show_prices, show_status};
-use crate::{Error, Options, Setup, Wallet};
+use crate::{Error, Options, Setup, Wallet, WhichPayout};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -95,6 +95,9 @@ enum Command {
         /// Withdraw nothing more, and get a new voucher for the payout that had this reference
         #[arg(long, value_name = "REFERENCE")]
         instead_of: Option<Payee>,
+        /// This is none of the payouts that a restored wallet has found, so make a new one
+        #[arg(long, conflicts_with = "instead_of")]
+        new: bool,
     },
     /// Take back spends that were signed and never arrived
     Cancel,
@@ -244,12 +247,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             upkeep(&wallet).await;
             Ok(())
         }
-        Command::Withdraw { amount, payee, instead_of } => {
-            let wallet = open(options)?;
-            if let Some(old) = instead_of {
-                wallet.change_payee(&old, &payee).await?;
-            }
-            print(wallet.withdraw(amount, &payee).await?)
+        Command::Withdraw { amount, payee, instead_of, new } => {
+            let plain = if new { WhichPayout::New } else { WhichPayout::Any };
+            let which = instead_of.map_or(plain, WhichPayout::InsteadOf);
+            print(open(options)?.withdraw_as(amount, &payee, which).await?)
         }
         Command::Cancel => {
             print(format_args!("spends taken back: {}", open(options)?.cancel().await?))

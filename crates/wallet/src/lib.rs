@@ -59,6 +59,7 @@ pub use history::{Entry, Event};
 pub use net::relays::{RelayInUse, Status};
 pub use net::route::Setup;
 pub use pay::answer::{Answer, Receipt};
+pub use pay::withdraw::WhichPayout;
 pub use request::Request;
 pub use serve::{Access, Proxy};
 pub use wallet::{Balance, Options, Quote, Wallet};

@@ -12,7 +12,7 @@ use group::Group;
 use parking_lot::Mutex;
 use quietmeter_credit::{RefundPublicKey, random_scalar, to_scalar};
 use quietmeter_curve::{Engine, FixedBases};
-use quietmeter_protocol::{Claim, Element};
+use quietmeter_protocol::{Claim, Element, Salt};
 use quietmeter_verifier::{Proof, ProofBytes};
 use zeroize::Zeroizing;
 
@@ -97,14 +97,24 @@ impl Prover {
         witness: &Witness,
         digest: Element,
     ) -> Result<(Claim, ProofBytes), ProveError> {
-        let (claim, solution) = self.solve(witness, digest)?;
+        self.prove_with_salt(witness, digest, random_salt())
+    }
+
+    /// To anyone without the secret, `salt` must be as good as random.
+    pub fn prove_with_salt(
+        &self,
+        witness: &Witness,
+        digest: Element,
+        salt: Salt,
+    ) -> Result<(Claim, ProofBytes), ProveError> {
+        let (claim, solution) = self.solve(witness, digest, salt)?;
         let nothing_more = [G1Projective::identity(); 2];
         Ok(self.randomize(claim, self.sums(&solution), nothing_more).finish(Element::default()))
     }
 
     /// Does all the work that does not depend on the request.
     pub fn prepare(&self, witness: &Witness) -> Result<Prepared, ProveError> {
-        let (claim, solution) = self.solve(witness, Element::default())?;
+        let (claim, solution) = self.solve(witness, Element::default(), random_salt())?;
         let (sums, per_digest) = rayon::join(
             || self.sums(&solution),
             || self.c_per_digest.vartime_sum(solution.path, &[&solution.variables]),
@@ -114,8 +124,12 @@ impl Prover {
 
     /// The quotient comes before any sum. Beside them, its threads would stop to help with their
     /// long tasks, and the largest sum would start last.
-    fn solve(&self, witness: &Witness, digest: Element) -> Result<(Claim, Solution), ProveError> {
-        let salt = getrandom::u64().expect("the operating system has randomness");
+    fn solve(
+        &self,
+        witness: &Witness,
+        digest: Element,
+        salt: Salt,
+    ) -> Result<(Claim, Solution), ProveError> {
         let (claim, values) = witness.values(self.kind, &self.refund_key, salt, digest)?;
         let mut evaluated = Evaluator::default();
         self.statement.run(&mut evaluated, &values);
@@ -153,6 +167,10 @@ impl Prover {
             per_digest: [a_per_digest * over_r, c_per_digest + a_per_digest * s],
         }
     }
+}
+
+fn random_salt() -> Salt {
+    getrandom::u64().expect("the operating system has randomness")
 }
 
 impl Prepared {

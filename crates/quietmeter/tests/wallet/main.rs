@@ -18,6 +18,7 @@ mod library;
 mod line;
 mod nginx;
 mod old_copies;
+mod payout_accidents;
 mod payouts;
 mod prices;
 mod privacy;

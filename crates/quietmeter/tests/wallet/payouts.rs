@@ -10,38 +10,38 @@ use serde_json::json;
 
 use super::*;
 
-const CENT: u64 = DOLLAR / 100;
+pub const CENT: u64 = DOLLAR / 100;
 
-async fn paying() -> Result<Testbed> {
+pub async fn paying() -> Result<Testbed> {
     let testbed = common::start(Shape::default()).await;
     testbed.operator.open_payouts().await?;
     Ok(testbed)
 }
 
 /// What an operator's command printed on stdout, or its stderr as the error.
-async fn operator(testbed: &Testbed, words: &[&str]) -> Result<String> {
+pub async fn operator(testbed: &Testbed, words: &[&str]) -> Result<String> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_quietmeter"));
     let output = command.args(words).arg("--cluster").arg(testbed.directory()).output().await?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?)
 }
 
-async fn redeem(testbed: &Testbed, voucher: &str) -> Result<Value> {
+pub async fn redeem(testbed: &Testbed, voucher: &str) -> Result<Value> {
     Ok(serde_json::from_str(&operator(testbed, &["redeem", voucher, "--json"]).await?)?)
 }
 
-async fn withdraw(cli: &Cli, amount: &str, payee: &str) -> Result<String> {
+pub async fn withdraw(cli: &Cli, amount: &str, payee: &str) -> Result<String> {
     cli.run(&["withdraw", amount, "--payee", payee]).await
 }
 
 #[track_caller]
-fn fails(outcome: Result<impl std::fmt::Debug>, cause: &str) {
+pub fn fails(outcome: Result<impl std::fmt::Debug>, cause: &str) {
     let said = outcome.unwrap_err().to_string();
     assert!(said.contains(cause), "{said}");
 }
 
 /// Checks the audit against the wallet's balance and history, and returns what was paid out.
-async fn add_up(testbed: &Testbed, wallet: &Wallet) -> Result<u64> {
+pub async fn add_up(testbed: &Testbed, wallet: &Wallet) -> Result<u64> {
     let (balance, audit) = (wallet.balance().await?, testbed.operator.audit().await?);
     audit.check()?;
     assert_eq!((balance.pending, u128::from(balance.withdrawn)), (0, audit.paid_out));
@@ -53,6 +53,34 @@ async fn add_up(testbed: &Testbed, wallet: &Wallet) -> Result<u64> {
     });
     assert_eq!(net.sum::<i128>(), held as i128);
     Ok(balance.withdrawn)
+}
+
+/// Loses every disk of the ledger, and restores it from `backup`.
+pub async fn restore_ledger(testbed: &mut Testbed, backup: &str) -> Result<()> {
+    let names = |role| {
+        Vec::from_iter(
+            testbed.operator.cluster.topology.with_role(role).map(|it| it.name.to_string()),
+        )
+    };
+    let (ledgers, stores) = (names(NodeRole::Ledger), names(NodeRole::Store));
+    for name in &ledgers {
+        testbed.process(name).kill();
+        std::fs::remove_dir_all(&testbed.process(name).data_dir)?;
+    }
+    let mut restore = Command::new(env!("CARGO_BIN_EXE_quietmeter"));
+    restore
+        .args(["restore", backup, "--bundle"])
+        .arg(testbed.operator.cluster.bundle_path(&ledgers[0]));
+    restore.arg("--topology").arg(Cluster::topology_path(testbed.directory()));
+    let restored =
+        restore.arg("--data").arg(&testbed.process(&ledgers[0]).data_dir).output().await?;
+    assert!(restored.status.success(), "{restored:?}");
+    for name in ledgers.iter().chain(&stores) {
+        testbed.process(name).kill();
+        testbed.process(name).start()?;
+    }
+    testbed.until_healthy().await?;
+    Ok(())
 }
 
 #[tokio::test]
@@ -148,29 +176,7 @@ async fn through_a_rotation_and_a_restore_each_payout_is_either_paid_or_returned
     operator(&testbed, &["rotate", "--now"]).await?;
     fails(redeem(&testbed, &held).await, "lapsed");
 
-    let names = |role| {
-        Vec::from_iter(
-            testbed.operator.cluster.topology.with_role(role).map(|it| it.name.to_string()),
-        )
-    };
-    let (ledgers, stores) = (names(NodeRole::Ledger), names(NodeRole::Store));
-    for name in &ledgers {
-        testbed.process(name).kill();
-        std::fs::remove_dir_all(&testbed.process(name).data_dir)?;
-    }
-    let mut restore = Command::new(env!("CARGO_BIN_EXE_quietmeter"));
-    restore
-        .args(["restore", backup, "--bundle"])
-        .arg(testbed.operator.cluster.bundle_path(&ledgers[0]));
-    restore.arg("--topology").arg(Cluster::topology_path(testbed.directory()));
-    let restored =
-        restore.arg("--data").arg(&testbed.process(&ledgers[0]).data_dir).output().await?;
-    assert!(restored.status.success(), "{restored:?}");
-    for name in ledgers.iter().chain(&stores) {
-        testbed.process(name).kill();
-        testbed.process(name).start()?;
-    }
-    testbed.until_healthy().await?;
+    restore_ledger(&mut testbed, backup).await?;
     assert!(testbed.operator.status().await.to_string().contains("payouts are paused"));
     fails(redeem(&testbed, &paid).await, "paused");
     let waiting = wallet.balance().await?;

@@ -1,6 +1,8 @@
 //! A model of the store and the statement, and a wallet process that runs the real planner on it
 //! one small step at a time. A seed decides every interleaving and every fault.
 
+mod payouts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::{State, TicketId};
@@ -11,6 +13,7 @@ use quietmeter_protocol::{
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+pub use self::payouts::Gateways;
 use super::Millis;
 use super::delivery::{Call, Delivery, Doubts, Heard, Move, Verdict};
 use super::lanes::*;
@@ -301,6 +304,8 @@ pub struct World {
     pub jobs_ahead: usize,
     /// Some calls come with a withdrawal, for one of so many payees.
     pub payees: u64,
+    pub gateways: Gateways,
+    pub lies: usize,
     /// The most lanes that are sought at once, as when the prover is busy.
     pub most_opened: usize,
 }
@@ -327,6 +332,8 @@ impl World {
             races_ahead: false,
             jobs_ahead: 0,
             payees: 0,
+            gateways: Gateways::Honest,
+            lies: 0,
             most_opened: usize::MAX,
         }
     }
@@ -601,15 +608,17 @@ impl World {
     fn look(&mut self, lane: LaneId, scene: &Scene, lose: bool) {
         let Some((ticket, generation, search)) = self.lanes.look_up(lane, scene) else { return };
         self.looks += 1;
+        if self.lies_about(ticket) {
+            return;
+        }
+        self.close_payout(ticket);
         match self.store.find(ticket, generation, search, scene.epoch) {
             _ if lose => self.lanes.unreachable(ticket, self.now),
             None => {
                 self.lanes.payout_not_found(ticket, scene);
                 self.lanes.not_spent(ticket, search, scene);
             }
-            Some(Record { ticket: None, is_paid_out: true, .. }) => {
-                drop(self.lanes.paid_out(ticket, self.now))
-            }
+            Some(Record { ticket: None, is_paid_out: true, .. }) => drop(self.say_paid_out(ticket)),
             Some(Record { ticket: None, .. }) => self.lanes.in_progress(ticket, self.now),
             Some(_) => {
                 let settled = self.lanes.settle(self.store.ticket(ticket).unwrap(), None, self.now);
@@ -664,6 +673,10 @@ impl World {
         let (ticket, salt) = (message.draft.ticket, message.claim.salt);
         let [is_refused, is_lost, is_for_good] =
             [2, 4, 3].map(|odds| self.has_hostile_relay && self.rng.random_ratio(1, odds));
+        let is_a_lie = !is_refused && self.lies_about(ticket);
+        // As a relay can, a liar may yet deliver the spend.
+        delivery.leaves(is_a_lie);
+        let is_refused = is_refused || is_a_lie;
         if !is_refused && self.store.claim(&message, self.epoch) && is_lost {
             self.store.unheard.push(ticket);
         }
@@ -678,6 +691,7 @@ impl World {
                 call.failed(!is_for_good)
             });
         }
+        self.close_payout(ticket);
         let Record { is_paid_out, ticket: signed, .. } = self.store.records[&ticket];
         if let Some(Goal::Withdraw(number, amount, _)) = task.goal
             && self.store.payouts.contains_key(&ticket)
@@ -685,11 +699,14 @@ impl World {
             let (key, nullifier) = (VoucherKey::new(0, [0; 32]), message.claim.nullifier);
             let voucher = key.sign(&DeploymentId([0; 32]), nullifier, amount, payee(number));
             self.lanes.keep_voucher(ticket, &voucher);
-            self.lanes.paid_out(ticket, self.now);
+            self.lanes.paid_out(ticket, None, (self.epoch, self.now));
             return None;
         }
         if is_paid_out && signed.is_none() {
-            let settled = self.lanes.paid_out(ticket, self.now);
+            let Some(settled) = self.say_paid_out(ticket) else {
+                delivery.give_up(&mut self.lanes, self.now);
+                return self.go_on(task, &message.draft, scene, |call| call.failed(false));
+            };
             return self.go_on(task, &message.draft, scene, |call| call.decided(&settled));
         }
         let Some(news) = self.store.ticket(ticket) else {

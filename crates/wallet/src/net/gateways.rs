@@ -13,7 +13,7 @@ use quietmeter_protocol::api::{
     Code, ErrorBody, ErrorDetail, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH,
 };
 use quietmeter_protocol::{
-    Deployment, DeploymentId, Epoch, Generation, Nullifier, RefundTicket, Sector,
+    Deployment, DeploymentId, Epoch, Generation, Nullifier, PayoutClaim, RefundTicket, Sector,
 };
 use quietmeter_seal::{SealingKey, key_period};
 use tokio::time::{sleep, timeout};
@@ -114,7 +114,7 @@ pub(crate) enum Found {
     InProgress,
     Settled(RefundTicket),
     /// As a payout, which has no refund ticket yet.
-    PaidOut,
+    PaidOut(Option<PayoutClaim>),
 }
 
 pub(crate) fn ticket_in(headers: &HeaderMap) -> Option<RefundTicket> {
@@ -401,7 +401,7 @@ impl Gateways {
             let refusal = refusal_in(reply.body()).ok_or_else(|| stranger(reply.status()))?;
             let pause = match refusal.code {
                 Code::NotSpent => return Ok(Found::NotSpent),
-                Code::PaidOut => return Ok(Found::PaidOut),
+                Code::PaidOut => return Ok(Found::PaidOut(refusal.payout.as_deref().copied())),
                 Code::InProgress => return Ok(Found::InProgress),
                 Code::RateLimited | Code::RootUnknown => Some(retry_after(reply.headers())),
                 _ => None,

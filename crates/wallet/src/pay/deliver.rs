@@ -263,8 +263,10 @@ impl Courier<'_> {
                 }
             }
             Ok(Said::Refusal(detail, _)) if detail.code == Code::PaidOut => {
+                let claim = detail.payout.as_deref();
+                let settled = settlement::paid_out(wallet, sent.ticket, claim, None).await?;
+                let settled = settled.ok_or(Error::Refused(detail))?;
                 self.delivery.lock().heard(Heard::Spent, now());
-                let settled = settlement::paid_out(wallet, sent.ticket, None).await?;
                 return Ok(Ok(Outcome::Settled(settled, Some(self.delivery()))));
             }
             Ok(Said::Refusal(detail, _)) if !detail.retryable => {

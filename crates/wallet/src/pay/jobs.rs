@@ -293,7 +293,10 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
         Ok(Found::Settled(refund)) => {
             absorb(wallet, (ticket, generation), refund, None, Remarks::default()).await.map(drop)
         }
-        Ok(Found::PaidOut) => settlement::paid_out(wallet, ticket, None).await.map(drop),
+        Ok(Found::PaidOut(claim)) => {
+            let believed = settlement::paid_out(wallet, ticket, claim.as_ref(), None).await?;
+            believed.map(drop).ok_or(Error::InProgress)
+        }
         Ok(Found::InProgress) => {
             wallet.home.state.note(move |lanes| lanes.in_progress(ticket, now())).await?;
             Err(Error::InProgress)

@@ -17,4 +17,4 @@ pub mod proofs;
 pub mod settlement;
 mod unread;
 mod watch;
-mod withdraw;
+pub mod withdraw;

@@ -10,9 +10,10 @@ use quietmeter_protocol::{Claim, Element, Epoch, Height, Money, Spend, Statement
 use tokio::time::sleep;
 
 use super::pool::{Pool, in_spare_time, start_in_spare_time};
+use super::withdraw::salts;
 use crate::core::deposits::Deposits;
 use crate::core::heads::Fallback;
-use crate::core::lanes::{Draft, LaneId, lane_of};
+use crate::core::lanes::{Draft, LaneId, Purpose, lane_of};
 use crate::disk::files::Name;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
@@ -173,7 +174,10 @@ impl Proofs {
         draft: &Draft,
         digest: Element,
     ) -> Result<Spend> {
-        let ready = self.take(&keys(state, fallback.as_deref(), draft));
+        let salt = (draft.purpose == Purpose::Payout)
+            .then(|| salts::draw(&self.home.identity.secret, draft.ticket, draft.named, digest));
+        let ready =
+            salt.is_none().then(|| self.take(&keys(state, fallback.as_deref(), draft))).flatten();
         let finish = async {
             let (key, slot) = ready.as_ref()?;
             Some((key.height, slot.lock().await.take()?.finish(digest)))
@@ -185,7 +189,11 @@ impl Proofs {
             }
             let (prover, (height, witness)) =
                 (self.prover_for(draft).await?, self.witness(state, fallback, draft, false)?);
-            let proved = self.pool.run(move || prover.prove(&witness, digest)).await;
+            let proved = self.pool.run(move || match salt {
+                Some(salt) => prover.prove_with_salt(&witness, digest, salt),
+                None => prover.prove(&witness, digest),
+            });
+            let proved = proved.await;
             proved.map(|proved| (height, proved)).map_err(unprovable)
         };
         let (height, (claim, proof)) = tokio::select! {

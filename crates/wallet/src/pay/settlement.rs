@@ -1,10 +1,13 @@
 //! Learning how the store has decided a spend, and saving that.
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Dollars, Generation, RefundTicket, Salt, Voucher};
+use quietmeter_protocol::{
+    Dollars, Generation, Money, PayoutClaim, Refund, RefundTicket, Salt, Voucher,
+};
 use tokio::time::sleep;
 
 use super::deliver::Sent;
+use super::withdraw::salts::empty_claim;
 use crate::clock::now;
 use crate::core::Millis;
 use crate::core::deposits::Rescan;
@@ -16,6 +19,9 @@ use crate::limits;
 use crate::net::gateways::{Found, Gateways};
 use crate::wallet::Wallet;
 use crate::warnings::Funds;
+
+const UNPROVED: &str = "a gateway says that some credit was withdrawn, and does not prove it. That \
+     credit counts as pending until a gateway does, or takes it back";
 
 /// Waits while the spend is in progress, until `deadline`.
 pub(crate) async fn await_decision(
@@ -47,7 +53,12 @@ pub(crate) async fn absorb(
 ) -> Result<(Settled, Funds)> {
     let key = wallet.home.refund_key(generation.unwrap_or(0)).await?;
     let (opened, own) = (wallet.home.identity.open(spent, &ticket, &key)?, wallet.clone());
+    let Refund { salt, state, epoch, amount, .. } = ticket.refund;
+    let claim =
+        || empty_claim(&wallet.home.identity.secret, spent, &PayoutClaim { salt, state, epoch });
+    let redeemed = (amount == Money::ZERO).then(claim).flatten().filter(|claim| claim.is_marked);
     let settle = move |state: &mut State| {
+        redeemed.into_iter().for_each(|claim| state.lanes.was_redeemed(spent, claim));
         let settled = state.lanes.settle((spent, ticket, opened), sent, now());
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
         // A spend that was just sent is reported by its own call.
@@ -76,17 +87,24 @@ pub(crate) async fn absorb(
     wallet.home.state.change(settle).await
 }
 
-/// Saves that `spent` was paid out, together with its checked voucher if that has come.
+/// Saves a gateway's word that `spent` was paid out, with the claim that it showed or the checked
+/// voucher. `None` if that word proves nothing, and the ticket is still undecided.
 pub(crate) async fn paid_out(
     wallet: &Wallet,
     spent: TicketId,
+    claim: Option<&PayoutClaim>,
     voucher: Option<Voucher>,
-) -> Result<Settled> {
+) -> Result<Option<Settled>> {
+    let shown = claim.and_then(|claim| empty_claim(&wallet.home.identity.secret, spent, claim));
     let own = wallet.clone();
     let note = move |state: &mut State| {
         voucher.iter().for_each(|voucher| state.lanes.keep_voucher(spent, voucher));
-        let settled = state.lanes.paid_out(spent, now());
-        Ok(follow_up(&own, state, spent, settled))
+        let settled = state.lanes.paid_out(spent, shown, (state.deposits.epoch(), now()));
+        if settled.is_none() {
+            own.home.mention(UNPROVED.into());
+            state.reconcile();
+        }
+        Ok(settled.map(|settled| follow_up(&own, state, spent, settled)))
     };
     wallet.home.state.change(note).await
 }

@@ -1,5 +1,8 @@
 //! `wallet withdraw`: gathers an amount in one lane, pays that out, and keeps the voucher.
 
+mod choice;
+pub(super) mod salts;
+
 use http::{HeaderMap, Method};
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{Code, PAYOUT_PATH};
@@ -7,12 +10,14 @@ use quietmeter_protocol::{
     Dollars, Money, PAYOUT_UNIT, Payee, PayoutOffer, PayoutReply, PayoutRequest, Voucher,
 };
 
+pub use self::choice::WhichPayout;
+use self::choice::{Choice, Order};
 use super::answer::{Answer, Reply};
 use super::deliver::{IfRunning, Outcome, spend};
 use super::jobs::{self, Next};
 use super::{free, settlement};
 use crate::clock::now;
-use crate::core::lanes::{Lanes, Plan, Scene, Step};
+use crate::core::lanes::{FoundPayout, Lanes, Plan, Scene, Step};
 use crate::error::{Error, Result};
 use crate::limits;
 use crate::net::gateways::{refusal_in, stranger};
@@ -23,118 +28,151 @@ const WHAT_IT_SHOWS: &str = "a payout tells the provider what you have spent in 
      deposits less your payouts. If you have made only a few calls, that can point to them";
 
 impl Wallet {
-    /// Turns `amount`, or with `None` all that it can, into a voucher for the provider's billing.
+    /// Turns `amount`, or with `None` all of the balance, into a voucher for the provider's billing.
     ///
     /// Each payee gets one payout. After any failure or crash, the same call goes on where that one
     /// stopped, and once there is a voucher it returns that one.
-    pub async fn withdraw(&self, mut amount: Option<Money>, payee: &Payee) -> Result<Voucher> {
+    pub async fn withdraw(&self, amount: Option<Money>, payee: &Payee) -> Result<Voucher> {
+        self.withdraw_as(amount, payee, WhichPayout::Any).await
+    }
+
+    /// As [`Self::withdraw`], saying `which` payout is meant if `payee` has none yet.
+    pub async fn withdraw_as(
+        &self,
+        amount: Option<Money>,
+        payee: &Payee,
+        which: WhichPayout,
+    ) -> Result<Voucher> {
         let is_whole =
             |it: Money| it > Money::ZERO && it.nanos().is_multiple_of(PAYOUT_UNIT.nanos());
         if !amount.is_none_or(is_whole) {
             return Err(Error::Input(format!("a payout is whole cents, from {PAYOUT_UNIT} up")));
         }
-        let (since, lanes) = (now(), self.home.state.snapshot().await?.lanes.clone());
-        if lanes.withdrawal(payee).is_none() {
+        let order = Order { amount, payee: payee.clone(), which, since: now() };
+        if order.may_be_new(&self.home.state.snapshot().await?.lanes) {
             self.home.options.say(WHAT_IT_SHOWS);
         }
-        match (self.prepare_payout(amount.is_none()).await, saved(&lanes, amount, payee)?) {
-            (Err(cause), Some(voucher)) if cause.is_transient() => {
-                self.home.options.say(format_args!("this voucher may have lapsed since: {cause}"));
-                return Ok(voucher);
-            }
-            (prepared, _) => prepared?,
-        }
+        let cause = match self.fulfil(&order).await {
+            Err(cause) if cause.is_transient() || matches!(cause, Error::InProgress) => cause,
+            outcome => return outcome,
+        };
+        let Some(voucher) = order.saved(&self.home.state.snapshot().await?.lanes)? else {
+            return Err(cause);
+        };
+        self.home.options.say(format_args!("this voucher may have lapsed since: {cause}"));
+        Ok(voucher)
+    }
+
+    /// Each round chooses afresh, since a switch or another copy's spends can change what is meant.
+    async fn fulfil(&self, order: &Order) -> Result<Voucher> {
+        self.look_for_deposits().await?;
+        let mut fell_short = None;
         for _ in 0..2 * limits::SPENDS_PER_CALL {
-            let (fee, state) =
-                (self.up_to_date().await?.base_fee(), self.home.state.snapshot().await?);
-            if let Some(voucher) = saved(&state.lanes, amount, payee)? {
+            self.prepare_payout(order).await?;
+            let fee = self.up_to_date().await?.base_fee();
+            let state = self.home.state.snapshot().await?;
+            if let Some(voucher) = order.saved(&state.lanes)? {
                 return Ok(voucher);
             }
-            let scene = jobs::scene(self, &state, fee);
-            let (payee, sum) =
-                (payee.clone(), self.choose(&state.lanes, &scene, amount, payee).await?);
-            amount = Some(sum);
-            let own = payee.clone();
-            let plan =
-                move |lanes: &Lanes, scene: &Scene| lanes.plan_payout(&own, sum, since, scene);
-            jobs::work_through(self, plan.clone()).await?;
+            let sum = match order.choose(&state.lanes, &jobs::scene(self, &state, fee))? {
+                Choice::Begun(sum) => sum,
+                Choice::Existing(ticket, sum) => {
+                    self.name_payout(order, ticket, sum).await?;
+                    continue;
+                }
+                Choice::New(sum) => self.check_new(sum, order, fee).await?,
+            };
+            let (own, grounds) = (order.clone(), order.grounds(&state.lanes));
+            let plan = move |lanes: &Lanes, scene: &Scene| match own.grounds(lanes) == grounds {
+                true => lanes.plan_payout(&own.payee, sum, own.since, scene),
+                false => Plan::Nothing,
+            };
+            match jobs::work_through(self, plan.clone()).await {
+                Err(Error::InProgress) => return Err(self.short_of(sum, order, fee).await?),
+                worked => worked?,
+            };
             match jobs::next(self, fee, move |state, scene| Ok(plan(&state.lanes, scene))).await? {
                 Next::Pay { lane, lease: _lease, .. } => {
-                    let step = Step::PayOut { lane };
-                    let own = payee.clone();
+                    let (step, payee) = (Step::PayOut { lane }, order.payee.clone());
                     let assign =
-                        self.home.state.change(move |it| Ok(it.lanes.assign(&own, lane, sum)));
+                        self.home.state.change(move |it| Ok(it.lanes.assign(&payee, lane, sum)));
                     if let Some(ticket) = assign.await? {
-                        self.pay_out((step, ticket), fee, sum, payee).await?;
+                        self.pay_out((step, ticket), fee, sum, order.payee.clone()).await?;
                     }
                 }
-                Next::Nothing => return Err(self.short_of(sum, fee).await?),
-                Next::Run(_) | Next::Wait => {}
+                Next::Nothing if fell_short.replace((sum, grounds)) == Some((sum, grounds)) => {
+                    return Err(self.short_of(sum, order, fee).await?);
+                }
+                Next::Nothing | Next::Run(_) | Next::Wait => {}
             }
         }
-        let state = self.home.state.snapshot().await?;
-        saved(&state.lanes, amount, payee)?
-            .ok_or(Error::NoVoucher("the lanes kept changing".into()))
+        let saved = order.saved(&self.home.state.snapshot().await?.lanes)?;
+        saved.ok_or(Error::NoVoucher("the lanes kept changing".into()))
     }
 
-    /// Makes the payout for `old` one for `new`, so that [`Self::withdraw`] gets a voucher for that.
-    /// Of the two vouchers, billing can redeem only one.
-    pub async fn change_payee(&self, old: &Payee, new: &Payee) -> Result<()> {
-        let (old, new) = (old.clone(), new.clone());
-        let change = move |lanes: &mut Lanes| {
-            match (lanes.withdrawal(&old), lanes.withdrawal(&new)) {
-                (Some(_), None) => lanes.reassign(&old, &new),
-                // An earlier run has done it.
-                (None, Some(_)) => {}
-                (None, None) => return Err(Error::Input(format!("there is no payout for {old}"))),
-                _ => return Err(Error::Input(format!("there is a payout for {new} already"))),
+    /// Brings the lanes up to what [`Order::choose`] needs. It asks about no unspent ticket, whose later
+    /// spend the provider could tie to this customer.
+    async fn prepare_payout(&self, order: &Order) -> Result<()> {
+        let own = order.clone();
+        let catch_up = move |lanes: &Lanes, scene: &Scene| match lanes.before_payout(scene) {
+            Plan::Nothing => {
+                let mut checks =
+                    own.payees().filter_map(|it| lanes.check_payout(it, own.since, scene));
+                checks.next().unwrap_or(Plan::Nothing)
             }
-            Ok(())
-        };
-        self.home.state.change(move |state| change(&mut state.lanes)).await
-    }
-
-    /// It asks about no unspent ticket, whose later spend the provider could tie to this customer.
-    async fn prepare_payout(&self, collects: bool) -> Result<()> {
-        self.look_for_deposits().await?;
-        let since = now();
-        let prepare = move |lanes: &Lanes, scene: &Scene| match lanes.before_payout(scene) {
-            Plan::Nothing if collects => lanes.collect(since, scene),
             plan => plan,
         };
-        jobs::work_through(self, prepare).await.map(drop)
+        jobs::work_through(self, catch_up).await?;
+        self.recognise_payouts(order).await?;
+        if order.amount.is_none() && order.may_be_new(&self.home.state.snapshot().await?.lanes) {
+            let since = now();
+            match jobs::work_through(self, move |lanes, scene| lanes.gather_all(since, scene)).await
+            {
+                // The choice names the calls that are in the way.
+                Ok(_) | Err(Error::InProgress) => self.recognise_payouts(order).await?,
+                Err(cause) => return Err(cause),
+            }
+        }
+        Ok(())
     }
 
-    /// The amount. For a new payout, it first sees that one can be made, so that no fee is wasted.
-    async fn choose(
-        &self,
-        lanes: &Lanes,
-        scene: &Scene,
-        asked: Option<Money>,
-        payee: &Payee,
-    ) -> Result<Money> {
-        if let Some(begun) = lanes.withdrawal(payee) {
-            if lanes.can_prove(begun, scene) {
-                return Ok(begun.amount);
+    /// Finds the payouts that another copy has made for the payees of `order`.
+    async fn recognise_payouts(&self, order: &Order) -> Result<()> {
+        let (identity, state) = (&self.home.identity, self.home.state.snapshot().await?);
+        for payee in order.payees() {
+            let digest = payout_request(payee)?.digest(&identity.id);
+            let is_it = |it: &FoundPayout| {
+                it.marked
+                    .is_some_and(|claim| salts::is_for(&identity.secret, it.ticket, &claim, digest))
+            };
+            let found = state.lanes.found_payouts().find(is_it);
+            if let Some(FoundPayout { ticket, amount, .. }) = found {
+                let payee = payee.clone();
+                self.home
+                    .state
+                    .note(move |lanes| lanes.name_payout(&payee, ticket, amount))
+                    .await?;
             }
-            return Err(Error::Input(format!(
-                "the payout for {payee} was redeemed already, or is older than the credit's \
-                 lifetime, so no gateway gives its voucher again"
-            )));
         }
-        if let Some(amount) =
-            lanes.unclaimed_payouts(scene).find(|it| asked.is_none_or(|a| a == *it))
-        {
+        Ok(())
+    }
+
+    async fn name_payout(&self, order: &Order, ticket: TicketId, amount: Money) -> Result<()> {
+        if order.which == WhichPayout::Any {
             self.home.options.say(format_args!(
                 "another copy of this wallet has withdrawn {amount}: this is a voucher for that same \
                  payout, which is paid only once. For a new one, run this again with another payee"
             ));
-            return Ok(amount);
         }
-        let (amount, most) =
-            (asked.unwrap_or(lanes.most_payable(scene)), self.largest_payout().await?);
+        let payee = order.payee.clone();
+        self.home.state.note(move |lanes| lanes.name_payout(&payee, ticket, amount)).await
+    }
+
+    /// Sees that a new payout of `amount` can be made, so that no fee is wasted.
+    async fn check_new(&self, amount: Money, order: &Order, fee: Money) -> Result<Money> {
+        let most = self.largest_payout().await?;
         match amount {
-            Money::ZERO => Err(self.short_of(PAYOUT_UNIT, scene.fee).await?),
+            Money::ZERO => Err(self.short_of(PAYOUT_UNIT, order, fee).await?),
             _ if amount > most => {
                 Err(Error::Input(format!("the provider pays out at most {most} at a time")))
             }
@@ -156,15 +194,18 @@ impl Wallet {
         })
     }
 
-    async fn short_of(&self, amount: Money, fee: Money) -> Result<Error> {
+    async fn short_of(&self, amount: Money, order: &Order, fee: Money) -> Result<Error> {
         let state = self.home.state.snapshot().await?;
         let scene = jobs::scene(self, &state, fee);
+        let (free, tied_up) = (state.lanes.most_payable(&scene), state.lanes.tied_up(&scene));
+        if tied_up > 0 && free.nanos() + tied_up >= amount.nanos() {
+            return Ok(order.held_up(&state.lanes, &scene));
+        }
         let totals = state.lanes.totals(scene.epoch, scene.lifetime);
         let [balance, pending] = [totals.balance, totals.pending].map(|it| Dollars(it.into()));
         Ok(Error::Input(format!(
-            "cannot withdraw {amount}: of a balance of {balance}, {} is free after the fees, and \
-             {pending} more is reserved by calls",
-            state.lanes.most_payable(&scene)
+            "cannot withdraw {amount}: of a balance of {balance}, {free} is free after the fees, and \
+             {pending} more is reserved by calls"
         )))
     }
 
@@ -176,8 +217,7 @@ impl Wallet {
         amount: Money,
         payee: Payee,
     ) -> Result<()> {
-        let body = serde_json::to_vec(&PayoutRequest { payee: payee.clone() });
-        let request = Request::post(PAYOUT_PATH, body.expect("it is plain data"))?;
+        let request = payout_request(&payee)?;
         let cause = match spend(self, step, fee, &request, IfRunning::Wait).await {
             Outcome::Answered(reply, sent) => {
                 let generation = sent.generation.unwrap_or(0);
@@ -187,7 +227,7 @@ impl Wallet {
                 {
                     return Err(Error::NoVoucher("the gateway's is for something else".into()));
                 }
-                return settlement::paid_out(self, ticket, Some(voucher)).await.map(drop);
+                return settlement::paid_out(self, ticket, None, Some(voucher)).await.map(drop);
             }
             Outcome::Settled(..) | Outcome::Overtaken => {
                 // A gateway also says that a ticket was paid out when the root is stale.
@@ -231,16 +271,7 @@ impl Wallet {
     }
 }
 
-/// The voucher that `payee` has already.
-fn saved(lanes: &Lanes, asked: Option<Money>, payee: &Payee) -> Result<Option<Voucher>> {
-    match lanes.withdrawal(payee) {
-        Some(begun) if asked.is_some_and(|asked| asked != begun.amount) => {
-            Err(Error::Input(format!(
-                "the payout for {payee} is of {}. Give that amount for its voucher, or ask the provider \
-             for another reference",
-                begun.amount
-            )))
-        }
-        begun => Ok(begun.and_then(|it| it.voucher.clone())),
-    }
+fn payout_request(payee: &Payee) -> Result<Request> {
+    let body = serde_json::to_vec(&PayoutRequest { payee: payee.clone() });
+    Request::post(PAYOUT_PATH, body.expect("it is plain data"))
 }

@@ -30,7 +30,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub(crate) use self::crossing::Remainder;
 use self::holds::Trace;
 pub(crate) use self::holds::Traced;
-pub(crate) use self::payouts::{PayoutNews, Withdrawal};
+pub(crate) use self::payouts::{EmptyClaim, FoundPayout, PayoutNews, Withdrawal};
+use self::payouts::{PayoutNotes, RedeemedElsewhere};
 pub(crate) use self::plan::{Demand, Job, Plan, Start};
 pub(crate) use self::spend::{Draft, Filed, Settled, Step};
 pub(crate) use super::Millis;
@@ -62,6 +63,8 @@ pub(crate) struct Lanes {
     /// The payouts whose lanes are gone, in nano-dollars.
     #[serde(default)]
     closed_payouts: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    redeemed_elsewhere: Vec<RedeemedElsewhere>,
     /// Transfers met while catching up, whose targets have not been reached yet.
     ahead: Vec<(TicketId, Transfer)>,
     /// The last tickets of the lanes that have ended meanwhile. What was sent to those has moved on.
@@ -129,6 +132,8 @@ struct Lane {
     /// `ticket` was settled as a payout, and has no refund ticket yet (W1).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     paid_out: bool,
+    #[serde(default, skip_serializing_if = "PayoutNotes::is_blank")]
+    payout: PayoutNotes,
     /// When the lane was opened, or last paid for a call.
     used_at: Millis,
     /// When the shard of `ticket` could not be reached.
@@ -299,6 +304,7 @@ impl Lane {
             untraceable: false,
             left_behind: false,
             paid_out: false,
+            payout: PayoutNotes::default(),
             used_at,
             failed_at: None,
         }
@@ -326,6 +332,9 @@ impl Lane {
     }
 
     fn pending(&self) -> u64 {
+        if self.payout.is_rumoured {
+            return self.value();
+        }
         self.live_attempts().map(|attempt| attempt.claim.reserve.nanos()).max().unwrap_or(0)
     }
 

@@ -1,8 +1,12 @@
-//! Taking money out of the wallet (W1 to W3).
+//! Taking money out of the wallet (W1 to W3, W6).
 //!
 //! A payout spends a lane that holds exactly its amount, and gets no refund ticket while its voucher
-//! may be redeemed. The lane stays, worth nothing, so that it can be proved again. It is not looked up
-//! until its generation has ended, since the provider knows whose payout it is.
+//! may be redeemed. The lane stays, worth nothing, so that it can be proved again. It is looked up
+//! only when that could bring its money back, since the provider knows whose payout it is.
+
+mod fate;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 
@@ -10,13 +14,14 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Money, PAYOUT_UNIT, Payee, Voucher};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::fate::{EmptyClaim, PayoutNews};
+pub(super) use self::fate::{PayoutNotes, RedeemedElsewhere};
 use super::crossing::Urgency;
-use super::{
-    Attempt, Job, Lane, LaneId, Lanes, Look, Millis, Plan, Purpose, Scene, Settled, Status, lane_of,
-};
+use super::{Job, Lane, LaneId, Lanes, Millis, Plan, Scene, Status, lane_of};
 
 /// What the owner has asked for. It is saved before its spend leaves, and forgotten if its ticket
-/// turns out not to have been paid out, so that one payee never has two.
+/// turns out not to have been paid out, so that one payee never has two. One ticket has several if its
+/// payout was given other references.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Withdrawal {
     pub payee: Payee,
@@ -25,11 +30,15 @@ pub(crate) struct Withdrawal {
     pub voucher: Option<Voucher>,
 }
 
-/// A change in what has been paid out. The payee is unknown if another copy chose it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum PayoutNews {
-    Made(Option<Payee>, u64),
-    Lapsed(Option<Payee>, u64),
+/// A payout that another copy made, for a payee that this one has yet to be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct FoundPayout {
+    pub ticket: TicketId,
+    pub amount: Money,
+    /// Its claim, if that can tell for which payee it was made.
+    pub marked: Option<EmptyClaim>,
+    /// As far as the wallet knows, it has not been redeemed.
+    pub is_open: bool,
 }
 
 impl Lanes {
@@ -49,9 +58,17 @@ impl Lanes {
         self.holding(withdrawal.ticket).is_some_and(|lane| lane.is_provable(scene))
     }
 
-    /// The amount of a payout that another copy made, and for which this one can get a voucher.
-    pub fn unclaimed_payouts<'a>(&'a self, scene: &'a Scene) -> impl Iterator<Item = Money> {
-        self.unclaimed(scene).filter_map(|lane| Money::from_nanos(lane.funds()))
+    pub fn found_payouts(&self) -> impl Iterator<Item = FoundPayout> {
+        let open = self.lanes.values().filter(|lane| lane.may_be_paid_out()).filter_map(|lane| {
+            let marked = lane.payout.claim.filter(|claim| claim.is_marked);
+            let amount = Money::from_nanos(lane.funds()).filter(|it| *it > Money::ZERO)?;
+            Some(FoundPayout { ticket: lane.ticket, amount, marked, is_open: true })
+        });
+        let redeemed = self.redeemed_elsewhere.iter().map(|it| {
+            let RedeemedElsewhere { ticket, amount, claim } = *it;
+            FoundPayout { ticket, amount, marked: Some(claim), is_open: false }
+        });
+        open.chain(redeemed).filter(|found| self.payee_of(found.ticket).is_none())
     }
 
     /// Every payout that has not lapsed, in nano-dollars.
@@ -67,19 +84,43 @@ impl Lanes {
         plan.or_else(release).unwrap_or(Plan::Nothing)
     }
 
-    /// The largest payout that the idle lanes can make, after the fees for gathering it.
-    pub fn most_payable(&self, scene: &Scene) -> Money {
-        let (fee, unit, lanes) = (scene.fee.nanos(), PAYOUT_UNIT.nanos(), self.payable(scene));
-        let exact = lanes.iter().filter(|lane| lane.value().is_multiple_of(unit));
-        let exact = exact.filter(|lane| lane.attempts.is_empty()).map(|lane| lane.value()).max();
-        let mergeable = lanes.iter().skip(1).filter(|lane| lane.is_worth_moving(scene));
-        let merged = lanes.first().map_or(0, |largest| largest.value())
-            + mergeable.map(|lane| lane.value() - 2 * fee).sum::<u64>();
-        let split = merged.saturating_sub(fee).min(Money::MAX.nanos()) / unit * unit;
-        Money::from_nanos(split.max(exact.unwrap_or(0))).expect("it is at most the largest amount")
+    /// Asks once, from `since` on, whether the payout for `payee` has ended. Its voucher may be void.
+    pub fn check_payout(&self, payee: &Payee, since: Millis, scene: &Scene) -> Option<Plan> {
+        let lane = self.holding(self.withdrawal(payee)?.ticket)?;
+        let look = match scene.busy.contains_key(&lane.id()) {
+            true => Plan::Wait,
+            false => Job::Look { lane: lane.id() }.into(),
+        };
+        (lane.paid_out && !lane.was_asked_about(since, scene)).then_some(look)
     }
 
-    /// The next step towards a payout of `amount`. [`Plan::Nothing`] means too little money.
+    /// What must come before all of the balance can be named: every call has ended, and its refund is in.
+    pub fn gather_all(&self, since: Millis, scene: &Scene) -> Plan {
+        match self.collect(since, scene) {
+            Plan::Nothing if self.is_in_use(scene) => Plan::Wait,
+            plan => plan,
+        }
+    }
+
+    /// The money of the lanes that cannot be moved just now, in nano-dollars.
+    pub fn tied_up(&self, scene: &Scene) -> u64 {
+        let is_tied = |lane: &&Lane| {
+            !matches!(self.status(lane, scene), Status::Idle | Status::Expired)
+                && !lane.may_be_paid_out()
+        };
+        self.lanes.values().filter(is_tied).map(Lane::value).sum()
+    }
+
+    /// The largest payout that the idle lanes can make, after the fees for gathering it.
+    pub fn most_payable(&self, scene: &Scene) -> Money {
+        let gathered = self.most_gathered(scene);
+        let exact = self.payable(scene).into_iter().filter(|lane| lane.is_exact());
+        let exact = exact.filter(|lane| gathered == 0 || !lane.is_ageing(scene)).map(Lane::value);
+        Money::from_nanos(exact.fold(gathered, u64::max)).expect("it is at most the largest amount")
+    }
+
+    /// The next step towards a payout of `amount`. [`Plan::Nothing`] means too little money in the lanes
+    /// that can be moved.
     pub fn plan_payout(&self, payee: &Payee, amount: Money, since: Millis, scene: &Scene) -> Plan {
         let pay = |lane: &Lane| match scene.busy.contains_key(&lane.id()) {
             true => Plan::Wait,
@@ -90,17 +131,20 @@ impl Lanes {
             plan => return plan,
         }
         if let Some(begun) = self.withdrawal(payee) {
-            return self.holding(begun.ticket).map_or(Plan::Nothing, pay);
+            let lane = self.holding(begun.ticket).filter(|lane| lane.is_provable(scene));
+            return lane.map_or(Plan::Nothing, pay);
         }
-        let (lanes, amount) = (self.payable(scene), amount.nanos());
-        // A ticket that gateways have seen with a request would tie that request to the payee.
-        let is_exact = |lane: &&Lane| lane.value() == amount && lane.attempts.is_empty();
-        let unclaimed = self.unclaimed(scene).find(|lane| lane.funds() == amount);
-        if let Some(lane) = unclaimed.or(lanes.iter().copied().find(is_exact)) {
+        let (lanes, amount, gathered) =
+            (self.payable(scene), amount.nanos(), self.most_gathered(scene));
+        let exact = lanes.iter().filter(|lane| lane.is_exact() && lane.value() == amount);
+        // A payout can be proved again only while its ticket lives, so an old one is the last resort.
+        let exact = exact.filter(|lane| gathered < amount || !lane.is_ageing(scene));
+        if let Some(lane) = exact.max_by_key(|lane| lane.born) {
             return pay(lane);
         }
-        if self.most_payable(scene).nanos() < amount || lanes.is_empty() {
-            let is_coming = self.with_status(Status::Returning, scene).next().is_some();
+        if gathered < amount {
+            let is_coming = self.with_status(Status::Returning, scene).next().is_some()
+                || self.is_in_use(scene) && gathered + self.tied_up(scene) >= amount;
             return if is_coming { Plan::Wait } else { self.collect(since, scene) };
         }
         let split =
@@ -117,22 +161,25 @@ impl Lanes {
     pub fn assign(&mut self, payee: &Payee, lane: LaneId, amount: Money) -> Option<TicketId> {
         let lane = self.lanes.get(&lane).filter(|lane| lane.funds() == amount.nanos())?;
         let (ticket, is_untouched) = (lane.ticket, lane.attempts.is_empty() && !lane.paid_out);
+        if let Some(begun) = self.withdrawal(payee) {
+            return (begun.ticket == ticket).then_some(ticket);
+        }
         // A process that was killed before its spend could leave has no claim on the lane.
         self.withdrawals.retain(|it| it.ticket != ticket || !is_untouched);
-        match self.withdrawals.iter().find(|it| it.payee == *payee || it.ticket == ticket) {
-            Some(begun) => (begun.payee == *payee && begun.ticket == ticket).then_some(ticket),
-            None => {
-                let payee = payee.clone();
-                self.withdrawals.push(Withdrawal { payee, amount, ticket, voucher: None });
-                Some(ticket)
-            }
+        if self.payee_of(ticket).is_some() {
+            return None;
         }
+        self.name_payout(payee, ticket, amount);
+        Some(ticket)
     }
 
-    /// Has the payout for `old` get a voucher for `new` in its place.
-    pub fn reassign(&mut self, old: &Payee, new: &Payee) {
-        for withdrawal in self.withdrawals.iter_mut().filter(|it| it.payee == *old) {
-            (withdrawal.payee, withdrawal.voucher) = (new.clone(), None);
+    /// Makes `payee` a reference of the payout of `ticket`, beside any others. A payee that has a payout
+    /// keeps that one.
+    pub fn name_payout(&mut self, payee: &Payee, ticket: TicketId, amount: Money) {
+        let is_redeemed = self.redeemed_elsewhere.iter().any(|it| it.ticket == ticket);
+        if self.withdrawal(payee).is_none() && (is_redeemed || self.holding(ticket).is_some()) {
+            let payee = payee.clone();
+            self.withdrawals.push(Withdrawal { payee, amount, ticket, voucher: None });
         }
     }
 
@@ -150,82 +197,28 @@ impl Lanes {
         self.withdrawals.iter_mut().filter(is_it).for_each(|it| it.voucher = Some(voucher.clone()));
     }
 
-    /// Takes in a gateway's word that `ticket` was paid out.
-    pub fn paid_out(&mut self, ticket: TicketId, now: Millis) -> Settled {
-        let Some(lane) = self.at(ticket) else { return Settled::default() };
-        let is_news = !std::mem::replace(&mut lane.paid_out, true);
-        let is_own = lane.attempts.iter().any(|attempt| attempt.purpose == Purpose::Payout);
-        let (amount, by_a_copy) = (lane.funds(), is_news && !is_own);
-        let fell_behind = by_a_copy && !lane.unchecked;
-        self.news_in_pass |= by_a_copy;
-        if fell_behind {
-            self.fall_behind();
-        }
-        let lane = self.at(ticket).expect("it was just there");
-        (lane.unchecked, lane.failed_at, lane.held_for) = (false, None, None);
-        (lane.left_behind, lane.look) = (false, Some(Look { at: now, in_progress: false }));
-        // It will send nothing.
-        for target in self.lanes.values_mut() {
-            target.held_for.take_if(|source| *source == ticket);
-        }
-        self.tidy_up();
-        let payout = is_news.then(|| PayoutNews::Made(self.payee_of(ticket), amount));
-        Settled { payout, fell_behind, ..Settled::default() }
-    }
-
-    /// Takes in that a ticket is not found, if it was paid out. After a lifetime that is as it should
-    /// be. Before, the word that it was paid out counts for nothing unless a voucher came with it.
-    pub fn payout_not_found(&mut self, ticket: TicketId, scene: &Scene) -> Option<PayoutNews> {
-        let payee = self.payee_of(ticket);
-        let has_voucher =
-            self.withdrawals.iter().any(|it| it.ticket == ticket && it.voucher.is_some());
-        let lane = self.at(ticket).filter(|lane| lane.paid_out)?;
-        if !has_voucher && scene.epoch <= lane.born.saturating_add(scene.lifetime) {
-            lane.paid_out = false;
-            return Some(PayoutNews::Lapsed(payee, lane.funds()));
-        }
-        (lane.unchecked, lane.look) = (false, Some(Look { at: scene.now, in_progress: false }));
-        // In an ended generation it would otherwise hold up the crossing for good.
-        if !lane.is_provable(scene) {
-            self.closed_payouts += self.lanes.remove(&lane_of(ticket)).map_or(0, |it| it.funds());
-        }
-        self.tidy_up();
-        None
-    }
-
-    /// For `settle`, before it moves the lane on to a ticket that holds `left`.
-    pub(super) fn close_payout(
-        &mut self,
-        spent: TicketId,
-        own: Option<&(Attempt, Money)>,
-        left: Money,
-    ) -> Option<PayoutNews> {
-        let (lane, payee) = (self.holding(spent)?, self.payee_of(spent));
-        let own = own.filter(|(attempt, _)| attempt.purpose == Purpose::Payout);
-        let redeemed = match lane.paid_out {
-            true => lane.funds().saturating_sub(left.nanos()),
-            false => own.map_or(0, |(_, charge)| charge.nanos()),
-        };
-        let news = match lane.paid_out {
-            true => (left > Money::ZERO).then_some(PayoutNews::Lapsed(payee, left.nanos())),
-            false => (redeemed > 0).then_some(PayoutNews::Made(payee, redeemed)),
-        };
-        self.closed_payouts += redeemed;
-        self.withdrawals.retain(|it| it.ticket != spent || redeemed > 0);
-        news
-    }
-
     fn holding(&self, ticket: TicketId) -> Option<&Lane> {
         self.lanes.get(&lane_of(ticket)).filter(|lane| lane.ticket == ticket)
     }
 
+    /// The latest of its references.
     fn payee_of(&self, ticket: TicketId) -> Option<Payee> {
-        self.withdrawals.iter().find(|it| it.ticket == ticket).map(|it| it.payee.clone())
+        self.withdrawals.iter().rfind(|it| it.ticket == ticket).map(|it| it.payee.clone())
     }
 
-    fn unclaimed<'a>(&'a self, scene: &'a Scene) -> impl Iterator<Item = &'a Lane> {
-        let paid_out = self.lanes.values().filter(|lane| lane.paid_out && lane.is_provable(scene));
-        paid_out.filter(|lane| self.payee_of(lane.ticket).is_none())
+    /// Whether a running call or job has some of the money.
+    fn is_in_use(&self, scene: &Scene) -> bool {
+        let is_used = |lane| matches!(self.status(lane, scene), Status::Paying | Status::Returning);
+        self.lanes.values().any(|lane| lane.value() > 0 && is_used(lane))
+    }
+
+    /// The most that merges and a split can put in a new lane, in nano-dollars that make whole cents.
+    fn most_gathered(&self, scene: &Scene) -> u64 {
+        let (fee, unit, lanes) = (scene.fee.nanos(), PAYOUT_UNIT.nanos(), self.payable(scene));
+        let mergeable = lanes.iter().skip(1).filter(|lane| lane.is_worth_moving(scene));
+        let merged = lanes.first().map_or(0, |largest| largest.value())
+            + mergeable.map(|lane| lane.value() - 2 * fee).sum::<u64>();
+        merged.saturating_sub(fee).min(Money::MAX.nanos()) / unit * unit
     }
 
     /// Largest first.
@@ -242,75 +235,14 @@ impl Lane {
     fn is_provable(&self, scene: &Scene) -> bool {
         self.is_current(scene) && scene.epoch <= self.born.saturating_add(scene.lifetime)
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::super::Totals;
-    use super::super::tests::{CENT, DOLLAR, funded, run_with_faults_in};
-    use crate::core::model::{FEE, Goal, World, money};
-
-    fn withdraw(world: &mut World, payee: u64, amount: u64) {
-        world.start(Goal::Withdraw(payee, money(amount), world.now));
-        world.finish();
+    /// Whether it could be paid out as it is. A ticket that gateways have seen with a request would tie
+    /// that request to the payee.
+    fn is_exact(&self) -> bool {
+        self.funds().is_multiple_of(PAYOUT_UNIT.nanos()) && self.attempts.is_empty()
     }
 
-    #[test]
-    fn money_is_conserved_and_a_payee_gets_one_payout_through_any_faults() {
-        use rayon::prelude::*;
-        let seeds = std::env::var("WALLET_SEEDS").map_or(500, |seeds| seeds.parse().unwrap());
-        let run = |seed: u64| {
-            let mut world = run_with_faults_in(seed, seed % 4 < 2, |world| world.payees = 30);
-            for _ in 0..3 {
-                world.now += 10_000_000;
-                world.start(Goal::Upkeep);
-                world.finish();
-            }
-            let Totals { balance, pending, expired, unresolved, .. } = world.totals();
-            let store = &world.store;
-            let paid_out: u64 = store.payouts.values().map(|(_, amount)| amount).sum();
-            let all = balance + expired + unresolved + store.charged + paid_out;
-            assert_eq!((all, pending), (store.deposited, 0), "seed {seed}");
-            // A backup knows nothing of the payees that came after it.
-            if !seed.is_multiple_of(2) {
-                let payees = store.payouts.values().map(|(digest, _)| *digest.as_bytes());
-                assert_eq!(BTreeSet::from_iter(payees).len(), store.payouts.len(), "seed {seed}");
-                assert_eq!(world.lanes.withdrawn(), paid_out, "seed {seed}");
-            }
-            (store.payouts.len(), store.lapses)
-        };
-        let add = |one: (usize, usize), other: (usize, usize)| (one.0 + other.0, one.1 + other.1);
-        let (payouts, lapses) = (0..seeds).into_par_iter().map(run).reduce(|| (0, 0), add);
-        println!("{payouts} payouts, and {lapses} that lapsed");
-        assert!(payouts.min(10 * lapses) as u64 > seeds, "the faults left too little to check");
-    }
-
-    #[test]
-    fn a_whole_deposit_leaves_for_nothing_and_a_part_for_one_fee() {
-        for (amount, fees) in [(DOLLAR, 0), (CENT, FEE)] {
-            let mut world = funded(DOLLAR);
-            withdraw(&mut world, 1, amount);
-            assert_eq!((world.lanes.withdrawn(), world.store.charged), (amount, fees));
-            assert_eq!(world.totals().balance, DOLLAR - amount - fees);
-        }
-    }
-
-    #[test]
-    fn a_payout_is_not_looked_up_until_its_generation_has_ended() {
-        let mut world = funded(DOLLAR);
-        withdraw(&mut world, 1, DOLLAR);
-        for switches in [false, true] {
-            world.now += 10_000_000;
-            if switches {
-                world.switch();
-            }
-            for goal in [Goal::Upkeep, Goal::Check(world.now)] {
-                world.start(goal);
-                world.finish();
-            }
-            assert_eq!(world.looks > 0, switches);
-        }
+    fn may_be_paid_out(&self) -> bool {
+        self.paid_out || self.payout.is_rumoured && self.is_exact()
     }
 }

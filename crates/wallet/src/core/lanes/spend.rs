@@ -328,7 +328,7 @@ impl Lanes {
             }
         };
         let just_sent = sent == Some(refund.salt);
-        let fell_behind = own.is_none() && !lane.unchecked;
+        let fell_behind = own.is_none() && !lane.unchecked && !lane.ends_with(refund.amount);
         let unchecked = lane.unchecked && !just_sent;
         let used_at =
             if own.as_ref().is_none_or(|own| own.0.purpose.is_call()) { now } else { lane.used_at };

@@ -12,7 +12,7 @@ impl Lane {
         self.value() > 2 * scene.fee.nanos()
     }
 
-    fn is_ageing(&self, scene: &Scene) -> bool {
+    pub(super) fn is_ageing(&self, scene: &Scene) -> bool {
         scene.epoch.saturating_sub(self.born) >= scene.lifetime.div_ceil(2)
             && self.is_worth_moving(scene)
             // No renewal carries credit past the end of its generation.
@@ -30,7 +30,7 @@ impl Lane {
         newest.is_some_and(|attempt| elapsed(attempt.at, scene.now) >= limits::ABANDONED)
     }
 
-    fn was_asked_about(&self, since: Millis, scene: &Scene) -> bool {
+    pub(super) fn was_asked_about(&self, since: Millis, scene: &Scene) -> bool {
         let asked = self.look.map(|look| look.at).max(self.failed_at);
         asked.is_some_and(|at| (since..=scene.now).contains(&at))
     }
@@ -105,7 +105,8 @@ impl Lanes {
 
     /// Whether a call is running that this copy of the wallet did not make.
     pub fn is_in_use_by_a_copy(&self) -> bool {
-        self.lanes.values().any(|lane| lane.attempts.is_empty() && lane.may_be_claimed())
+        let is_running = |lane: &Lane| lane.may_be_claimed() && !lane.payout.is_rumoured;
+        self.lanes.values().any(|lane| lane.attempts.is_empty() && is_running(lane))
     }
 
     /// Takes back the spends that were made before `since` and have not arrived.
@@ -148,6 +149,7 @@ impl Lanes {
                 let lane = rested(Status::Idle).filter(ageing).min_by_key(|lane| lane.born)?;
                 Some(Job::Turn { lane: lane.id(), purpose: Purpose::Renew })
             })
+            .or_else(|| self.reclaim(merge, scene))
             .or_else(|| {
                 let mut abandoned = rested(Status::Idle).filter(|lane| lane.is_abandoned(scene));
                 abandoned.find_map(|lane| lane.cancel(scene))

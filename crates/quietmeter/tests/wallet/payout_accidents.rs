@@ -1,0 +1,301 @@
+//! Payouts that meet a lost answer, a backup, a lie or a billing system that never pays.
+
+use std::time::Duration;
+
+use quietmeter::local::Shape;
+use quietmeter_deploy::{Credit, NodeRole};
+use quietmeter_protocol::api::{PAYOUT_PATH, REFUNDS_PATH};
+use serde_json::json;
+
+use super::payouts::{CENT, add_up, fails, operator, paying, redeem, restore_ledger, withdraw};
+use super::stand_in::{Act, StandIn, spend_in};
+use super::*;
+
+fn refusal(code: &str, retryable: bool) -> Bytes {
+    json!({"error": {"code": code, "message": code, "retryable": retryable}}).to_string().into()
+}
+
+/// A cluster, and a wallet with $1 that calls it by way of a stand-in.
+async fn behind_a_stand_in() -> Result<(Testbed, StandIn, Wallet, Cli)> {
+    let testbed = paying().await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let cli = Cli(testbed.scratch("w"));
+    Ok((testbed, stand_in, wallet, cli))
+}
+
+async fn figures(cli: &Cli, options: &[&str]) -> Result<[u64; 2]> {
+    let shown: Value =
+        serde_json::from_str(&cli.run(&[&["balance", "--json"], options].concat()).await?)?;
+    Ok(["balance", "withdrawn"].map(|name| shown[name].as_u64().unwrap()))
+}
+
+async fn instead_of(cli: &Cli, amount: &str, new: &str, old: &str) -> Result<String> {
+    cli.run(&["withdraw", amount, "--payee", new, "--instead-of", old]).await
+}
+
+fn backup_of(testbed: &Testbed, cli: &Cli, name: &str) -> Result<Cli> {
+    copy(&cli.0, &testbed.scratch(name)).map(|()| Cli(testbed.scratch(name)))
+}
+
+async fn with_a_short_lifetime() -> Result<Testbed> {
+    let credit = Credit { epoch: Duration::from_secs(4), lifetime: 12, ..Credit::default() };
+    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    testbed.operator.open_payouts().await?;
+    Ok(testbed)
+}
+
+#[tokio::test]
+async fn a_payout_that_is_refused_for_now_and_made_all_the_same_is_not_made_again() -> Result<()> {
+    let (testbed, stand_in, _, cli) = behind_a_stand_in().await?;
+    let stalled = |reply: &mut Response<Bytes>| {
+        *reply = Response::builder().status(503).body(refusal("shard_unavailable", true)).unwrap();
+    };
+    stand_in.rule(move |request| match spend_in(request) {
+        Some(_) if request.uri() == PAYOUT_PATH => Act::Alter(stalled),
+        _ => Act::Pass,
+    });
+    fails(withdraw(&cli, "0.40", "r-1").await, "shard_unavailable");
+    stand_in.rule(|_| Act::Pass);
+    withdraw(&cli, "0.40", "r-1").await?;
+    assert_eq!(testbed.operator.audit().await?.paid_out, (40 * CENT).into());
+    assert_eq!(figures(&cli, &[]).await?, [60 * CENT - FEE, 40 * CENT]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one() -> Result<()> {
+    let (testbed, stand_in, _, cli) = behind_a_stand_in().await?;
+    let first = withdraw(&cli, "0.20", "r-1").await?;
+    fails(instead_of(&cli, "0.02", "r-2", "r-1").await, "is of $0.20");
+    stand_in.next_spend(Act::Reply(400, refusal("invalid_request", false)));
+    fails(instead_of(&cli, "0.20", "r-2", "r-1").await, "no voucher yet");
+    assert_eq!(withdraw(&cli, "0.20", "r-1").await?, first);
+    let second = instead_of(&cli, "0.20", "r-2", "r-1").await?;
+    for (payee, voucher) in [("r-1", &first), ("r-2", &second)] {
+        assert_eq!(&withdraw(&cli, "0.20", payee).await?, voucher);
+    }
+    assert_eq!(testbed.operator.audit().await?.paid_out, (20 * CENT).into());
+
+    operator(&testbed, &["rotate", "--now"]).await?;
+    until_gateways_are_current(&testbed).await?;
+    fails(instead_of(&cli, "all", "r-3", "r-2").await, "there is no payout for r-2");
+    assert_eq!(testbed.operator.audit().await?.paid_out, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not() -> Result<()> {
+    let (testbed, _stand_in, _, cli) = behind_a_stand_in().await?;
+    cli.balance().await?;
+    let restored = backup_of(&testbed, &cli, "backup")?;
+    let mut vouchers = Vec::new();
+    for payee in ["r-0", "r-1", "r-2", "r-3"] {
+        vouchers.push(withdraw(&cli, "0.10", payee).await?);
+    }
+    redeem(&testbed, &vouchers[0]).await?;
+    fails(withdraw(&restored, "0.10", "r-0").await, "redeemed already");
+    fails(withdraw(&restored, "all", "r-4").await, "add --new");
+    for (payee, at) in [("r-2", 2), ("r-1", 1)] {
+        assert_eq!(withdraw(&restored, "all", payee).await?, vouchers[at]);
+    }
+    assert_eq!(testbed.operator.audit().await?.paid_out, (40 * CENT).into());
+    restored.run(&["withdraw", "0.10", "--payee", "r-4", "--new"]).await?;
+    assert_eq!(add_up(&testbed, &Wallet::open(&restored.0)?).await?, 50 * CENT);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restored_wallet_books_a_redeemed_payout_as_withdrawn() -> Result<()> {
+    let (testbed, _stand_in, _, cli) = behind_a_stand_in().await?;
+    cli.balance().await?;
+    let restored = backup_of(&testbed, &cli, "backup")?;
+    redeem(&testbed, &withdraw(&cli, "0.40", "r-1").await?).await?;
+    assert_eq!(figures(&restored, &[]).await?, [60 * CENT - FEE, 40 * CENT]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket() -> Result<()> {
+    let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
+    fund(&testbed, &wallet, "2").await?;
+    cli.call("first").await?;
+    let before = figures(&cli, &[]).await?;
+    let is_a_look = |request: &http::Request<Bytes>| request.uri().path().starts_with(REFUNDS_PATH);
+    for in_a_look_up in [false, true] {
+        let mut lie = Some(Act::Reply(409, refusal("paid_out", false)));
+        stand_in.take();
+        stand_in.rule(move |request| {
+            let is_it = if in_a_look_up { is_a_look(request) } else { spend_in(request).is_some() };
+            lie.take_if(|_| is_it).unwrap_or(Act::Pass)
+        });
+        match in_a_look_up {
+            true => assert_eq!(figures(&cli, &[]).await?[1], 0),
+            false => fails(cli.call("refused").await, "paid_out"),
+        }
+        let seen = stand_in.take().into_iter().filter(|it| is_a_look(&it.request));
+        let shown = std::collections::BTreeSet::from_iter(
+            seen.map(|it| it.request.uri().path().to_owned()),
+        );
+        assert!(shown.len() <= 1, "{shown:?}");
+        assert_eq!(figures(&cli, &[]).await?, before);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn all_is_never_a_part_and_a_failure_names_its_cause() -> Result<()> {
+    let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
+    fund(&testbed, &wallet, "2").await?;
+    cli.run(&["sign", CHAT, "--data", &chat("never sent")]).await?;
+    for amount in ["all", "2.50"] {
+        fails(withdraw(&cli, amount, "r-1").await, "held up by spends");
+    }
+    stand_in.rule(|request| match request.uri().path().starts_with(REFUNDS_PATH) {
+        true => Act::Reply(503, refusal("shard_unavailable", true)),
+        false => Act::Pass,
+    });
+    fails(withdraw(&cli, "2.50", "r-1").await, "shard_unavailable");
+    stand_in.rule(|_| Act::Pass);
+    cli.run(&["cancel"]).await?;
+    withdraw(&cli, "all", "r-1").await?;
+    assert_eq!(add_up(&testbed, &wallet).await?, 299 * CENT);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_meets_a_rotation_crosses_and_goes_on() -> Result<()> {
+    let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
+    stand_in.next_spend(Act::Freeze);
+    let mut killed =
+        cli.command(&["withdraw", "1", "--payee", "r-1"]).stderr(Stdio::null()).spawn()?;
+    let is_saved = async || Ok((cli.balance().await?.1 > 0).then_some(()));
+    eventually("the payout is begun", is_saved).await?;
+    killed.kill().await?;
+    fund(&testbed, &wallet, "1").await?;
+
+    // The next offer is lost, and the switch comes while its repeats are refused for now.
+    let (offered, mut has_offered) = tokio::sync::watch::channel(false);
+    let (switched, has_switched) = tokio::sync::watch::channel(false);
+    stand_in.rule(move |request| match spend_in(request) {
+        Some(_) if !offered.send_replace(true) => Act::LoseRequest,
+        Some(_) if !*has_switched.borrow() => Act::Reply(503, refusal("overloaded", true)),
+        _ => Act::Pass,
+    });
+    let switch = async {
+        has_offered.wait_for(|it| *it).await?;
+        operator(&testbed, &["rotate", "--now"]).await?;
+        until_gateways_are_current(&testbed).await?;
+        anyhow::Ok(switched.send(true)?)
+    };
+    let (voucher, ()) = tokio::try_join!(withdraw(&cli, "1", "r-1"), switch)?;
+    assert_eq!(redeem(&testbed, &voucher).await?["status"], "redeemed");
+    assert_eq!(add_up(&testbed, &wallet).await?, DOLLAR);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_restore()
+-> Result<()> {
+    let mut testbed = paying().await?;
+    let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    let (backup, voids) = (testbed.scratch("ledger.backup"), testbed.scratch("voided.txt"));
+    let [backup, voids] = [&backup, &voids].map(|path| path.to_str().unwrap());
+    let mut vouchers = Vec::new();
+    for payee in ["r-1", "r-2"] {
+        operator(&testbed, &["backup", backup]).await?;
+        vouchers.push(withdraw(&cli, "0.90", payee).await?);
+        operator(&testbed, &["payouts", "void", vouchers.last().unwrap()]).await?;
+        assert_eq!(figures(&cli, &["--catch-up"]).await?[1], 0);
+        assert_eq!(add_up(&testbed, &wallet).await?, 0);
+    }
+    let paid = withdraw(&cli, "0.90", "r-3").await?;
+    redeem(&testbed, &paid).await?;
+    fails(operator(&testbed, &["payouts", "void", &paid]).await, "cannot be voided");
+
+    restore_ledger(&mut testbed, backup).await?;
+    let resume = ["payouts", "resume", "--redemptions", "1", "--voids", "2"];
+    std::fs::write(voids, &paid)?;
+    operator(&testbed, &["payouts", "replay", voids]).await?;
+    fails(operator(&testbed, &resume[..4]).await, "knows of 1 voids");
+    fails(operator(&testbed, &resume).await, "only 1 of billing's 2 voids");
+    std::fs::write(voids, vouchers.concat())?;
+    operator(&testbed, &["payouts", "replay", "--voids", voids]).await?;
+    operator(&testbed, &resume).await?;
+    for voucher in &vouchers {
+        fails(redeem(&testbed, voucher).await, "lapsed");
+    }
+    assert_eq!(add_up(&testbed, &wallet).await?, 90 * CENT);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_paid() -> Result<()>
+{
+    let mut testbed = with_a_short_lifetime().await?;
+    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    let backup = testbed.scratch("ledger.backup").to_str().unwrap().to_owned();
+    operator(&testbed, &["backup", &backup]).await?;
+    let voucher = withdraw(&cli, "0.90", "r-1").await?;
+    let last = testbed.head().await?.epoch + 12;
+    // Any command that does the upkeep will do, and may fail because an epoch has turned under it.
+    loop {
+        let shown = async { cli.run(&["renew"]).await.and(figures(&cli, &[]).await) };
+        if shown.await.is_ok_and(|[balance, withdrawn]| balance > 99 * CENT && withdrawn == 0) {
+            break;
+        }
+        ensure!(testbed.head().await?.epoch <= last, "the money has not come back");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    fails(redeem(&testbed, &voucher).await, "lapsed");
+    assert_eq!(testbed.operator.audit().await?.paid_out, 0);
+
+    restore_ledger(&mut testbed, &backup).await?;
+    let resume = ["payouts", "resume", "--redemptions", "0"];
+    fails(operator(&testbed, &resume).await, "quietmeter rotate");
+    operator(&testbed, &["rotate", "--now"]).await?;
+    operator(&testbed, &resume).await?;
+    fails(redeem(&testbed, &voucher).await, "lapsed");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_redemption_whose_answer_was_lost_is_paid_after_a_rotation_and_a_restore() -> Result<()> {
+    let mut testbed = paying().await?;
+    let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    let (backup, sent) = (testbed.scratch("ledger.backup"), testbed.scratch("sent.txt"));
+    let [backup, sent] = [&backup, &sent].map(|path| path.to_str().unwrap());
+    operator(&testbed, &["backup", backup]).await?;
+    let voucher = withdraw(&cli, "0.40", "r-1").await?;
+    // Billing saves a voucher before it sends it, and never hears this answer.
+    std::fs::write(sent, &voucher)?;
+    redeem(&testbed, &voucher).await?;
+    operator(&testbed, &["rotate", "--now"]).await?;
+    until_gateways_are_current(&testbed).await?;
+    cli.call("under the new key").await?;
+
+    restore_ledger(&mut testbed, backup).await?;
+    operator(&testbed, &["payouts", "replay", sent]).await?;
+    operator(&testbed, &["payouts", "resume", "--redemptions", "1"]).await?;
+    assert_eq!(redeem(&testbed, &voucher).await?["status"], "already_redeemed");
+    assert_eq!(add_up(&testbed, &wallet).await?, 40 * CENT);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_wallet_with_a_payout_catches_up_and_pays_while_the_ledger_is_down() -> Result<()> {
+    let mut testbed = paying().await?;
+    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    cli.balance().await?;
+    let restored = backup_of(&testbed, &cli, "backup")?;
+    redeem(&testbed, &withdraw(&cli, "0.40", "r-1").await?).await?;
+    let topology = testbed.operator.cluster.topology.clone();
+    for node in topology.with_role(NodeRole::Ledger) {
+        testbed.process(&node.name.to_string()).kill();
+    }
+    for copy in [&cli, &restored] {
+        assert_eq!(figures(copy, &["--catch-up"]).await?[1], 40 * CENT);
+        copy.call("without the ledger").await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,199 @@
+//! What becomes of a payout: whether to believe in one, when to ask about it, and how it ends.
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Epoch, Money, Payee, Salt, void_ages};
+use serde::{Deserialize, Serialize};
+
+use crate::core::lanes::{
+    Attempt, Earlier, Job, Lane, Lanes, Look, Millis, Purpose, Scene, Settled, Status, elapsed,
+    lane_of,
+};
+use crate::limits;
+
+/// A change in what has been paid out. The payee is unknown if another copy chose it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum PayoutNews {
+    Made(Option<Payee>, u64),
+    Lapsed(Option<Payee>, u64),
+}
+
+/// A claim on one of the wallet's tickets whose state, as a payout's does, leaves nothing in the lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EmptyClaim {
+    pub salt: Salt,
+    pub epoch: Epoch,
+    /// Its salt says that it is a payout's, and can tell for which payee. Those of 0.3.0 do not.
+    pub is_marked: bool,
+}
+
+/// What a lane knows about a payout of its ticket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(in crate::core::lanes) struct PayoutNotes {
+    /// A gateway has said that it was paid out, and has not shown that. All of it counts as pending.
+    pub is_rumoured: bool,
+    pub(super) claim: Option<EmptyClaim>,
+    /// The epoch in which a gateway last answered about it.
+    asked_in: Epoch,
+}
+
+impl PayoutNotes {
+    pub fn is_blank(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// A payout that another copy made, and that has been redeemed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(in crate::core::lanes) struct RedeemedElsewhere {
+    pub(super) ticket: TicketId,
+    pub(super) amount: Money,
+    pub(super) claim: EmptyClaim,
+}
+
+impl Lanes {
+    /// Takes in a gateway's word that `ticket` was paid out, with the claim that it showed.
+    ///
+    /// That word is not signed, and a provider can echo any claim that this wallet has sent it. So it
+    /// holds only for a payout that the wallet asked for, or with a claim that only a copy could have
+    /// made. `None` otherwise: the ticket is undecided, and its lane alone waits for another look.
+    pub fn paid_out(
+        &mut self,
+        ticket: TicketId,
+        shown: Option<EmptyClaim>,
+        (epoch, now): (Epoch, Millis),
+    ) -> Option<Settled> {
+        let Some(lane) = self.at(ticket) else { return Some(Settled::default()) };
+        let is_own = lane.attempts.iter().any(|attempt| attempt.purpose == Purpose::Payout);
+        if !lane.paid_out && !is_own && shown.is_none_or(|claim| lane.has_sent(claim.salt)) {
+            // Gateways of 0.3.0 show no claim, and catching up must get past their true word too.
+            (lane.payout.is_rumoured, lane.unchecked, lane.failed_at) = (true, false, Some(now));
+            lane.look = Some(Look { at: now, in_progress: true });
+            self.tidy_up();
+            return None;
+        }
+        let is_news = !std::mem::replace(&mut lane.paid_out, true);
+        let claim = lane.payout.claim.or(shown);
+        lane.payout = PayoutNotes { is_rumoured: false, claim, asked_in: epoch };
+        let (amount, by_a_copy) = (lane.funds(), is_news && !is_own);
+        let fell_behind = by_a_copy && !lane.unchecked;
+        self.news_in_pass |= by_a_copy;
+        if fell_behind {
+            self.fall_behind();
+        }
+        let lane = self.at(ticket).expect("it was just there");
+        (lane.unchecked, lane.failed_at, lane.held_for) = (false, None, None);
+        (lane.left_behind, lane.look) = (false, Some(Look { at: now, in_progress: false }));
+        // It will send nothing.
+        self.end_holds_for(ticket);
+        self.tidy_up();
+        let payout = is_news.then(|| PayoutNews::Made(self.payee_of(ticket), amount));
+        Some(Settled { payout, fell_behind, ..Settled::default() })
+    }
+
+    /// Call before `settle`, for a refund ticket of nothing whose claim is a marked one. Nothing else
+    /// tells another copy's redeemed payout from a call that used up its whole lane.
+    pub fn was_redeemed(&mut self, ticket: TicketId, claim: EmptyClaim) {
+        if let Some(lane) = self.at(ticket) {
+            lane.payout.claim = Some(claim);
+        }
+    }
+
+    /// Takes in that a ticket is not found, if it was paid out. After a lifetime that is as it should
+    /// be. Before, the word that it was paid out counts for nothing unless a voucher came with it.
+    pub fn payout_not_found(&mut self, ticket: TicketId, scene: &Scene) -> Option<PayoutNews> {
+        let payee = self.payee_of(ticket);
+        let has_voucher =
+            self.withdrawals.iter().any(|it| it.ticket == ticket && it.voucher.is_some());
+        let lane = self.at(ticket)?;
+        if !lane.paid_out || !has_voucher && scene.epoch <= lane.born.saturating_add(scene.lifetime)
+        {
+            lane.payout = PayoutNotes::default();
+            let was_believed = std::mem::take(&mut lane.paid_out);
+            return was_believed.then(|| PayoutNews::Lapsed(payee, lane.funds()));
+        }
+        (lane.unchecked, lane.look) = (false, Some(Look { at: scene.now, in_progress: false }));
+        lane.payout.asked_in = scene.epoch;
+        // In an ended generation it would otherwise hold up the crossing for good.
+        if !lane.is_current(scene) || scene.epoch > lane.paid_in().saturating_add(scene.lifetime) {
+            self.closed_payouts += self.lanes.remove(&lane_of(ticket)).map_or(0, |it| it.funds());
+        }
+        self.tidy_up();
+        None
+    }
+
+    /// For `settle`, before it moves the lane on to a ticket that holds `left`.
+    pub(in crate::core::lanes) fn close_payout(
+        &mut self,
+        spent: TicketId,
+        own: Option<&(Attempt, Money)>,
+        left: Money,
+    ) -> Option<PayoutNews> {
+        let (lane, payee) = (self.holding(spent)?, self.payee_of(spent));
+        let (claim, taken) = (lane.payout.claim, lane.funds().saturating_sub(left.nanos()));
+        let redeemed = match own {
+            _ if lane.paid_out => taken,
+            Some((attempt, charge)) if attempt.purpose == Purpose::Payout => charge.nanos(),
+            None if claim.is_some() => taken,
+            _ => 0,
+        };
+        let news = match lane.paid_out {
+            true => (left > Money::ZERO).then_some(PayoutNews::Lapsed(payee.clone(), left.nanos())),
+            false => (redeemed > 0).then_some(PayoutNews::Made(payee.clone(), redeemed)),
+        };
+        self.closed_payouts += redeemed;
+        self.withdrawals.retain(|it| it.ticket != spent || redeemed > 0);
+        let amount = Money::from_nanos(redeemed).filter(|_| redeemed > 0 && payee.is_none());
+        if let Some((amount, claim)) = amount.zip(claim.filter(|claim| claim.is_marked)) {
+            self.redeemed_elsewhere.push(RedeemedElsewhere { ticket: spent, amount, claim });
+        }
+        news
+    }
+
+    /// Asks about a payout that is old enough to be voided, so that its money is back before it would
+    /// expire (W6). Such a look-up names the customer. So a wallet that `may_wait` makes it in an epoch of
+    /// chance and away from its calls, until half of the time for it has gone.
+    pub(in crate::core::lanes) fn reclaim(&self, may_wait: bool, scene: &Scene) -> Option<Job> {
+        let (first, slack) = (void_ages(scene.lifetime).start, scene.lifetime / 4);
+        let is_unused = |lane: &Lane| elapsed(lane.used_at, scene.now) >= limits::IDLE;
+        let start = |lane: &Lane| match may_wait {
+            false => first,
+            true if slack > 0 && scene.busy.is_empty() && self.lanes.values().all(is_unused) => {
+                first + 1 + (lane.ticket.lane() % u64::from(slack)) as Epoch
+            }
+            true => first + slack,
+        };
+        let is_due = |lane: &&Lane| {
+            lane.paid_out
+                && self.status(lane, scene) == Status::PaidOut
+                && lane.is_current(scene)
+                // Once more after its lifetime, when the last answer may have been lost.
+                && lane.payout.asked_in < scene.epoch
+                && lane.payout.asked_in <= lane.paid_in().saturating_add(scene.lifetime)
+                && !lane.is_resting(scene)
+                && scene.epoch >= lane.paid_in().saturating_add(start(lane))
+        };
+        self.lanes.values().find(is_due).map(|lane| Job::Look { lane: lane.id() })
+    }
+}
+
+impl Lane {
+    /// Whether a payout of it is known to have been redeemed, given a refund ticket of this `amount`.
+    /// No copy can then have gone on from it, so that ticket is no reason to catch up.
+    pub(in crate::core::lanes) fn ends_with(&self, amount: Money) -> bool {
+        self.paid_out && amount == Money::ZERO
+    }
+
+    fn has_sent(&self, salt: Salt) -> bool {
+        let is_it = |(Earlier::Claim(it, ..) | Earlier::Salt(it)): &Earlier| *it == salt;
+        self.attempts.iter().any(|it| it.claim.salt == salt || it.earlier.iter().any(is_it))
+    }
+
+    /// The epoch of its payout, or an earlier one where the wallet cannot be sure.
+    fn paid_in(&self) -> Epoch {
+        let own = self.attempts.iter().filter(|attempt| attempt.purpose == Purpose::Payout);
+        let first = own.map(|attempt| attempt.claim.epoch).min();
+        let made = self.payout.claim.map(|claim| claim.epoch).or(first);
+        made.unwrap_or(0).max(self.born)
+    }
+}

@@ -1,0 +1,157 @@
+use std::collections::BTreeSet;
+
+use quietmeter_credit::TicketId;
+
+use crate::core::lanes::tests::{CENT, DOLLAR, funded, run_with_faults_in};
+use crate::core::lanes::{Lanes, Purpose, Totals};
+use crate::core::model::{FEE, Gateways, Goal, World, money, payee};
+
+fn withdraw(world: &mut World, payee: u64, amount: u64) {
+    world.start(Goal::Withdraw(payee, money(amount), world.now));
+    world.finish();
+}
+
+#[test]
+fn money_is_conserved_and_a_payee_gets_one_payout_through_any_faults() {
+    use rayon::prelude::*;
+    let seeds = std::env::var("WALLET_SEEDS").map_or(500, |seeds| seeds.parse().unwrap());
+    let run = |seed: u64| {
+        let mut world = run_with_faults_in(seed, seed % 4 < 2, |world| world.payees = 30);
+        for _ in 0..3 {
+            world.now += 10_000_000;
+            world.start(Goal::Upkeep);
+            world.finish();
+        }
+        let Totals { balance, pending, expired, unresolved, .. } = world.totals();
+        let store = &world.store;
+        let paid_out: u64 = store.payouts.values().map(|(_, amount)| amount).sum();
+        let all = balance + expired + unresolved + store.charged + paid_out;
+        assert_eq!((all, pending), (store.deposited, 0), "seed {seed}");
+        // A backup knows nothing of the payees that came after it.
+        if !seed.is_multiple_of(2) {
+            let payees = store.payouts.values().map(|(digest, _)| *digest.as_bytes());
+            assert_eq!(BTreeSet::from_iter(payees).len(), store.payouts.len(), "seed {seed}");
+        }
+        assert_eq!(world.lanes.withdrawn(), paid_out, "seed {seed}");
+        (store.payouts.len(), store.lapses)
+    };
+    let add = |one: (usize, usize), other: (usize, usize)| (one.0 + other.0, one.1 + other.1);
+    let (payouts, lapses) = (0..seeds).into_par_iter().map(run).reduce(|| (0, 0), add);
+    println!("{payouts} payouts, and {lapses} that lapsed");
+    assert!(payouts.min(10 * lapses) as u64 > seeds, "the faults left too little to check");
+}
+
+#[test]
+fn a_whole_deposit_leaves_for_nothing_and_a_part_for_one_fee() {
+    for (amount, fees) in [(DOLLAR, 0), (CENT, FEE)] {
+        let mut world = funded(DOLLAR);
+        withdraw(&mut world, 1, amount);
+        assert_eq!((world.lanes.withdrawn(), world.store.charged), (amount, fees));
+        assert_eq!(world.totals().balance, DOLLAR - amount - fees);
+    }
+}
+
+#[test]
+fn a_payout_is_not_looked_up_while_it_is_young_and_its_generation_lasts() {
+    let mut world = funded(DOLLAR);
+    withdraw(&mut world, 1, DOLLAR);
+    for switches in [false, true] {
+        world.now += 10_000_000;
+        if switches {
+            world.switch();
+        }
+        for goal in [Goal::Upkeep, Goal::Check(world.now)] {
+            world.start(goal);
+            world.finish();
+        }
+        assert_eq!(world.looks > 0, switches);
+    }
+}
+
+fn run(world: &mut World, goal: Goal) {
+    world.start(goal);
+    world.finish();
+}
+
+/// A wallet with $1 and a payout of `amount`, which billing has redeemed or never will.
+fn with_a_payout(lifetime: u32, amount: u64, is_redeemed: bool) -> (World, (Lanes, Vec<TicketId>)) {
+    let attempt = |seed| {
+        let mut world = World::new(seed, lifetime);
+        world.deposit(DOLLAR);
+        let backup = world.backup();
+        withdraw(&mut world, 1, amount);
+        let ticket = *world.store.payouts.keys().next().unwrap();
+        (world.store.ticket(ticket).is_some() == is_redeemed).then_some((world, backup))
+    };
+    (0..).find_map(attempt).unwrap()
+}
+
+#[test]
+fn a_payout_ends_as_a_payment_or_as_credit_for_a_wallet_that_keeps_running() {
+    for (lifetime, is_redeemed) in (2..14).flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, _) = with_a_payout(lifetime, 40 * CENT, is_redeemed);
+        for _ in 0..3 * lifetime {
+            (world.epoch, world.now) = (world.epoch + 1, world.now + 10_000_000);
+            world.store.forget_before(world.epoch.saturating_sub(lifetime + 2));
+            run(&mut world, Goal::Upkeep);
+        }
+        let paid = if is_redeemed { 40 * CENT } else { 0 };
+        let (kept, withdrawn) = (world.totals().balance, world.lanes.withdrawn());
+        assert_eq!((kept + world.store.charged, withdrawn), (DOLLAR - paid, paid), "{lifetime}");
+        assert_eq!(world.looks, 1, "each look-up names the customer");
+    }
+}
+
+#[test]
+fn a_backup_counts_the_payout_that_it_missed_and_does_not_spend_it() {
+    for (gateways, is_redeemed) in
+        [(Gateways::Honest, false), (Gateways::Honest, true), (Gateways::Old, false)]
+    {
+        let (mut world, backup) = with_a_payout(365, 40 * CENT, is_redeemed);
+        world.gateways = gateways;
+        world.restore(&backup);
+        world.call(CENT, CENT, true, Purpose::Call);
+        world.finish();
+        let (Totals { balance, pending, .. }, withdrawn) =
+            (world.totals(), world.lanes.withdrawn());
+        assert_eq!((world.paid, balance + world.store.charged), (1, 60 * CENT));
+        let unproved = if gateways == Gateways::Old { 40 * CENT } else { 0 };
+        assert_eq!((pending, withdrawn), (unproved, 40 * CENT - unproved));
+        let found = Vec::from_iter(world.lanes.found_payouts().map(|it| (it.amount, it.is_open)));
+        assert_eq!(found, [(money(40 * CENT), !is_redeemed)]);
+    }
+}
+
+#[test]
+fn a_false_paid_out_takes_no_money_and_shows_no_other_ticket() {
+    use rayon::prelude::*;
+    let lies = |seed: u64| {
+        let mut world = run_with_faults_in(seed, seed % 4 == 1, |it| it.gateways = Gateways::Lying);
+        world.gateways = Gateways::Honest;
+        for _ in 0..3 {
+            world.now += 10_000_000;
+            let since = world.now;
+            run(&mut world, Goal::Cancel(since));
+        }
+        let Totals { balance, pending, expired, unresolved, .. } = world.totals();
+        let all = balance + expired + unresolved + world.store.charged;
+        assert_eq!((all, pending), (world.store.deposited, 0), "seed {seed}");
+        world.lies
+    };
+    // On even seeds backups are put back, and a claim that a backup has forgotten is a copy's.
+    assert!((0..200).into_par_iter().map(|half| lies(2 * half + 1)).sum::<usize>() > 1000);
+}
+
+#[test]
+fn a_deposit_near_its_end_is_paid_out_from_a_new_ticket_if_the_amount_leaves_a_fee() {
+    for (asks_for_all, paid) in [(true, 99 * CENT), (false, DOLLAR)] {
+        let mut world = funded(DOLLAR);
+        world.epoch += 360;
+        let most = world.lanes.most_payable(&world.scene()).nanos();
+        withdraw(&mut world, 1, if asks_for_all { most } else { DOLLAR });
+        world.epoch += 100;
+        let (lanes, scene) = (&world.lanes, world.scene());
+        let can_prove = lanes.can_prove(lanes.withdrawal(&payee(1)).unwrap(), &scene);
+        assert_eq!((lanes.withdrawn(), can_prove), (paid, asks_for_all));
+    }
+}

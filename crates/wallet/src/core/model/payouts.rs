@@ -1,0 +1,68 @@
+//! What the model's gateways say of payouts, truly or not.
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Claim, Money, void_ages};
+use rand::RngExt;
+
+use super::World;
+use crate::core::lanes::{EmptyClaim, Settled};
+
+/// How gateways speak of payouts.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Gateways {
+    #[default]
+    Honest,
+    /// As those of 0.3.0, they show no claim and void nothing.
+    Old,
+    /// Now and then they say `paid_out` of any ticket, with the best claim that they could forge.
+    Lying,
+}
+
+impl World {
+    /// The answer for a ticket that has been paid out, and has no refund ticket.
+    pub(super) fn say_paid_out(&mut self, ticket: TicketId) -> Option<Settled> {
+        let claim = empty(self.store.records[&ticket].message.claim);
+        let shown = (self.gateways != Gateways::Old).then_some(claim);
+        self.lanes.paid_out(ticket, shown, (self.epoch, self.now))
+    }
+
+    /// Whether a gateway has answered with a false `paid_out`. It echoes a claim of the wallet's own.
+    pub(super) fn lies_about(&mut self, ticket: TicketId) -> bool {
+        if self.gateways != Gateways::Lying || !self.rng.random_ratio(1, 8) {
+            return false;
+        }
+        let sent = self.network.iter().rfind(|message| message.draft.ticket == ticket);
+        let shown = sent.map(|message| empty(message.claim));
+        let before = (self.lanes.withdrawn(), self.lanes.is_behind());
+        self.lanes.paid_out(ticket, shown, (self.epoch, self.now));
+        assert_eq!(self.lanes.withdrawn(), before.0, "a lie was booked");
+        assert!(before.1 || !self.lanes.is_behind(), "a lie has made the wallet catch up");
+        self.lies += 1;
+        true
+    }
+
+    /// What comes before a gateway gives the refund ticket of `ticket`, and before the wallet settles it.
+    pub(super) fn close_payout(&mut self, ticket: TicketId) {
+        let store = &mut self.store;
+        let Some(record) = store.records.get_mut(&ticket).filter(|it| it.is_paid_out) else {
+            return;
+        };
+        let claim = record.message.claim;
+        let is_old = void_ages(self.lifetime).contains(&(self.epoch - claim.epoch));
+        match record.ticket {
+            None if is_old && self.gateways != Gateways::Old => {
+                record.sign(&store.schedule, Money::ZERO);
+                store.payouts.remove(&ticket);
+                store.lapses += 1;
+            }
+            Some(signed) if signed.refund.amount == Money::ZERO => {
+                self.lanes.was_redeemed(ticket, empty(claim));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn empty(Claim { salt, epoch, .. }: Claim) -> EmptyClaim {
+    EmptyClaim { salt, epoch, is_marked: true }
+}

@@ -1,0 +1,146 @@
+//! Which payout a `withdraw` means. Where that is not clear, it stops before any money moves.
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Dollars, Money, Payee, Voucher};
+
+use crate::core::Millis;
+use crate::core::lanes::{FoundPayout, Lanes, Scene, Withdrawal};
+use crate::error::{Error, Result};
+
+/// The payout to get a voucher for, if the payee has none yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WhichPayout {
+    /// A new one, unless another copy of the wallet has made one that may be for this payee.
+    Any,
+    /// A new one, whatever another copy has made for other or unknown payees.
+    New,
+    /// The one for that payee, and never a new one. Of the two vouchers, billing can redeem only one.
+    InsteadOf(Payee),
+}
+
+/// What the owner has asked for.
+#[derive(Clone)]
+pub(super) struct Order {
+    /// `None` for all.
+    pub amount: Option<Money>,
+    pub payee: Payee,
+    pub which: WhichPayout,
+    pub since: Millis,
+}
+
+pub(super) enum Choice {
+    /// The payee's own.
+    Begun(Money),
+    /// One that is to get the payee as a reference.
+    Existing(TicketId, Money),
+    New(Money),
+}
+
+impl Order {
+    pub fn payees(&self) -> impl Iterator<Item = &Payee> {
+        [Some(&self.payee), self.former()].into_iter().flatten()
+    }
+
+    pub fn may_be_new(&self, lanes: &Lanes) -> bool {
+        self.former().is_none() && lanes.withdrawal(&self.payee).is_none()
+    }
+
+    /// What a choice rests on. Once this has changed, no step may be taken for that choice.
+    pub fn grounds(&self, lanes: &Lanes) -> (Option<TicketId>, usize) {
+        (lanes.withdrawal(&self.payee).map(|it| it.ticket), lanes.found_payouts().count())
+    }
+
+    /// The voucher that the payee has already.
+    pub fn saved(&self, lanes: &Lanes) -> Result<Option<Voucher>> {
+        let Some(begun) = lanes.withdrawal(&self.payee) else { return Ok(None) };
+        let former = self.former().and_then(|former| lanes.withdrawal(former));
+        if former.is_some_and(|former| former.ticket != begun.ticket) {
+            return Err(Error::Input(format!("there is a payout for {} already", self.payee)));
+        }
+        self.check_amount(begun).map(|()| begun.voucher.clone())
+    }
+
+    /// For a payee that has no voucher.
+    pub fn choose(&self, lanes: &Lanes, scene: &Scene) -> Result<Choice> {
+        let provable = |it: &Withdrawal| match lanes.can_prove(it, scene) {
+            true => self.check_amount(it),
+            false => Err(Error::Input(format!(
+                "the payout for {} was redeemed already, or its credit is past its lifetime, so no \
+                 gateway gives a voucher for it again",
+                it.payee
+            ))),
+        };
+        if let Some(begun) = lanes.withdrawal(&self.payee) {
+            return provable(begun).map(|()| Choice::Begun(begun.amount));
+        }
+        if let Some(former) = self.former() {
+            let it = lanes.withdrawal(former).ok_or_else(|| {
+                Error::Input(format!(
+                    "there is no payout for {former}, so nothing was withdrawn. If it has lapsed, its \
+                     money is back in the balance, and can be withdrawn without --instead-of"
+                ))
+            })?;
+            return provable(it).map(|()| Choice::Existing(it.ticket, it.amount));
+        }
+        // Even one that was made for another payee may have been given this one since.
+        let fits = |it: &FoundPayout| {
+            self.which == WhichPayout::Any
+                && it.is_open
+                && self.amount.is_none_or(|asked| asked == it.amount)
+        };
+        match lanes.found_payouts().filter(fits).collect::<Vec<_>>()[..] {
+            [] => {}
+            [FoundPayout { ticket, amount, marked: None, .. }] => {
+                return Ok(Choice::Existing(ticket, amount));
+            }
+            ref several => return Err(self.unclear(several)),
+        }
+        match self.amount {
+            None if lanes.tied_up(scene) > 0 => Err(self.held_up(lanes, scene)),
+            asked => Ok(Choice::New(asked.unwrap_or(lanes.most_payable(scene)))),
+        }
+    }
+
+    /// Why money that the wallet has cannot be withdrawn just now.
+    pub fn held_up(&self, lanes: &Lanes, scene: &Scene) -> Error {
+        let tied_up = Dollars(lanes.tied_up(scene).into());
+        Error::NoVoucher(match lanes.failed_since(self.since) {
+            true => format!("the provider's store cannot be reached, which holds up {tied_up}"),
+            false => format!(
+                "{tied_up} is held up by spends that have not ended: let the calls finish, or take \
+                 back signed spends with `quietmeter wallet cancel`"
+            ),
+        })
+    }
+
+    fn former(&self) -> Option<&Payee> {
+        match &self.which {
+            WhichPayout::InsteadOf(former) => Some(former),
+            WhichPayout::Any | WhichPayout::New => None,
+        }
+    }
+
+    fn check_amount(&self, Withdrawal { payee, amount, .. }: &Withdrawal) -> Result<()> {
+        match self.amount.is_none_or(|asked| asked == *amount) {
+            true => Ok(()),
+            false => Err(Error::Input(format!(
+                "the payout for {payee} is of {amount}. Give that amount for its voucher, or ask the \
+                 provider for another reference"
+            ))),
+        }
+    }
+
+    fn unclear(&self, found: &[FoundPayout]) -> Error {
+        let describe = |it: &FoundPayout| match it.marked {
+            Some(_) => format!("{} for another reference", it.amount),
+            None => format!("{} for an unknown reference", it.amount),
+        };
+        Error::Input(format!(
+            "nothing was withdrawn, since {} may be meant for a payout that another copy of this \
+             wallet has made: {}. For the voucher of one of those, give its amount, and its first \
+             reference as --instead-of if that was another. For a new payout, add --new",
+            self.payee,
+            found.iter().map(describe).collect::<Vec<_>>().join(", ")
+        ))
+    }
+}
