@@ -8,10 +8,9 @@ use arc_swap::ArcSwapOption;
 use quietmeter_protocol::{Deployment, DeploymentId, Sector, api};
 use quietmeter_transport::Backoff;
 use rand::seq::IteratorRandom;
-use tokio_rustls::TlsConnector;
 
 use crate::link::{Link, Origin};
-use crate::{Config, limits, trust};
+use crate::{Config, GatewayTrust, limits};
 
 const SECTOR: &str = "{sector}";
 
@@ -19,7 +18,7 @@ pub struct Gateways {
     /// Those that share the sectors, and then the spares.
     all: Vec<Gateway>,
     usual: usize,
-    tls: TlsConnector,
+    trust: GatewayTrust,
     id: OnceLock<DeploymentId>,
     deployment: OnceLock<Deployment>,
 }
@@ -60,7 +59,7 @@ impl Gateways {
         let gateways = Arc::new(Self {
             all: usual.chain(spares.into_iter().map(|origin| gateway(origin, few))).collect(),
             usual: count,
-            tls: trust::connector(config.ca_pem.as_deref())?,
+            trust: config.trust.clone(),
             id: config.deployment.map(OnceLock::from).unwrap_or_default(),
             deployment: OnceLock::new(),
         });
@@ -127,7 +126,7 @@ impl Gateways {
     }
 
     async fn open(&self, origin: &Origin) -> Result<Arc<Link>> {
-        let link = Link::open(origin, &self.tls).await?;
+        let link = Link::open(origin, &self.trust.connector()).await?;
         let json = link.get(api::DEPLOYMENT_PATH, limits::DOCUMENT_BYTES, limits::CONNECT_TIME);
         let json = json.await.context("a gateway must speak HTTP/2, which 0.2.0 does not")?;
         let deployment = json.and_then(|json| serde_json::from_slice::<Deployment>(&json).ok());

@@ -32,6 +32,7 @@ use cache::Cache;
 use gateways::Gateways;
 use shares::{Address, Resource, Shares};
 use strain::Strain;
+pub use trust::GatewayTrust;
 
 /// Gives the certificate for each new connection, so that it can be renewed meanwhile.
 pub type Certificate = Arc<dyn Fn() -> Arc<rustls::ServerConfig> + Send + Sync>;
@@ -45,8 +46,7 @@ pub struct Config {
     pub gateways: Vec<String>,
     /// Gateways that take calls only when none of the others can.
     pub spares: Vec<String>,
-    /// Certificates to trust in gateways, beside the system's.
-    pub ca_pem: Option<String>,
+    pub trust: GatewayTrust,
     /// `None` serves the deployment of the first gateway that answers.
     pub deployment: Option<DeploymentId>,
     pub threads: NonZeroUsize,

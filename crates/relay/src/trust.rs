@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use rustls::client::WebPkiServerVerifier;
+use arc_swap::ArcSwap;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -15,35 +15,50 @@ use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, Signatur
 use tokio_rustls::TlsConnector;
 use x509_parser::extensions::GeneralName;
 
-#[derive(Debug)]
-struct Trust {
-    given: Vec<CertificateDer<'static>>,
-    names: Vec<ServerName<'static>>,
-    /// `None` on a system that has no authorities, when none was given either.
-    authorities: Option<Arc<WebPkiServerVerifier>>,
-    provider: Arc<rustls::crypto::CryptoProvider>,
+/// Whom a relay trusts in gateways. Clones share a [renewal](Self::renew).
+#[derive(Clone)]
+pub struct GatewayTrust(Arc<ArcSwap<ClientConfig>>);
+
+impl GatewayTrust {
+    /// The system's authorities, and the authorities and certificates in `pem`.
+    pub fn new(pem: Option<&str>) -> Result<Self> {
+        Ok(Self(Arc::new(ArcSwap::from_pointee(config(pem)?))))
+    }
+
+    /// Has new connections go by `pem` instead.
+    pub fn renew(&self, pem: &str) -> Result<()> {
+        config(Some(pem)).map(|config| self.0.store(config.into()))
+    }
+
+    pub(crate) fn connector(&self) -> TlsConnector {
+        self.0.load_full().into()
+    }
 }
 
-/// Trusts the system's authorities, and the authorities and certificates in `pem`.
-pub fn connector(pem: Option<&str>) -> Result<TlsConnector> {
+#[derive(Debug)]
+struct Trust {
+    usual: quietmeter_trust::Trust,
+    /// A name of each certificate that was given.
+    names: Vec<ServerName<'static>>,
+}
+
+fn config(pem: Option<&str>) -> Result<ClientConfig> {
     let text = pem.unwrap_or_default().trim_start_matches('\u{feff}');
     let given: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes()).flatten().collect();
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(given.clone());
-    ensure!(pem.is_none() || !roots.is_empty(), "the CA file holds no certificate in PEM form");
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let authorities = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
+    let (readable, _) = RootCertStore::empty().add_parsable_certificates(given.clone());
+    ensure!(pem.is_none() || readable > 0, "the CA file holds no certificate in PEM form");
     let names = given.iter().filter_map(first_name).collect();
-    let builder = ClientConfig::builder_with_provider(provider.clone());
-    let trust = Trust { given, names, authorities: authorities.build().ok(), provider };
+    let system = rustls_native_certs::load_native_certs().certs;
+    let trust = Trust { usual: quietmeter_trust::Trust::new(given, system), names };
+    let builder =
+        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
     let mut config = builder
         .with_safe_default_protocol_versions()?
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(trust))
         .with_no_client_auth();
     config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(Arc::new(config).into())
+    Ok(config)
 }
 
 fn first_name(certificate: &CertificateDer) -> Option<ServerName<'static>> {
@@ -66,13 +81,11 @@ impl ServerCertVerifier for Trust {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if self.given.iter().any(|given| given == shown) {
+        if self.usual.names(shown) {
             return Ok(ServerCertVerified::assertion());
         }
-        let authorities =
-            self.authorities.as_ref().ok_or(rustls::CertificateError::UnknownIssuer)?;
         let verify =
-            |name: &ServerName| authorities.verify_server_cert(shown, chain, name, ocsp, now);
+            |name: &ServerName| self.usual.verify_server_cert(shown, chain, name, ocsp, now);
         verify(host)
             .or_else(|cause| self.names.iter().find_map(|name| verify(name).ok()).ok_or(cause))
     }
@@ -83,8 +96,7 @@ impl ServerCertVerifier for Trust {
         shown: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        let algorithms = &self.provider.signature_verification_algorithms;
-        rustls::crypto::verify_tls12_signature(message, shown, signature, algorithms)
+        self.usual.verify_tls12_signature(message, shown, signature)
     }
 
     fn verify_tls13_signature(
@@ -93,12 +105,11 @@ impl ServerCertVerifier for Trust {
         shown: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        let algorithms = &self.provider.signature_verification_algorithms;
-        rustls::crypto::verify_tls13_signature(message, shown, signature, algorithms)
+        self.usual.verify_tls13_signature(message, shown, signature)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.provider.signature_verification_algorithms.supported_schemes()
+        self.usual.supported_verify_schemes()
     }
 }
 
@@ -118,7 +129,12 @@ mod tests {
         let config = config.with_single_cert(vec![shown.der().clone()], key).unwrap();
         let (near, far) = tokio::io::duplex(64 << 10);
         tokio::spawn(tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(far));
-        connector(Some(pem)).unwrap().connect("inner".try_into().unwrap(), near).await.is_ok()
+        GatewayTrust::new(Some(pem))
+            .unwrap()
+            .connector()
+            .connect("inner".try_into().unwrap(), near)
+            .await
+            .is_ok()
     }
 
     #[tokio::test]

@@ -7,9 +7,10 @@ use anyhow::{Context, ensure};
 use quietmeter_meter::dialect::headers::is_a_location;
 use quietmeter_mux::{Client, Fields};
 use quietmeter_protocol::FORWARDED_HEADERS;
+use quietmeter_trust::Trust;
+use rustls::ClientConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
@@ -69,7 +70,8 @@ impl Backend {
         if scheme == "https" {
             let name =
                 ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).context(FORM)?;
-            backend.tls = Some((connector(rustls_native_certs::load_native_certs().certs)?, name));
+            let system = rustls_native_certs::load_native_certs().certs;
+            backend.tls = Some((connector(Trust::new(Vec::new(), system))?, name));
         }
         Ok(backend)
     }
@@ -90,7 +92,7 @@ impl Backend {
         let roots = roots.ok().filter(|roots| !roots.is_empty());
         let roots = roots.context("the backend's authority is not a PEM certificate")?;
         let (_, name) = self.tls.context("only an https:// backend has a certificate to trust")?;
-        Ok(Self { tls: Some((connector(roots)?, name)), ..self })
+        Ok(Self { tls: Some((connector(Trust::new(roots, Vec::new()))?, name)), ..self })
     }
 
     pub(super) fn address(&self) -> &str {
@@ -231,13 +233,12 @@ pub(super) enum Connection {
     Shared(Client),
 }
 
-fn connector(certificates: Vec<CertificateDer<'static>>) -> anyhow::Result<TlsConnector> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
+fn connector(trust: Trust) -> anyhow::Result<TlsConnector> {
     let mut config =
         ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(trust))
             .with_no_client_auth();
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     Ok(Arc::new(config).into())

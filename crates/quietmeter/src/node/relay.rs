@@ -9,10 +9,10 @@ use anyhow::{Context, Result};
 use quietmeter_deploy::{Bundle, Memory, NodeRole, files};
 use quietmeter_gateway::PublicTls;
 use quietmeter_protocol::DeploymentId;
-use quietmeter_relay::{Certificate, Config};
+use quietmeter_relay::{Certificate, Config, GatewayTrust};
 use tokio::sync::watch;
 
-use super::{admin, roles};
+use super::{admin, reload, roles};
 use crate::output::print;
 use crate::process;
 
@@ -36,7 +36,7 @@ pub struct Args {
     /// That certificate's private key, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_chain")]
     tls_key: Option<PathBuf>,
-    /// Also trust these PEM certificates in gateways
+    /// Also trust these PEM certificates in gateways. A changed file is read within a second
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
     /// Serve /metrics here, in plain HTTP. Keep it off the internet
@@ -65,7 +65,7 @@ pub async fn run(args: Args) -> Result<()> {
     let tls = args.tls_chain.zip(args.tls_key).map(|(chain, key)| roles::follow_tls(chain, key));
     let config = Config {
         tls: tls.transpose()?.map(certificate),
-        ca_pem: args.ca.as_deref().map(files::read_filled).transpose()?,
+        trust: follow_trust(args.ca)?,
         listener: bind(&args.listen)?,
         gateways: args.gateways,
         spares: args.spares,
@@ -90,7 +90,7 @@ pub(super) fn of_bundle(bundle: &Bundle) -> Result<Config> {
     let tls = node.tls.as_ref().map(|tls| roles::public_tls(bundle, tls));
     Ok(Config {
         tls: tls.transpose()?.map(certificate),
-        ca_pem: upstream.ca.map(|file| files::read_filled(&bundle.path(&file))).transpose()?,
+        trust: follow_trust(upstream.ca.map(|file| bundle.path(&file)))?,
         listener: bind(&roles::listen(bundle))?,
         gateways: upstream.gateways,
         spares: upstream.spares,
@@ -99,6 +99,18 @@ pub(super) fn of_bundle(bundle: &Bundle) -> Result<Config> {
         calls_per_address: node.calls_per_address.unwrap_or(Config::CALLS_PER_ADDRESS),
         memory: node.memory.map_or(Config::MEMORY, Memory::bytes),
     })
+}
+
+/// The file may hold the gateways' own certificates, which are renewed while the relay runs.
+fn follow_trust(file: Option<PathBuf>) -> Result<GatewayTrust> {
+    let trust = GatewayTrust::new(file.as_deref().map(files::read_filled).transpose()?.as_deref())?;
+    if let Some(file) = file {
+        let followed = trust.clone();
+        reload::follow("ca", vec![file.clone()], move || {
+            followed.renew(&files::read_filled(&file)?)
+        });
+    }
+    Ok(trust)
 }
 
 fn bind(address: &str) -> Result<TcpListener> {

@@ -4,6 +4,7 @@ mod accidents;
 mod ahead;
 mod apps;
 mod caps;
+mod certificates;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;

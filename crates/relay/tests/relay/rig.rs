@@ -234,7 +234,7 @@ impl Rig {
             tls: None,
             gateways: gateways.iter().map(|gateway| gateway.url.clone()).collect(),
             spares: Vec::new(),
-            ca_pem: None,
+            trust: quietmeter_relay::GatewayTrust::new(None).unwrap(),
             deployment: None,
             threads: NonZeroUsize::new(2).unwrap(),
             calls_per_address: Config::CALLS_PER_ADDRESS,

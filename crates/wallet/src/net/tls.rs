@@ -2,15 +2,12 @@
 
 use std::sync::{Arc, OnceLock};
 
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor, verify_server_name};
-use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs};
+use quietmeter_trust::{Trust, lacks_an_issuer};
+use rustls::client::Resumption;
+use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::server::ParsedCertificate;
-use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
-};
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{CertificateError, ClientConfig, RootCertStore};
 use tokio_rustls::TlsConnector;
 
 use super::{Address, Io, describe};
@@ -46,15 +43,12 @@ impl Tls {
 
     fn connector(&self) -> &TlsConnector {
         self.connector.get_or_init(|| {
-            let (mut roots, named) =
-                (RootCertStore::empty(), self.private.clone().unwrap_or_default());
-            roots.add_parsable_certificates(named.clone());
-            if self.private.is_none() || self.is_for_relays {
-                roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-            }
+            let system = match self.private.is_none() || self.is_for_relays {
+                true => rustls_native_certs::load_native_certs().certs,
+                false => Vec::new(),
+            };
+            let trust = Trust::new(self.private.clone().unwrap_or_default(), system);
             let provider = Arc::new(aws_lc_rs::default_provider());
-            let algorithms = provider.signature_verification_algorithms;
-            let trust = Trust { roots, named, algorithms };
             let mut config = ClientConfig::builder_with_provider(provider)
                 .with_protocol_versions(&[&rustls::version::TLS13])
                 .expect("the provider has TLS 1.3")
@@ -99,7 +93,7 @@ impl Tls {
 
 fn explain(flaw: &CertificateError, to: &Address) -> String {
     match flaw {
-        _ if *flaw == CertificateError::UnknownIssuer || is_an_authority(flaw) => {
+        _ if lacks_an_issuer(flaw) => {
             "its certificate is from nobody whom the wallet trusts. If you do, name that \
              certificate or its issuer's with --ca"
                 .into()
@@ -108,61 +102,5 @@ fn explain(flaw: &CertificateError, to: &Address) -> String {
             format!("its certificate does not have {} as a subjectAltName", to.host)
         }
         _ => format!("its certificate is refused: {flaw}"),
-    }
-}
-
-fn is_an_authority(flaw: &CertificateError) -> bool {
-    matches!(flaw, CertificateError::Other(other)
-        if other.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity))
-}
-
-/// The usual checks, with one exception. `openssl req -x509` marks its certificate as an
-/// authority's, and a server may present such a one if the owner has named that very certificate.
-#[derive(Debug)]
-struct Trust {
-    roots: RootCertStore,
-    named: Vec<CertificateDer<'static>>,
-    algorithms: WebPkiSupportedAlgorithms,
-}
-
-impl ServerCertVerifier for Trust {
-    fn verify_server_cert(
-        &self,
-        own: &CertificateDer,
-        chain: &[CertificateDer],
-        name: &ServerName,
-        _ocsp: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        let (parsed, all) = (ParsedCertificate::try_from(own)?, self.algorithms.all);
-        match verify_server_cert_signed_by_trust_anchor(&parsed, &self.roots, chain, now, all) {
-            // Its dates are checked before its role, so they are good.
-            Err(rustls::Error::InvalidCertificate(flaw))
-                if is_an_authority(&flaw) && self.named.contains(own) => {}
-            other => other?,
-        }
-        verify_server_name(&parsed, name).map(|()| ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        rustls::crypto::verify_tls13_signature(message, certificate, signed, &self.algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.algorithms.supported_schemes()
     }
 }
