@@ -1,20 +1,25 @@
 //! All that is particular to Unix.
 
 use std::fs::{self, File, Metadata};
-use std::io::{self, IsTerminal};
+use std::io;
+use std::net::SocketAddr;
 pub(crate) use std::os::unix::fs::FileExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use futures_util::StreamExt;
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::exfiltrator::WithOrigin;
+use signal_hook::low_level::siginfo::{Cause, Origin};
+use signal_hook_tokio::SignalsInfo;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::process::Child;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::limits;
 
@@ -65,6 +70,26 @@ pub(crate) fn keep_alive(socket: &TcpStream) -> io::Result<()> {
     SockRef::from(socket).set_tcp_keepalive(&probes.with_retries(TRIES))
 }
 
+/// Whether the connection from `peer` to `own`, both on this machine, is held by this process's user.
+#[cfg(target_os = "linux")]
+pub(crate) fn is_own_users(peer: SocketAddr, own: SocketAddr) -> bool {
+    let plain = |it: SocketAddr| (it.ip().to_canonical(), it.port());
+    // Java reaches IPv4 addresses from IPv6 sockets.
+    let mut sockets =
+        [procfs::net::tcp, procfs::net::tcp6].into_iter().flat_map(|list| list()).flatten();
+    // A socket that was closed has no inode, and is listed as root's.
+    let socket = sockets.find(|it| {
+        [it.local_address, it.remote_address].map(plain) == [peer, own].map(plain) && it.inode != 0
+    });
+    socket.is_some_and(|socket| socket.uid == rustix::process::geteuid().as_raw())
+}
+
+/// Only Linux says who holds a connection.
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn is_own_users(_peer: SocketAddr, _own: SocketAddr) -> bool {
+    false
+}
+
 /// Tells a file from a copy of it: its inode, and its time of birth where that is known.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileId(u64, Option<SystemTime>);
@@ -90,33 +115,30 @@ impl Version {
 }
 
 /// The signals that ask a process to end.
-pub(crate) struct Signals([tokio::signal::unix::Signal; 2]);
+pub(crate) struct Signals(SignalsInfo<WithOrigin>);
 
 impl Signals {
     pub fn catch() -> io::Result<Self> {
-        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+        SignalsInfo::new([SIGINT, SIGTERM]).map(Self)
     }
 
-    pub async fn next(&mut self) -> Signal {
-        let [interrupt, terminate] = &mut self.0;
-        tokio::select! {
-            _ = interrupt.recv() => Signal::INT,
-            _ = terminate.recv() => Signal::TERM,
-        }
+    pub async fn next(&mut self) -> Origin {
+        self.0.next().await.expect("nothing closes it")
     }
 
     /// Leaves it to `child` whether a signal ends it, since many take Ctrl-C and go on calling.
     pub async fn attend(&mut self, child: &mut Child) -> io::Result<i32> {
-        // A terminal has sent its Ctrl-C to the child too.
-        let has_terminal = io::stdin().is_terminal() || io::stderr().is_terminal();
         loop {
             tokio::select! {
                 ended = child.wait() => {
                     return ended.map(|it| it.code().unwrap_or(128 + it.signal().unwrap_or(0)));
                 }
-                signal = self.next() => {
+                origin = self.next() => {
                     let pid = child.id().and_then(|id| Pid::from_raw(id as i32));
-                    if let Some(pid) = pid.filter(|_| signal != Signal::INT || !has_terminal) {
+                    let signal = if origin.signal == SIGINT { Signal::INT } else { Signal::TERM };
+                    // A terminal has sent its Ctrl-C to the child too.
+                    let is_typed = signal == Signal::INT && !matches!(origin.cause, Cause::Sent(_));
+                    if let Some(pid) = pid.filter(|_| !is_typed) {
                         let _ = kill_process(pid, signal);
                     }
                 }

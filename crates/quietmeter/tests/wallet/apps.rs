@@ -26,12 +26,13 @@ async fn run_lends_a_command_the_proxy_and_ends_as_that_does() -> Result<()> {
         echo $OPENAI_BASE_URL $ANTHROPIC_BASE_URL $OPENAI_API_KEY $NO_PROXY
         while :; do sleep 0.05; done";
     let mut run = cli.command(&["run", "--", "sh", "-c", script]);
-    run.env("OPENAI_API_KEY", "sk-real").env("no_proxy", "a.example");
+    run.env("OPENAI_API_KEY", "sk-real").env("no_proxy", "a.example").env_remove("NO_PROXY");
     let mut run = run.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
     let mut lines = BufReader::new(run.stdout.take().unwrap()).lines();
     let line = lines.next_line().await?.context("it ended")?;
     let url = line.split(' ').nth(1).context("no URL")?;
-    assert_eq!(line, format!("{url}/v1 {url} quietmeter a.example,127.0.0.1"));
+    let key = line.split(' ').nth(2).filter(|key| key.starts_with("qm-")).context("no key")?;
+    assert_eq!(line, format!("{url}/v1 {url} {key} a.example,127.0.0.1"));
 
     let pid = Pid::from_raw(run.id().unwrap() as i32).unwrap();
     kill_process(pid, Signal::INT)?;

@@ -389,3 +389,17 @@ async fn an_altered_proving_key_is_fetched_from_another_source() -> Result<()> {
     assert!(liar.get().is_some());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_proxy_starts_offline_without_the_new_proving_key() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let cli = Cli(testbed.scratch("w"));
+    rotate_now(&testbed).await?;
+    balance_in(1, &cli.0).await?;
+    testbed.process("relay-0").kill();
+    let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    testbed.process("relay-0").start()?;
+    let pays = async || Ok((post(&url, &chat("hello"), &[]).await?.status() == 200).then_some(()));
+    eventually("the proxy pays", pays).await
+}

@@ -29,6 +29,7 @@ mod relayed;
 mod requests;
 mod restored;
 mod roots;
+mod run;
 mod sectors;
 mod slow_lines;
 mod socks;

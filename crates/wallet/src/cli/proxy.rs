@@ -11,10 +11,6 @@ use super::{print, say, upkeep};
 use crate::unix::{Signals, allow_huge_pages, nth_signal};
 use crate::{Access, Proxy, Wallet};
 
-/// The SDKs insist on a key. This one also takes the place of a real key, which the app could
-/// otherwise send to the vendor along with the prompt.
-const ANY_KEY: &str = "quietmeter";
-
 #[derive(Debug, clap::Args)]
 pub(super) struct ServeArgs {
     /// A loopback address, unless --allow-remote is given
@@ -54,10 +50,13 @@ impl ServeArgs {
     }
 }
 
+fn new_token() -> String {
+    format!("qm-{}", hex::encode(rand::random::<[u8; 24]>()))
+}
+
 fn token_in(file: &Path) -> anyhow::Result<String> {
     if !file.exists() {
-        let token = format!("qm-{}\n", hex::encode(rand::random::<[u8; 24]>()));
-        quietmeter_files::create(file, token)
+        quietmeter_files::create(file, new_token() + "\n")
             .with_context(|| format!("cannot make {}", file.display()))?;
     }
     let text =
@@ -67,7 +66,11 @@ fn token_in(file: &Path) -> anyhow::Result<String> {
 
 async fn listen(wallet: Wallet, address: &str, access: &Access) -> anyhow::Result<(Proxy, String)> {
     allow_huge_pages(false);
-    wallet.proofs.provers.current().await?;
+    // A key that must first be fetched is fetched when the network is back. A bad one stops the start.
+    if let Some(cause) = wallet.proofs.provers.current().await.err().filter(|it| !it.is_transient())
+    {
+        return Err(cause.into());
+    }
     let proxy = Proxy::bind_with(wallet, address, access).await?;
     let url = format!("http://{}", proxy.address());
     Ok((proxy, url))
@@ -75,9 +78,13 @@ async fn listen(wallet: Wallet, address: &str, access: &Access) -> anyhow::Resul
 
 /// Returns the command's exit status, as a shell would give it.
 pub(super) async fn run(wallet: Wallet, words: &[OsString]) -> anyhow::Result<i32> {
-    let (proxy, url) = listen(wallet.clone(), "127.0.0.1:0", &Access::default()).await?;
+    let token = new_token();
+    let access = Access { token: Some(token.clone()), ..Access::default() };
+    let (mut proxy, url) = listen(wallet.clone(), "127.0.0.1:0", &access).await?;
+    // Many clients send no key, such as Ethereum's.
+    proxy.admit_own_user();
     let mut command = Command::new(&words[0]);
-    command.args(&words[1..]).envs(environment(&url));
+    command.args(&words[1..]).envs(environment(&url, &token));
     let mut signals = Signals::catch()?;
     allow_huge_pages(true);
     let spawned = command.spawn();
@@ -100,20 +107,22 @@ pub(super) async fn run(wallet: Wallet, words: &[OsString]) -> anyhow::Result<i3
 }
 
 /// What the vendors' SDKs read, and the other spellings that LangChain and LiteLLM prefer.
-fn environment(url: &str) -> Vec<(&'static str, String)> {
+fn environment(url: &str, token: &str) -> Vec<(&'static str, String)> {
     let mut all = Vec::new();
     let mut set = |names: &[&'static str], value: &str| {
         all.extend(names.iter().map(|name| (*name, value.to_owned())));
     };
     set(&["OPENAI_BASE_URL", "OPENAI_API_BASE"], &format!("{url}/v1"));
     set(&["ANTHROPIC_BASE_URL", "ANTHROPIC_API_BASE", "ANTHROPIC_API_URL", "QUIETMETER_URL"], url);
-    set(&["OPENAI_API_KEY", "ANTHROPIC_API_KEY"], ANY_KEY);
-    // An app that has an HTTP proxy would send that its prompts.
-    let names = ["no_proxy", "NO_PROXY"];
-    match names.iter().find_map(|name| std::env::var(name).ok().filter(|it| !it.is_empty())) {
-        Some(hosts) if hosts == "*" => set(&names, &hosts),
-        Some(hosts) => set(&names, &format!("{hosts},127.0.0.1")),
-        None => set(&names, "127.0.0.1"),
+    // It also takes the place of a real key, which the app could send to the vendor with the prompt.
+    set(&["OPENAI_API_KEY", "ANTHROPIC_API_KEY"], token);
+    // An app that has an HTTP proxy would send that its prompts. Apps differ in which name comes first.
+    for names in [["no_proxy", "NO_PROXY"], ["NO_PROXY", "no_proxy"]] {
+        match names.iter().find_map(|name| std::env::var(name).ok().filter(|it| !it.is_empty())) {
+            Some(hosts) if hosts == "*" => set(&names[..1], &hosts),
+            Some(hosts) => set(&names[..1], &format!("{hosts},127.0.0.1")),
+            None => set(&names[..1], "127.0.0.1"),
+        }
     }
     all
 }

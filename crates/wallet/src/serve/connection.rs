@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::Handler;
+use super::{Handler, Peer};
 use crate::{limits, unix};
 
 /// Serves until the app leaves, or until its request under way has ended once `stop` is given.
@@ -37,8 +37,9 @@ async fn converse(
     socket: &mut TcpStream,
     stop: &CancellationToken,
 ) -> hyper::Result<()> {
+    let peer = Peer::of(socket);
     let service =
-        service_fn(|request| async { Ok::<_, Infallible>(handler.handle(request).await) });
+        service_fn(|request| async { Ok::<_, Infallible>(handler.handle(request, &peer).await) });
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(limits::KEEP_ALIVE);
     let mut connection = pin!(server.serve_connection(TokioIo::new(socket), service));

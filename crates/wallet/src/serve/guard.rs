@@ -1,6 +1,6 @@
 //! Who may spend through the proxy. Any web page can make a browser send a request to loopback.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use http::header::{
     ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
@@ -9,10 +9,13 @@ use http::header::{
 };
 use http::uri::Authority;
 use http::{HeaderMap, HeaderValue, StatusCode, Uri};
+use tokio::net::TcpStream;
+use tokio::sync::OnceCell;
 
 use super::refusal::Refusal;
 use crate::error::{Error, Result};
-use crate::limits;
+use crate::home::blocking;
+use crate::{limits, unix};
 
 /// Who may use a [`super::Proxy`]. By default: any program on this machine, and no web page.
 #[derive(Clone, Default)]
@@ -29,6 +32,28 @@ pub(super) struct Guard {
     origins: Vec<String>,
     /// Hashes are compared in constant time.
     token: Option<blake3::Hash>,
+    /// Programs of this process's user need no token.
+    pub admits_own_user: bool,
+}
+
+/// The other end of a connection.
+pub(super) struct Peer {
+    /// Its address, and the proxy's.
+    ends: Option<(SocketAddr, SocketAddr)>,
+    is_own_user: OnceCell<bool>,
+}
+
+impl Peer {
+    pub fn of(socket: &TcpStream) -> Self {
+        let ends = socket.peer_addr().ok().zip(socket.local_addr().ok());
+        Self { ends, is_own_user: OnceCell::new() }
+    }
+
+    async fn is_own_user(&self) -> bool {
+        let ends = self.ends;
+        let look_up = move || ends.is_some_and(|(peer, own)| unix::is_own_users(peer, own));
+        *self.is_own_user.get_or_init(|| blocking(look_up)).await
+    }
 }
 
 /// A page whose own name has been pointed at 127.0.0.1 is same-origin, but still sends that name.
@@ -38,6 +63,10 @@ fn is_loopback(host: &HeaderValue) -> bool {
         host.eq_ignore_ascii_case("localhost")
             || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
     })
+}
+
+fn names_loopback(headers: &HeaderMap) -> bool {
+    headers.get_all(HOST).iter().all(is_loopback)
 }
 
 impl Guard {
@@ -62,26 +91,33 @@ impl Guard {
         Ok(Self {
             origins: origins.iter().map(origin).collect::<Result<_>>()?,
             token: token.as_ref().map(|token| blake3::hash(token.as_bytes())),
+            admits_own_user: false,
         })
     }
 
     /// OpenAI's SDKs give their key as a bearer token, Anthropic's as `x-api-key`, and Azure's as `api-key`.
-    pub fn check_token(&self, headers: &HeaderMap) -> Result<(), Refusal> {
+    pub async fn check_token(&self, headers: &HeaderMap, peer: &Peer) -> Result<(), Refusal> {
         let Some(token) = self.token else { return Ok(()) };
         let names = [AUTHORIZATION.as_str(), "x-api-key", "api-key"];
         let values = names.into_iter().flat_map(|name| headers.get_all(name));
         let mut keys = values.filter_map(|value| value.as_bytes().rsplit(|it| *it == b' ').next());
-        keys.any(|key| blake3::hash(key) == token).then_some(()).ok_or_else(|| {
-            let advice = "give the token in the wallet's --token-file as the API key";
-            Refusal::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice)
-        })
+        if keys.any(|key| blake3::hash(key) == token) {
+            return Ok(());
+        }
+        let advice = match self.admits_own_user {
+            false => "give the token in the wallet's --token-file as the API key",
+            // The user's browser is one of those programs, and `admit` has let any name pass.
+            true if names_loopback(headers) && peer.is_own_user().await => return Ok(()),
+            true => "give the key that `wallet run` has put in OPENAI_API_KEY as the API key",
+        };
+        Err(Refusal::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice))
     }
 
     /// Returns the headers that let an allowed page read the response. An app needs none.
     pub fn admit(&self, headers: &HeaderMap) -> Result<HeaderMap, Refusal> {
         let refuse = |code, message: &str| Err(Refusal::new(StatusCode::FORBIDDEN, code, message));
         // A container calls its host by another name, and a page cannot know the token.
-        if self.token.is_none() && !headers.get_all(HOST).iter().all(is_loopback) {
+        if self.token.is_none() && !names_loopback(headers) {
             return refuse("host_not_allowed", "the wallet answers only as localhost or 127.0.0.1");
         }
         let allowed = |origin: &HeaderValue| {

@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::cuts::{Cuts, Try};
 pub use self::guard::Access;
-use self::guard::Guard;
+use self::guard::{Guard, Peer};
 use self::receipts::Receipts;
 use self::refusal::Refusal;
 use crate::error::{Error, Result};
@@ -79,6 +79,13 @@ impl Proxy {
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
         let (receipts, cuts) = Default::default();
         Ok(Self { listener, handler: Arc::new(Handler { wallet, guard, receipts, cuts }) })
+    }
+
+    /// Also serves programs of this process's user that lack the token, where the system says whose a
+    /// connection is. They can read the wallet's files anyway.
+    pub(crate) fn admit_own_user(&mut self) {
+        Arc::get_mut(&mut self.handler).expect("it is not yet running").guard.admits_own_user =
+            true;
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -136,7 +143,7 @@ impl Handler {
         }
     }
 
-    async fn handle(&self, request: http::Request<Incoming>) -> Response<Body> {
+    async fn handle(&self, request: http::Request<Incoming>, peer: &Peer) -> Response<Body> {
         let cors = match self.guard.admit(request.headers()) {
             Ok(cors) => cors,
             Err(refusal) => return refusal.into_response().map(whole),
@@ -145,7 +152,7 @@ impl Handler {
             let mut preflight = Response::new(whole(Bytes::new()));
             *preflight.status_mut() = StatusCode::NO_CONTENT;
             preflight
-        } else if let Err(refusal) = self.guard.check_token(request.headers()) {
+        } else if let Err(refusal) = self.guard.check_token(request.headers(), peer).await {
             refusal.into_response().map(whole)
         } else if let Some(receipt) = self.receipts.answer(request.uri().path()) {
             receipt.map(whole)
