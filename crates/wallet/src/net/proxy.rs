@@ -8,6 +8,7 @@ use http_body_util::Empty;
 use hyper::client::conn::http1;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
+use quietmeter_protocol::port_in;
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio_socks::tcp::Socks5Stream;
 
@@ -66,7 +67,12 @@ impl Proxies {
             matches!(proxy.uri().scheme_str(), Some("http" | "socks5" | "socks5h"))
         });
         let unusable = || format!("{name} must be an http:// or socks5:// URL, or be unset");
-        Ok(Some((name, usable.ok_or_else(unusable)?)))
+        let proxy = usable.ok_or_else(unusable)?;
+        // The matcher has dropped an unreadable port, so it is looked for in the variable itself.
+        let address = value.split_once("://").map_or(&**value, |(_, address)| address);
+        port_in(address.split(['/', '?', '#']).next().unwrap_or_default())
+            .map_err(|cause| format!("the proxy in {name} cannot be used: {cause}"))?;
+        Ok(Some((name, proxy)))
     }
 
     pub async fn reach(&self, to: &Address) -> Result<Box<dyn Io>, String> {
@@ -155,7 +161,9 @@ mod tests {
         assert_eq!(proxy_for("http://g", &both[..1]), Ok(Some("http://s:1/".into())));
         assert_eq!(proxy_for("http://127.0.0.1:1", &both), Ok(None));
         assert_eq!(proxy_for("https://a.g", &[both[0], ("no_proxy", "x, .g")]), Ok(None));
-        for unusable in ["socks4://p", "https://p", "ftp://p", "two words"] {
+        for unusable in
+            ["socks4://p", "https://p", "ftp://p", "two words", "p:80800", "socks5://p:9o50"]
+        {
             let refusal = proxy_for("https://g", &[("ALL_PROXY", unusable)]).unwrap_err();
             assert!(refusal.contains("ALL_PROXY"), "{unusable}");
         }
