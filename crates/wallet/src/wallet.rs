@@ -170,8 +170,7 @@ impl Wallet {
         let files = &home.files;
         home.state.read(|_| {
             files.sweep();
-            // Another process may have changed the gateways since they were read.
-            Identity::load(files)?.check_public(files, &home.options)
+            Identity::check_public(files, &home.options)
         })?;
         let (ledger, prices) = (Ledger::new(home.clone()), Prices::new(home.clone()));
         Ok(Self(Arc::new(Inner {

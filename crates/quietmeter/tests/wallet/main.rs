@@ -19,6 +19,7 @@ mod library;
 mod line;
 mod nginx;
 mod old_copies;
+mod old_routes;
 mod payout_accidents;
 mod payouts;
 mod prices;

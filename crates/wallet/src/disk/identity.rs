@@ -46,11 +46,28 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    /// With the route that is in force, so that saving it cannot bring back that of an old file.
     pub fn load(files: &Files) -> Result<Self> {
         Self::parse(files, &files.load(Name::Wallet)?)
     }
 
+    /// The same for what a `wallet` file holds.
     pub fn parse(files: &Files, contents: &Contents) -> Result<Self> {
+        let written = Self::as_written(files, contents)?;
+        let (files, name) = (files.of(written.owner()), Name::Public);
+        let last = files.load(name).and_then(|contents| files.parse::<Public>(name, &contents));
+        Ok(written.after(last.as_ref().ok()))
+    }
+
+    /// With the route that is in force, if `last` is what `wallet.public` holds.
+    fn after(self, last: Option<&Public>) -> Self {
+        let Some(Public { route: last, .. }) = last else { return self };
+        let chosen_at = last.chosen_at.max(self.route.chosen_at);
+        let route = if last.outlasts(&self.route) { last.clone() } else { self.route };
+        Self { route: Route { chosen_at, ..route }, ..self }
+    }
+
+    fn as_written(files: &Files, contents: &Contents) -> Result<Self> {
         let stored: Stored = files.parse(Name::Wallet, contents)?;
         let secret = WalletSecret::from_bytes(&stored.secret)
             .ok_or_else(|| files.damaged(Name::Wallet, "its secret is out of range"))?;
@@ -143,28 +160,24 @@ impl Identity {
         files.write(Name::Public, |_| json).map(drop)
     }
 
-    /// Brings `wallet.public` up to date. Call while the state is locked, with an identity that was
-    /// loaded under the same lock.
-    pub fn check_public(self, files: &Files, options: &Options) -> Result<()> {
-        match Self::last_public(files)? {
-            Some(last) if last == self.public() => Ok(()),
-            Some(Public { route, .. }) if route.hides_more_than(&self.route) => {
-                options.say(
-                    "the file `wallet` is from before the present relays or SOCKS5 proxy. They \
-                     stay, until `quietmeter wallet gateways` changes them",
-                );
-                Self { route, ..self }.save(files)
-            }
-            _ => self.save_public(files),
+    /// Makes `wallet` and `wallet.public` agree. Call while the state is locked.
+    pub fn check_public(files: &Files, options: &Options) -> Result<()> {
+        let written = Self::as_written(files, &files.load(Name::Wallet)?)?;
+        let last = Self::last_public(files)?;
+        if last.as_ref() == Some(&written.public()) {
+            return Ok(());
         }
-    }
-
-    /// The route that [`Self::check_public`] would leave, found without the lock.
-    pub fn route_in_force(self, files: &Files) -> Route {
-        let (files, name) = (files.of(self.owner()), Name::Public);
-        let last = files.load(name).and_then(|contents| files.parse::<Public>(name, &contents));
-        let last = last.ok().map(|last| last.route);
-        last.filter(|last| last.hides_more_than(&self.route)).unwrap_or(self.route)
+        if last.as_ref().is_some_and(|last| last.route.outlasts(&written.route)) {
+            options.say(
+                "the file `wallet` is from before the present relays or SOCKS5 proxy. They stay, \
+                 until `quietmeter wallet gateways` changes them",
+            );
+        }
+        let route = written.route.clone();
+        match written.after(last.as_ref()) {
+            identity if identity.route == route => identity.save_public(files),
+            identity => identity.save(files),
+        }
     }
 
     /// The proving key, if it is the one that the deployment names. It was checked when fetched (P3).

@@ -177,7 +177,7 @@ impl Gateways {
             let stamp = |name| Version::at(&files.path(name));
             let stamp = Some([Name::Wallet, Name::Public].map(stamp));
             if stamp != known.0 {
-                let route = Identity::load(files)?.route_in_force(files);
+                let route = Identity::load(files)?.route;
                 if route != known.1.route {
                     known.1 = Arc::new(Way::new(&route, Some(&known.1), &self.options)?);
                 }

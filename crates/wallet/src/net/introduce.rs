@@ -15,13 +15,13 @@ use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::error::{Error, Result};
 use crate::home::blocking;
-use crate::limits;
 use crate::net::gateways::Gateways;
 use crate::net::relays;
 use crate::net::round::Miss;
 use crate::net::route::{Route, Setup, Via};
 use crate::net::way::Hop;
 use crate::wallet::{Options, Wallet};
+use crate::{clock, limits};
 
 /// What a new wallet learns of its deployment, all of it checked.
 pub(crate) struct Introduction {
@@ -62,7 +62,8 @@ impl Wallet {
         let (_, route) = meet(Route::new(&setup, Some(kept))?, Some(identity.id), &options).await?;
         files.prepare()?;
         let _held = Lock::new(&files, &options).take()?;
-        Identity { route, ..identity }.save(&files)
+        let chosen_at = clock::wall().max(route.chosen_at + 1);
+        Identity { route: Route { chosen_at, ..route }, ..identity }.save(&files)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The way to a deployment: what the owner chose, and what is kept of that in the `wallet` file (R3).
 
+use std::cmp::Ordering;
 use std::path::{Path, PathBuf};
 
 use quietmeter_protocol::{DeploymentId, Provider, RelayList};
@@ -66,6 +67,10 @@ pub(crate) struct Route {
     /// What the newest list that was seen says of the provider, with that list's number.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub provider: Option<(u64, Provider)>,
+    /// When the owner last changed it, in Unix milliseconds. It only ever rises, and is 0 for a route
+    /// from `init` or from a release before format 3.
+    #[serde(default)]
+    pub chosen_at: u64,
 }
 
 impl Route {
@@ -81,6 +86,7 @@ impl Route {
             via: Via::Listed,
             relays: None,
             provider: None,
+            chosen_at: 0,
         };
         let kept = kept.unwrap_or(fresh);
         let via = match (setup.direct, setup.relays.is_empty(), kept.via) {
@@ -104,6 +110,7 @@ impl Route {
             via,
             relays: kept.relays,
             provider: kept.provider,
+            chosen_at: kept.chosen_at,
         })
     }
 
@@ -128,15 +135,24 @@ impl Route {
         self.via == Via::Undecided && self.socks5.is_none()
     }
 
-    /// Whether going back to `older`, as by putting back a backup, could show the owner's address to
-    /// the provider or to a relay that it has since dropped.
-    pub fn hides_more_than(&self, older: &Self) -> bool {
+    /// Whether this route, which was saved last, stays in force beside that of a `wallet` file which
+    /// differs. It does if that could show the owner's address to the provider, or to a relay or
+    /// proxy that the owner has since dropped.
+    pub fn outlasts(&self, other: &Self) -> bool {
         let number = |route: &Self| route.relays.as_ref().map(|list| list.number);
-        match (&self.socks5, &older.socks5) {
-            (Some(_), None) => true,
-            (None, Some(_)) => false,
-            _ if self.via == older.via => self.via == Via::Listed && number(self) > number(older),
-            _ => self.is_relayed() && !older.is_relayed(),
+        if (&self.socks5, &self.via) == (&other.socks5, &other.via) {
+            return self.via == Via::Listed && number(self) > number(other);
+        }
+        let hides = |route: &Self| route.socks5.is_some() || route.is_relayed();
+        let hides_more =
+            (self.socks5.is_some() && other.socks5.is_none()) || (hides(self) && !hides(other));
+        match self.chosen_at.cmp(&other.chosen_at) {
+            Ordering::Greater => hides(self),
+            // An earlier release saved both, and did not say when.
+            Ordering::Equal => {
+                hides_more || self.socks5.is_some() || matches!(self.via, Via::Chosen(_))
+            }
+            Ordering::Less => hides_more,
         }
     }
 

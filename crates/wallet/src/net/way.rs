@@ -64,6 +64,7 @@ impl Way {
             Route {
                 relays: route.relays.clone(),
                 provider: route.provider.clone(),
+                chosen_at: route.chosen_at,
                 ..way.route.clone()
             } == *route
         };
@@ -129,8 +130,15 @@ mod tests {
 
     fn way(urls: &[&str], via: Via) -> Way {
         let gateways = urls.iter().map(|url| url.to_string()).collect();
-        let route =
-            Route { gateways, socks5: None, ca_pem: None, via, relays: None, provider: None };
+        let route = Route {
+            gateways,
+            socks5: None,
+            ca_pem: None,
+            via,
+            relays: None,
+            provider: None,
+            chosen_at: 0,
+        };
         Way::new(&route, None, &Options::default()).unwrap()
     }
 
