@@ -14,7 +14,7 @@ pub mod limits;
 mod quote;
 mod rates;
 mod request;
-mod scan;
+pub mod scan;
 mod settings;
 mod stream;
 mod table;

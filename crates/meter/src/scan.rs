@@ -8,7 +8,7 @@ use std::ops::Range;
 use memchr::{memchr_iter, memchr2};
 
 /// The length of the value that `json` starts with. `None` if it is cut short.
-pub(crate) fn value_len(json: &[u8]) -> Option<usize> {
+pub fn value_len(json: &[u8]) -> Option<usize> {
     if !matches!(json.first()?, b'"' | b'{' | b'[') {
         let ends = |byte: &u8| b",]}".contains(byte) || byte.is_ascii_whitespace();
         return Some(json.iter().position(ends).unwrap_or(json.len()));
@@ -60,14 +60,18 @@ pub(crate) fn items(json: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || take(&mut rest))
 }
 
-/// The keys and values of an object, less the null ones. Anything else has none.
-pub(crate) fn members(json: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+/// The keys of an object, still escaped, and its values. Anything else has none.
+pub fn entries(json: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     let mut rest = json.trim_ascii_start().strip_prefix(b"{").unwrap_or_default();
     std::iter::from_fn(move || {
         let key = take(&mut rest)?.strip_prefix(b"\"")?.strip_suffix(b"\"")?;
         Some((key, take(&mut rest)?))
     })
-    .filter(|(_, value)| *value != b"null")
+}
+
+/// The same, less the null ones.
+pub(crate) fn members(json: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    entries(json).filter(|(_, value)| *value != b"null")
 }
 
 /// The value of an object's member, unless it is absent or null.

@@ -5,8 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::Deserialize;
-use serde_json::value::RawValue;
+use quietmeter_meter::scan;
 
 use crate::canonical::{self, Object};
 use crate::error::{Error, Result};
@@ -16,18 +15,17 @@ use crate::limits;
 #[derive(Debug, Default)]
 pub(crate) struct Ids(Vec<String>);
 
-/// The members of a batch, or the one message.
-fn messages<'a, T: Deserialize<'a>>(json: &'a [u8]) -> serde_json::Result<(Vec<T>, bool)> {
-    match json.trim_ascii_start().starts_with(b"[") {
-        true => Ok((serde_json::from_slice(json)?, true)),
-        false => Ok((vec![serde_json::from_slice(json)?], false)),
-    }
-}
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// The request in one spelling. A notification, whose id is absent or null, stays one.
 pub(crate) fn renumbered(body: &[u8]) -> Result<(String, Ids)> {
-    let (calls, is_batch) = messages::<Object>(body)
-        .map_err(|cause| Error::Input(format!("the body is not JSON-RPC: {cause}")))?;
+    let is_batch = body.trim_ascii_start().starts_with(b"[");
+    let calls = match is_batch {
+        true => serde_json::from_slice::<Vec<Object>>(body),
+        false => serde_json::from_slice(body).map(|call| vec![call]),
+    };
+    let calls =
+        calls.map_err(|cause| Error::Input(format!("the body is not JSON-RPC: {cause}")))?;
     let mut ids = Vec::new();
     let spelled = calls.into_iter().map(|call| {
         canonical::object(call, |name, value| {
@@ -43,33 +41,81 @@ pub(crate) fn renumbered(body: &[u8]) -> Result<(String, Ids)> {
 }
 
 impl Ids {
-    /// Changes no other byte. What is not JSON-RPC, such as an error page, stays as it is.
-    fn restore(&self, json: &[u8], out: &mut Vec<u8>) {
-        #[derive(Deserialize)]
-        struct Reply<'a> {
-            #[serde(borrow)]
-            id: Option<&'a RawValue>,
-            /// A server's own request has an id of its own.
-            method: Option<serde::de::IgnoredAny>,
-        }
-        let place = |message: &RawValue| -> Option<(Range<usize>, &String)> {
-            let reply: Reply = serde_json::from_str(message.get()).ok()?;
-            let sent = reply.id.filter(|_| reply.method.is_none())?.get();
-            let number: usize = sent.trim_matches('"').trim_end_matches(".0").parse().ok()?;
+    /// Appends `reply` with the app's ids, and changes no other byte. `json` is as long as `reply`, with
+    /// blanks for whatever frames its JSON. What is not JSON-RPC, such as an error page, stays as it is.
+    fn restore(&self, reply: &[u8], json: &[u8], out: &mut Vec<u8>) {
+        let place = |sent: &[u8]| -> Option<(Range<usize>, &String)> {
+            let digits = str::from_utf8(sent).ok()?.trim_matches('"').trim_end_matches(".0");
+            let id = self.0.get(digits.parse::<usize>().ok()?.checked_sub(1)?)?;
             let start = sent.as_ptr().addr() - json.as_ptr().addr();
-            Some((start..start + sent.len(), self.0.get(number.checked_sub(1)?)?))
+            Some((start..start + sent.len(), id))
         };
         let mut done = 0;
-        for (sent, id) in messages(json).unwrap_or_default().0.into_iter().filter_map(place) {
-            out.extend_from_slice(&json[done..sent.start]);
+        for (sent, id) in messages(json).flat_map(ids_answered).filter_map(place) {
+            out.extend_from_slice(&reply[done..sent.start]);
             out.extend_from_slice(id.as_bytes());
             done = sent.end;
         }
-        out.extend_from_slice(&json[done..]);
+        out.extend_from_slice(&reply[done..]);
     }
 }
 
-/// Holds a reply, or a line of an event stream, until it is whole.
+/// Each message, in a batch or not. Clients read much that a strict parser refuses, such as `NaN`.
+fn messages(json: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut rest = json.strip_prefix(BYTE_ORDER_MARK).unwrap_or(json);
+    let documents = std::iter::from_fn(move || {
+        let json = Some(rest.trim_ascii_start()).filter(|it| matches!(it, [b'{' | b'[', ..]))?;
+        let (document, after) = json.split_at(scan::value_len(json).unwrap_or(json.len()));
+        rest = after;
+        Some(document)
+    });
+    documents.flat_map(|document| {
+        let mut rest = document.strip_prefix(b"[").unwrap_or(document);
+        std::iter::from_fn(move || {
+            let json = Some(rest.trim_ascii_start()).filter(|it| !it.is_empty())?;
+            let (message, after) = json.split_at(scan::value_len(json).unwrap_or(json.len()));
+            rest = after.trim_ascii_start().strip_prefix(b",").unwrap_or_default();
+            Some(message)
+        })
+    })
+}
+
+/// The values of a message's `id`, unless it is the server's own request, whose id is its own too.
+fn ids_answered(message: &[u8]) -> Vec<&[u8]> {
+    let (mut ids, mut asks, mut answers) = (Vec::new(), false, false);
+    for (key, value) in scan::entries(message) {
+        match serde_json::from_slice::<String>(&[b"\"", key, b"\""].concat()).as_deref() {
+            Ok("id") => ids.push(value),
+            Ok("method") => asks = value != b"null",
+            Ok("result" | "error") => answers = true,
+            _ => {}
+        }
+    }
+    if asks && !answers { Vec::new() } else { ids }
+}
+
+fn ends_line(byte: &u8) -> bool {
+    matches!(byte, b'\n' | b'\r')
+}
+
+/// Whether these two bytes end an event, whichever line ends its stream has.
+fn ends_event(pair: &[u8]) -> bool {
+    pair.iter().all(ends_line) && pair != b"\r\n"
+}
+
+/// An event with blanks for all but its data, which may be spread over lines.
+fn data_of(event: &[u8]) -> Vec<u8> {
+    let mut json = Vec::with_capacity(event.len());
+    for line in event.split_inclusive(ends_line) {
+        let field = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
+        let data = field.strip_prefix(b"data:").unwrap_or_default();
+        json.resize(json.len() + line.len() - data.len(), b' ');
+        json.extend_from_slice(data);
+    }
+    json
+}
+
+/// Holds a reply, or an event of a stream, until it is whole.
 pub(crate) struct Restorer {
     ids: Ids,
     is_event_stream: bool,
@@ -83,30 +129,34 @@ impl Restorer {
 
     /// Takes the next piece, or `None` at the end, and returns what can be passed on.
     pub fn feed(&mut self, piece: Option<&[u8]>) -> Result<Bytes> {
-        let ends_line = |byte: &u8| matches!(byte, b'\n' | b'\r');
-        let whole = match piece {
-            None => self.held.len(),
-            Some(piece) if !self.is_event_stream || !piece.iter().any(ends_line) => 0,
-            Some(piece) => {
-                self.held.len() + piece.iter().rposition(ends_line).map_or(0, |at| at + 1)
-            }
-        };
+        let searched = self.held.len().saturating_sub(1);
         self.held.extend_from_slice(piece.unwrap_or_default());
         if self.held.len() > limits::RPC_REPLY_BYTES {
             let most = limits::RPC_REPLY_BYTES >> 20;
             return Err(Error::Interrupted(format!("a JSON-RPC reply is at most {most} MiB")));
         }
-        let mut out = Vec::with_capacity(whole);
+        let (mut out, mut done) = (Vec::new(), 0);
         if self.is_event_stream {
-            for line in self.held[..whole].split_inclusive(ends_line) {
-                let json = line.strip_prefix(b"data:").unwrap_or_default();
-                out.extend_from_slice(&line[..line.len() - json.len()]);
-                self.ids.restore(json, &mut out);
+            for end in searched + 1..=self.held.len() {
+                // A line end that stands alone is what is left of the event before.
+                let event = &self.held[done..end];
+                if event.last_chunk::<2>().map_or(ends_line(&event[0]), |pair| ends_event(pair)) {
+                    self.ids.restore(event, &data_of(event), &mut out);
+                    done = end;
+                }
             }
-        } else {
-            self.ids.restore(&self.held[..whole], &mut out);
         }
-        self.held.drain(..whole);
+        if piece.is_none() {
+            let rest = &self.held[done..];
+            // Python's parser reads UTF-16 and UTF-32, and would find the wallet's ids.
+            if matches!(rest, [0, ..] | [_, 0, ..] | [0xff, 0xfe, ..] | [0xfe, 0xff, ..]) {
+                return Err(Error::Interrupted("the JSON-RPC reply is not in UTF-8".into()));
+            }
+            let data = self.is_event_stream.then(|| data_of(rest));
+            self.ids.restore(rest, data.as_deref().unwrap_or(rest), &mut out);
+            done = self.held.len();
+        }
+        self.held.drain(..done);
         Ok(out.into())
     }
 }
@@ -154,5 +204,47 @@ mod tests {
             );
             assert_eq!(restored("<html>{\"id\":1}", false, size), "<html>{\"id\":1}");
         }
+    }
+
+    #[test]
+    fn every_reply_that_some_client_reads_gets_its_ids_back() {
+        let documents = [
+            r#"[{"result":NaN,"id":ID},{"id":ID,"result":-Infinity}]"#,
+            "\u{feff}{\"id\":ID}",
+            r#"[{"id":ID,"method":"m","result":null},{"method":"m","id":ID,"error":{}}]"#,
+            r#"{"id":ID,"\u0069d":ID,"result":"\ud800"}"#,
+            "{\"id\":ID}\n{\"id\":ID}\n",
+            r#"[{"id":ID},{"id":ID,"result":"cut sh"#,
+        ];
+        let streams = [
+            "data: {\ndata:  \"id\":\n: {\"id\":1}\ndata: ID\ndata: }\n\ndata: {\"id\":ID}",
+            "\u{feff}data: [\r\ndata: {\"id\":ID}]\r\n\r\ndata: {\rdata: \"id\":ID}\r\r",
+        ];
+        let replies = documents.map(|it| (it, false)).into_iter();
+        for (reply, is_event_stream) in replies.chain(streams.map(|it| (it, true))) {
+            for size in 1..60 {
+                let restored = restored(&reply.replace("ID", "1"), is_event_stream, size);
+                assert_eq!(restored, reply.replace("ID", r#""x-7""#));
+            }
+        }
+        let restorer = || Restorer::new(Ids(vec!["0".into()]), false);
+        let whole = |reply: &[u8]| {
+            let mut restorer = restorer();
+            restorer.feed(Some(reply)).and_then(|_| restorer.feed(None))
+        };
+        assert_eq!(
+            whole(b"{\"result\":\"\xeb\",\"id\":1}").unwrap(),
+            &b"{\"result\":\"\xeb\",\"id\":0}"[..]
+        );
+        let wide = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        assert!(whole(&wide("{\"id\":1}")).is_err() && whole(&wide("\u{feff}[]")).is_err());
+    }
+
+    #[test]
+    fn an_event_is_passed_on_as_soon_as_it_has_ended() {
+        let mut restorer = Restorer::new(Ids::default(), true);
+        let mut feed = |piece: &str| restorer.feed(Some(piece.as_bytes())).unwrap();
+        assert_eq!([feed("data: 1\r\n\r"), feed("\n")].concat(), b"data: 1\r\n\r\n");
+        assert_eq!(feed(": ping\n\nda"), ": ping\n\n");
     }
 }
