@@ -6,7 +6,7 @@ use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code};
 use crate::dialect::rpc;
 use crate::request::{self, Rule};
 use crate::table::Route;
-use crate::{Api, PriceTable, Tariff, UnlistedCalls, rates, units};
+use crate::{Api, PriceTable, Tariff, UnlistedCalls, units};
 
 /// Codex CLI offers the backend's search tool unless it is told not to.
 const CODEX_ADVICE: &str = " (in Codex CLI, with -c web_search=disabled)";
@@ -140,18 +140,6 @@ impl Quote {
             reply_headers: Vec::new(),
             units_at: None,
         })
-    }
-
-    /// Every amount that this call can be charged from. Under any table, one request gives the same
-    /// names in the same order. A token rate is the highest that a prompt of this length can meet.
-    pub fn rates(&self) -> Vec<(&'static str, Money)> {
-        let Tariff { base_fee, fixed, .. } = self.tariff;
-        let terms = self.tariff.terms();
-        let tokens = terms.map(|terms| terms.rates.highest(terms.input_bound)).unwrap_or_default();
-        let for_the_call = [("base_fee", base_fee), ("price", fixed.saturating_sub(base_fee))];
-        let unit = self.tariff.unit_terms().map_or(Money::ZERO, |terms| terms.unit_price);
-        let for_tokens = rates::NAMES.into_iter().zip(tokens.0);
-        for_the_call.into_iter().chain(for_tokens).chain([("unit_price", unit)]).collect()
     }
 }
 

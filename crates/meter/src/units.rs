@@ -89,7 +89,7 @@ pub(crate) fn price(route: &Route, media: &Media, body: &[u8]) -> Result<Priced,
 }
 
 /// That of the first variant which the request matches, or else the route's own.
-fn unit_price(route: &Route, request: &Settings) -> Result<Money, QuoteError> {
+pub(crate) fn unit_price(route: &Route, request: &Settings) -> Result<Money, QuoteError> {
     for variant in &route.variants {
         let mut is_match = true;
         for (name, wanted) in &variant.when {

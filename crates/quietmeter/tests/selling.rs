@@ -41,6 +41,23 @@ request_headers = ["accept", "range", "x-page", "x-seat", "cookie", "if-none-mat
 reply_headers = ["location", "link", "content-range", "set-cookie", "etag"]
 
 [[routes]]
+path = "/shards"
+api = "per-call"
+price = "$0.001"
+reply_headers = ["x-page", "x-total", "x-api-key", "content-range"]
+
+[[routes]]
+path = "/chat/completions"
+api = "per-call"
+price = "$0.001"
+request_headers = ["content-range"]
+
+[[routes]]
+path = "/openai/*"
+api = "per-call"
+price = "$0.001"
+
+[[routes]]
 method = "GET"
 path = "/free"
 api = "free"
@@ -281,6 +298,75 @@ async fn nothing_that_names_the_sender_of_an_image_or_a_recording_reaches_the_pr
             let seen = format!("{seen:?}");
             assert!(seen.contains("kept") && !seen.contains("ann"), "{seen}");
         }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_model_request_loses_its_ids_wherever_and_however_it_is_sold() -> Result<()> {
+    let rig = Rig::start().await?;
+    let body = r#"{"model":"kept","messages":[],"user":"ann"}"#;
+    for app in rig.apps(Default::default()).await? {
+        for path in ["/chat/completions", "/openai/v1/responses", "/openai/m/images/generations/"] {
+            let (seen, _) = rig.exchange(app.to(path), body, whole(200, &[], "{}")).await?;
+            assert_eq!(seen.body(), r#"{"messages":[],"model":"kept"}"#, "{path}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_redirect_has_nothing_sent_again_and_leads_to_no_dear_new_route() -> Result<()> {
+    let rig = Rig::start().await?;
+    let apps = rig.apps(Default::default()).await?;
+    let prices = rig.testbed.directory().join("nodes/gateway-0/prices.toml");
+    let dear = "[[routes]]\nmethod = 'GET'\npath = '/dear'\napi = 'per-call'\nprice = '$9'\n";
+    std::fs::write(&prices, std::fs::read_to_string(&prices)? + dear)?;
+    for app in apps {
+        eventually("the wallet is shown the route", async || {
+            Ok(app.0.price_list(false).await?.into_iter().find(|it| it.name.contains("/dear")))
+        })
+        .await?;
+        for (status, is_passed) in [(307, false), (308, false), (302, true), (303, true)] {
+            let redirect = whole(status, &[("location", "/dear")], "");
+            let (_, reply) = rig.exchange(app.to("/jobs"), "{}", redirect).await?;
+            assert_eq!(reply.headers().contains_key("location"), is_passed, "{status}");
+        }
+        let followed = timeout(PATIENCE, fetch::get(&format!("{}/dear", app.1))).await??;
+        assert_eq!(followed.status(), 402);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_header_that_the_wallet_would_send_back_is_kept_from_the_app() -> Result<()> {
+    let rig = Rig::start().await?;
+    let trusting = Options { allow_headers: vec!["x-page".into()], ..Options::default() };
+    let names = ["x-page", "x-total", "x-api-key", "content-range"];
+    for (app, withheld) in rig.apps([trusting, Options::default()]).await?.iter().zip([0, 1]) {
+        let reply = whole(200, &names.map(|name| (name, "4711")), "");
+        let (_, reply) = rig.exchange(app.to("/shards"), "", reply).await?;
+        let passed = names.into_iter().filter(|name| reply.headers().contains_key(*name));
+        assert_eq!(Vec::from_iter(passed), names[withheld..]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_head_that_no_gateway_takes_is_refused_before_it_is_paid_for() -> Result<()> {
+    let rig = Rig::start().await?;
+    let long = "a".repeat(17_000);
+    for app in rig.apps(Default::default()).await? {
+        let with_header = app.to("/jobs").header("anthropic-beta", &long);
+        for request in [with_header, app.to(&format!("/jobs?{long}"))] {
+            let refusal = fetch::send(request.body(Bytes::new())?).await?;
+            assert!(
+                str::from_utf8(refusal.body())?.contains("path and headers are at most 16 KiB")
+            );
+        }
+        assert_eq!(app.0.balance().await?.pending, 0);
+        let unsent = app.to("/jobs").header("cookie", &long);
+        assert_eq!(rig.exchange(unsent, "", whole(200, &[], "")).await?.1.status(), 200);
     }
     Ok(())
 }

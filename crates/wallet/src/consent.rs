@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use http::Method;
 use parking_lot::Mutex;
 use quietmeter_meter::{PriceTable, Quote};
 use quietmeter_protocol::Money;
@@ -16,8 +17,8 @@ use crate::limits;
 use crate::request::Request;
 
 /// The table that the owner accepted, and then each later one that was the first to price some
-/// request. A request is measured against the first of them that prices it, so renaming a route or
-/// a model hides no rise.
+/// request. Each rate is measured against the first of them that has it, so no rise hides behind
+/// something new in the request or in the table.
 #[derive(Clone, Debug)]
 pub(crate) struct Accepted(Vec<PriceTable>);
 
@@ -58,14 +59,57 @@ impl Accepted {
         &self.0
     }
 
-    /// Each rate of `quote` that has risen, with what it was. `None` if no table prices the request.
-    fn rises(&self, request: &Request, quote: &Quote) -> Option<Vec<(String, Money, Money)>> {
-        let was = self.0.iter().find_map(|table| request.quote(table).ok())?;
-        let pairs = was.rates().into_iter().zip(quote.rates());
-        let risen = pairs.filter(|((_, was), (_, now))| now > was);
-        let name = |rate| format!("the rate `{rate}` of {}", request.path());
-        Some(risen.map(|((rate, was), (_, now))| (name(rate), was, now)).collect())
+    /// Each rate that `table` can charge `request` at.
+    fn rates(&self, table: &PriceTable, request: &Request, quote: &Quote) -> Vec<Rate> {
+        let rates_in = |table: &PriceTable, target: &str| {
+            table.rates_for(quote, request.method.as_str(), target, &request.body)
+        };
+        let now = rates_in(table, &request.target);
+        let mut accepted = vec![None; now.len()];
+        for earlier in &self.0 {
+            if now.iter().zip(&accepted).all(|((_, now), was)| now.is_none() || was.is_some()) {
+                break;
+            }
+            let targets = former_targets(request, earlier, table);
+            let asked = Vec::from_iter(targets.iter().map(|target| rates_in(earlier, target)));
+            for (at, was) in accepted.iter_mut().enumerate() {
+                *was = was.or(asked.iter().filter_map(|rates| rates[at].1).min());
+            }
+        }
+        let rate = |((name, now), was): ((String, Option<_>), _)| {
+            Some(Rate { what: format!("the rate `{name}` of {}", request.path()), now: now?, was })
+        };
+        now.into_iter().zip(accepted).filter_map(rate).collect()
     }
+}
+
+struct Rate {
+    what: String,
+    now: Money,
+    /// `None` if it is new.
+    was: Option<Money>,
+}
+
+/// Where the same call of an app may have gone under `earlier`. The proxy adds or drops a `/v1` to
+/// suit the table, so the provider chooses among these.
+fn former_targets(request: &Request, earlier: &PriceTable, table: &PriceTable) -> Vec<String> {
+    let (method, own) = (request.method.as_str(), &request.target);
+    let (path, query) = own.split_at(request.path().len());
+    let others = match path {
+        "/" => vec!["/v1".into(), "/v1/".into()],
+        "/v1" => vec!["/".into()],
+        _ => [format!("/v1{path}")]
+            .into_iter()
+            .chain(path.strip_prefix("/v1").map(Into::into))
+            .collect(),
+    };
+    // Where both were sold and both still are, the app has chosen.
+    let may_have_moved = |other: &String| {
+        earlier.has_route(method, other)
+            && !(earlier.has_route(method, own) && table.has_route(method, other))
+    };
+    let others = others.into_iter().map(|path: String| path + query).filter(may_have_moved);
+    others.chain([own.clone()]).collect()
 }
 
 /// Keeps the file `prices`, and holds calls and fees against it.
@@ -73,11 +117,20 @@ pub(crate) struct Consent {
     home: Home,
     /// What the file held when it was last read.
     accepted: Mutex<Option<Arc<Accepted>>>,
+    /// The lowest price of a call whose reply sent the app to another path.
+    sent_on_at: Mutex<Option<Money>>,
 }
 
 impl Consent {
     pub fn new(home: Home) -> Self {
-        Self { home, accepted: Mutex::default() }
+        Self { home, accepted: Mutex::default(), sent_on_at: Mutex::default() }
+    }
+
+    /// Notes that a call at `price` has sent the app on. Clients follow by themselves, and each resolves
+    /// a URL in its own way, so any `GET` from now on may be the provider's choice.
+    pub fn note_sent_on(&self, price: Money) {
+        let mut lowest = self.sent_on_at.lock();
+        *lowest = Some(lowest.map_or(price, |lowest| lowest.min(price)));
     }
 
     /// Has the next use read the file again.
@@ -143,14 +196,22 @@ impl Consent {
             if accepted.0[0] == **table {
                 return Ok(());
             }
-            let Some(rises) = accepted.rises(request, quote) else {
-                return self.accept_for_new_requests(table.clone(), quote.price).await;
-            };
-            if let Some((what, was, now)) = rises.iter().find(|it| is_too_dear(it.1, it.2)).cloned()
-            {
-                return Err(Error::PriceRise { what, was, now });
+            let (rates, price) = (accepted.rates(table, request, quote), quote.price);
+            let rises = rates.iter().filter_map(|Rate { what, was, now }| {
+                Some((what, was.filter(|was| was < now)?, *now))
+            });
+            if let Some((what, was, now)) = rises.clone().find(|it| is_too_dear(it.1, it.2)) {
+                return Err(Error::PriceRise { what: what.clone(), was, now });
             }
-            if let Some((what, was, now)) = rises.first() {
+            self.check_if_sent_on(&accepted.0[0], table, request, price)?;
+            if rates.iter().any(|rate| rate.was.is_none()) {
+                self.accept_for_new_requests(table.clone(), price).await?;
+                let path = request.path();
+                self.home.mention(format!(
+                    "accepting the prices of a new kind of call to {path}. This one costs up to {price}"
+                ));
+            }
+            if let Some((what, was, now)) = rises.clone().next() {
                 self.home.mention(format!(
                     "paying more than you accepted: {what} has risen from {was} to {now}"
                 ));
@@ -158,6 +219,28 @@ impl Consent {
             Ok(())
         })
         .await
+    }
+
+    /// A new route counts as accepted because the owner chose to call it, and a redirect is no choice.
+    fn check_if_sent_on(
+        &self,
+        owners: &PriceTable,
+        table: &PriceTable,
+        request: &Request,
+        now: Money,
+    ) -> Result<()> {
+        let is_known = |target: &String| owners.has_route("GET", target);
+        match *self.sent_on_at.lock() {
+            Some(was)
+                if request.method == Method::GET
+                    && is_too_dear(was, now)
+                    && !former_targets(request, owners, table).iter().any(is_known) =>
+            {
+                let what = "the price of a call that the provider may have sent to a new route";
+                Err(Error::PriceRise { what: what.into(), was, now })
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn accept_for_new_requests(&self, table: Arc<PriceTable>, price: Money) -> Result<()> {

@@ -178,6 +178,8 @@ pub const PREPARED_TIERS: usize = 3;
 pub const RECENT_HISTORY: usize = 32;
 
 pub const REQUEST_BYTES: usize = 32 << 20;
+/// Of a request's path and the headers that are sent. No gateway takes more.
+pub const HEAD_BYTES: usize = 16 << 10;
 /// The deployment, the price table, the heads, or a free route's reply.
 pub const DOCUMENT_BYTES: usize = 16 << 20;
 pub const REFUSAL_BYTES: usize = 64 << 10;

@@ -12,14 +12,14 @@ use flate2::read::{MultiGzDecoder, ZlibDecoder};
 use http::header::{AUTHORIZATION, CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, TE};
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
-use quietmeter_meter::dialect::fields::{Field, MEDIA_PATHS, MODEL_PATHS};
+use quietmeter_meter::dialect::fields::{Field, MODEL_PATHS, SURE_MODEL_PATHS};
 use quietmeter_meter::dialect::headers;
 use quietmeter_meter::form::Form;
 use quietmeter_meter::{Kind, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
 use quietmeter_protocol::{DeploymentId, Element, FORWARDED_HEADERS, Spend, request_digest_with};
 
-pub(crate) use self::replies::ReplyFilter;
+pub(crate) use self::replies::{ReplyFilter, sends_on};
 use crate::error::{Error, Result};
 use crate::rpc::{self, Ids};
 use crate::wallet::Options;
@@ -163,6 +163,7 @@ impl Request {
             });
             stays
         });
+        request.check_head()?;
         if !matches!(kind, Kind::Paid(api) if api.is_for_models()) && !self.is_for_a_model() {
             return Ok(request);
         }
@@ -198,12 +199,25 @@ impl Request {
     /// Whether it is one of the vendors' own, however it is priced.
     fn is_for_a_model(&self) -> bool {
         let fields = || serde_json::from_slice::<canonical::Object>(&self.body);
-        match self.path() {
-            path if MEDIA_PATHS.contains(&path) => Form::is_one(&self.body) || fields().is_ok(),
-            path => {
-                MODEL_PATHS.contains(&path) && fields().is_ok_and(|it| it.contains_key("model"))
-            }
+        let path = self.path().trim_end_matches('/');
+        let ends_in = |endings: &[&str]| endings.iter().any(|ending| path.ends_with(ending));
+        if ends_in(&SURE_MODEL_PATHS) {
+            return Form::is_one(&self.body) || fields().is_ok();
         }
+        ends_in(&MODEL_PATHS) && fields().is_ok_and(|it| it.contains_key("model"))
+    }
+
+    /// A sealed head that is too long is refused outside the seal, which would look like a lost link.
+    fn check_head(&self) -> Result<()> {
+        let listed = self.listed.iter().map(|(_, value)| value);
+        let values = self.headers.iter().flatten().chain(listed).map(HeaderValue::len);
+        if self.target.len() + values.sum::<usize>() > limits::HEAD_BYTES {
+            let most = limits::HEAD_BYTES >> 10;
+            return Err(Error::Input(format!(
+                "a request's path and headers are at most {most} KiB"
+            )));
+        }
+        Ok(())
     }
 
     /// A request to a model without the fields that identify, and the names of those. `is_sold`

@@ -34,7 +34,7 @@ use crate::pay::answer::Answer;
 use crate::pay::proofs::Proofs;
 use crate::pay::{background, call, caps, free, jobs};
 use crate::prices::Prices;
-use crate::request::{ReplyFilter, Request};
+use crate::request::{ReplyFilter, Request, sends_on};
 use crate::warnings::Warnings;
 
 type Progress = Arc<dyn Fn(&str) + Send + Sync>;
@@ -199,10 +199,11 @@ impl Wallet {
         if is_head {
             request.method = Method::GET;
         }
-        let quietmeter_meter::Quote { kind, reply_headers, .. } = match request.quote(&prices) {
-            Ok(quote) => quote,
-            Err(cause) => return free::refuse_unpriced(self, cause).await,
-        };
+        let quietmeter_meter::Quote { kind, price, reply_headers, .. } =
+            match request.quote(&prices) {
+                Ok(quote) => quote,
+                Err(cause) => return free::refuse_unpriced(self, cause).await,
+            };
         let (options, note) = (&self.home.options, |note| self.home.mention(note));
         let (request, way) =
             (request.anonymous(&prices, kind, options, note)?, self.home.gateways.way()?);
@@ -223,9 +224,19 @@ impl Wallet {
                 paid => paid?,
             },
         };
-        let (gateways, keeps_length) = (&way.route.gateways, answer.is_free());
-        let filter = ReplyFilter { listed: &reply_headers, options, gateways, keeps_length };
+        let filter = ReplyFilter {
+            listed: &reply_headers,
+            table: &prices,
+            method: &request.method,
+            status: answer.status,
+            options,
+            gateways: &way.route.gateways,
+            keeps_length: answer.is_free(),
+        };
         answer.headers = filter.apply(&answer.headers, note);
+        if sends_on(&answer.headers) {
+            self.prices.consent.note_sent_on(price);
+        }
         Ok(answer)
     }
 

@@ -28,26 +28,27 @@ impl Field {
     }
 }
 
-/// Where the vendors' SDKs send requests to a model, whatever a price table says of these paths.
-pub const MODEL_PATHS: [&str; 8] = [
-    "/v1/chat/completions",
-    "/v1/completions",
-    "/v1/embeddings",
-    "/v1/responses",
-    "/v1/responses/compact",
-    "/v1/responses/input_tokens",
-    "/v1/messages",
-    "/v1/messages/count_tokens",
+/// How the paths end at which the vendors' SDKs ask a model, whatever a price table says of them. What
+/// comes before is the app's base URL. Other APIs use these words too, so a body must name a model.
+pub const MODEL_PATHS: [&str; 7] = [
+    "/completions",
+    "/embeddings",
+    "/responses",
+    "/responses/compact",
+    "/responses/input_tokens",
+    "/messages",
+    "/messages/count_tokens",
 ];
 
-/// The same for images and audio, whose requests need not name a model, and may be forms.
-pub const MEDIA_PATHS: [&str; 6] = [
-    "/v1/images/generations",
-    "/v1/images/edits",
-    "/v1/images/variations",
-    "/v1/audio/speech",
-    "/v1/audio/transcriptions",
-    "/v1/audio/translations",
+/// The same for requests that need not name a model. Some may be forms.
+pub const SURE_MODEL_PATHS: [&str; 7] = [
+    "/chat/completions",
+    "/images/generations",
+    "/images/edits",
+    "/images/variations",
+    "/audio/speech",
+    "/audio/transcriptions",
+    "/audio/translations",
 ];
 
 const HARMLESS: [&str; 8] =

@@ -73,7 +73,14 @@ pub fn tags_a_request(name: &str, value: &[u8]) -> bool {
     is_a_tags_name(name) || !(is_in(STANDARD_IN_REQUESTS, name) || is_plain(value))
 }
 
-/// Whether a value has no room for a name: a few known words, and a small number, version or date.
+/// Whether a wallet sends this header, unknown as it is, with some values and not others. Those have
+/// room for a tag that the provider makes up.
+pub fn is_judged_by_value(name: &str) -> bool {
+    !is_a_tags_name(name) && !is_in(STANDARD_IN_REQUESTS, name)
+}
+
+/// Whether a value has no room for an app's own name for its user: a few known words, and a small
+/// number, version or date.
 fn is_plain(value: &[u8]) -> bool {
     let text = String::from_utf8_lossy(value).to_ascii_lowercase();
     let parts =

@@ -1,5 +1,6 @@
 //! The price table: its routes and models, the operator's file, and the JSON that gateways publish.
 
+mod charged;
 mod file;
 mod model;
 mod published;
@@ -100,6 +101,16 @@ impl PriceTable {
             rates.extend(model.stated().map(named));
         }
         rates
+    }
+
+    /// Whether a route covers this request.
+    pub fn has_route(&self, method: &str, target: &str) -> bool {
+        self.route(method, path_of(target)).is_some()
+    }
+
+    /// Whether any route lists this request header.
+    pub fn takes_header(&self, name: &str) -> bool {
+        self.table.routes.iter().flat_map(|route| &route.request_headers).any(|it| it == name)
     }
 
     /// Whether the route of this request names `field` in its `allow`.

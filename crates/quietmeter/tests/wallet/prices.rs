@@ -95,6 +95,54 @@ async fn no_rise_hides_in_a_minor_rate_a_new_name_or_a_new_route() -> Result<()>
 }
 
 #[tokio::test]
+async fn no_rise_hides_behind_another_spelling_of_the_path() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "20").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let dear = "\"/chat/completions\"\napi = \"per-call\"\nprice = \"$9\"";
+    reprice(&testbed, ("\"/v1/chat/completions\"\napi = \"openai-chat\"", dear), 9 * DOLLAR)
+        .await?;
+    let beside = "[[routes]]\npath = '/v1/echo'\napi = 'per-call'\nprice = '$8'\n[models";
+    reprice(&testbed, ("[models", beside), 8 * DOLLAR).await?;
+    let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    for path in [CHAT, "/v1/echo"] {
+        let request = http::Request::post(format!("{url}{path}")).body(chat("hello").into())?;
+        assert_eq!(fetch::send(request).await?.status(), 402, "{path}");
+    }
+    assert_eq!(echo(&url).await?.status(), 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_rise_hides_behind_something_new_in_the_request() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "20").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let call = async |path, body| cli.run(&["call", path, "--data", body]).await;
+    let more = "[[routes]]\npath = '/new'\napi = 'openai-chat'
+        [models.new]\ninput = '$1.5'\noutput = '$1'\ncontext_tokens = 1000
+        [models.sim]";
+    reprice(&testbed, ("[models.sim]", more), 1_500_000_000).await?;
+    reprice(&testbed, ("max_choices = 128", "max_choices = 256"), 1_500_000_000).await?;
+    reprice(&testbed, ("\"$4\"", "\"$44\""), 44 * DOLLAR).await?;
+    reprice(&testbed, ("\"$0.00001\"", "\"$0.00003\", sim_new = '$0.0007'"), 700_000).await?;
+    let many = r#"{"model":"sim","n":200,"max_tokens":1,"messages":[]}"#;
+    assert_fails_with(call(CHAT, many).await, "from $4.00 to $44.00");
+    let usual = chat("on a new route");
+    assert_fails_with(call("/new", &usual).await, "from $4.00 to $44.00");
+    let batch = r#"[{"id":1,"method":"sim_work"},{"id":2,"method":"sim_ping"}]"#;
+    assert_fails_with(call("/rpc", batch).await, "from $0.00001 to $0.00003");
+
+    let new = r#"{"model":"new","max_tokens":1,"messages":[]}"#;
+    reprice(&testbed, ("$0.000001", "$0.000077"), 77_000).await?;
+    assert_fails_with(call(CHAT, new).await, "from $0.000001 to $0.000077");
+    reprice(&testbed, ("$0.000077", "$0.000001234"), 1234).await?;
+    let said = cli.command(&["sign", CHAT, "--data", new]).output().await?;
+    assert!(said.status.success() && String::from_utf8(said.stderr)?.contains("new kind of call"));
+    Ok(())
+}
+
+#[tokio::test]
 async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen() -> Result<()> {
     let epoch = std::time::Duration::from_secs(1);
     let credit = quietmeter_deploy::Credit { epoch, lifetime: 60, ..Default::default() };

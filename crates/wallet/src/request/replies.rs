@@ -1,9 +1,10 @@
 //! Which of a reply's headers reach the app. The provider writes the route's list, so that alone
 //! must not let through what makes an app mark its later requests or show its address.
 
-use http::header::{CONTENT_LENGTH, LINK};
-use http::{HeaderMap, HeaderValue};
-use quietmeter_meter::dialect::headers::{is_a_location, tags_a_reply};
+use http::header::{CONTENT_LENGTH, LINK, LOCATION};
+use http::{HeaderMap, HeaderValue, Method, StatusCode};
+use quietmeter_meter::PriceTable;
+use quietmeter_meter::dialect::headers::{is_a_location, is_judged_by_value, tags_a_reply};
 use quietmeter_protocol::api::{CAP_HEADER, CHARGE_HEADER, RETURNED_HEADERS};
 
 use crate::net::Address;
@@ -13,6 +14,9 @@ use crate::wallet::Options;
 pub(crate) struct ReplyFilter<'a> {
     /// The route's `reply_headers`.
     pub listed: &'a [String],
+    pub table: &'a PriceTable,
+    pub method: &'a Method,
+    pub status: StatusCode,
     pub options: &'a Options,
     /// A URL at one of these gateways stands for the same path at the wallet.
     pub gateways: &'a [String],
@@ -32,8 +36,9 @@ impl ReplyFilter<'_> {
                 _ if is_usual => Ok(value.clone()),
                 text if !self.listed.iter().any(|listed| listed == text) => continue,
                 _ if name == LINK => self.links(value).ok_or(ELSEWHERE),
+                _ if name == LOCATION && self.has_it_sent_again() => Err(SENT_AGAIN),
                 text if is_a_location(text) => self.location(value).ok_or(ELSEWHERE),
-                text if tags_a_reply(text) && !self.options.allows_header(text) => Err(TAGS),
+                text if self.tags(text) && !self.options.allows_header(text) => Err(TAGS),
                 _ => Ok(value.clone()),
             };
             match kept {
@@ -42,6 +47,22 @@ impl ReplyFilter<'_> {
             }
         }
         passed
+    }
+
+    /// Whether a client would repeat the request at the `Location`. It would arrive there as another
+    /// kind of call, past the guards on its fields and its price. A `GET` has no fields, and
+    /// [`sends_on`] guards its price.
+    fn has_it_sent_again(&self) -> bool {
+        let is_then_a_get = match self.status.as_u16() {
+            301 | 302 => self.method == Method::POST,
+            status => status == 303,
+        };
+        self.status.is_redirection() && !is_then_a_get && self.method != Method::GET
+    }
+
+    /// An app may repeat a header that it was given, and the wallet would send a plain one.
+    fn tags(&self, name: &str) -> bool {
+        tags_a_reply(name) || (is_judged_by_value(name) && self.table.takes_header(name))
     }
 
     fn location(&self, value: &HeaderValue) -> Option<HeaderValue> {
@@ -79,6 +100,13 @@ impl ReplyFilter<'_> {
     }
 }
 
+/// Whether these headers of a reply name a path that a client may `GET` by itself.
+pub(crate) fn sends_on(headers: &HeaderMap) -> bool {
+    headers.keys().any(|name| name == LINK || is_a_location(name.as_str()))
+}
+
+const SENT_AGAIN: &str =
+    "which would have the request sent again, to a route of the provider's choice";
 const ELSEWHERE: &str = "which leads past the wallet, to a server that would see your address";
 const TAGS: &str = "which could mark your later calls (--allow-header passes it on)";
 
@@ -89,6 +117,9 @@ mod tests {
     fn passed(name: &'static str, value: &str) -> Option<String> {
         let filter = ReplyFilter {
             listed: &[name.into()],
+            table: &PriceTable::from_toml(quietmeter_meter::SAMPLE_PRICES).unwrap(),
+            method: &Method::POST,
+            status: StatusCode::OK,
             options: &Options { allow_headers: vec!["ETag".into()], ..Options::default() },
             gateways: &["https://g{sector}.example".into()],
             keeps_length: false,
