@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use super::payouts::{PayoutsCommand, Redeem};
 use super::status::PATIENCE;
-use super::{Operator, certificates};
+use super::{Operator, certificates, members};
 use crate::output::{note, print};
 
 #[derive(Args)]
@@ -37,7 +37,7 @@ pub struct Report {
 pub struct NamedNode {
     #[command(flatten)]
     at: At,
-    /// The node's name in the topology
+    /// The node's name
     name: String,
 }
 
@@ -231,15 +231,23 @@ impl NodeCommand {
         let (Self::Add(named) | Self::Drain(named) | Self::Vouch(named) | Self::WriteOff(named)) =
             &self;
         let Operator { cluster, ledger, .. } = named.at.operator()?;
-        let node = cluster.topology.node(&named.name)?;
+        let name = &named.name;
+        // A node that has been deleted from the topology can still be taken out of service.
+        let role = match cluster.topology.node(name) {
+            Err(_) if !matches!(self, Self::Add(_)) => {
+                members::role_of(&ledger.status().await?, name)?
+            }
+            listed => listed?.role,
+        };
+        let listed = || cluster.topology.node(name);
         let member = async || -> Result<Member> {
             let map = ledger.status().await?.map;
-            let id = map.node_named(&node.name).context("that node has not been added")?;
+            let id = map.node_named(name).context("that node has not been added")?;
             Ok(Member { node: id, incarnation: map.node(id).expect("just found").incarnation })
         };
         let change = async |change| ledger.change_map(change).await.map(drop);
-        match (node.role, &self) {
-            (NodeRole::Store, Self::Add(_)) => change(Change::Add(node.spec())).await?,
+        match (role, &self) {
+            (NodeRole::Store, Self::Add(_)) => change(Change::Add(listed()?.spec())).await?,
             (NodeRole::Store, Self::Drain(_)) => {
                 change(Change::Drain(member().await?.node)).await?
             }
@@ -248,12 +256,12 @@ impl NodeCommand {
                 change(Change::WriteOff(member().await?.node)).await?
             }
             (NodeRole::Ledger, Self::WriteOff(_)) => bail!("drain a ledger node that is gone"),
-            (NodeRole::Ledger, Self::Add(_)) => ledger.add_member(node.peer()).await?,
-            (NodeRole::Ledger, Self::Drain(_)) => ledger.remove_member(&node.name).await?,
-            (NodeRole::Ledger, Self::Vouch(_)) => ledger.vouch_for_member(&node.name).await?,
+            (NodeRole::Ledger, Self::Add(_)) => ledger.add_member(listed()?.peer()).await?,
+            (NodeRole::Ledger, Self::Drain(_)) => ledger.remove_member(name).await?,
+            (NodeRole::Ledger, Self::Vouch(_)) => ledger.vouch_for_member(name).await?,
             (role, _) => bail!("a {role} holds no state: just start or stop it"),
         }
-        print(format!("the ledger has taken the change; `quietmeter status` follows {}", node.name))
+        print(format!("the ledger has taken the change; `quietmeter status` follows {name}"))
     }
 }
 

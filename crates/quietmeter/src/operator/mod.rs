@@ -4,6 +4,8 @@ mod audit;
 mod certificates;
 mod command;
 mod gateways;
+mod lag;
+mod members;
 mod page;
 mod payouts;
 mod reopen;
@@ -17,7 +19,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use quietmeter_deploy::{Cluster, NodeRole};
-use quietmeter_ledger_client::{Deposit, LedgerClient, Receipt};
+use quietmeter_ledger_client::{CodeState, Deposit, LedgerClient, Receipt};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_transport::{Credentials, Role};
 
@@ -62,8 +64,11 @@ impl Operator {
         Ok(true)
     }
 
-    /// Returns once a published root holds the deposit.
+    /// Returns once a published root holds the deposit. It is `repeated` only if the code was funded
+    /// before this call, and not if the client had to send it twice.
     pub async fn deposit(&self, code: DepositCode, amount: Money) -> Result<Receipt> {
-        Ok(self.ledger.deposit(Deposit { code, amount }).await?)
+        let was_funded = matches!(self.ledger.check_code(code).await?, CodeState::Funded { .. });
+        let receipt = self.ledger.deposit(Deposit { code, amount }).await?;
+        Ok(Receipt { repeated: receipt.repeated && was_funded, ..receipt })
     }
 }

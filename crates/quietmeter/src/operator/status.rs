@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use quietmeter_deploy::{Name, Node, NodeRole};
-use quietmeter_ledger_client::Phase;
+use quietmeter_ledger_client::{Phase, Status as Reported};
 use quietmeter_protocol::{Chain, DeploymentId, Epoch, Generation, Height, Root};
-use quietmeter_shardmap::{Concern, Duty, Severity, ShardMap};
+use quietmeter_shardmap::{Concern, Duty, Severity};
 use serde::Serialize;
 
 use super::page::Page;
 use super::revoke::Unaware;
-use super::{Operator, gateways, upkeep};
+use super::{Operator, gateways, lag, members, upkeep};
 use crate::fetch;
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
@@ -66,7 +66,7 @@ pub enum NodeState {
     /// Running, but catching up or stopping.
     NotReady,
     Down,
-    /// A store node that holds no shard any more, and may be off.
+    /// A store node that holds no shard any more, or a ledger node that is no member. It may be off.
     Drained,
 }
 
@@ -100,7 +100,8 @@ impl Operator {
             vec![note(format!("{error:#}"), "Until that is mended, certificates go unchecked.")]
         }));
         let reported = reported.map_err(|error| attention.push(self.ledger_down(&error))).ok();
-        for (name, phase) in phases {
+        let counts = |name: &str| reported.as_ref().is_none_or(|it| members::is_member(it, name));
+        for (name, phase) in phases.into_iter().filter(|(name, _)| counts(name)) {
             if let Some(phase) = phase.ok().filter(|phase| !phase.is_serving()) {
                 attention.push(degraded(format!("{name}: {phase}"), ledger_advice(&phase)));
             }
@@ -108,12 +109,17 @@ impl Operator {
 
         let map = reported.as_ref().map(|reported| &reported.map);
         let nodes = topology.nodes.iter().zip(states);
-        let nodes: Vec<_> = nodes.map(|(node, state)| NodeStatus::new(node, state, map)).collect();
+        let nodes: Vec<_> =
+            nodes.map(|(node, state)| NodeStatus::new(node, state, reported.as_ref())).collect();
         attention.extend(node_concerns(&nodes, map.is_some()));
         attention.extend(reported.iter().flat_map(|reported| reported.concerns()));
-        let unaware = self.unaware_stores(map).await.problem(Unaware::ANY);
-        attention.extend(unaware.map(|it| degraded(it, &format!("{}.", Unaware::ADVICE))));
+        attention.extend(reported.iter().flat_map(|it| members::concerns(topology, it)));
         let head = reported.as_ref().map(|reported| reported.head);
+        let (unaware, lagging) =
+            tokio::join!(self.unaware_stores(map), async { lag::concern(&pages, head?).await });
+        let unaware = unaware.problem(Unaware::ANY);
+        attention.extend(unaware.map(|it| degraded(it, &format!("{}.", Unaware::ADVICE))));
+        attention.extend(lagging);
         let notices = chain.ok().and_then(|chain| chain.verify(&self.cluster.deployment).ok());
         let known = notices.as_ref().zip(head).map(|(it, head)| (it.schedule(), head.epoch));
         if let Some((schedule, epoch)) = known {
@@ -154,8 +160,13 @@ impl Operator {
 }
 
 impl NodeStatus {
-    fn new(node: &Node, mut state: NodeState, map: Option<&ShardMap>) -> Self {
-        let mut shards = None;
+    fn new(node: &Node, mut state: NodeState, reported: Option<&Reported>) -> Self {
+        let (mut shards, map) = (None, reported.map(|it| &it.map));
+        if node.role == NodeRole::Ledger
+            && reported.is_some_and(|it| !members::is_member(it, &node.name))
+        {
+            state = NodeState::Drained;
+        }
         if let Some((map, id)) = map.and_then(|map| Some((map, map.node_named(&node.name)?))) {
             shards = Some(map.shards_of(id).count());
             if shards == Some(0) && map.node(id).is_some_and(|node| node.duty == Duty::Draining) {

@@ -1,5 +1,7 @@
-//! Slow troubles that no call shows: a failed or forgotten audit, an old backup, a failing disk,
+//! Slow troubles that no call shows: a failed or forgotten audit, an old backup, a full or failing disk,
 //! a changed file that was not taken up.
+
+use std::ops::RangeInclusive;
 
 use quietmeter_shardmap::Concern;
 
@@ -19,18 +21,21 @@ const DAMAGE: [&str; 3] = [
 
 pub fn concerns(pages: &[Page]) -> Vec<Concern> {
     let mut concerns = Vec::new();
-    if let Some(leader) = pages.iter().find(|it| it.figure("quietmeter_ledger_leader") == Some(1.0))
-    {
-        if leader.figure("quietmeter_ledger_audit_failed") == Some(1.0) {
+    // Every ledger node has these figures. The leader's are the newest, but its page may be missing.
+    let ledger = pages.iter().filter(|it| it.figure("quietmeter_ledger_audit_failed").is_some());
+    let shows = |page: &Page, gauge| page.figure(gauge) == Some(1.0);
+    let rank = |it: &&Page| (shows(it, "quietmeter_ledger_leader"), shows(it, "quietmeter_ready"));
+    if let Some(page) = ledger.max_by_key(rank) {
+        if shows(page, "quietmeter_ledger_audit_failed") {
             let problem = "the last audit found more charged than deposited".into();
             concerns.push(degraded(problem, "Follow AuditFailed in docs/runbook.md."));
         }
-        if leader.figure("quietmeter_ledger_payouts_paused") == Some(1.0) {
+        if shows(page, "quietmeter_ledger_payouts_paused") {
             let problem = "payouts are paused since a restore or a reopening".into();
             concerns.push(note(problem, "Follow PayoutsPaused in docs/runbook.md."));
         }
         for routine in ["backup", "audit"] {
-            let age = leader.figure(&format!("quietmeter_ledger_{routine}_age_seconds"));
+            let age = page.figure(&format!("quietmeter_ledger_{routine}_age_seconds"));
             concerns.extend(age.filter(|age| *age > OVERDUE).map(|age| {
                 let problem =
                     format!("there has been no {routine} for {} days", (age / DAY).floor());
@@ -47,6 +52,17 @@ pub fn concerns(pages: &[Page]) -> Vec<Concern> {
             "Each was mended from other nodes. Drain the node, and replace its disk.",
         ));
     }
+    let short = |levels: RangeInclusive<f64>| {
+        let level = |page: &Page| page.figure("quietmeter_store_disk_shortage");
+        let short = pages.iter().filter(|page| level(page).is_some_and(|it| levels.contains(&it)));
+        Some(some_of(&Vec::from_iter(short.map(|page| &*page.node.name))))
+            .filter(|it| !it.is_empty())
+    };
+    let advice = "Give each more space, or add store nodes.";
+    concerns.extend(short(1.0..=1.0).map(|it| note(format!("short of disk space: {it}"), advice)));
+    let refusing =
+        |names| degraded(format!("refusing claims for lack of disk space: {names}"), advice);
+    concerns.extend(short(2.0..=f64::MAX).map(refusing));
     for page in pages {
         concerns.extend(page.text.lines().filter_map(unread_file).map(|file| {
             let problem =
@@ -73,7 +89,7 @@ mod tests {
             (Name::try_from("ledger-0".to_owned()).unwrap(), Address::loopback(1));
         let node = Node::new(name.clone(), NodeRole::Ledger, name, address.clone(), address);
         let problems = |figures: &str| {
-            let text = format!("quietmeter_ledger_leader 1\nquietmeter_ledger_{figures}\n");
+            let text = format!("quietmeter_ledger_{figures}\nquietmeter_ledger_audit_failed 0\n");
             Vec::from_iter(concerns(&[Page { node: &node, text }]).into_iter().map(|it| it.problem))
         };
         for quiet in ["backup_age_seconds 172800", "audit_failed 0", "damage_total 2"] {
