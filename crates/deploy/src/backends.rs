@@ -51,6 +51,12 @@ pub struct Pool {
 }
 
 impl Pool {
+    /// Whether both lists send every call to the same servers.
+    pub fn route_alike(one: &[Self], other: &[Self]) -> bool {
+        let routing = |it: &Self| (it.models.clone(), it.routes.clone(), it.url.clone());
+        one.iter().map(routing).eq(other.iter().map(routing))
+    }
+
     /// Why it cannot follow `earlier` in a topology whose gateways are in `regions`.
     pub(crate) fn flaw(&self, earlier: &[Pool], regions: &[&Name]) -> Option<String> {
         let mut patterns = self.models.iter().chain(self.routes.iter().map(|route| &route.0));
@@ -111,8 +117,6 @@ impl<'de> Deserialize<'de> for Urls {
         let is_repeat = |at: &usize| urls[..*at].contains(&urls[*at]);
         let cause = if urls.is_empty() {
             "give at least one URL"
-        } else if urls.iter().any(|url| url.trim().contains([',', ' '])) {
-            r#"several URLs are a list: ["http://a:8000", "http://b:8000"]"#
         } else if (0..urls.len()).any(|at| is_repeat(&at)) {
             "a URL is listed twice"
         } else {

@@ -11,6 +11,8 @@ use quietmeter_protocol::{
     Deployment, DeploymentId, HeadKey, Notices, RelayList, Statement, store_key,
 };
 use quietmeter_transport::{Credentials, Role};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -167,7 +169,6 @@ impl Bundle {
 
         let (mut node, backend) = (node.clone(), &topology.backend);
         if node.role == NodeRole::Gateway {
-            copy(&topology.prices, PRICES)?;
             node.backend_url.get_or_insert_with(|| backend.url.clone());
         }
         if let Some(tls) = &mut node.tls {
@@ -199,6 +200,10 @@ impl Bundle {
             ledger: topology.ledger_peers(),
         };
         settings.write(directory, &estate.deployment)?;
+        // After the settings, where a running gateway looks for the pools that these prices may need.
+        if settings.node.role == NodeRole::Gateway {
+            copy(&topology.prices, PRICES)?;
+        }
         // The name may have had another role before, or other settings.
         files::remove(directory, contents().filter(|name| !written.contains(name)))
     }
@@ -208,8 +213,18 @@ impl Bundle {
     pub(crate) fn reprice(nodes: &Path, topology: &Topology) -> Result<Vec<PathBuf>> {
         let deposits = topology.deposits.covering(check_prices(topology, nodes)?.base_fee())?;
         let (prices, mut changed) = (files::read(&topology.prices)?, Vec::new());
-        for directory in files::subdirectories(nodes)? {
-            let Ok(mut bundle) = Self::open(&directory) else { continue };
+        let opened =
+            files::subdirectories(nodes)?.into_iter().filter_map(|it| Self::open(&it).ok());
+        let bundles: Vec<_> = opened.collect();
+        for NodeSettings { node, pools, .. } in bundles.iter().map(|it| &it.settings) {
+            ensure!(
+                Pool::route_alike(pools, &Self::pools_of(topology, node)),
+                "the pools of {} have changed, and new prices may need them: bring secrets/ back",
+                node.name
+            );
+        }
+        for mut bundle in bundles {
+            let directory = bundle.directory.clone();
             match bundle.settings.node.role {
                 NodeRole::Gateway
                     if files::read(&bundle.prices_path()).ok().as_ref() != Some(&prices) =>
@@ -227,11 +242,16 @@ impl Bundle {
         Ok(changed)
     }
 
-    /// Copies the files of the pools that `node` uses, and deletes those of any that it used before.
-    fn write_pools(directory: &Path, topology: &Topology, node: &Node) -> Result<Vec<Pool>> {
+    fn pools_of(topology: &Topology, node: &Node) -> Vec<Pool> {
         let mut pools = topology.pools.clone();
         pools.retain(|it| it.regions.is_empty() || it.regions.contains(&node.region));
         pools.retain(|_| node.role == NodeRole::Gateway);
+        pools
+    }
+
+    /// Copies the files of the pools that `node` uses, and deletes those of any that it used before.
+    fn write_pools(directory: &Path, topology: &Topology, node: &Node) -> Result<Vec<Pool>> {
+        let mut pools = Self::pools_of(topology, node);
         let mut stale = Self::open(directory).map(|old| old.pool_files()).unwrap_or_default();
         for pool in &mut pools {
             for (file, name) in
@@ -443,18 +463,18 @@ pub(crate) fn check_inputs(topology: &Topology, nodes: &Path) -> Result<()> {
             .map_err(|it| with_spare(it, &key))?;
         ca_file
             .iter()
-            .try_for_each(|it| check_pem(it, "CERTIFICATE"))
+            .try_for_each(|it| check_pem::<CertificateDer>(it, "certificate"))
             .map_err(|it| with_spare(it, &ca))?;
     }
     if let Some(file) = &topology.backend.key_file {
         check_backend_key(file).map_err(spare(gateway, BACKEND_KEY))?;
     }
     if let Some(file) = &topology.backend.ca_file {
-        check_pem(file, "CERTIFICATE").map_err(spare(gateway, BACKEND_CA))?;
+        check_pem::<CertificateDer>(file, "certificate").map_err(spare(gateway, BACKEND_CA))?;
     }
     for (node, tls) in topology.nodes.iter().filter_map(|node| Some((node, node.tls.as_ref()?))) {
-        check_pem(&tls.chain, "CERTIFICATE").map_err(spare(node, TLS_CHAIN))?;
-        check_pem(&tls.key, "PRIVATE KEY").map_err(spare(node, TLS_KEY))?;
+        check_pem::<CertificateDer>(&tls.chain, "certificate").map_err(spare(node, TLS_CHAIN))?;
+        check_pem::<PrivateKeyDer>(&tls.key, "private key").map_err(spare(node, TLS_KEY))?;
     }
     Ok(())
 }
@@ -483,10 +503,13 @@ fn certificates_in(pem: &str) -> String {
     bodies.map(|body| format!("{BEGIN}{body}{END}\n")).collect()
 }
 
-fn check_pem(path: &Path, what: &str) -> Result<()> {
+/// With the parser that the node will use.
+fn check_pem<T: PemObject>(path: &Path, what: &str) -> Result<()> {
     let text = Zeroizing::new(files::read_filled(path)?);
-    let has_it = text.contains(&format!("{what}-----"));
-    ensure!(has_it, "{} holds no {} in PEM form", path.display(), what.to_lowercase());
+    let found: Result<Vec<_>, _> = T::pem_slice_iter(text.as_bytes()).collect();
+    let is_indented = |line: &str| line.trim_start().starts_with("-----") && !line.starts_with('-');
+    ensure!(!text.lines().any(is_indented), "{} is indented: take the spaces out", path.display());
+    ensure!(found.is_ok_and(|it| !it.is_empty()), "{} holds no {what} in PEM form", path.display());
     Ok(())
 }
 

@@ -179,6 +179,8 @@ pub(crate) fn http_url<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::
         |url: &String| ["http://", "https://", "h2c://"].iter().any(|it| url.starts_with(it));
     let rule = "the backend's URL starts with http://, https:// or h2c://";
     let url = require(String::deserialize(from)?, is_http, rule)?;
+    let rule = r#"several URLs are a list: ["http://a:8000", "http://b:8000"]"#;
+    let url = require(url, |url| !url.trim().contains([',', ' ']), rule)?;
     let authority = url.trim().split(['/', '?', '#']).nth(2).unwrap_or_default();
     port_in(authority)
         .map_err(|cause| de::Error::custom(format!("the backend's URL is wrong: {cause}")))?;

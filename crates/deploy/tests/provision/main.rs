@@ -299,3 +299,19 @@ fn a_pool_reaches_only_its_gateways_and_leaves_no_key_behind() {
     Cluster::provision(directory.path(), None).unwrap();
     assert!(!listing(&path("gateway-east")).contains("big"));
 }
+
+#[test]
+fn a_pem_file_that_a_gateway_could_not_read_is_refused() {
+    let directory = directory(&sample().replacen("key_file", "ca_file = 'ca.pem'\nkey_file", 1));
+    let pem = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n";
+    let indented: String = pem.lines().map(|line| format!("    {line}\n")).collect();
+    for (text, why) in [
+        (indented.clone(), "is indented"),
+        (format!("{pem}{indented}"), "is indented"),
+        (pem.replace("AAAA", "A?AA"), "holds no certificate"),
+        (pem.replace("-----END CERTIFICATE-----", ""), "holds no certificate"),
+    ] {
+        fs::write(directory.path().join("ca.pem"), &text).unwrap();
+        assert!(cause(Cluster::provision(directory.path(), None)).contains(why), "{text}");
+    }
+}

@@ -1,9 +1,9 @@
 //! Turning a bundle into the settings of its role.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use quietmeter_deploy::{Bundle, Memory, NodeRole, Pool, Tls, files};
 use quietmeter_gateway::{Backend, BackendPool, Generations, PublicTls};
 use quietmeter_simulated_backend::Behaviour;
@@ -48,6 +48,7 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         new_relays.send_modify(|served| *served = list.map(Into::into).or(served.take()));
         Ok(())
     });
+    let pools = bundle.pools()?;
     let config = quietmeter_gateway::Config {
         listen: listen(&bundle),
         tls: node.tls.as_ref().map(|tls| public_tls(&bundle, tls)).transpose()?,
@@ -56,13 +57,19 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         generations: generations(&bundle)?,
         prices,
         relays,
-        backends: bundle.pools()?.into_iter().map(|it| pool(&bundle, it)).collect::<Result<_>>()?,
+        backends: pools.iter().cloned().map(|it| pool(&bundle, it)).collect::<Result<_>>()?,
         memory: node.memory.map_or(quietmeter_gateway::DEFAULT_MEMORY, Memory::bytes),
         ledger: standing::ledger(&bundle, &credentials),
         credentials,
     };
     reload::follow("prices", vec![bundle.prices_path()], move || {
-        new_prices.send_replace(Arc::new(bundle.prices()?));
+        let prices = bundle.prices()?;
+        // A new model would go to the default backend, which may be another company's.
+        ensure!(
+            Pool::route_alike(&pools, &Bundle::open(&bundle.path(Path::new("")))?.pools()?),
+            "the backends in node.toml have changed too, so these prices wait for a restart"
+        );
+        new_prices.send_replace(Arc::new(prices));
         Ok(())
     });
     Ok(config)
