@@ -6,7 +6,7 @@ use std::time::Duration;
 pub(crate) const PAGE_FORMAT: u8 = 1;
 
 /// The version of the logs that this build writes. It reads every earlier one too.
-pub(crate) const LOG_FORMAT: u8 = 2;
+pub(crate) const LOG_FORMAT: u8 = 3;
 
 /// The level of the one table of an epoch that each flush rewrites (O2).
 pub(crate) const OPEN_LEVEL: u8 = u8::MAX;

@@ -7,6 +7,7 @@ mod calendar;
 mod client;
 mod deposit;
 pub mod limits;
+mod marks;
 mod members;
 pub mod message;
 mod notices;

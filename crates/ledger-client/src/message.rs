@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quietmeter_protocol::{Chain, DepositCode, Extent, Generation, Head};
 use quietmeter_seal::{RingRequest, WrappedRing};
-use quietmeter_shardmap::{Command, Delta, ShardMap, Topology, Version};
+use quietmeter_shardmap::{Command, Delta, DiskMark, MarkReport, ShardMap, Topology, Version};
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,7 @@ pub enum Request {
     },
     Payouts(PayoutQuestion),
     Calendar,
+    DiskMark(MarkReport),
 }
 
 impl Request {
@@ -78,6 +79,7 @@ impl Request {
     pub fn format(&self) -> Format {
         match self {
             Self::Change(command) => command.format(),
+            Self::DiskMark(_) => 3,
             Self::Phase
             | Self::Found(_)
             | Self::Deposit(_)
@@ -124,6 +126,7 @@ pub enum Success {
     Notices(Chain),
     Payouts(PayoutAnswer),
     Calendar(Calendar),
+    DiskMark(Option<DiskMark>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

@@ -13,7 +13,7 @@ use quietmeter_protocol::{
     CHECKPOINT_ROOTS, Chain, Commitment, Deployment, DeploymentId, Epoch, Fork, Generation, Head,
     Height, Money, Notices, ROOT_WINDOW, Root, Schedule, void_ages,
 };
-use quietmeter_shardmap::{Command, Refusal, Restoration, ShardMap, Version};
+use quietmeter_shardmap::{Command, MarkReport, Marks, Refusal, Restoration, ShardMap, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{DATE_ERROR_MS, DATES, TICK_MS};
@@ -76,6 +76,8 @@ pub enum Change {
     Payouts(payouts::Entry),
     /// An epoch began at this date, in milliseconds, by the leader's clock: see [`crate::calendar`].
     Date(Epoch, u64),
+    /// A store node has synced this mark (S18).
+    DiskMark(MarkReport),
 }
 
 impl Change {
@@ -99,6 +101,7 @@ impl Change {
                 FIRST_FORMAT
             }
             Self::Upgrade(format) => *format,
+            Self::DiskMark(_) => 3,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
             Self::Notices(..) | Self::Hurry(_) | Self::Date(..) => 2,
             Self::Payouts(entry) => entry.format(),
@@ -121,6 +124,7 @@ impl fmt::Display for Change {
             Self::Hurry(_) => "hurry",
             Self::Payouts(_) => "payouts",
             Self::Date(..) => "date",
+            Self::DiskMark(_) => "disk mark",
         })
     }
 }
@@ -161,6 +165,8 @@ pub struct Added {
     /// Set by a restore, if the backup's dates allow.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ceiling: Option<Ceiling>,
+    #[serde(skip_serializing_if = "Marks::is_empty")]
+    pub marks: Marks,
 }
 
 /// The furthest that a lost ledger can have come by the date of its restore.
@@ -402,6 +408,7 @@ impl State {
                 let now = self.now();
                 return self.added.payouts.apply(entry, now, &mut stubs).map(Outcome::Payouts);
             }
+            Change::DiskMark(report) => self.added.marks.record(&self.map, report),
             Change::Date(epoch, began) => {
                 self.added.dates.insert(*epoch, *began);
                 if self.added.dates.len() > DATES {

@@ -190,8 +190,8 @@ impl Kind {
             Self::MajorityBehind => (
                 Severity::Refusing,
                 format!("{shards} have no majority until {nodes} have rejoined"),
-                "wait; if this lasts, see those nodes' logs: a shard with several empty disks \
-                 stays shut until one of them comes back with its data, or else see what \
+                "wait; if this lasts, see those nodes' logs: a shard with several empty or \
+                 outdated disks stays shut until one of them comes back with its data, or else see what \
                  `quietmeter reopen` would give up"
                     .into(),
             ),

@@ -21,6 +21,8 @@ pub enum Fault {
     EmptyDisk,
     /// The disk comes back as it was at some earlier moment.
     StaleDisk,
+    /// The same, from before the last mark that the ledger has, so that the node can tell.
+    OutdatedDisk,
     /// A node starts from a copy of its disk while the old process lives on.
     Zombie,
     FlippedBitInTable,
@@ -48,7 +50,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 24] = {
+    pub const ALL: [Self; 25] = {
         use Fault::*;
         [
             Crash,
@@ -58,6 +60,7 @@ impl Fault {
             FullDisk,
             EmptyDisk,
             StaleDisk,
+            OutdatedDisk,
             Zombie,
             FlippedBitInTable,
             FlippedBitInLog,
@@ -93,7 +96,7 @@ pub enum Weather {
     Moving,
     /// Anything within the fault budget. No answer is wrong, and afterwards everything finishes.
     Storm,
-    /// Any number of disks are lost. No answer is wrong, but a shard may never come back.
+    /// Any number of disks are lost or outdated. No answer is wrong, but a shard may never come back.
     Ruin,
 }
 
@@ -206,7 +209,13 @@ impl Profile {
             Ruin => all_but(&[Drain, StaleDisk, Zombie, Vouch]),
         };
         let mut faults: Vec<Fault> = (0..2 + dice.below(8)).map(|_| dice.pick(&menu)).collect();
-        faults.extend((weather == Ruin).then_some(EmptyDisk));
+        if weather == Ruin {
+            faults.push(dice.pick(&[EmptyDisk, OutdatedDisk]));
+            // A restored ledger has forgotten the marks that would show such disks up.
+            if faults.contains(&LedgerRestore) {
+                faults.iter_mut().filter(|it| **it == OutdatedDisk).for_each(|it| *it = EmptyDisk);
+            }
+        }
         faults.extend((mild.benching && dice.percent(40)).then_some(FalseAlarm));
         // A restore is hard only when seats have moved since the backup.
         faults.extend(

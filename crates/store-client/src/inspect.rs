@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use quietmeter_shardmap::{NodeSpec, ShardId};
 use quietmeter_store_core::reopening::Inspection;
-use quietmeter_store_core::{ReplicaAnswer, Reply, Request};
+use quietmeter_store_core::{Reply, Request};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_transport::{Credentials, Endpoint, Error, Role, connect};
 
@@ -25,10 +25,10 @@ pub async fn inspect(
             link.sender.send(&Frame::Message(Request::Inspect { tag: shard.0.into(), shard }))?;
         }
         for _ in shards {
-            if let Frame::Message(Reply { tag, answer: ReplicaAnswer::Inspected(said), .. }) =
-                link.receiver.receive().await?
+            if let Frame::Message(Reply { tag, answer, .. }) = link.receiver.receive().await?
+                && let Some(said) = Inspection::from_answer(answer)
             {
-                found.insert(ShardId(tag as u32), *said);
+                found.insert(ShardId(tag as u32), said);
             }
         }
         Ok::<(), Error>(())

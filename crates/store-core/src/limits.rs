@@ -1,4 +1,4 @@
-//! Every limit and interval of this crate. None of them bears on safety.
+//! Every limit and interval of this crate. None of them bears on safety within the fault budget.
 
 use crate::Tick;
 
@@ -127,6 +127,10 @@ pub const AUDIT_HEDGE: Tick = 2_000;
 pub const REPORT_INTERVAL: Tick = 1_000;
 /// Reports wait this long for others to share a command with.
 pub const REPORT_DELAY: Tick = 20;
+/// A node that votes marks its disk this often, or in a large cluster so much less often that the
+/// ledger takes ten marks a second. A copy of the disk that is younger cannot be told from it (S18).
+pub const MARK_INTERVAL: Tick = 1_000;
+pub const MARK_INTERVAL_PER_NODE: Tick = 100;
 /// Each start changes views, so a disk that is damaged again and again waits, doubling up to this.
 pub const MAX_RESTART_DELAY: Tick = 64_000;
 

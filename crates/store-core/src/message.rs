@@ -20,7 +20,9 @@ pub const OLDEST_PROTOCOL_VERSION: u16 = 1;
 /// A peer that speaks only an earlier version needs every settlement to keep its arrival number.
 pub const BATCHES_SINCE: u16 = 2;
 /// A caller that speaks only an earlier version cannot read a payout.
-pub const PAYOUTS_SINCE: u16 = 2;
+const PAYOUTS_SINCE: u16 = 2;
+/// An operator that speaks only an earlier version knows of no outdated disks.
+const MARKS_SINCE: u16 = 3;
 /// A peer that speaks only an earlier version cannot read what a summary has [`LeftOut`].
 const LEFT_OUT_SINCE: u16 = 3;
 
@@ -111,11 +113,27 @@ pub enum ReplicaAnswer {
     NotVoting,
     Audited(Box<ShardAudit>),
     Inspected(Box<Inspection>),
+    InspectedOutdated(Box<Inspection>),
+}
+
+impl Reply {
+    /// This reply as a caller that speaks `version` understands it. One that it could not read would
+    /// end its link, and every call on that.
+    pub fn for_version(self, version: u16) -> Self {
+        let answer = match self.answer {
+            answer if version < PAYOUTS_SINCE && answer.shows_payout() => ReplicaAnswer::Busy,
+            ReplicaAnswer::InspectedOutdated(said) if version < MARKS_SINCE => {
+                ReplicaAnswer::Inspected(said)
+            }
+            answer => answer,
+        };
+        Self { answer, ..self }
+    }
 }
 
 impl ReplicaAnswer {
     /// Whether it tells of a payout, or of a claim to one.
-    pub fn shows_payout(&self) -> bool {
+    fn shows_payout(&self) -> bool {
         let is_flagged = |it: &Option<Accepted>| it.is_some_and(|it| it.settlement.is_payout);
         match self {
             Self::Promised(accepted) => is_flagged(accepted),

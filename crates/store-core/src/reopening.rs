@@ -4,7 +4,7 @@ use quietmeter_shardmap::{Bench, Command, NodeId, Shard, ShardId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::SWEPT_WITHIN;
-use crate::{Tick, Trust};
+use crate::{ReplicaAnswer, Tick, Trust};
 
 /// What a replica says of itself, for an operator.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,6 +14,27 @@ pub struct Inspection {
     pub trust: Trust,
     /// For each peer, how long ago this process began its last complete copy of it as a voter.
     pub copied_ago: Vec<(NodeId, Tick)>,
+    /// The disk counts as blank only because it is an earlier copy (S18). The kind of answer says so,
+    /// which leaves these bytes as earlier releases read them.
+    #[serde(skip)]
+    pub is_outdated: bool,
+}
+
+impl Inspection {
+    pub fn into_answer(self) -> ReplicaAnswer {
+        match self.is_outdated {
+            true => ReplicaAnswer::InspectedOutdated(Box::new(self)),
+            false => ReplicaAnswer::Inspected(Box::new(self)),
+        }
+    }
+
+    pub fn from_answer(answer: ReplicaAnswer) -> Option<Self> {
+        match answer {
+            ReplicaAnswer::Inspected(said) => Some(*said),
+            ReplicaAnswer::InspectedOutdated(said) => Some(Self { is_outdated: true, ..*said }),
+            _ => None,
+        }
+    }
 }
 
 /// What can be done for a shard.
@@ -23,7 +44,7 @@ pub enum Prospect {
     Recovers,
     /// These nodes may still hold it, and have not said so in the current view.
     Unknown(Vec<NodeId>),
-    /// No disk is whole.
+    /// No disk is whole, and none is an earlier copy of one that was.
     Gone,
     Reopens {
         command: Command,
@@ -55,7 +76,12 @@ pub fn prospect<'a>(
     } else if !unknown.is_empty() {
         return Prospect::Unknown(unknown);
     } else if whole.is_empty() {
-        return Prospect::Gone;
+        let is_copy = |node: &NodeId| inspect(*node).is_some_and(|said| said.is_outdated);
+        let Some(at) = lost.iter().position(is_copy) else { return Prospect::Gone };
+        // Nothing is erased, so what the other copies hold is taken in as they rejoin.
+        lost.remove(at);
+        let command = Command::Reopen { shard: id, view: shard.view_number, lost };
+        return Prospect::Reopens { command, window: None };
     }
     // A seat that was covered has nothing that the others lacked, and its cover may be long ago.
     let voted = |node: &&NodeId| shard.seat_of(**node).is_some_and(|it| it.bench != Bench::Covered);

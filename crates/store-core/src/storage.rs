@@ -69,9 +69,11 @@ pub enum Topic {
     Cluster,
     View(ShardId),
     Stop,
+    Mark,
+    Rejoined(ShardId),
 }
 
-/// The few bytes that a node keeps beside its records, for its next start (S14) and for a restored ledger (S15).
+/// The few bytes that a node keeps beside its records, for its next start (S14, S18) and for a restored ledger (S15).
 pub type Notes = BTreeMap<Topic, Vec<u8>>;
 
 /// The settlements that a replica has filed under one epoch of one shard.

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, ShardMap};
-use quietmeter_store_core::{
-    Caller, PAYOUTS_SINCE, PeerMessage, Question, ReplicaAnswer, Reply, Request, Terms,
-};
+use quietmeter_store_core::{Caller, PeerMessage, Question, ReplicaAnswer, Reply, Request, Terms};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_store_link::{Inbox, Post};
 use quietmeter_transport::{Credentials, Link, Role, Sender, serve};
@@ -106,13 +104,9 @@ impl Callers {
     }
 
     /// Like any message, the reply is lost if the link is closed or full.
-    pub fn reply(&self, caller: Caller, reply: &Reply) {
+    pub fn reply(&self, caller: Caller, reply: Reply) {
         let Some((sender, version)) = self.senders.get(&caller) else { return };
-        // A gateway of version 0.2.0 would drop the link, and every call on it.
-        let _ = match *version < PAYOUTS_SINCE && reply.answer.shows_payout() {
-            true => sender.send(&Frame::Message(Reply { answer: ReplicaAnswer::Busy, ..*reply })),
-            false => sender.send(&Frame::Message(reply)),
-        };
+        let _ = sender.send(&Frame::Message(reply.for_version(*version)));
     }
 
     pub fn send_to_peer(&self, node: NodeId, message: PeerMessage) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quietmeter_ledger_client::LedgerClient;
 use quietmeter_ledger_client::message::{FIRST_FORMAT, Request, Success};
 use quietmeter_protocol::Epoch;
-use quietmeter_shardmap::{Command, NodeId, ShardMap};
+use quietmeter_shardmap::{Command, DiskMark, MarkReport, Member, NodeId, ShardMap};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -17,10 +17,13 @@ pub struct Ledger {
     pub maps: watch::Receiver<Arc<ShardMap>>,
     /// 0 until the ledger has been asked.
     pub epochs: watch::Receiver<Epoch>,
+    /// The ledger's answers to [`report_mark`](Self::report_mark).
+    pub marks: mpsc::Receiver<(Member, Option<DiskMark>)>,
+    mark_reports: mpsc::Sender<MarkReport>,
     reports: mpsc::Sender<Command>,
     /// These wait apart, since a ledger of version 0.2.0 keeps each waiting and never takes it.
     later_reports: mpsc::Sender<Command>,
-    _tasks: [AbortOnDropHandle<()>; 4],
+    _tasks: [AbortOnDropHandle<()>; 5],
 }
 
 impl Ledger {
@@ -39,7 +42,9 @@ impl Ledger {
         };
         let [(reports, unsent), (later_reports, later)] = [(); 2].map(|()| mpsc::channel(REPORTS));
         let (epoch, epochs) = watch::channel(0);
+        let ((mark_reports, unsent_marks), (answers, marks)) = (mpsc::channel(1), mpsc::channel(1));
         let tasks = [
+            tokio::spawn(send_marks(client.clone(), unsent_marks, answers)),
             tokio::spawn(send_reports(client.clone(), unsent)),
             tokio::spawn(send_reports(client.clone(), later)),
             tokio::spawn(follow_epoch(client.clone(), epoch)),
@@ -49,6 +54,8 @@ impl Ledger {
             Self {
                 maps,
                 epochs,
+                marks,
+                mark_reports,
                 reports,
                 later_reports,
                 _tasks: tasks.map(AbortOnDropHandle::new),
@@ -62,6 +69,24 @@ impl Ledger {
         let queue =
             if command.format() == FIRST_FORMAT { &self.reports } else { &self.later_reports };
         let _ = queue.try_send(command);
+    }
+
+    /// May drop the report. The node repeats it until it is answered.
+    pub fn report_mark(&self, report: MarkReport) {
+        let _ = self.mark_reports.try_send(report);
+    }
+}
+
+async fn send_marks(
+    client: LedgerClient,
+    mut unsent: mpsc::Receiver<MarkReport>,
+    answers: mpsc::Sender<(Member, Option<DiskMark>)>,
+) {
+    while let Some(report) = unsent.recv().await {
+        match client.report_mark(report).await {
+            Ok(latest) => _ = answers.send((report.member, latest)).await,
+            Err(error) => tracing::warn!(%error, "the ledger did not answer about the disk's mark"),
+        }
     }
 }
 

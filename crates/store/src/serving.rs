@@ -135,6 +135,9 @@ impl Serving {
                 () = &mut stopping, if stop_by.is_none() => stop_by = Some(Instant::now() + DRAIN),
                 Ok(()) = self.ledger.maps.changed() => self.on_map(),
                 Ok(()) = self.ledger.epochs.changed() => self.on_epoch(),
+                Some((member, latest)) = self.ledger.marks.recv() => {
+                    self.node.on_mark(self.clock.tick_at(Instant::now()), member, latest);
+                }
                 searched = self.searches.next() => self.on_searched(searched),
                 () = disk_news.notified() => {}
                 () = self.callers.wait(), if stop_by.is_none() => {}
@@ -337,7 +340,7 @@ impl Serving {
         self.outputs.extend(self.node.outputs());
         for output in self.outputs.drain(..) {
             match output {
-                Output::Reply(caller, reply) => self.callers.reply(caller, &reply),
+                Output::Reply(caller, reply) => self.callers.reply(caller, reply),
                 Output::Peer(node, message) => {
                     let message =
                         message.for_version(self.peers.version(node).unwrap_or(PROTOCOL_VERSION));
@@ -352,6 +355,11 @@ impl Serving {
                     self.searches.begin(search, reads, begin_by);
                 }
                 Output::Ledger(command) => self.ledger.report(command),
+                Output::Mark(report) => self.ledger.report_mark(report),
+                Output::Outdated => tracing::error!(
+                    "this node has run on a later disk than this one: it counts as empty until it \
+                     has copied from the other replicas, and nothing on it is erased"
+                ),
                 Output::Damaged(damaged) => {
                     self.metrics.damage.increment(1);
                     tracing::error!("{damaged}: copying them from the other replicas");

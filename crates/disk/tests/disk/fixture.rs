@@ -6,9 +6,9 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use quietmeter_disk::{Config, Directory, FileKind, FileName, LockedDirectory};
+use quietmeter_disk::{Config, Directory, Disk, FileKind, FileName, LockedDirectory};
 use quietmeter_shardmap::{NodeId, ShardId};
-use quietmeter_store_core::{Progress, Pruned, Slot, Storage};
+use quietmeter_store_core::{Progress, Pruned, Slot, Storage, Topic};
 
 use crate::memory::Memory;
 use crate::model::{Model, Operation, open_record, read_all, summary_of, totals};
@@ -80,10 +80,10 @@ fn open(memory: &Memory) -> Rig {
     rig
 }
 
-/// A copy of a running node of `quietmeter dev --epoch 8s`, with the figures of that cluster's audit.
-#[test]
-fn a_node_that_version_0_2_0_ran_opens_whole_and_keeps_the_order_for_its_peers() {
-    let memory = copy_of("0.2.0");
+/// Checks a copy of a node of `quietmeter dev --epoch 8s` against the count and charge of that
+/// cluster's audit, as the release left it and once this one has written to it.
+fn opens_whole(release: &str, audited: (u64, u128), check: impl Fn(&Disk)) {
+    let memory = copy_of(release);
     for _ in 0..2 {
         let (mut rig, mut all) = (open(&memory), Vec::new());
         let (saved, by_epoch) = summary_of(&mut rig.disk);
@@ -94,17 +94,30 @@ fn a_node_that_version_0_2_0_ran_opens_whole_and_keeps_the_order_for_its_peers()
             }
             all.extend(records);
         }
-        assert_eq!((totals(&all).count, totals(&all).charged), (38, 2_508_000));
+        assert_eq!((totals(&all).count, totals(&all).charged), audited);
         assert!(saved.values().all(|saved| saved.progress.whole_since.is_some()));
-        assert!(rig.disk.usage().keeps_order);
+        check(&rig.disk);
         rig.disk.stop().unwrap();
     }
 }
 
 #[test]
+fn a_node_that_version_0_2_0_ran_opens_whole_and_keeps_the_order_for_its_peers() {
+    opens_whole("0.2.0", (38, 2_508_000), |disk| assert!(disk.usage().keeps_order));
+}
+
+#[test]
+fn a_node_that_version_0_3_0_ran_opens_whole_with_its_views_and_its_clean_stop() {
+    let views = (0..12).map(|shard| Topic::View(ShardId(shard)));
+    let topics: Vec<Topic> =
+        [Topic::Cluster].into_iter().chain(views).chain([Topic::Stop]).collect();
+    opens_whole("0.3.0", (30, 2_730_000), |disk| assert!(disk.notes().keys().eq(&topics)));
+}
+
+#[test]
 fn every_format_so_far_still_opens() {
     let model = Model::after(&[0, 1].map(operations).concat());
-    for format in ["format-1", "format-2"] {
+    for format in ["format-1", "format-2", "format-3"] {
         let mut rig = open(&copy_of(format));
         assert_eq!(summary_of(&mut rig.disk), model.summary());
         model.check_records(&mut rig.disk).unwrap();

@@ -33,6 +33,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
         Request::SealingKeys(_) => role == Role::Gateway,
         Request::WatchNotices(_) => true,
+        Request::DiskMark(_) => role == Role::Store,
         Request::Payouts(question) => payouts::serve::is_allowed(role, question),
         Request::WatchMap(_) | Request::OfferNotices(_) => role != Role::Billing,
         Request::Deposit(_) | Request::CheckCode(_) | Request::Totals => {
@@ -95,6 +96,9 @@ pub async fn answer(
             notices::switch(&node, generation, at_once).await.map(Success::Notices)
         }
         Request::WatchMap(known) => watch_map(&node, known).await,
+        Request::DiskMark(report) => {
+            super::marks::answer(&node, &caller, report).await.map(Success::DiskMark)
+        }
         Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Success::SealingKeys),
         Request::Payouts(question) => payouts::serve::answer(&node, question).await,
         Request::Calendar => calendar(&node, format).await.map(Success::Calendar),

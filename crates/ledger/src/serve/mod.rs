@@ -2,6 +2,7 @@
 
 mod client;
 mod deposit;
+mod marks;
 pub mod notices;
 mod peer;
 mod showing;

@@ -29,9 +29,14 @@ impl World {
         let node = NodeId(self.dice.below(self.profile.nodes) as u32);
         let outage = self.dice.between(0..=self.profile.outage);
         let happened = match fault {
-            Fault::EmptyDisk if self.now + LOSING_DISKS < self.profile.duration => false,
+            Fault::EmptyDisk | Fault::OutdatedDisk
+                if self.now + LOSING_DISKS < self.profile.duration =>
+            {
+                false
+            }
             Fault::EmptyDisk
             | Fault::StaleDisk
+            | Fault::OutdatedDisk
             | Fault::Zombie
             | Fault::FlippedBitInTable
             | Fault::FlippedBitInLog => self.may_damage(node) && self.damage(fault, node, outage),
@@ -146,10 +151,13 @@ impl World {
             Fault::EmptyDisk => SimDisk::blank(self.dice.fork()),
             _ => {
                 let at = self.dice.below(MAX_BACKUPS);
-                let Some(mut old) = self.machine(node).backups.get(at).cloned() else {
+                let Some((copied_at, mut old)) = self.machine(node).backups.get(at).cloned() else {
                     return false;
                 };
                 old.kill();
+                if fault == Fault::OutdatedDisk && !self.is_outdated(node, copied_at) {
+                    return false;
+                }
                 if fault == Fault::FlippedBitInLog {
                     old.forget_progress();
                 }
@@ -255,7 +263,7 @@ impl World {
     }
 
     fn back_up(&mut self, node: NodeId) {
-        let (backup, at) = (self.disk(node).clone(), self.dice.below(MAX_BACKUPS));
+        let (backup, at) = ((self.now, self.disk(node).clone()), self.dice.below(MAX_BACKUPS));
         let backups = &mut self.machine(node).backups;
         backups.resize(MAX_BACKUPS, backup.clone());
         backups[at] = backup;

@@ -3,6 +3,7 @@
 mod cuts;
 mod faults;
 mod healing;
+mod marks;
 mod moves;
 mod network;
 mod process;
@@ -16,7 +17,9 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_shardmap::{Command, Mover, NodeId, ShardId, ShardMap, Topology, Version};
+use quietmeter_shardmap::{
+    Command, MarkReport, Marks, Mover, NodeId, ShardId, ShardMap, Topology, Version,
+};
 use quietmeter_store_core::{Job, Tick};
 use rustc_hash::FxHasher;
 
@@ -34,6 +37,7 @@ use crate::report::Counts;
 enum Event {
     Input(Pid, Input),
     Ledger(Command),
+    Mark(Pid, MarkReport),
     StartStore(NodeId),
     /// The process has heard of a restored ledger.
     Exit(Pid, NodeId),
@@ -54,7 +58,10 @@ enum Event {
 struct Machine {
     /// The process, or else the disk that the next one will find.
     running: Result<Pid, SimDisk>,
-    backups: Vec<SimDisk>,
+    /// Copies of its disk, and when each was taken.
+    backups: Vec<(Tick, SimDisk)>,
+    /// When the ledger recorded its last mark, and the one before.
+    marked_at: [Tick; 2],
     /// Until then every sync fails, which ends the process.
     full_until: Tick,
     /// No process starts on it until the others have been seen to serve without it.
@@ -73,6 +80,7 @@ pub struct World {
     events: Vec<Option<Event>>,
     network: Network,
     map: Arc<ShardMap>,
+    marks: Marks,
     mover: Mover,
     restores: Restores,
     epoch: Epoch,
@@ -105,6 +113,7 @@ impl World {
         let machine = |_| Machine {
             running: Err(SimDisk::blank(dice.fork())),
             backups: Vec::new(),
+            marked_at: [0; 2],
             full_until: 0,
             is_dead: false,
             damaged: BTreeSet::new(),
@@ -115,6 +124,7 @@ impl World {
             machines: (0..profile.nodes).map(machine).collect(),
             restores: Restores::new(&map),
             map,
+            marks: Marks::default(),
             mover: Mover::default(),
             profile,
             dice,
@@ -205,6 +215,7 @@ impl World {
         match event {
             Event::Input(pid, input) => self.deliver(pid, input)?,
             Event::Ledger(command) => self.apply(&command),
+            Event::Mark(pid, report) => self.answer_mark(pid, report),
             Event::StartStore(node) => self.start_store(node)?,
             Event::Exit(pid, node) => {
                 if self.machine(node).running.as_ref().is_ok_and(|running| *running == pid) {

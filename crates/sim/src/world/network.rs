@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quietmeter_shardmap::{Command, NodeId};
+use quietmeter_shardmap::{Command, MarkReport, NodeId};
 use quietmeter_store_core::Tick;
 
 use super::process::{Input, Pid};
@@ -72,13 +72,23 @@ impl World {
         }
     }
 
+    pub(super) fn send_mark(&mut self, from: Pid, report: MarkReport) {
+        if self.hears_ledger(from) {
+            self.fates().for_each(|delay| self.schedule(delay, Event::Mark(from, report)));
+        }
+    }
+
+    pub(super) fn send_from_ledger(&mut self, to: Pid, input: Input) {
+        if self.hears_ledger(to) {
+            self.fates().for_each(|delay| self.schedule(delay, Event::Input(to, input.clone())));
+        }
+    }
+
     /// Offers the map to every process that lacks it.
     pub(super) fn publish_map(&mut self) {
         for pid in self.pids() {
-            if self.hears_ledger(pid) && self.process(pid).map_version < self.map.version() {
-                for delay in self.fates() {
-                    self.schedule(delay, Event::Input(pid, Input::Map(self.map.clone().into())));
-                }
+            if self.process(pid).map_version < self.map.version() {
+                self.send_from_ledger(pid, Input::Map(self.map.clone().into()));
             }
         }
     }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_shardmap::{Command, NodeId, ShardMap, Version};
+use quietmeter_shardmap::{Command, DiskMark, Member, NodeId, ShardMap, Version};
 use quietmeter_store_core::limits::SEARCH_WAIT;
 use quietmeter_store_core::wide::WideSearch;
 use quietmeter_store_core::{
@@ -28,6 +28,7 @@ pub(super) enum Input {
     Reply(NodeId, Reply),
     Peer(NodeId, PeerMessage),
     Map(Published),
+    Mark(Member, Option<DiskMark>),
     Link(NodeId, Option<Tick>),
     /// The sync of so many writes has finished.
     Synced(Barrier, usize),
@@ -207,6 +208,7 @@ impl World {
                 Input::Request(from, request) => store.on_request(now, from as u64, request),
                 Input::Peer(from, message) => store.on_peer(now, from, message),
                 Input::Map(Published(map)) => store.on_map(now, map),
+                Input::Mark(member, latest) => store.on_mark(now, member, latest),
                 Input::Link(node, round_trip) => store.on_link(now, node, round_trip),
                 Input::Searched(search, took, findings) => {
                     store.on_searched(now, &search, took, findings);
@@ -298,6 +300,8 @@ impl World {
                 }
                 self.send_to_ledger(pid, &command);
             }
+            Output::Mark(report) => self.send_mark(pid, report),
+            Output::Outdated => self.note(format_args!("node {node} finds its disk outdated")),
             Output::Damaged(_) if self.zombies.contains(&pid) => {}
             Output::Damaged(damaged) => {
                 self.note(format_args!("node {node} finds that {damaged}"));

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use quietmeter_shardmap::{Command, NodeId, NodeSpec, Restoration, Shard, ShardId, ShardMap};
+use quietmeter_shardmap::{
+    Command, Marks, NodeId, NodeSpec, Restoration, Shard, ShardId, ShardMap,
+};
 
 use super::World;
 use super::process::Pid;
@@ -85,6 +87,9 @@ impl World {
             knows_epoch: true,
         };
         let backup = self.restores.backups[self.dice.below(self.restores.backups.len())].clone();
+        if self.dice.percent(50) {
+            self.marks = Marks::default();
+        }
         self.restores.first_since = self.processes.len();
         let restored = Arc::unwrap_or_clone(backup).restored(&restoration);
         self.install(restored.expect("the topology is valid"));

@@ -3,6 +3,7 @@
 mod benching;
 mod costs;
 mod leases;
+mod marks;
 mod pitfalls;
 mod reopening;
 mod searches;

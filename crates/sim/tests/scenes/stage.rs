@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_protocol::{Element, Epoch, Money};
-use quietmeter_shardmap::{Command, NodeId, NodeSpec, ShardId, ShardMap, Topology};
+use quietmeter_shardmap::{Command, Marks, NodeId, NodeSpec, ShardId, ShardMap, Topology};
 use quietmeter_sim::{Dice, SimDisk};
 use quietmeter_store_core::wide::WideSearch;
 use quietmeter_store_core::{
@@ -23,6 +23,7 @@ pub type Pid = usize;
 pub struct Stage {
     pub now: Tick,
     pub map: ShardMap,
+    pub marks: Marks,
     pub processes: Vec<(NodeId, Node<SimDisk>)>,
     /// Settlements that have gone between replicas one by one, and sealed files.
     pub copied: (usize, usize),
@@ -80,6 +81,7 @@ impl Stage {
         let mut stage = Self {
             now: 0,
             map,
+            marks: Marks::default(),
             processes: Vec::new(),
             copied: (0, 0),
             audits: 0,
@@ -195,6 +197,11 @@ impl Stage {
                         Output::Peer(to, message) => self.carry(pid, to, &all, message),
                         Output::Ledger(command) if pids.contains(&pid) => {
                             _ = self.map.apply(&command)
+                        }
+                        Output::Mark(report) if pids.contains(&pid) => {
+                            self.marks.record(&self.map, &report);
+                            let latest = self.marks.of(&self.map, report.member.node);
+                            self.node(pid).on_mark(now, report.member, latest);
                         }
                         Output::Reply(_, Reply { answer: ReplicaAnswer::Audited(_), .. }) => {
                             self.audits += 1

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use quietmeter_shardmap::{Command, Member, Outlook, ShardMap, Standing};
 
 pub(super) use self::notes::Stop;
+use super::marking::Marking;
 use super::replica::{Replica, Role};
 use super::{Node, Output};
 use crate::limits::{MAX_RESTART_DELAY, REPORT_DELAY, REPORT_INTERVAL};
@@ -16,6 +17,8 @@ use crate::{Damaged, Saved, Storage, Tick};
 pub(super) enum Identity {
     /// It has asked the ledger for an incarnation, under this nonce.
     Starting(u64),
+    /// It has its incarnation, and asks the ledger for its node's latest mark (S18).
+    Checking(Member),
     Started(Member),
     Superseded,
 }
@@ -44,15 +47,19 @@ impl<S: Storage> Node<S> {
         let (now, id) = (self.io.now, self.io.me);
         let newest = self.map.node(id).map(|node| node.incarnation);
         match self.identity {
-            Identity::Starting(nonce) => {
-                self.identity =
-                    self.map.started(id, nonce).map_or(self.identity, Identity::Started);
-                // Another process has run since, so this disk may be a copy that lacks its votes.
-                if self.member().is_none() {
-                    self.stop.take_if(|stop| newest != Some(stop.incarnation));
+            Identity::Starting(nonce) => match self.map.started(id, nonce) {
+                Some(member) => {
+                    (self.identity, self.marking) =
+                        (Identity::Checking(member), Marking::default());
                 }
+                // Another process has run since, so this disk may be a copy that lacks its votes.
+                None => drop(self.stop.take_if(|stop| newest != Some(stop.incarnation))),
+            },
+            Identity::Checking(member) | Identity::Started(member)
+                if newest != Some(member.incarnation) =>
+            {
+                self.end()
             }
-            Identity::Started(member) if newest != Some(member.incarnation) => self.end(),
             _ => {}
         }
         let me = self.member();
@@ -66,6 +73,7 @@ impl<S: Storage> Node<S> {
         self.replicas.retain(|&shard, replica| {
             let Some(view) = self.map.shard(shard) else { return true };
             replica.adopt(&mut self.io, me, view);
+            replica.is_outdated &= !me.is_some_and(|me| view.is_reopened_from(me));
             if let Some(seat) = view.seat_of(id) {
                 replica.heed_vouch(seat);
             }
@@ -133,6 +141,7 @@ impl<S: Storage> Node<S> {
                 self.io.send_when_synced(Output::Ledger(command.clone()));
             }
             self.reported = commands;
+            self.note_promise();
         }
         self.report_due.min(due)
     }
@@ -162,7 +171,7 @@ impl<S: Storage> Node<S> {
         let node = self.io.me;
         let member = match self.identity {
             Identity::Started(member) => member,
-            Identity::Superseded => return Vec::new(),
+            Identity::Checking(_) | Identity::Superseded => return Vec::new(),
             Identity::Starting(nonce) => {
                 let after = self.map.node(node).map_or(0, |entry| entry.incarnation);
                 return vec![match self.map.wants_showing(node) {

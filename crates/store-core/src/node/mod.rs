@@ -7,6 +7,7 @@ mod holes;
 mod horizon;
 mod io;
 mod leases;
+mod marking;
 mod membership;
 mod pull;
 mod replica;
@@ -17,10 +18,11 @@ mod source;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap};
+use quietmeter_shardmap::{Command, MarkReport, NodeId, ShardId, ShardMap};
 
 use self::admission::Admission;
 use self::io::{Asker, Io};
+use self::marking::Marking;
 use self::membership::{Identity, Stop};
 use self::replica::{Replica, Role};
 use crate::limits::{PAUSE, PULL_BUSY, PULL_IDLE, REASK, SWEEP_INTERVAL};
@@ -46,10 +48,14 @@ pub enum Output {
     Peer(NodeId, PeerMessage),
     /// Repeated until the map shows it.
     Ledger(Command),
+    /// For the ledger. Repeated until its answer has come to [`Node::on_mark`].
+    Mark(MarkReport),
     /// Unlike the others, it must not be dropped.
     Search(WideSearch),
     /// For the log. The node repairs it by itself.
     Damaged(Damaged),
+    /// For the log. The disk is an earlier copy, and counts as empty (S18).
+    Outdated,
     /// A newer process runs as this node. This one must end.
     Superseded,
 }
@@ -59,6 +65,7 @@ pub struct Node<S> {
     identity: Identity,
     /// The last clean stop, for as long as no other start can have come between it and this one (S14).
     stop: Option<Stop>,
+    marking: Marking,
     map: Arc<ShardMap>,
     replicas: BTreeMap<ShardId, Replica>,
     /// For the sweep.
@@ -89,6 +96,7 @@ impl<S: Storage> Node<S> {
             replicas: replicas.collect(),
             identity: Identity::Starting(io.draw()),
             stop: io.last_stop(),
+            marking: Marking::default(),
             coordinator: Coordinator::new(io.seed(), map.clone()),
             io,
             map,
@@ -178,7 +186,8 @@ impl<S: Storage> Node<S> {
         let copies =
             replica.pulls.iter().filter_map(|(id, pull)| Some((*id, now - pull.copied.at?)));
         let (view, trust) = (replica.view.view_number, replica.trust());
-        Some(Inspection { view, trust, copied_ago: copies.collect() })
+        let is_outdated = replica.is_outdated && replica.was_whole();
+        Some(Inspection { view, trust, copied_ago: copies.collect(), is_outdated })
     }
 
     pub fn storage(&mut self) -> &mut S {
@@ -207,8 +216,8 @@ impl<S: Storage> Node<S> {
             }
             Request::Running(slots) => self.on_heartbeat(slots),
             Request::Inspect { tag, shard } => {
-                let said = self.inspect(now, shard).map(Box::new);
-                let answer = said.map_or(ReplicaAnswer::NotVoting, ReplicaAnswer::Inspected);
+                let said = self.inspect(now, shard);
+                let answer = said.map_or(ReplicaAnswer::NotVoting, Inspection::into_answer);
                 self.io.send(asker.reply(Reply { tag, view: 0, answer }));
             }
             Request::Audit { tag, shard } => {
@@ -250,6 +259,7 @@ impl<S: Storage> Node<S> {
         if is_vote {
             io.send_when_synced(output);
             self.due = self.due.min(io.now + SWEEP_INTERVAL);
+            self.note_promise();
         } else {
             io.send(output);
         }
@@ -377,7 +387,7 @@ impl<S: Storage> Node<S> {
         self.admission.open_records = self.open_records();
         self.named_calls = self.replicas.values().map(|replica| replica.named.len()).sum();
         self.had_leases = self.replicas.values().any(Replica::has_leases);
-        self.due = due.min(self.report()).min(now + PULL_IDLE).max(now + 1);
+        self.due = due.min(self.report()).min(self.mark()).min(now + PULL_IDLE).max(now + 1);
         Ok(())
     }
 }

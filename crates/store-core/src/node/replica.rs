@@ -35,6 +35,8 @@ pub(super) struct Replica {
     pub view: Shard,
     pub role: Role,
     pub progress: Progress,
+    /// A later disk of this node has been marked, and this one has not rejoined since (S18).
+    pub is_outdated: bool,
     pub pruned: Pruned,
     /// Like `progress.cursors`, but to the very settlement. On a disk they would show the order (O3).
     pub exact: BTreeMap<(NodeId, Epoch), Totals>,
@@ -65,6 +67,7 @@ impl Replica {
             view,
             role: Role::Outside,
             progress,
+            is_outdated: false,
             pruned,
             exact: BTreeMap::new(),
             open: open.collect(),
@@ -91,10 +94,15 @@ impl Replica {
     pub fn trust(&self) -> Trust {
         match self.seat {
             Some(_) if self.role == Role::Voting => Trust::Voting,
-            _ if !self.progress.holes.is_empty() => Trust::Blank,
-            Some(seat) if self.progress.whole_since == Some(seat.seated) => Trust::Whole,
+            _ if self.was_whole() && !self.is_outdated => Trust::Whole,
             _ => Trust::Blank,
         }
+    }
+
+    /// Whether the disk has once caught up in its present seat, and lost nothing to damage since.
+    pub fn was_whole(&self) -> bool {
+        self.progress.holes.is_empty()
+            && self.seat.is_some_and(|seat| self.progress.whole_since == Some(seat.seated))
     }
 
     /// S7: takes in a view from the ledger or a peer. Views only rise. The next process will be given
@@ -131,7 +139,8 @@ impl Replica {
         }
     }
 
-    /// The operator's word stands in for the sources, but not for a disk that was never whole.
+    /// The operator's word stands in for the sources, but not for a disk that was never whole, or
+    /// is known to be outdated.
     pub fn heed_vouch(&mut self, listed: &Seat) {
         let mine = self.seat.is_some_and(|seat| seat.joined == listed.joined);
         if mine && listed.standing == Standing::Vouched {
@@ -152,7 +161,8 @@ impl Replica {
         self.progress.whole_since = self.seat.map(|seat| seat.seated);
         self.progress.holes.clear();
         io.write().put_progress(self.id, &self.progress);
-        self.role = role;
+        io.note_rejoin(self.id, self.seat.map_or(0, |seat| seat.member.incarnation));
+        (self.role, self.is_outdated) = (role, false);
     }
 
     /// The most sealed files that [`ask`](Self::ask) would read, or 0 if the question is narrow.

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use quietmeter_protocol::DeploymentId;
-use quietmeter_shardmap::{Command, Member, Node, NodeId};
-use quietmeter_store_client::StoreClient;
+use quietmeter_shardmap::{Command, MarkReport, Member, Node, NodeId, ShardId};
+use quietmeter_store_client::{StoreClient, inspect};
 use quietmeter_testkit::{copy_dir, free_address, until};
+use quietmeter_transport::Role;
 
 use crate::support::calls::{History, Load, fresh_claim, pay_many};
 use crate::support::{Cluster, Plan};
@@ -126,6 +127,50 @@ async fn lose_two_disks(third_crashed: bool) -> Cluster {
         assert!(replay.await.is_err());
     }
     cluster
+}
+
+#[tokio::test]
+async fn two_earlier_copies_make_the_shard_refuse_and_say_what_they_are() {
+    let mut cluster = Cluster::start(Plan::default()).await;
+    let [one, two] = [0, 1].map(|index| cluster.data_dir(index));
+    for (index, dir) in [&one, &two].into_iter().enumerate() {
+        cluster.stop_store(index).await;
+        copy_dir(dir, &dir.with_extension("backup")).unwrap();
+        cluster.start_store(index);
+        cluster.until_caught_up().await;
+    }
+    cluster.stop_store(2).await;
+    let history = pay_many(&cluster.gateway().await, 200, 1).await;
+    for index in 0..2 {
+        let node = NodeId(index as u32);
+        let member =
+            Member { node, incarnation: cluster.maps.borrow().node(node).unwrap().incarnation };
+        let (own, asking) = (cluster.config(index).ledger, MarkReport { member, count: None });
+        until("the ledger has this process's mark", async || {
+            own.report_mark(asking)
+                .await
+                .unwrap()
+                .is_some_and(|it| it.incarnation == member.incarnation)
+        })
+        .await;
+        let forged =
+            cluster.config(2).ledger.report_mark(MarkReport { member, count: Some(99) }).await;
+        assert!(forged.unwrap_err().to_string().contains("only for itself"));
+    }
+    cluster.stop_stores(&[0, 1]).await;
+    [one, two].iter().for_each(|dir| copy_dir(&dir.with_extension("backup"), dir).unwrap());
+
+    let gateway = start_all(&mut cluster).await;
+    assert_refuses_for_a_while(&gateway).await;
+    for replay in gateway.claim_all(history.settled.iter().map(|(claim, _)| *claim)) {
+        assert!(replay.await.is_err());
+    }
+    let (operator, spec) =
+        (cluster.credentials("operator", Role::Operator), &cluster.stores[0].spec);
+    until("the node calls its disk outdated", async || {
+        inspect(&operator, spec, &[ShardId(0)]).await.values().any(|said| said.is_outdated)
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! What a node writes down for its next start (S14), and for a restored ledger to learn again (S15).
+//! What a node writes down for its next start (S14, S18), and for a restored ledger to learn again (S15).
 //!
 //! A view is written as it is adopted. Votes, reports and summaries all wait for every earlier write
 //! to be synced, so none of them can leave in a view that a power cut would make the disk forget.
@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{
-    Holding, Incarnation, Member, NamedView, Roster, Shard, ShardId, Showing,
+    DiskMark, Holding, Incarnation, Member, NamedView, Roster, Shard, ShardId, Showing,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,23 @@ impl<S: Storage> Io<S> {
         self.note(Topic::Stop)
     }
 
+    pub fn disk_mark(&self) -> Option<DiskMark> {
+        self.note(Topic::Mark)
+    }
+
+    pub fn note_mark(&mut self, mark: DiskMark) {
+        self.put_note(Topic::Mark, mark);
+    }
+
+    /// The last process that finished a rejoin of the shard on this disk, or 0.
+    pub fn rejoined(&self, shard: ShardId) -> Incarnation {
+        self.note(Topic::Rejoined(shard)).unwrap_or(0)
+    }
+
+    pub fn note_rejoin(&mut self, shard: ShardId, incarnation: Incarnation) {
+        self.put_note(Topic::Rejoined(shard), incarnation);
+    }
+
     /// A note that a later release wrote counts as none, like an empty disk's.
     fn note<T: DeserializeOwned>(&self, topic: Topic) -> Option<T> {
         let Note::First(note) = postcard::from_bytes(self.storage.notes().get(&topic)?).ok()?;
@@ -69,6 +86,7 @@ impl<S: Storage> Io<S> {
     /// A disk that no longer holds a shard is no witness of it.
     pub fn drop_shard(&mut self, shard: ShardId) {
         self.write().put_note(Topic::View(shard), None);
+        self.write().put_note(Topic::Rejoined(shard), None);
         self.write().drop_shard(shard);
     }
 }

@@ -1,0 +1,96 @@
+//! S18: an earlier copy of a disk counts as an empty one, and the true disk never does.
+
+use quietmeter_shardmap::{Command, Member, NodeId};
+use quietmeter_sim::SimDisk;
+use quietmeter_store_core::limits::MARK_INTERVAL;
+use quietmeter_store_core::reopening::{Prospect, prospect};
+use quietmeter_store_core::{Output, Question, Request};
+
+use crate::stage::{A, B, Pid, SHARD, Stage, charged, proof, slot};
+
+const X: Pid = 0;
+const Y: Pid = 1;
+const Z: Pid = 2;
+const A_WHILE: u64 = 1_500;
+
+impl Stage {
+    /// Copies these disks while their processes run, and then has each grant A.
+    fn outdate<const N: usize>(&mut self, pids: [Pid; N]) -> [SimDisk; N] {
+        let copies = pids.map(|pid| self.backup(pid));
+        assert!(pids.iter().all(|pid| self.grants(*pid, A)));
+        self.talk(&pids, MARK_INTERVAL);
+        copies
+    }
+}
+
+#[test]
+fn two_earlier_copies_do_not_vouch_for_each_other_even_if_the_operator_does() {
+    let mut stage = Stage::new(3, 0);
+    let copies = stage.outdate([X, Y]);
+    let [x, y] = [X, Y].map(|pid| stage.restore(pid, &copies[pid]));
+    let incarnation = stage.map.node(NodeId(0)).unwrap().incarnation;
+    stage.map.apply(&Command::Vouch(Member { node: NodeId(0), incarnation })).unwrap();
+    stage.talk(&[x, y, Z], A_WHILE);
+    assert!(!stage.votes(x) && !stage.votes(y));
+
+    // Neither has been marked meanwhile, so one true disk is enough.
+    let x = stage.restart(X);
+    stage.talk(&[x, y, Z], 2 * A_WHILE);
+    assert!([x, y].iter().all(|pid| stage.votes(*pid) && !stage.grants(*pid, B)));
+}
+
+#[test]
+fn one_start_on_empty_mounts_does_not_condemn_the_true_disks() {
+    let mut stage = Stage::new(3, 0);
+    assert!(stage.grants(X, A) && stage.grants(Y, A));
+    let wrong = [X, Y, Z].map(|pid| stage.wipe(pid));
+    stage.talk(&wrong, 2 * A_WHILE);
+    let right = [X, Y, Z].map(|pid| stage.restart(pid));
+    stage.talk(&right, A_WHILE);
+    assert!(right.iter().all(|pid| stage.votes(*pid) && !stage.grants(*pid, B)));
+}
+
+#[test]
+fn a_mark_is_reported_only_once_a_power_cut_would_keep_it() {
+    let mut stage = Stage::new(3, 0);
+    stage.talk(&[X, Y, Z], 2 * MARK_INTERVAL);
+    let (now, question) = (stage.now, Question::Claim(proof(A)));
+    stage.node(X).on_request(now, 0, Request::Ask { tag: A, slot: slot(0), question });
+    stage.node(X).tick(now);
+    assert_eq!(stage.node(X).outputs().filter(|it| matches!(it, Output::Mark(_))).count(), 0);
+    assert!(stage.outputs(X).iter().any(|it| matches!(it, Output::Mark(_))));
+}
+
+#[test]
+fn an_idle_node_makes_no_marks() {
+    let mut stage = Stage::new(3, 0);
+    stage.talk(&[X, Y, Z], 2 * MARK_INTERVAL);
+    let before = stage.marks.clone();
+    stage.talk(&[X, Y, Z], 200_000);
+    assert!(stage.marks == before && !before.is_empty());
+}
+
+#[test]
+fn a_shard_with_nothing_but_earlier_copies_can_be_reopened_with_all_that_they_hold() {
+    let mut stage = Stage::new(3, 0);
+    let settlement = charged(proof(A));
+    for pid in [X, Y, Z] {
+        stage.tell(pid, Request::Decided { slot: slot(1 + pid as u64), settlement });
+        let writes = stage.node(pid).storage().writes();
+        stage.node(pid).storage().sync(writes);
+    }
+    let copies = stage.outdate([X, Y, Z]);
+    let pids = [X, Y, Z].map(|pid| stage.restore(pid, &copies[pid]));
+    stage.talk(&pids, A_WHILE);
+    assert!(pids.iter().all(|pid| !stage.votes(*pid)));
+
+    let now = stage.now;
+    let said = pids.map(|pid| stage.node(pid).inspect(now, SHARD).unwrap());
+    let found = prospect(SHARD, stage.map.shard(SHARD).unwrap(), |node| said.get(node.0 as usize));
+    let Prospect::Reopens { command, window: None } = found else { panic!("{found:?}") };
+    stage.map.apply(&command).unwrap();
+    stage.talk(&pids, 20_000);
+    for pid in pids {
+        assert!(stage.votes(pid) && (1..=3).all(|number| stage.holds(pid, slot(number)).is_some()));
+    }
+}

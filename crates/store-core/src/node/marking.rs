@@ -1,0 +1,123 @@
+//! S18: finding out whether this disk is an earlier copy, and marking it so that its own copies will be.
+
+use quietmeter_shardmap::{DiskMark, MarkReport, Member};
+
+use super::membership::Identity;
+use super::replica::Role;
+use super::{Node, Output};
+use crate::limits::{MARK_INTERVAL, MARK_INTERVAL_PER_NODE, REPORT_INTERVAL};
+use crate::{Storage, Tick};
+
+/// Of one incarnation.
+#[derive(Default)]
+pub(super) struct Marking {
+    /// Whether the ledger has shown that no other disk of this node is later.
+    is_latest: bool,
+    /// The marks made, and the last that the ledger has confirmed.
+    made: u64,
+    recorded: u64,
+    /// Whether anything has been promised since the last mark.
+    has_news: bool,
+    /// Before this, no mark is made, and the ledger is not asked again.
+    next: Tick,
+    asked_until: Tick,
+}
+
+impl<S: Storage> Node<S> {
+    /// The ledger's answer to a report of `member`.
+    pub fn on_mark(&mut self, now: Tick, member: Member, latest: Option<DiskMark>) {
+        self.io.now = now;
+        match self.identity {
+            Identity::Checking(own) if own == member => {
+                self.judge_disk(latest);
+                self.identity = Identity::Started(member);
+                self.follow_map();
+            }
+            Identity::Started(own) if own == member => {
+                let count =
+                    latest.filter(|it| it.incarnation == own.incarnation).map(|it| it.count);
+                self.marking.recorded = self.marking.recorded.max(count.unwrap_or(0));
+                self.due = self.due.min(self.marking.next);
+            }
+            _ => {}
+        }
+        self.settle_down();
+    }
+
+    /// Nothing is erased, since this may be the best disk that a shard has left.
+    fn judge_disk(&mut self, latest: Option<DiskMark>) {
+        let overtaken = latest.filter(|latest| self.io.disk_mark() < Some(*latest));
+        let mut was_whole = false;
+        for replica in self.replicas.values_mut() {
+            // A process may have rejoined here, and ended before it could mark the disk.
+            let rejoined = self.io.rejoined(replica.id);
+            replica.is_outdated = overtaken.is_some_and(|latest| rejoined <= latest.incarnation);
+            was_whole |= replica.is_outdated && replica.progress.whole_since.is_some();
+        }
+        if was_whole {
+            self.io.send(Output::Outdated);
+        }
+        let is_latest = latest.is_some() && overtaken.is_none();
+        self.marking = Marking { is_latest, ..Marking::default() };
+    }
+
+    /// The process has promised something that an earlier copy of its disk would not know of.
+    pub(super) fn note_promise(&mut self) {
+        if !std::mem::replace(&mut self.marking.has_news, true) {
+            self.due = self.due.min(self.marking.next);
+        }
+    }
+
+    /// Makes and reports marks, and returns when to come back.
+    pub(super) fn mark(&mut self) -> Tick {
+        let now = self.io.now;
+        let (member, count) = match self.identity {
+            Identity::Checking(member) => (member, None),
+            Identity::Started(member) => {
+                if self.marking.recorded == self.marking.made {
+                    if !self.wants_mark() {
+                        return Tick::MAX;
+                    } else if now < self.marking.next {
+                        return self.marking.next;
+                    }
+                    self.make_mark(member);
+                }
+                (member, Some(self.marking.made))
+            }
+            _ => return Tick::MAX,
+        };
+        if now >= self.marking.asked_until {
+            self.marking.asked_until = now + REPORT_INTERVAL;
+            let output = Output::Mark(MarkReport { member, count });
+            // A mark that a power cut could take back would condemn the true disk.
+            if count.is_some() { self.io.send_when_synced(output) } else { self.io.send(output) }
+        }
+        self.marking.asked_until
+    }
+
+    /// Any other disk is marked only once it has caught up in every seat. Otherwise one start on a
+    /// wrong, empty mount would condemn the true disk.
+    fn wants_mark(&self) -> bool {
+        let Marking { is_latest, made, has_news, .. } = self.marking;
+        let has_caught_up = || {
+            self.replicas
+                .values()
+                .all(|it| it.view.seat_of(self.io.me).is_none() || it.role == Role::Voting)
+                && !self.map.is_restoring()
+        };
+        (has_news && (is_latest || made > 0)) || (made == 0 && has_caught_up())
+    }
+
+    fn make_mark(&mut self, Member { incarnation, .. }: Member) {
+        // The mark would vouch for what is left of seats that have moved away, too.
+        for replica in self.replicas.values_mut().filter(|replica| replica.is_outdated) {
+            (replica.is_outdated, replica.progress.whole_since) = (false, None);
+            self.io.write().put_progress(replica.id, &replica.progress);
+        }
+        let spread = MARK_INTERVAL_PER_NODE * self.map.nodes().count() as Tick;
+        let marking = &mut self.marking;
+        (marking.made, marking.has_news, marking.asked_until) = (marking.made + 1, false, 0);
+        marking.next = self.io.now + MARK_INTERVAL.max(spread);
+        self.io.note_mark(DiskMark { incarnation, count: marking.made });
+    }
+}

@@ -1,0 +1,30 @@
+# Two store nodes on outdated disks let spends run twice
+
+Found by a model, in the first independent check of 0.3.0. The fault budget excused it, but the rule is that a node with an old disk catches up before it votes.
+
+**How it showed.** Two of three nodes were started from backups. They took each other for whole, `status` was healthy, and spends that the third had missed ran again.
+
+**Cause.** A disk that had ever caught up in its seat counted as a source, whatever had run since. Nothing on a disk can say that it is the latest, so something outside must.
+
+**Fix.** The ledger keeps a mark for each node's disk (S18). A disk with a lower one counts as empty until it has rejoined, so two of them shut the shard.
+Marks follow votes and not a timer. An idle cluster writes none, and a copy is shown up within a second of the first vote that it lacks.
+
+Each simpler version breaks:
+
+| Version | What goes wrong |
+|---|---|
+| Mark at every start | One start on a wrong, empty mount condemns the true disk. With all three the shard is shut for ever |
+| Mark once any shard has caught up | An old disk that then restarts looks whole in all the others |
+| Forget, at a restart, which shards an unmarked disk has rejoined | A wiped node that crashes halfway is empty again in shards where the budget counts it as mended |
+| A bare counter | It starts again on a wiped disk |
+| The mark in the map, confirmed by any process | Nodes of 0.3.0 would confirm marks that they never wrote, and its gateways could not read the map |
+| Erase an outdated disk | It may be the best that is left. `reopen --accept-loss` can use one when no disk is whole |
+
+**What remains.** Two disks that both go back to after their last recorded marks look exactly like a power cut. That window is about a second, 100 ms for each node in a large cluster, and
+as long as the ledger is down. Closing it would put the ledger on the path of every call, which must go on without it.
+
+**Tests.** The simulator's over-budget weather now has any number of outdated disks. `crates/sim/tests/scenes/marks.rs` has the case and the traps, and
+`two_earlier_copies_make_the_shard_refuse_and_say_what_they_are` runs it on real sockets and files. `planted.toml` puts back the bug and three of the mistakes.
+
+**Cost.** A start asks the ledger one more question. A busy cluster adds up to ten small entries a second to the ledger's log, which show in which seconds a node voted.
+The store's log has format 3, so going back needs an empty directory. A node is protected once it and every ledger node are upgraded.
