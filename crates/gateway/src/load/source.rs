@@ -175,6 +175,15 @@ mod tests {
         assert_eq!(waits.iter().filter(|wait| !wait.is_zero()).count(), limits::HELD_REFUSALS);
     }
 
+    /// An open bug: a relay is one source, and a thief's proofs under an old key are true ones.
+    #[test]
+    #[should_panic(expected = "an honest crossing is refused")]
+    fn a_thief_behind_a_relay_leaves_its_other_users_room_to_cross() {
+        let (relay, now) = (Sources::new(1).of([192, 0, 2, 1].into()), Instant::now());
+        (0..2 * limits::ENDED_SPENDS).for_each(|_| relay.ended_spends.count(now));
+        assert!(relay.ended_spends.has_room(now), "an honest crossing is refused");
+    }
+
     #[test]
     fn a_subscriber_is_one_source_and_is_forgotten_once_it_has_left() {
         let sources = Sources::new(1);
