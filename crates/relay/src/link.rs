@@ -11,7 +11,6 @@ use quietmeter_mux::{Client, Error, Stream};
 use quietmeter_protocol::{Sector, api};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -58,7 +57,7 @@ impl Origin {
     }
 
     async fn dial(&self, tls: &TlsConnector) -> Result<Box<dyn Socket>> {
-        let socket = TcpStream::connect((&*self.host, self.port)).await?;
+        let socket = quietmeter_dial::connect((&*self.host, self.port)).await?;
         socket.set_nodelay(true)?;
         if !self.is_tls {
             return Ok(Box::new(socket));
@@ -74,7 +73,7 @@ pub struct Link {
     pings: AtomicU64,
     /// Its pong is overdue, if only because it waits behind replies.
     is_late: AtomicBool,
-    /// For how long a late link has brought no byte at all.
+    /// For how long a late link has brought no byte at all, beyond its usual round trip.
     silent_ticks: AtomicU32,
     /// Told at each tick while that is too long.
     silence: Notify,
@@ -123,24 +122,30 @@ impl Link {
 
     /// A frozen gateway closes no connection, so each is pinged for as long as anything holds it.
     async fn watch(link: Weak<Self>) {
-        let (mut ticks, mut reads, mut quiet_ticks) = (0, 0, 0);
+        let (mut ticks, mut reads, mut quiet_ticks) = (0u32, 0, 0u32);
+        // The whole ticks that the last pong took, for which a distant gateway is quiet in any case.
+        let (mut round_trip, mut was_answered) = (0, true);
         while let Some(link) = link.upgrade() {
             if !link.client.is_open() {
                 link.retired.cancel();
             }
             let is_answered = link.client.pongs() >= link.pings.load(Relaxed);
+            if !std::mem::replace(&mut was_answered, is_answered) && is_answered {
+                round_trip = ticks - 1;
+            }
             let is_late = !is_answered && ticks >= limits::SILENT_TICKS;
             let is_quiet = std::mem::replace(&mut reads, link.client.reads()) == reads;
             quiet_ticks = if is_quiet { quiet_ticks + 1 } else { 0 };
             link.is_late.store(is_late, Relaxed);
-            link.silent_ticks.store(if is_late { quiet_ticks } else { 0 }, Relaxed);
+            link.silent_ticks
+                .store(if is_late { quiet_ticks.saturating_sub(round_trip) } else { 0 }, Relaxed);
             if link.is_silent_for(limits::SILENT_TICKS) {
                 link.silence.notify_waiters();
             }
             if is_answered && ticks >= limits::PING_TICKS {
                 link.pings.fetch_add(1, Relaxed);
                 link.client.ping();
-                ticks = 0;
+                (ticks, was_answered) = (0, false);
             }
             drop(link);
             sleep(limits::TICK).await;

@@ -63,7 +63,7 @@ async fn dial(
     let expected = Identity { name: endpoint.name.clone(), role: endpoint.role };
     let name = expected.dns_name().map_err(io::Error::other)?;
     let name = ServerName::try_from(name).map_err(io::Error::other)?;
-    let socket = timeout(DIAL_TIMEOUT, TcpStream::connect(&endpoint.address))
+    let socket = timeout(DIAL_TIMEOUT, quietmeter_dial::connect(&endpoint.address))
         .await
         .map_err(|_| Error::Timeout)??;
     prefer_latency(&socket)?;

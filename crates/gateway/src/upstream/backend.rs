@@ -11,7 +11,6 @@ use quietmeter_trust::Trust;
 use rustls::ClientConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::mask::Mask;
@@ -201,7 +200,7 @@ impl Backend {
 
     /// A new connection. One that speaks HTTP/2 runs on the current thread, and is known to be answered.
     pub(super) async fn connect(&self) -> std::io::Result<Connection> {
-        let socket = TcpStream::connect(&self.address).await?;
+        let socket = quietmeter_dial::connect(&self.address).await?;
         socket.set_nodelay(true)?;
         let (socket, is_shared) = match &self.tls {
             None => (Socket::Left(socket), self.is_h2c),

@@ -7,8 +7,8 @@ use quietmeter_protocol::api;
 use quietmeter_testkit::until;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::rig::{Rig, outcome, read, soon};
 
@@ -19,6 +19,8 @@ enum Line {
     Clear,
     /// No pong gets through, and other frames keep coming.
     Late,
+    /// Each frame takes this long.
+    Far(Duration),
     /// Connections from before this hold the gateway's frames back, and new ones are clear.
     Forgotten,
 }
@@ -46,14 +48,22 @@ async fn carry(
     mut line: watch::Receiver<Line>,
 ) -> Option<()> {
     let (is_old, ticking) = (*line.borrow() != Line::Forgotten, line.clone());
-    let ((mut requests, back), (mut replies, mut on)) = (relay.into_split(), gateway.into_split());
+    let ((mut requests, mut back), (mut replies, mut on)) =
+        (relay.into_split(), gateway.into_split());
     tokio::spawn(async move { tokio::io::copy(&mut requests, &mut on).await });
-    let back = tokio::sync::Mutex::new(back);
+    let (sent, mut on_their_way) = mpsc::unbounded_channel::<(Instant, Vec<u8>)>();
+    tokio::spawn(async move {
+        while let Some((due, frame)) = on_their_way.recv().await {
+            sleep_until(due).await;
+            back.write_all(&frame).await.ok()?;
+        }
+        Some(())
+    });
     let other_frames = async {
         loop {
             sleep(Duration::from_millis(20)).await;
             if *ticking.borrow() == Line::Late {
-                back.lock().await.write_all(&[0, 0, 0, 0xee, 0, 0, 0, 0, 0]).await.ok()?;
+                sent.send((Instant::now(), vec![0, 0, 0, 0xee, 0, 0, 0, 0, 0])).ok()?;
             }
         }
     };
@@ -64,8 +74,9 @@ async fn carry(
             frame.resize(9 + usize::from(u16::from_be_bytes([frame[1], frame[2]])), 0);
             replies.read_exact(&mut frame[9..]).await.ok()?;
             let state = *line.wait_for(|it| !is_old || *it != Line::Forgotten).await.ok()?;
+            let delay = if let Line::Far(delay) = state { delay } else { Duration::ZERO };
             if state != Line::Late || frame[3] != PING {
-                back.lock().await.write_all(&frame).await.ok()?;
+                sent.send((Instant::now() + delay, frame)).ok()?;
             }
         }
     };
@@ -82,6 +93,21 @@ async fn a_call_is_kept_while_its_gateways_bytes_keep_coming() {
     sleep(Duration::from_secs(4)).await;
     held.echo().await;
     assert_eq!(outcome(reply).await, (200, "late".into()));
+}
+
+#[tokio::test]
+async fn a_call_to_a_distant_gateway_is_kept_though_its_pongs_take_seconds() {
+    let (mut rig, line) = start().await;
+    let wallet = rig.wallet(1).await;
+    let delay = Duration::from_secs(3);
+    line.send_replace(Line::Far(delay));
+    // Until its first slow pong, the relay cannot tell it from a frozen one.
+    sleep(4 * delay).await;
+    let reply = wallet.call("", "far");
+    let held = rig.arrival().await;
+    sleep(3 * delay).await;
+    held.echo().await;
+    assert_eq!(outcome(reply).await, (200, "far".into()));
 }
 
 #[tokio::test]

@@ -98,7 +98,7 @@ impl Proxies {
 }
 
 async fn tcp(to: impl ToSocketAddrs) -> Result<TcpStream, String> {
-    let stream = TcpStream::connect(to).await.map_err(describe)?;
+    let stream = quietmeter_dial::connect(to).await.map_err(describe)?;
     stream.set_nodelay(true).map_err(describe)?;
     unix::hold_little_unsent(&stream).map_err(describe)?;
     unix::keep_alive(&stream).map_err(describe)?;
