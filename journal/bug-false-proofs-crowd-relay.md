@@ -13,6 +13,8 @@ So an address has at most 64 unjudged calls at a gateway of any speed. A wait th
 
 **Considered and dropped.** Marking a heavy address's calls would tell the gateway something about their sender. Waiting for the reply would limit an honest address to 64 slow calls at once. A header that reports the backlog comes too late when the gateway stalls.
 
-**Tests.** `an_address_gets_no_turn_back_until_the_gateway_has_caught_up`, `a_question_waits_for_earlier_requests_and_not_for_later_ones` and `only_so_many_refusals_of_one_source_wait`. The flood test is unchanged, except that it prints the refusal.
+**Tests.** `an_address_gets_no_turn_back_until_the_gateway_has_caught_up`, `a_question_waits_for_earlier_requests_and_not_for_later_ones` and `only_so_many_refusals_of_one_source_wait`. The flood test is unchanged, except that it prints the refusal. With eight spinning processes on each of its two cores it now passed 9 times of 9.
+
+**What remains.** `relay-filled-by-waiters` no longer fills the streams, but its flood keeps a relay's threads busy. On a loaded machine 14 of 199 honest requests were refused in one run and 3 of 198 in another, where it allows a twentieth. Its control lost 0 and 8.
 
 **Cost.** A new route, which a gateway of 0.3.0 answers with 404, to the old effect. A link with slow calls carries about ten small requests a second more. A turn lasts up to a round trip longer.

@@ -138,8 +138,9 @@ async fn an_address_gets_no_turn_back_until_the_gateway_has_caught_up() {
     let mut rig = Rig::with(1, |config| config.calls_per_address = two).await;
     rig.provider.lock().behind = Some(Vec::new());
     let wallet = rig.wallet(1).await;
-    let (_first, second) = (wallet.call("", "first"), wallet.call("", "second"));
+    let _first = wallet.call("", "first");
     let _unanswered = rig.arrival().await;
+    let second = wallet.call("", "second");
     tokio::select! {
         (status, _) = outcome(second) => assert_eq!(status, 429),
         _ = rig.arrival() => panic!("the gateway was sent more"),
