@@ -91,7 +91,6 @@ async fn an_app_that_sends_too_much_before_it_reads_gets_its_refusal() -> Result
 
 /// That is how a gateway answers when the store is out of reach at settlement.
 #[tokio::test]
-#[ignore = "gateways do not mark their answers yet"]
 async fn a_backends_error_without_a_ticket_reaches_the_app_with_its_receipt() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
@@ -120,7 +119,6 @@ async fn an_answer_that_is_not_read_does_not_keep_the_only_lane() -> Result<()> 
 }
 
 #[tokio::test]
-#[ignore = "gateways do not mark their answers yet"]
 async fn a_free_route_may_be_slow_and_may_fail_in_its_own_words() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;

@@ -170,7 +170,6 @@ async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen() -> Result<
 }
 
 #[tokio::test]
-#[ignore = "gateways do not mark their answers yet"]
 async fn a_route_that_becomes_free_is_called_without_a_spend() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let wallet = wallet_via(&testbed, "w", &[&testbed.gateways()[0]]).await?;
