@@ -14,6 +14,7 @@ mod head;
 mod money;
 mod notice;
 mod provider;
+pub mod quoted;
 mod refund;
 mod relays;
 mod sector;

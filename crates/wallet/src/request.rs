@@ -17,7 +17,9 @@ use quietmeter_meter::dialect::headers;
 use quietmeter_meter::form::Form;
 use quietmeter_meter::{Kind, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
-use quietmeter_protocol::{DeploymentId, Element, FORWARDED_HEADERS, Spend, request_digest_with};
+use quietmeter_protocol::{
+    DeploymentId, Element, FORWARDED_HEADERS, Spend, quoted, request_digest_with,
+};
 
 pub(crate) use self::replies::{ReplyFilter, sends_on};
 use crate::error::{Error, Result};
@@ -38,6 +40,8 @@ pub struct Request {
     /// Those that its route lists, in the order of their names.
     listed: Vec<(HeaderName, HeaderValue)>,
     pub(crate) body: Bytes,
+    /// The value of [`quoted::HEADER`], once it has been priced.
+    rates: Option<HeaderValue>,
     /// A body may be megabytes long, and a waiting call is planned many times.
     digest: Arc<OnceLock<(DeploymentId, Element)>>,
 }
@@ -69,7 +73,16 @@ impl Request {
             HeaderValue::from_bytes(&values.join(&b","[..])).ok().filter(|value| !value.is_empty())
         });
         let (target, others, listed) = (target.to_owned(), others.into(), Vec::new());
-        Ok(Self { method, target, headers, others, listed, body, digest: Arc::default() })
+        Ok(Self {
+            method,
+            target,
+            headers,
+            others,
+            listed,
+            body,
+            rates: None,
+            digest: Arc::default(),
+        })
     }
 
     pub(crate) fn built_in(is_gate: bool) -> Self {
@@ -112,11 +125,20 @@ impl Request {
         for (name, value) in &self.listed {
             request = request.header(name, value);
         }
+        if let Some(rates) = &self.rates {
+            request = request.header(quoted::HEADER, rates);
+        }
         if let Some(spend) = spend {
             request = request.header(AUTHORIZATION, spend.to_authorization());
             request = request.header(TE, "trailers").header(CONNECTION, "te");
         }
         request.body(self.body.clone()).expect("its parts were checked when it was made")
+    }
+
+    /// So that a gateway refuses it if its own rates are far above those of `quote`.
+    pub(crate) fn quoted_at(&self, quote: &Quote) -> Self {
+        let rates = quoted::write(&quote.rates()).try_into().expect("it is ASCII");
+        Self { rates: Some(rates), ..self.clone() }
     }
 
     /// SDKs differ in whether a `GET` has a content type, and in how they write a list of betas.

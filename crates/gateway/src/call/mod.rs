@@ -21,7 +21,7 @@ use std::sync::Arc;
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::{Api, BodyType, Kind, Quote, QuoteError, Tariff};
 use quietmeter_protocol::api::{Code, OHTTP_KEYS_PATH, OWN_PATHS, UNITS_HEADER};
-use quietmeter_protocol::{Element, Spend, request_digest_with};
+use quietmeter_protocol::{Element, Spend, quoted, request_digest_with};
 use quietmeter_store_client::{ClaimOutcome, Claimed, Unavailable};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -173,8 +173,10 @@ async fn clear<'a>(
         }
         (quote, None) => return Err(Refusal::unpaid(quote)),
         (quote, Some(spend)) => {
+            let priced = (quote, &*std::mem::take(&mut request.head.quoted));
             let paid =
-                async { pay(gateway, spend?, purpose, quote, digest, in_line, caller).await }.await;
+                async { pay(gateway, spend?, purpose, priced, digest, in_line, caller).await }
+                    .await;
             // A gateway that is in trouble itself must not hold that against its callers.
             let is_ours =
                 |it: &Refusal| matches!(it.code, Code::Overloaded | Code::ShardUnavailable);
@@ -299,7 +301,7 @@ async fn pay(
     gateway: &Gateway,
     spend: Box<Spend>,
     purpose: Purpose,
-    quote: Result<Quote, QuoteError>,
+    (quote, as_quoted): (Result<Quote, QuoteError>, &[u8]),
     digest: Element,
     mut in_line: Option<InLine>,
     caller: &mut impl Caller,
@@ -315,6 +317,10 @@ async fn pay(
     // A spend that cannot be served now may have been served before, under an older root or older
     // prices. Its owner needs the refund ticket then, and not the advice to pay again.
     let refusal = match (admitted, quote) {
+        (Ok(_), Ok(quote)) if quoted::have_doubled(as_quoted, &quote.rates()) => {
+            let message = "a rate has more than doubled; fetch the prices again";
+            Refusal::new(Code::PaymentRequired, message)
+        }
         (Ok(admitted), Ok(quote)) if quote.kind != Kind::Free && quote.price <= claim.reserve => {
             let ration = admitted.is_ended.then_some(&source.ended_spends);
             if ration.is_some_and(|it| !it.has_room(Instant::now().into_std())) {

@@ -8,7 +8,7 @@ use super::{PriceTable, Route, named_or_any, path_of};
 use crate::json::Object;
 use crate::rates::{NAMES, Rates};
 use crate::settings::Settings;
-use crate::{Api, Kind, Quote, QuoteError, scan, units};
+use crate::{Api, Kind, Quote, QuoteError, Tariff, scan, units};
 
 impl PriceTable {
     /// What this table asks for each thing that `quote` charges for, whichever table made that. Every
@@ -52,6 +52,19 @@ impl PriceTable {
             }));
         }
         rates
+    }
+}
+
+impl Quote {
+    /// The amounts that this very call is charged from, which takes no second reading of its body.
+    /// `price` is all that is fixed, and a token rate is the highest that its prompt can meet.
+    pub fn rates(&self) -> Vec<(&'static str, Money)> {
+        let Tariff { base_fee, fixed, .. } = self.tariff;
+        let tokens = self.tariff.terms().map(|terms| terms.rates.highest(terms.input_bound));
+        let unit = self.tariff.unit_terms().map(|terms| ("unit_price", terms.unit_price));
+        let for_tokens = tokens.into_iter().flat_map(|rates| NAMES.into_iter().zip(rates.0));
+        let for_the_call = [("base_fee", base_fee), ("price", fixed.saturating_sub(base_fee))];
+        for_the_call.into_iter().chain(for_tokens).chain(unit).collect()
     }
 }
 

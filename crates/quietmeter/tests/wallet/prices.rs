@@ -184,3 +184,18 @@ async fn a_route_that_becomes_free_is_called_without_a_spend() -> Result<()> {
     assert!(answer.is_free() && answer.status == 200);
     assert_books_balance(&testbed, &wallet).await
 }
+
+/// The wallet has not seen the new prices, and its reserve covers them.
+#[tokio::test]
+async fn a_rate_that_has_more_than_doubled_is_not_paid_unseen() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let per_call = |price| format!("price = \"${price}\"");
+    reprice(&testbed, (&per_call("0.001"), &per_call("0.00101")), 1_010_000).await?;
+    wallet.price_list(true).await?;
+    reprice(&testbed, (&per_call("0.00101"), &per_call("0.0029")), 2_900_000).await?;
+    let refused = wallet.call(&Request::post("/echo", "never")?).await.map(drop);
+    assert!(matches!(refused, Err(Error::PriceRise { .. })), "{refused:?}");
+    assert_eq!(testbed.all_runs().await?, 0);
+    assert_books_balance(&testbed, &wallet).await
+}

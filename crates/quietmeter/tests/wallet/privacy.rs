@@ -130,7 +130,15 @@ async fn requests_carry_nothing_of_the_app_and_the_tree_costs_under_a_megabyte()
             let headers: Vec<_> = request.headers().keys().collect();
             assert_eq!(
                 headers,
-                ["content-type", "authorization", "te", "connection", "host", "content-length"]
+                [
+                    "content-type",
+                    "quietmeter-rates",
+                    "authorization",
+                    "te",
+                    "connection",
+                    "host",
+                    "content-length"
+                ]
             );
             let tiers = &testbed.operator.cluster.deployment.reserve_tiers;
             assert!(tiers.contains(&spend_in(request).unwrap().claim.reserve));

@@ -127,7 +127,7 @@ struct Held {
 /// What one request keeps from spend to spend.
 struct Payer<'a> {
     wallet: &'a Wallet,
-    request: &'a Request,
+    request: Request,
     digest: Element,
     purpose: Purpose,
     patience: Patience,
@@ -136,8 +136,9 @@ struct Payer<'a> {
 }
 
 impl<'a> Payer<'a> {
-    fn new(wallet: &'a Wallet, request: &'a Request, purpose: Purpose) -> Self {
+    fn new(wallet: &'a Wallet, request: &Request, purpose: Purpose) -> Self {
         let digest = request.digest(&wallet.home.identity.id);
+        let request = request.clone();
         Self { wallet, request, digest, purpose, patience: Patience::default(), quoted: None }
     }
 
@@ -146,7 +147,7 @@ impl<'a> Payer<'a> {
     }
 
     async fn offer(&self, held: &Held) -> Outcome {
-        spend(self.wallet, self.step(held), held.fee, self.request, IfRunning::Wait).await
+        spend(self.wallet, self.step(held), held.fee, &self.request, IfRunning::Wait).await
     }
 
     /// Whether the ticket says that the caller had left before any backend was called: the charge is
@@ -177,7 +178,8 @@ impl<'a> Payer<'a> {
                 if quote.kind == Kind::Free {
                     return Err(Error::FreeRoute);
                 }
-                self.wallet.prices.consent.check_call(&prices, self.request, &quote).await?;
+                self.wallet.prices.consent.check_call(&prices, &self.request, &quote).await?;
+                self.request = self.request.quoted_at(&quote);
                 Cost::of(&quote)
             }
         };
