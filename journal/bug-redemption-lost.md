@@ -4,18 +4,23 @@ Found by a model, in the first independent check of 0.3.0.
 
 **How it showed.** Billing's answer to a redemption was lost, the key was rotated, and the wallet took its refund of nothing. After a restore billing's retry heard `lapsed`.
 
-**Cause.** The manual had billing replay only the redemptions that it had heard of, and leave out those that it had only sent. So a fate that a gateway had signed could change.
+**Cause.** A gateway had signed a refund ticket by a fate that only the lost ledger knew. The manual had billing replay the redemptions that it had heard of, and leave out those that it had only sent.
 
-**Fix.** Billing checks a voucher, saves it as sent, redeems it, and after a restore replays the unanswered ones too. Without that check, every voucher that had lapsed
-in its hold and was sent while the ledger was down would be replayed, and so paid on top of its refund. `payouts replay` now takes all that it can and names every line that it did not, since an
-unanswered voucher may rightly be refused.
+**What cannot work.** To a restored ledger this voucher looks exactly like one that was in billing's hold at the rotation and has been refunded, so paying it unasked would pay all of those twice.
+A fate kept in the store would be pruned, lost by `reopen` and unreadable by the ledger.
 
-No change to the ledger alone can do it. To a restored ledger this voucher looks exactly like one that was in billing's hold at the rotation and has been refunded, so paying it unasked would pay all of those twice.
-A fate kept in the store would be pruned, lost by `reopen` and unreadable by the ledger. Gateways remember nothing across a restart, and a stolen one could add ids.
+**First fix.** Billing checks a voucher, saves it as sent, redeems it, and after a restore replays the unanswered ones too. Without that check, every voucher that had lapsed in its hold and was sent while the ledger was
+down would be replayed, and so paid on top of its refund. `payouts replay` now takes all that it can and names every line that it did not, since an unanswered voucher may rightly be refused.
 
-**Test.** `a_redemption_whose_answer_was_lost_is_paid_after_a_rotation_and_a_restore`. It follows the new steps, which the programs of 0.3.0 also allow.
+That only moved the doubt to the provider, and did nothing for a billing system that follows the old steps.
 
-**Cost.** The doubt has moved to the provider. If a redemption that was sent never took effect, and a rotation, the wallet's refund and a restore all come before billing's retry, the customer is both paid and refunded,
-and that ticket has had two refund tickets. Billing's check of what the customer paid in bounds the loss.
+**Second fix.** The gateway that signed the ticket knows the fate, and a restore keeps gateways running. We had ruled them out, since a stolen one could add ids. It cannot if the ledger signs each fate that it tells
+([W7](../docs/payouts.md#the-rules)). Gateways keep those, and hand them back when a change of the shard map turns out to be a restore. That comes before the store nodes have shown, and so before payouts can resume.
+It also brings back a forgotten void whose wallet has had the money.
 
-**Still open.** That case, which `replayed-voucher-paid-twice` shows. Closing it needs a record of each fate that outlives the ledger, and the two places for one fail as above.
+**Tests.** `gateways_remind_a_restored_ledger_of_the_fates_that_wallets_have_had`, and with restarted gateways `billing_replays_a_redemption_whose_answer_was_lost_if_gateways_have_forgotten`.
+
+**Cost.** A second question to the ledger for each closed payout, and up to 20 MB in a gateway. Beside a ledger of 0.3.0, such a look-up takes 2 s longer.
+
+**Still open.** Gateways keep these in memory alone. Suppose that billing's request never arrives, and that before its retry the key is rotated, the wallet is refunded, that gateway restarts and the ledger is restored. The replay then has
+the customer paid too, which `replayed-voucher-paid-twice` shows. Billing's check of what the customer paid in bounds the loss.

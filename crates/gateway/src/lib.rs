@@ -115,8 +115,8 @@ pub async fn run(
         (keys::Keys::default(), ledger.clone().with_patience(limits::KEY_POLL));
     let join = async {
         let (window, maps) = tokio::join!(ledger.watch_heads(&deployment), ledger.watch_map());
-        let store =
-            StoreClient::start(quietmeter_store_client::Config { credentials, maps, store_key })?;
+        let config = quietmeter_store_client::Config { credentials, maps: maps.clone(), store_key };
+        let store = StoreClient::start(config)?;
         store.ready().await;
         // A ledger of an older release has no keys and takes no notices, and direct calls need neither.
         let (_, offered) =
@@ -130,10 +130,10 @@ pub async fn run(
         let public = public::Public::start(&deployment, ledger.clone(), window.clone()).await?;
         let mut loader = Loader { eras, deployment, given, window, store };
         loader.load().await?;
-        anyhow::Ok((public, loader))
+        anyhow::Ok((public, loader, maps))
     };
     let Some(joined) = shutdown.run_until_cancelled(join).await else { return Ok(()) };
-    let (public, loader) = joined?;
+    let (public, loader, maps) = joined?;
     let (window, store) = (loader.window.clone(), loader.store.clone());
 
     let (id, stats) = (deployment.id(), Arc::new(stats::Stats::new()));
@@ -177,10 +177,11 @@ pub async fn run(
             gateway.stats.follow(gateway.public.shown.clone()),
             gateway.stats.follow_prices(gateway.prices.clone()),
         ),
-        future::join3(
+        future::join4(
             gateway.keys.follow(&key_source, &gateway.deployment),
             generations::announce(generations, &ledger),
             loader.follow(),
+            gateway.refunds.fates.remind_after_restores(maps),
         ),
         gateway.pools.check(),
         gateway.readiness.follow(&gateway, &store, &ready),

@@ -1,8 +1,9 @@
-//! Vouchers, and the operator's switches for payouts (W3, W4, W6).
+//! Vouchers, and the operator's switches for payouts (W3, W4, W6, W7).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use quietmeter_protocol::{Epoch, Generation, Money, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
@@ -22,10 +23,11 @@ pub enum PayoutQuestion {
     /// The part of a backup that holds the redemptions at these positions.
     Backup(Range<u64>),
     Void(Voucher),
-    /// A gateway's, for a payout of this amount that has reached an age for it.
-    VoidOld(Generation, VoucherId, Money),
+    /// A gateway's, for a payout that is closed, or old enough to be voided.
+    Close(Unpaid),
     ReplayVoids(Vec<Voucher>),
     Voids,
+    Remind(Vec<SignedFate>),
 }
 
 impl PayoutQuestion {
@@ -39,7 +41,11 @@ impl PayoutQuestion {
             | Self::Replay(_)
             | Self::Set(_)
             | Self::Backup(_) => 2,
-            Self::Void(_) | Self::VoidOld(..) | Self::ReplayVoids(_) | Self::Voids => 3,
+            Self::Void(_)
+            | Self::Close(_)
+            | Self::Remind(_)
+            | Self::ReplayVoids(_)
+            | Self::Voids => 3,
         }
     }
 }
@@ -51,6 +57,7 @@ pub enum PayoutAnswer {
     Fate(Fate),
     Vouchers(Vec<Verdict>),
     Voids(Voids),
+    Closed(Option<(Fate, SignedFate)>),
 }
 
 /// What an operator may say of payouts.
@@ -99,12 +106,24 @@ impl PayoutStatus {
     }
 }
 
-/// The payouts that were closed unpaid before their generation ended.
+/// A payout, whoever its payee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unpaid {
+    pub id: VoucherId,
+    pub generation: Generation,
+    pub amount: Money,
+}
+
+/// The ledger's word of how it closed a payout, which a restored ledger takes back from anyone (W7).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SignedFate(pub Bytes);
+
+/// The payouts that the ledger has recorded as closed unpaid.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voids {
     /// How many billing or the operator asked for.
     pub by_billing: u64,
-    /// How many gateways asked for.
+    /// How many gateways asked for, or reminded it of.
     pub by_age: u64,
     /// Nano-dollars, by the payouts' generation.
     pub amounts: BTreeMap<Generation, u128>,
@@ -184,17 +203,23 @@ impl LedgerClient {
 
     /// Whether a payout's id is closed, and how. Gateways only.
     pub async fn fate(&self, generation: Generation, id: VoucherId) -> Result<Fate, Error> {
-        self.fate_by(PayoutQuestion::Fate(generation, id)).await
+        match self.ask_payouts(PayoutQuestion::Fate(generation, id)).await? {
+            PayoutAnswer::Fate(fate) => Ok(fate),
+            _ => Err(Error::Mismatch),
+        }
     }
 
-    /// As [`fate`](Self::fate), after voiding the payout if the ledger allows that. Gateways only.
-    pub async fn void_old(
-        &self,
-        generation: Generation,
-        id: VoucherId,
-        amount: Money,
-    ) -> Result<Fate, Error> {
-        self.fate_by(PayoutQuestion::VoidOld(generation, id, amount)).await
+    /// Voids the payout if it is open and the ledger allows that. `None` if it stays open. Gateways only.
+    pub async fn close(&self, payout: Unpaid) -> Result<Option<(Fate, SignedFate)>, Error> {
+        match self.ask_payouts(PayoutQuestion::Close(payout)).await? {
+            PayoutAnswer::Closed(closed) => Ok(closed),
+            _ => Err(Error::Mismatch),
+        }
+    }
+
+    /// Gives a restored ledger back what [`close`](Self::close) said. Gateways only.
+    pub async fn remind(&self, fates: &[SignedFate]) -> Result<(), Error> {
+        self.in_batches(fates, PayoutQuestion::Remind).await.map(drop)
     }
 
     /// Closes a payout unpaid, so that its wallet gets the money back. Operator or billing only.
@@ -233,23 +258,16 @@ impl LedgerClient {
         self.in_batches(vouchers, PayoutQuestion::ReplayVoids).await
     }
 
-    async fn in_batches(
+    async fn in_batches<T: Clone>(
         &self,
-        vouchers: &[Voucher],
-        question: fn(Vec<Voucher>) -> PayoutQuestion,
+        all: &[T],
+        question: fn(Vec<T>) -> PayoutQuestion,
     ) -> Result<Vec<Verdict>, Error> {
-        let mut verdicts = Vec::with_capacity(vouchers.len());
-        for batch in vouchers.chunks(BATCH) {
+        let mut verdicts = Vec::with_capacity(all.len());
+        for batch in all.chunks(BATCH) {
             verdicts.extend(self.verdicts(question(batch.to_vec())).await?);
         }
         Ok(verdicts)
-    }
-
-    async fn fate_by(&self, question: PayoutQuestion) -> Result<Fate, Error> {
-        match self.ask_payouts(question).await? {
-            PayoutAnswer::Fate(fate) => Ok(fate),
-            _ => Err(Error::Mismatch),
-        }
     }
 
     async fn payout_status(&self, question: PayoutQuestion) -> Result<PayoutStatus, Error> {

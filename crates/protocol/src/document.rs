@@ -18,6 +18,7 @@ pub enum Document {
     Notice,
     Switch,
     Voucher,
+    Fate,
 }
 
 impl Document {
@@ -64,6 +65,7 @@ impl Document {
             Self::Notice => b"quietmeter notice",
             Self::Switch => b"quietmeter switch",
             Self::Voucher => b"quietmeter voucher",
+            Self::Fate => b"quietmeter fate",
         };
         [tag, &deployment.0, &[VERSION], content].concat()
     }

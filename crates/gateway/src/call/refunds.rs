@@ -1,12 +1,14 @@
 //! Settles calls, finds earlier settlements, and signs the refund tickets of both (C9).
 
+mod fates;
+
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use quietmeter_ledger_client::{Fate, LedgerClient, Window};
+use quietmeter_ledger_client::{Fate, LedgerClient, Unpaid, Window};
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
@@ -16,6 +18,7 @@ use quietmeter_protocol::{
 use quietmeter_store_client::{Claimed, LookUp, Payout, Urgency, wide};
 use tokio::sync::watch;
 
+use self::fates::Fates;
 use super::Unfit;
 use super::signer::Signer;
 use crate::generations::{Era, Eras};
@@ -31,7 +34,7 @@ pub struct Refunds {
     deployment: DeploymentId,
     void_ages: Range<Epoch>,
     window: watch::Receiver<Arc<Window>>,
-    ledger: LedgerClient,
+    pub fates: Fates,
     look_ups: Quota,
     wide_look_ups: Quota,
     wide_epochs: Mutex<wide::LookUps>,
@@ -55,7 +58,7 @@ impl Refunds {
             deployment,
             void_ages,
             window,
-            ledger,
+            fates: Fates::new(ledger),
             look_ups,
             wide_look_ups,
             wide_epochs,
@@ -139,15 +142,14 @@ impl Refunds {
             let window = self.window.borrow();
             (window.newest().epoch, window.generation())
         };
-        let fate = match self.ledger.fate(generation, id).await {
-            Ok(Fate::Open) if self.void_ages.contains(&today.saturating_sub(epoch)) => {
-                self.ledger.void_old(generation, id, payout.amount()).await.unwrap_or(Fate::Open)
-            }
-            Ok(fate) => fate,
-            // It is true whatever the ledger knows, and no crossing waits for more than that.
-            Err(_) if generation == current => Fate::Open,
-            Err(_) => return Err(Refusal::no_ledger()),
-        };
+        let is_old = self.void_ages.contains(&today.saturating_sub(epoch));
+        let fate =
+            match self.fates.of(Unpaid { id, generation, amount: payout.amount() }, is_old).await {
+                Ok(fate) => fate,
+                // It is true whatever the ledger knows, and no crossing waits for more than that.
+                Err(_) if generation == current => Fate::Open,
+                Err(_) => return Err(Refusal::no_ledger()),
+            };
         match fate {
             Fate::Open => Err(Refusal::paid_out(PayoutClaim { salt, state, epoch })),
             Fate::Redeemed => self.sign(generation, &payout.redeemed()),

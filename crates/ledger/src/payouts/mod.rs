@@ -1,4 +1,4 @@
-//! The replicated rules for redeeming and voiding vouchers (W3, W4, W6). No clock, socket or disk.
+//! The replicated rules for redeeming and voiding vouchers (W3, W4, W6, W7). No clock, socket or disk.
 //!
 //! The redemptions and voids only grow, so they lie beside the state as the deposits do. `serve` checks a voucher's signature before
 //! anything of it enters the log.
@@ -13,7 +13,7 @@ use std::io;
 
 use quietmeter_ledger_client::message::Format;
 use quietmeter_ledger_client::{
-    Fate, Pause, PayoutSetting, Redemption, Verdict, Voids, VoucherRefusal,
+    Fate, Pause, PayoutSetting, Redemption, Unpaid, Verdict, Voids, VoucherRefusal,
 };
 use quietmeter_protocol::{Generation, Money, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
@@ -47,14 +47,6 @@ impl Voider {
     fn mark(self) -> [u8; 16] {
         [self as u8; 16]
     }
-}
-
-/// A payout that is to be voided.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unpaid {
-    pub id: VoucherId,
-    pub generation: Generation,
-    pub amount: Money,
 }
 
 impl From<Stub> for Unpaid {
@@ -117,6 +109,8 @@ pub enum Entry {
     Set(PayoutSetting),
     Void(Voider, Unpaid),
     ReplayVoids(Vec<Unpaid>),
+    /// Fates that an earlier history signed.
+    Remind(Vec<Stub>),
 }
 
 impl Entry {
@@ -124,7 +118,7 @@ impl Entry {
     pub fn format(&self) -> Format {
         match self {
             Self::Redeem(_) | Self::Replay(_) | Self::Set(_) => 2,
-            Self::Void(..) | Self::ReplayVoids(_) => 3,
+            Self::Void(..) | Self::ReplayVoids(_) | Self::Remind(_) => 3,
         }
     }
 }
@@ -205,6 +199,29 @@ impl Payouts {
         })
     }
 
+    /// What to sign for a payout that is closed. One that merely lapsed has no stub, so it gets that of
+    /// a void, with no amount since the ledger knows none.
+    pub fn closed(
+        &self,
+        Unpaid { id, generation, .. }: Unpaid,
+        now: Now,
+        stubs: &impl Stubs,
+    ) -> io::Result<Option<(Fate, Stub)>> {
+        let lapse = Stub { id, generation, amount: Money::ZERO, payee: Voider::Gateway.mark() };
+        Ok(match self.fate(generation, &id, now, stubs)? {
+            Fate::Open => None,
+            fate => Some((fate, stubs.stub(&id, self.tally.count)?.unwrap_or(lapse))),
+        })
+    }
+
+    /// Whether a reminder of `stub` would be recorded. A gateway can have any made-up id called lapsed,
+    /// so those count against its voids.
+    pub fn has_forgotten(&self, stub: &Stub, now: Now, stubs: &impl Stubs) -> io::Result<bool> {
+        Ok(self.pause == Some(Pause::Restored)
+            && (stub.amount > Money::ZERO || last_day(&self.recent_voids, now) < OLD_VOIDS_A_DAY)
+            && stubs.stub(&stub.id, self.tally.count)?.is_none())
+    }
+
     /// Whether `stub` could be redeemed now.
     pub fn check(&self, stub: &Stub, now: Now, stubs: &impl Stubs) -> io::Result<Verdict> {
         // A repeat comes first. Billing may have crashed before paying, and must still hear that it owes.
@@ -223,7 +240,7 @@ impl Payouts {
         }))
     }
 
-    /// One verdict for each of the entry's vouchers, or why a setting changed nothing.
+    /// One verdict for each of the entry's vouchers or forgotten fates, or why a setting changed nothing.
     pub fn apply(
         &mut self,
         entry: &Entry,
@@ -246,6 +263,20 @@ impl Payouts {
             }
             Entry::Set(setting) => return Ok(self.set(*setting, now).map(|()| Vec::new())),
             Entry::Void(voider, unpaid) => vec![self.void(*voider, unpaid, now, stubs)?],
+            Entry::Remind(all) => {
+                let mut verdicts = Vec::new();
+                for stub in all {
+                    if self.has_forgotten(stub, now, stubs)? {
+                        verdicts.push(match stub.voider() {
+                            Some(voider) => {
+                                self.record_void(voider, &(*stub).into(), now, stubs)?
+                            }
+                            None => self.record(stub, now, stubs)?,
+                        });
+                    }
+                }
+                verdicts
+            }
             Entry::ReplayVoids(all) => {
                 let replay = |unpaid| match self.repeated_void(unpaid, stubs)? {
                     Some(repeat) => Ok(repeat),

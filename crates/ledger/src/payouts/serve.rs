@@ -3,12 +3,13 @@
 use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_ledger_client::{
-    Fate, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Verdict, VoucherRefusal,
+    Fate, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, SignedFate, Unpaid,
+    Verdict, VoucherRefusal,
 };
-use quietmeter_protocol::{Generation, Voucher, VoucherId};
+use quietmeter_protocol::{Document, Generation, Voucher, VoucherId};
 use quietmeter_transport::Role;
 
-use super::{Entry, Stub, UNFINISHED_RESTORE, Unpaid, Voider};
+use super::{Entry, Stub, UNFINISHED_RESTORE, Voider};
 use crate::copy::{Part, serve_part};
 use crate::disk::Reading;
 use crate::node::Node;
@@ -20,7 +21,7 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     use PayoutQuestion::*;
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
-        Fate(..) | VoidOld(..) => role == Role::Gateway,
+        Fate(..) | Close(_) | Remind(_) => role == Role::Gateway,
         Check(_) | Redeem(_) | Replay(_) | Void(_) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
         }
@@ -34,9 +35,10 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
         PayoutQuestion::Fate(generation, id) => {
             PayoutAnswer::Fate(fate(node, generation, id).await?)
         }
-        PayoutQuestion::VoidOld(generation, id, amount) => {
-            PayoutAnswer::Fate(void_old(node, Unpaid { id, generation, amount }).await?)
+        PayoutQuestion::Close(payout) => {
+            PayoutAnswer::Closed(close_for_gateway(node, payout).await?)
         }
+        PayoutQuestion::Remind(fates) => PayoutAnswer::Vouchers(remind(node, fates).await?),
         PayoutQuestion::Void(voucher) => PayoutAnswer::Vouchers(vec![void(node, &voucher).await?]),
         PayoutQuestion::ReplayVoids(vouchers) => {
             PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Voided).await?)
@@ -73,13 +75,51 @@ async fn fate(node: &Node, generation: Generation, id: VoucherId) -> Result<Fate
 }
 
 /// Anyone who knows a payout's nullifier can bring this about, so what would fail stays out of the log.
-async fn void_old(node: &Node, unpaid: Unpaid) -> Result<Fate, Failure> {
+async fn close_for_gateway(
+    node: &Node,
+    payout: Unpaid,
+) -> Result<Option<(Fate, SignedFate)>, Failure> {
     let (state, entry) =
-        (&node.replica()?.current().await?.state, Entry::Void(Voider::Gateway, unpaid));
-    if state.format >= entry.format() && state.added.payouts.takes_old_voids(state.now()) {
+        (&node.replica()?.current().await?.state, Entry::Void(Voider::Gateway, payout));
+    if state.format >= entry.format()
+        && state.added.payouts.takes_old_voids(state.now())
+        && fate(node, payout.generation, payout.id).await? == Fate::Open
+    {
         propose(node, entry).await?;
     }
-    fate(node, unpaid.generation, unpaid.id).await
+    let agreed = node.replica()?.agreed().await?;
+    let read =
+        move |disk: &Reading| agreed.state.added.payouts.closed(payout, agreed.state.now(), disk);
+    Ok(node.disk.read(read).await.map_err(unavailable)?.map(|(fate, stub)| {
+        let content = postcard::to_stdvec(&stub).expect("a stub always encodes");
+        let signed = Document::Fate.sign(&node.config.head_key, &state.deployment, &content);
+        (fate, SignedFate(signed.into()))
+    }))
+}
+
+/// Takes back the fates that this ledger signed before a restore. A stolen gateway can leave one out,
+/// as a restart does, and cannot make one up.
+async fn remind(node: &Node, fates: Vec<SignedFate>) -> Result<Vec<Verdict>, Failure> {
+    if fates.len() > BATCH {
+        return Err(refused(format!("one message holds at most {BATCH} fates")));
+    }
+    let (current, key) = (node.replica()?.current().await?, node.config.deployment.head_key);
+    let sift = move |disk: &Reading| {
+        let (state, mut forgotten) = (&current.state, Vec::new());
+        for SignedFate(signed) in &fates {
+            if let Ok(content) = Document::Fate.verify(signed, &state.deployment, &key)
+                && let Ok(stub) = postcard::from_bytes(content)
+                && state.added.payouts.has_forgotten(&stub, state.now(), disk)?
+            {
+                forgotten.push(stub);
+            }
+        }
+        Ok(forgotten)
+    };
+    match node.disk.read(sift).await.map_err(unavailable)? {
+        forgotten if forgotten.is_empty() => Ok(Vec::new()),
+        forgotten => propose(node, Entry::Remind(forgotten)).await,
+    }
 }
 
 /// The entry for `Resume` is older than voids, and must keep its effect. So their rule is applied here.

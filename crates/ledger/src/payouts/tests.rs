@@ -172,3 +172,26 @@ fn a_restored_ledger_voids_only_what_billing_replays() {
     assert_eq!(replay(&mut rig, paid), Err(VoucherRefusal::TooLate));
     rig.set(resume).unwrap();
 }
+
+#[test]
+fn a_restored_ledger_that_is_reminded_of_a_fate_keeps_to_it() {
+    let [paid, voided, lapsed] = [1, 2, 3].map(|number| stub(0, number, "1", "a"));
+    let (mut lost, mut restored) = (Rig::open(), Rig::open());
+    lost.redeem(paid).unwrap();
+    lost.void(Voider::Billing, voided).unwrap();
+    assert_eq!(lost.0.closed(lapsed.into(), lost.2, &lost.1).unwrap(), None);
+    (lost.2.generation, restored.2.generation) = (1, 1);
+    let signed = |it: Stub| lost.0.closed(it.into(), lost.2, &lost.1).unwrap().unwrap().1;
+    let reminder = Entry::Remind([paid, voided, lapsed].map(signed).into());
+    assert_eq!(restored.apply(reminder.clone()), Ok(Vec::new()), "only during the pause");
+    restored.0.pause(Pause::Restored);
+    for news in [3, 0] {
+        assert_eq!(restored.apply(reminder.clone()).unwrap().len(), news);
+    }
+    assert_eq!(restored.replay(lapsed), Err(VoucherRefusal::Lapsed));
+    assert_eq!(restored.redeem(paid), Ok(Redemption::AlreadyRedeemed));
+    for it in [paid, voided, lapsed] {
+        assert_eq!(restored.fate(it), lost.fate(it));
+    }
+    assert_eq!((restored.0.redemptions(), restored.0.voids.by_billing), (1, 1));
+}

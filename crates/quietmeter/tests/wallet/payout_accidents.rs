@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Credit, NodeRole};
+use quietmeter_ledger_client::VoucherRefusal;
 use quietmeter_protocol::api::{PAYOUT_PATH, REFUNDS_PATH};
 use serde_json::json;
 
@@ -36,6 +37,17 @@ async fn instead_of(cli: &Cli, amount: &str, new: &str, old: &str) -> Result<Str
 
 fn backup_of(testbed: &Testbed, cli: &Cli, name: &str) -> Result<Cli> {
     copy(&cli.0, &testbed.scratch(name)).map(|()| Cli(testbed.scratch(name)))
+}
+
+/// They forget the fates that the ledger has told them.
+async fn restart_gateways(testbed: &mut Testbed) -> Result<()> {
+    let topology = testbed.operator.cluster.topology.clone();
+    for name in topology.with_role(NodeRole::Gateway).map(|it| it.name.to_string()) {
+        testbed.process(&name).kill();
+        testbed.process(&name).start()?;
+    }
+    testbed.until_healthy().await?;
+    until_gateways_are_current(testbed).await
 }
 
 async fn with_a_short_lifetime() -> Result<Testbed> {
@@ -213,6 +225,7 @@ async fn a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_r
     redeem(&testbed, &paid).await?;
     fails(operator(&testbed, &["payouts", "void", &paid]).await, "cannot be voided");
 
+    restart_gateways(&mut testbed).await?;
     restore_ledger(&mut testbed, backup).await?;
     let resume = ["payouts", "resume", "--redemptions", "1", "--voids", "2"];
     std::fs::write(voids, &paid)?;
@@ -259,25 +272,50 @@ async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_p
     Ok(())
 }
 
-#[tokio::test]
-async fn a_redemption_whose_answer_was_lost_is_paid_after_a_rotation_and_a_restore() -> Result<()> {
+/// Billing sends two redemptions and hears no answer. Only the first arrives. The key is then rotated, the
+/// wallet takes both refund tickets, and the ledger is restored from before all that.
+async fn with_two_redemptions_in_doubt(restart: bool) -> Result<(Testbed, Wallet, [String; 2])> {
     let mut testbed = paying().await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
-    let (backup, sent) = (testbed.scratch("ledger.backup"), testbed.scratch("sent.txt"));
-    let [backup, sent] = [&backup, &sent].map(|path| path.to_str().unwrap());
-    operator(&testbed, &["backup", backup]).await?;
-    let voucher = withdraw(&cli, "0.40", "r-1").await?;
-    // Billing saves a voucher before it sends it, and never hears this answer.
-    std::fs::write(sent, &voucher)?;
-    redeem(&testbed, &voucher).await?;
+    let backup = testbed.scratch("ledger.backup").to_str().unwrap().to_owned();
+    operator(&testbed, &["backup", &backup]).await?;
+    let vouchers = [withdraw(&cli, "0.40", "r-1").await?, withdraw(&cli, "0.20", "r-2").await?];
+    redeem(&testbed, &vouchers[0]).await?;
     operator(&testbed, &["rotate", "--now"]).await?;
     until_gateways_are_current(&testbed).await?;
     cli.call("under the new key").await?;
+    if restart {
+        restart_gateways(&mut testbed).await?;
+    }
+    restore_ledger(&mut testbed, &backup).await?;
+    Ok((testbed, wallet, vouchers))
+}
 
-    restore_ledger(&mut testbed, backup).await?;
-    operator(&testbed, &["payouts", "replay", sent]).await?;
+#[tokio::test]
+async fn gateways_remind_a_restored_ledger_of_the_fates_that_wallets_have_had() -> Result<()> {
+    let (testbed, wallet, [arrived, lost]) = with_two_redemptions_in_doubt(false).await?;
+    let ledger = &testbed.operator.ledger;
+    eventually("both reminders", async || {
+        Ok((ledger.payouts().await?.redemptions + ledger.voids().await?.by_age == 2).then_some(()))
+    })
+    .await?;
+    assert_eq!(ledger.replay(&[lost.parse()?]).await?, [Err(VoucherRefusal::Lapsed)]);
+    operator(&testbed, &["payouts", "resume", "--redemptions", "0"]).await?;
+    assert_eq!(redeem(&testbed, &arrived).await?["status"], "already_redeemed");
+    assert_eq!(add_up(&testbed, &wallet).await?, 40 * CENT);
+    Ok(())
+}
+
+#[tokio::test]
+async fn billing_replays_a_redemption_whose_answer_was_lost_if_gateways_have_forgotten()
+-> Result<()> {
+    let (testbed, wallet, [arrived, _]) = with_two_redemptions_in_doubt(true).await?;
+    let sent = testbed.scratch("sent.txt");
+    std::fs::write(&sent, &arrived)?;
+    let replayed = operator(&testbed, &["payouts", "replay", sent.to_str().unwrap()]).await?;
+    assert!(replayed.contains("lacked 1"), "{replayed}");
     operator(&testbed, &["payouts", "resume", "--redemptions", "1"]).await?;
-    assert_eq!(redeem(&testbed, &voucher).await?["status"], "already_redeemed");
+    assert_eq!(redeem(&testbed, &arrived).await?["status"], "already_redeemed");
     assert_eq!(add_up(&testbed, &wallet).await?, 40 * CENT);
     Ok(())
 }
