@@ -174,8 +174,7 @@ impl Public {
 
     /// Only a tile that the mirror has yet to fetch, or has no room for, comes from the ledger.
     async fn tile(&self, name: &str, gateway: &Gateway, source: &Source) -> Result<Bytes, Refusal> {
-        let id: TileId = name
-            .parse()
+        let id = TileId::in_request(name)
             .map_err(|_| Refusal::new(Code::UnknownRoute, "that is not a tile's name"))?;
         if let Some(tile) = self.mirror.tile(id) {
             return Ok(tile);

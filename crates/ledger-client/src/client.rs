@@ -1,7 +1,7 @@
 //! Calls to the ledger, retried across its nodes.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +15,9 @@ use quietmeter_transport::{Backoff, Credentials, Endpoint, Role};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::limits::{ATTEMPT, BATCH, FIRST_RETRY, LAST_RETRY, MEMBERSHIP_ATTEMPT, PATIENCE};
+use crate::limits::{
+    ATTEMPT, BATCH, FIRST_RETRY, LAST_RETRY, MEMBERSHIP_ATTEMPT, PATIENCE, WATCH_ATTEMPT,
+};
 use crate::members::{Connection, Members};
 use crate::message::{Failure, Format, Request, Success};
 use crate::{
@@ -69,6 +71,8 @@ pub struct LedgerClient {
     pub(crate) members: Arc<Members>,
     /// Counts failures, from a random start that spreads clients over the nodes.
     turn: Arc<AtomicUsize>,
+    /// Whether the last watch needed more than [`WATCH_ATTEMPT`].
+    is_far: Arc<AtomicBool>,
     patience: Duration,
 }
 
@@ -77,7 +81,8 @@ impl LedgerClient {
     /// If there are no peers.
     pub fn new(credentials: Credentials, peers: Vec<Peer>) -> Self {
         let turn = Arc::new(rand::random_range(0..peers.len()).into());
-        Self { members: Members::new(credentials, peers).into(), turn, patience: PATIENCE }
+        let members = Members::new(credentials, peers).into();
+        Self { members, turn, is_far: Arc::default(), patience: PATIENCE }
     }
 
     /// Sets how long each call keeps trying before it returns [`Error::Unavailable`].
@@ -263,6 +268,22 @@ impl LedgerClient {
         }
     }
 
+    /// Soon leaves a silent node for the next. If all seem silent, they may only be far away, and an
+    /// answer that always comes just too late would never be heard.
+    pub(crate) async fn watch_at_one(&self, request: &Request) -> Result<Success, Error> {
+        if !self.is_far.load(Ordering::Relaxed) {
+            let hasty = self.clone().with_patience(self.patience.min(WATCH_ATTEMPT));
+            match hasty.call(request).await {
+                Err(Error::Unavailable(_)) => {}
+                answer => return answer,
+            }
+        }
+        let asked = Instant::now();
+        let answer = self.call(request).await;
+        self.is_far.store(answer.is_ok() && asked.elapsed() >= WATCH_ATTEMPT, Ordering::Relaxed);
+        answer
+    }
+
     /// The first answer of any node, for a read that must not wait for a frozen one. Each node is
     /// asked `stagger` after the one before.
     pub(crate) async fn call_any(
@@ -283,11 +304,7 @@ impl LedgerClient {
     }
 
     fn only(&self, node: &Connection) -> Self {
-        Self {
-            members: self.members.only(node).into(),
-            turn: Arc::default(),
-            patience: self.patience,
-        }
+        Self { members: self.members.only(node).into(), turn: Arc::default(), ..self.clone() }
     }
 }
 

@@ -16,7 +16,7 @@ pub const MEMBERSHIP_ATTEMPT: Duration = Duration::from_secs(30);
 
 /// How long a node holds a watch that has no news. Watches double as store nodes' heartbeats.
 pub const WATCH_HOLD: Duration = Duration::from_millis(750);
-/// Short enough that a frozen ledger node does not hide a new root for 3 s.
+/// For a watch at one node, unless the ledger has been found to be too far away for it.
 pub const WATCH_ATTEMPT: Duration = Duration::from_millis(1500);
 
 /// How often a gateway or a store node asks who the ledger's members are.

@@ -12,7 +12,7 @@ use quietmeter_protocol::{
 use quietmeter_shardmap::ShardMap;
 use tokio::sync::watch;
 
-use crate::limits::{ATTEMPT, LAST_RETRY, WATCH_ATTEMPT};
+use crate::limits::{ATTEMPT, LAST_RETRY};
 use crate::message::{Request, Success};
 use crate::{Error, LedgerClient, notices};
 
@@ -188,15 +188,15 @@ impl LedgerClient {
         ask: fn(Option<&T>) -> Request,
         update: &impl Fn(Option<&T>, Success) -> Result<T, Error>,
     ) -> Arc<T> {
-        let limit = if known.is_some() { WATCH_ATTEMPT } else { ATTEMPT };
         let mut warned = false;
         loop {
             let answer = match ask(known) {
                 // Every node is watched at once, so one that freezes hides no root (promise 3).
                 heads @ Request::WatchHeads(Some(_)) => {
-                    self.call_any(&heads, limit, Duration::ZERO).await
+                    self.call_any(&heads, ATTEMPT, Duration::ZERO).await
                 }
-                request => self.call_within(&request, limit).await,
+                request if known.is_some() => self.watch_at_one(&request).await,
+                request => self.call(&request).await,
             };
             let news = match answer {
                 Ok(Success::Done) => continue,

@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use quietmeter_ledger_client::Peer;
 use quietmeter_protocol::{Deployment, HeadKey, Money};
 use quietmeter_transport::{Credentials, Role};
+use tokio::sync::watch;
 
 use crate::limits::MEMBERS;
 
@@ -23,6 +24,8 @@ pub struct Config {
     /// Every ledger node, this one included. They are the members at founding. Later the list only
     /// says where to find them.
     pub peers: Vec<Peer>,
+    /// That list as it changes while the node runs. Its addresses are the ones that are dialled.
+    pub moved: watch::Receiver<Vec<Peer>>,
     pub data_dir: PathBuf,
     pub deployment: Deployment,
     pub head_key: HeadKey,

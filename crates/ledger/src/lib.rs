@@ -1,8 +1,9 @@
 //! The ledger: deposits, the epoch and the shard map, replicated by Raft. It never sees a spend.
 //!
 //! `state` holds the rules and `disk` their data. A starting node first goes through `rejoin`, and
-//! only then runs `raft`. `serve` and `billing` answer requests, and the leader's own work is in `pace`
-//! and `controller`. `agree` and `scrub` find a node that has gone wrong, and `recover` mends it.
+//! only then runs `raft`. `serve` and `billing` answer requests, and the leader's own work is in `timers`
+//! and `controller`. `depose` replaces a leader that does not do it.
+//! `agree` and `scrub` find a node that has gone wrong, and `recover` mends it.
 //! `docs/ledger.md` describes it all for operators.
 
 mod agree;
@@ -13,6 +14,7 @@ mod clock;
 mod config;
 mod controller;
 mod copy;
+mod depose;
 mod disk;
 mod limits;
 mod members;

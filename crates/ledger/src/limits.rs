@@ -14,6 +14,9 @@ pub const PEER_CALL: Duration = Duration::from_secs(3);
 pub const PEER_POLL: Duration = Duration::from_secs(1);
 /// The receiver of a snapshot fetches the deposits that it lacks before it answers.
 pub const SNAPSHOT_CALL: Duration = Duration::from_secs(3600);
+/// One page of a copy, which is slow on a lossy link. Asking again would only queue it twice, and the
+/// link itself notices a peer that has died.
+pub const COPY_CALL: Duration = Duration::from_secs(60);
 pub const RETRY: Duration = Duration::from_millis(100);
 
 /// Log entries in one message. The largest is a report on every shard, about 300 KB.
@@ -39,6 +42,7 @@ pub const FIRST_SCRUB: Duration = Duration::from_secs(300);
 pub const FILE_CHECK: Duration = Duration::from_secs(1);
 /// Between a trouble with the disk and the next try.
 pub const REOPEN_AFTER: Duration = Duration::from_secs(1);
+pub const REOPEN_AGAIN_AFTER: Duration = Duration::from_secs(3);
 /// A node whose disk was full starts again once it can write this much.
 pub const ROOM_BYTES: usize = 1 << 20;
 
@@ -49,7 +53,9 @@ pub const MARKS: usize = 4096;
 
 /// Writes that the leader has taken and not yet applied. Deposits have their own allowance, so that
 /// billing cannot keep a store node from starting.
-pub const WAITING_DEPOSIT_BATCHES: usize = 32;
+pub const WAITING_DEPOSITS: usize = 32 * quietmeter_ledger_client::limits::BATCH;
+/// A write counts as at least this many deposits. That leaves room for all of billing's requests.
+pub const LEAST_DEPOSITS: usize = WAITING_DEPOSITS / (MEMBERS * BILLING_REQUESTS);
 pub const WAITING_CHANGES: usize = 1024;
 
 /// How often a node confirms with a majority that it is current, and how long that stays good. A
@@ -58,6 +64,16 @@ pub const TOUCH_EVERY: Duration = Duration::from_millis(400);
 pub const TOUCH_LASTS: Duration = Duration::from_millis(1500);
 /// Readiness outlasts an election.
 pub const READY_LASTS: Duration = Duration::from_secs(5);
+
+/// A follower suspects the leader once it has not been current for this long, or once a tick or a root
+/// is this late.
+pub const SUSPECT_AFTER: Duration = Duration::from_secs(5);
+/// A leader that takes longer than this over an empty write is too slow for a deposit.
+pub const TRIAL_WRITE: Duration = Duration::from_secs(2);
+/// Followers ignore such a leader for this long, which is time for an election.
+pub const SHUN_FOR: Duration = Duration::from_secs(6);
+/// Between two attempts to replace the leader. It doubles while they do not help.
+pub const DEPOSE_PAUSE: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(160);
 
 /// The ledger's time is written down this often, so a restart sets it back by no more than this.
 pub const TICK_MS: u64 = 60_000;

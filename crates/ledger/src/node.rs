@@ -11,7 +11,7 @@ use crate::Config;
 use crate::controller::Heard;
 use crate::copy::{Copier, Part};
 use crate::disk::{Applied, Disk};
-use crate::limits::{PEER_CALL, TILE_READS};
+use crate::limits::{COPY_CALL, TILE_READS};
 use crate::peers::{PeerAnswer, Peers, mismatch, unavailable};
 use crate::raft::{MemberId, member_id};
 use crate::replica::Replica;
@@ -38,7 +38,7 @@ impl Node {
     pub fn new(config: Config, me: Peer, disk: Disk) -> Self {
         Self {
             id: member_id(&me.name),
-            peers: Peers::new(config.credentials.clone(), me, config.peers.clone()).into(),
+            peers: Peers::new(&config, me).into(),
             config,
             disk,
             heard: Heard::default(),
@@ -69,7 +69,7 @@ impl Node {
     /// Fetches from `source` the deposits that `applied` covers.
     pub async fn copy_leaves(&self, source: &Peer, applied: &Applied) -> Result<(), Failure> {
         let fetch = |part: Part| async move {
-            match self.peers.call(source, part.into(), PEER_CALL).await? {
+            match self.peers.call(source, part.into(), COPY_CALL).await? {
                 PeerAnswer::Leaves(bytes) => Ok(bytes),
                 _ => Err(mismatch()),
             }

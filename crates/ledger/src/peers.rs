@@ -18,7 +18,9 @@ use quietmeter_ledger_client::message::{FIRST_FORMAT, Failure, Format, PROTOCOL}
 use quietmeter_seal::{RingRequest, WrappedRing};
 use quietmeter_transport::{Client, Credentials};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
+use crate::Config;
 use crate::agree::Mark;
 use crate::disk::Applied;
 use crate::raft::{Entry, LogId, Types, Vote, format_of};
@@ -59,6 +61,8 @@ pub enum PeerRequest {
     Mark(u64),
     /// As `Payments`, for redemptions.
     Stubs(Range<u64>),
+    /// Whether the leader of this term is failing. A node that says so ignores it for a while.
+    Suspect(u64),
 }
 
 impl PeerRequest {
@@ -80,6 +84,7 @@ impl PeerRequest {
             | Self::Clock
             | Self::Heard => FIRST_FORMAT,
             Self::Payments(_) | Self::SealingKeys(_) | Self::Mark(_) | Self::Stubs(_) => 2,
+            Self::Suspect(_) => 3,
         }
     }
 }
@@ -106,6 +111,7 @@ pub enum PeerAnswer {
     /// Other keys than the asker's, and how long ago they turned.
     SealingKeys(Option<(WrappedRing, Duration)>),
     Mark(Option<Mark>),
+    Seconded(bool),
 }
 
 /// A request, with the history in which its sender votes, if it does.
@@ -116,14 +122,22 @@ pub struct Peers {
     credentials: Credentials,
     me: Peer,
     configured: Vec<Peer>,
+    moved: watch::Receiver<Vec<Peer>>,
     /// Set when this node has rejoined.
     pub history: OnceLock<u64>,
     clients: Mutex<HashMap<Peer, Client<PeerCall, PeerResponse>>>,
 }
 
 impl Peers {
-    pub fn new(credentials: Credentials, me: Peer, configured: Vec<Peer>) -> Self {
-        Self { credentials, me, configured, history: OnceLock::new(), clients: Mutex::default() }
+    pub fn new(config: &Config, me: Peer) -> Self {
+        Self {
+            credentials: config.credentials.clone(),
+            me,
+            configured: config.peers.clone(),
+            moved: config.moved.clone(),
+            history: OnceLock::new(),
+            clients: Mutex::default(),
+        }
     }
 
     pub fn me(&self) -> &Peer {
@@ -144,7 +158,9 @@ impl Peers {
         limit: Duration,
     ) -> PeerResponse {
         // An address in this node's settings overrides the one that the member joined with.
-        let peer = self.configured.iter().find(|known| known.name == peer.name).unwrap_or(peer);
+        let listed = |list: &[Peer]| list.iter().find(|known| known.name == peer.name).cloned();
+        let moved = listed(&self.moved.borrow());
+        let peer = moved.or_else(|| listed(&self.configured)).unwrap_or_else(|| peer.clone());
         let connect = || Client::new(self.credentials.clone(), peer.clone().into(), PROTOCOL);
         let client = self.clients.lock().entry(peer.clone()).or_insert_with(connect).clone();
         let call = (self.history.get().copied(), request);

@@ -11,12 +11,26 @@ use quietmeter_ledger_client::message::PROTOCOL;
 use tokio::time::sleep;
 
 use crate::disk::{FILE_NAME, Trouble};
-use crate::limits::{REOPEN_AFTER, ROOM_BYTES};
+use crate::limits::{REOPEN_AFTER, REOPEN_AGAIN_AFTER, ROOM_BYTES};
 use crate::run::bind;
 use crate::{Config, serve};
 
+/// Why a node has to start again.
+pub enum Setback {
+    Trouble(Trouble),
+    /// The trouble that ended its last life has not passed yet.
+    CannotReopen(String),
+}
+
 /// Returns when the node can start again. The file must have been closed.
-pub async fn recover(config: &Config, trouble: &Trouble) -> anyhow::Result<()> {
+pub async fn recover(config: &Config, setback: &Setback) -> anyhow::Result<()> {
+    let trouble = match setback {
+        Setback::Trouble(trouble) => trouble,
+        Setback::CannotReopen(cause) => {
+            let advice = "the node keeps trying: repair the disk, or start it on a new one";
+            return halt(config, format!("{cause}; {advice}"), sleep(REOPEN_AGAIN_AFTER)).await;
+        }
+    };
     count(Some(trouble));
     gauge!("quietmeter_ledger_leader").set(0);
     match trouble {
@@ -49,12 +63,11 @@ pub fn count(trouble: Option<&Trouble>) {
 }
 
 async fn wait_for_room(config: &Config) -> anyhow::Result<()> {
-    let phase = Phase::Halted(format!(
+    let cause = format!(
         "the disk of {} is full: make room on it, and the node goes on by itself. Nothing is lost, \
          as long as you keep {FILE_NAME}",
         config.data_dir.display()
-    ));
-    tracing::error!("{phase}");
+    );
     let room = async {
         loop {
             sleep(REOPEN_AFTER).await;
@@ -65,10 +78,21 @@ async fn wait_for_room(config: &Config) -> anyhow::Result<()> {
             }
         }
     };
+    halt(config, cause, room).await
+}
+
+/// Tells every caller of `cause` for as long as `wait` takes.
+async fn halt(
+    config: &Config,
+    cause: String,
+    wait: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let phase = Phase::Halted(cause);
+    tracing::error!("{phase}");
     let (listener, credentials) = (bind(&config.listen).await?, config.credentials.clone());
     let answer = |link| serve::halted(phase.clone(), link);
     tokio::select! {
-        () = room => {}
+        () = wait => {}
         () = quietmeter_transport::serve(listener, credentials, PROTOCOL, answer) => {}
     }
     Ok(())

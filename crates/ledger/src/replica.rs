@@ -13,9 +13,11 @@ use tokio::time::timeout;
 
 use crate::agree::{Agreement, DISPUTED};
 use crate::clock::Clock;
+use crate::depose::Doubts;
 use crate::disk::{Applied, Disk};
-use crate::limits::{PEER_CALL, READY_LASTS, WAITING_CHANGES, WAITING_DEPOSIT_BATCHES};
+use crate::limits::{LEAST_DEPOSITS, PEER_CALL, READY_LASTS, WAITING_CHANGES, WAITING_DEPOSITS};
 use crate::node::Node;
+use crate::payouts::Entry;
 use crate::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
 use crate::raft::{self, Machine, Raft};
 use crate::state::{Change, Outcome};
@@ -26,6 +28,7 @@ pub struct Replica {
     pub peers: Arc<Peers>,
     pub disk: Disk,
     pub agreement: Arc<Agreement>,
+    pub doubts: Doubts,
     /// On the leader: held through a change of members, and through whatever needs them to stay.
     pub changing_members: tokio::sync::Mutex<()>,
     applied: watch::Receiver<Arc<Applied>>,
@@ -51,10 +54,11 @@ impl Replica {
             peers: node.peers.clone(),
             disk: node.disk.clone(),
             agreement,
+            doubts: Doubts::default(),
             changing_members: Default::default(),
             applied,
             confirmed: Mutex::default(),
-            waiting_deposits: Semaphore::new(WAITING_DEPOSIT_BATCHES),
+            waiting_deposits: Semaphore::new(WAITING_DEPOSITS),
             waiting_changes: Semaphore::new(WAITING_CHANGES),
         })
     }
@@ -109,7 +113,8 @@ impl Replica {
     /// Commits `change`, by way of the leader.
     pub async fn propose(&self, change: Change) -> Result<Outcome, Failure> {
         let Some(leader) = self.leader()? else { return self.commit(change).await };
-        match self.peers.call(&leader, PeerRequest::Propose(change), PEER_CALL).await? {
+        let answer = self.peers.call(&leader, PeerRequest::Propose(change), PEER_CALL).await;
+        match answer.inspect_err(|_| self.doubts.note_failed_write())? {
             PeerAnswer::Outcome(outcome) => Ok(outcome),
             _ => Err(mismatch()),
         }
@@ -135,9 +140,11 @@ impl Replica {
         if moves_money && self.agreement.is_disputed() {
             return Err(unavailable(DISPUTED));
         }
-        let waiting = if moves_money { &self.waiting_deposits } else { &self.waiting_changes };
-        let _place =
-            waiting.try_acquire().map_err(|_| unavailable("too many writes are waiting"))?;
+        let place = match moves_money {
+            true => self.waiting_deposits.try_acquire_many(weight(&change)),
+            false => self.waiting_changes.try_acquire(),
+        };
+        let _place = place.map_err(|_| unavailable("too many writes are waiting"))?;
         match timeout(PEER_CALL, self.raft.client_write(change)).await {
             // The receipts are this node's own work, until a majority has done the same.
             Ok(Ok(written)) if moves_money => {
@@ -150,7 +157,7 @@ impl Replica {
     }
 
     /// `None` if it is this node.
-    fn leader(&self) -> Result<Option<Peer>, Failure> {
+    pub fn leader(&self) -> Result<Option<Peer>, Failure> {
         let metrics = self.raft.server_metrics();
         let metrics = metrics.borrow_watched();
         let leader = metrics.current_leader.and_then(|id| metrics.membership_config.get_node(&id));
@@ -177,4 +184,15 @@ impl Replica {
             let _ = wait.metrics(|now| now.current_leader == Some(heir), "handing over").await;
         }
     }
+}
+
+/// How much of the deposits' allowance a write takes.
+fn weight(change: &Change) -> u32 {
+    let count = match change {
+        Change::Deposit(offers) => offers.len(),
+        Change::PaidDeposit(offers) => offers.len(),
+        Change::Payouts(Entry::Replay(stubs)) => stubs.len(),
+        _ => 1,
+    };
+    count.clamp(LEAST_DEPOSITS, WAITING_DEPOSITS) as u32
 }

@@ -1,6 +1,7 @@
 //! A node's life: open the disk, rejoin, serve, hand over. Trouble with the disk begins it again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use quietmeter_ledger_client::message::PROTOCOL;
@@ -10,14 +11,15 @@ use tokio_util::sync::CancellationToken;
 
 use crate::disk::{Applied, Disk, FILE_NAME, Reading, Trouble};
 use crate::node::Node;
-use crate::recover::{self, recover};
+use crate::recover::{self, Setback, recover};
 use crate::replica::Replica;
 use crate::{
-    Config, agree, billing, calendar, controller, rejoin, scrub, sealing, serve, timers, upgrade,
+    Config, agree, billing, calendar, controller, depose, rejoin, scrub, sealing, serve, timers,
+    upgrade,
 };
 
-/// Runs a ledger node on threads of its own until `shutdown`, or until its disk cannot be used at
-/// all. `ready` is true while the node is caught up and in touch with a majority.
+/// Runs a ledger node on threads of its own until `shutdown`, or fails if its disk cannot be used
+/// at the start. `ready` is true while the node is caught up and in touch with a majority.
 pub async fn run(
     config: Config,
     ready: watch::Sender<bool>,
@@ -41,11 +43,15 @@ fn keep_alive(
 ) -> anyhow::Result<()> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(config.threads.max(1)).enable_all();
+    // Tokio panics if it has no thread left for the disk and cannot start one.
+    builder.thread_keep_alive(Duration::MAX);
+    let mut is_first = true;
     loop {
-        let ended = builder.build()?.block_on(live(config.clone(), ready, stop));
+        let ended = builder.build()?.block_on(live(config.clone(), is_first, ready, stop));
         ready.send_replace(false);
-        let Some(trouble) = ended? else { return Ok(()) };
-        match builder.build()?.block_on(stop.run_until_cancelled(recover(config, &trouble))) {
+        is_first = false;
+        let Some(setback) = ended? else { return Ok(()) };
+        match builder.build()?.block_on(stop.run_until_cancelled(recover(config, &setback))) {
             Some(recovered) => recovered?,
             None => return Ok(()),
         }
@@ -59,9 +65,10 @@ pub async fn bind(address: &str) -> anyhow::Result<TcpListener> {
 /// From one start to the shutdown, or to a trouble with the file.
 async fn live(
     config: Config,
+    is_first: bool,
     ready: &watch::Sender<bool>,
     stop: &CancellationToken,
-) -> anyhow::Result<Option<Trouble>> {
+) -> anyhow::Result<Option<Setback>> {
     let me = config.check()?;
     // First, because the rejoin takes it that the last process at this address is gone.
     let listener = bind(&config.listen).await?;
@@ -73,10 +80,13 @@ async fn live(
         Ok(disk) => disk,
         Err(error) => {
             return match error.downcast_ref() {
+                Some(Trouble::Failed(_)) | None if !is_first => {
+                    Ok(Some(Setback::CannotReopen(format!("{error:#}"))))
+                }
                 Some(Trouble::Failed(_)) => Err(error.context(
                     "repair the disk, or start the node on a new one while the other ledger nodes run",
                 )),
-                Some(trouble) => Ok(Some(trouble.clone())),
+                Some(trouble) => Ok(Some(Setback::Trouble(trouble.clone()))),
                 None => Err(error),
             };
         }
@@ -85,11 +95,11 @@ async fn live(
     let (alarm, gone) = (disk.alarm.clone(), scrub::until_gone(config.data_dir.join(FILE_NAME)));
     let node = Arc::new(Node::new(config, me, disk));
     tokio::select! {
-        trouble = alarm.raised() => Ok(Some(trouble)),
-        trouble = gone => Ok(Some(trouble)),
+        trouble = alarm.raised() => Ok(Some(Setback::Trouble(trouble))),
+        trouble = gone => Ok(Some(Setback::Trouble(trouble))),
         ended = work(&node, listener, billing, ready, stop) => match ended {
             Ok(()) => Ok(None),
-            Err(error) => alarm.trouble().map(Some).ok_or(error),
+            Err(error) => alarm.trouble().map(Setback::Trouble).map(Some).ok_or(error),
         },
     }
 }
@@ -140,6 +150,8 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             controller::control(node, replica),
             sealing::keep_keys(node, replica),
             upgrade::upgrade_when_ready(replica),
+            depose::watch_progress(node, replica),
+            depose::watch_leader(replica),
         )
     };
     let wait = replica.raft.wait(None);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use metrics::gauge;
-use quietmeter_ledger_client::Phase;
+use quietmeter_ledger_client::{Pause, Phase};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -130,7 +130,9 @@ fn report(node: &Node, replica: &Replica, ready: &watch::Sender<bool>) {
     gauge!("quietmeter_ledger_audit_age_seconds").set(age(state.added.audited));
     gauge!("quietmeter_ledger_audit_failed").set(u8::from(state.added.audit_failed));
     let payouts = &state.added.payouts;
-    let is_paused = payouts.daily_limit.and(payouts.pause).is_some();
+    // Payouts may have been turned on since the backup, and their vouchers wait for the replay.
+    let is_paused =
+        payouts.pause.is_some_and(|it| it == Pause::Restored || payouts.daily_limit.is_some());
     gauge!("quietmeter_ledger_payouts_paused").set(u8::from(is_paused));
     let dollars = |nanos: u128| nanos as f64 / 1e9;
     gauge!("quietmeter_ledger_deposited_dollars").set(dollars(state.totals().deposited));

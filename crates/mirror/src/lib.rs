@@ -4,14 +4,17 @@
 //! its owner says how a tile is fetched. The rules are in [`Mirror`], and this is their runtime.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
 use quietmeter_credit::tree::{Errand, Mirror, TILE_WIDTH, TileId, TreeError};
 use quietmeter_protocol::Head;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 /// The newest deposits that are held, at 40 bytes each: 336 MB once the tree has as many.
@@ -21,6 +24,8 @@ pub const KEPT_DEPOSITS: u64 = 1 << 23;
 const NEW_TILES: usize = 64;
 /// Older tiles that are fetched at once.
 const OLD_TILES: usize = 32;
+/// A tile that comes this soon shows that the link has room for one more at a time.
+const QUICK: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_millis(100);
 
 /// Where tiles come from. Nothing that it returns is trusted.
@@ -45,7 +50,8 @@ impl<Heads: Clone + Send + Sync + 'static> Following<Heads> {
     ) -> Self {
         let mirror = Arc::new(RwLock::new(Mirror::new(KEPT_DEPOSITS)));
         let (announce, covered) = watch::channel(None);
-        let (fetcher, moved) = (Fetcher { mirror: mirror.clone(), source }, covered.clone());
+        let fetcher = Fetcher { mirror: mirror.clone(), source, width: NEW_TILES.into() };
+        let moved = covered.clone();
         let task = tokio::spawn(async move {
             tokio::join!(fetcher.follow(heads, newest, announce), fetcher.fill_in(moved));
         });
@@ -72,6 +78,9 @@ impl<Heads: Clone + Send + Sync + 'static> Following<Heads> {
 struct Fetcher<S> {
     mirror: Arc<RwLock<Mirror>>,
     source: S,
+    /// How many tiles are asked for at once. A source times each from when it is asked for, so on a
+    /// slow link too many would all be late, every time.
+    width: AtomicUsize,
 }
 
 enum Failure {
@@ -135,10 +144,28 @@ impl<S: Source> Fetcher<S> {
         self.mirror.read().gaps(0, OLD_TILES)
     }
 
+    async fn fetch(&self, id: TileId) -> Result<(TileId, Vec<u8>), String> {
+        let asked = Instant::now();
+        let tile = self.source.fetch(id).await?;
+        if asked.elapsed() < QUICK {
+            self.widen();
+        }
+        Ok((id, tile.to_vec()))
+    }
+
+    fn widen(&self) {
+        self.width.store(NEW_TILES.min(self.width.load(Relaxed) + 1), Relaxed);
+    }
+
     async fn run(&self, errand: Errand) -> Result<(), Failure> {
-        let one = async |id: TileId| self.source.fetch(id).await.map(|tile| (id, tile.to_vec()));
-        let fetches: Vec<_> = errand.tiles().iter().copied().map(one).collect();
-        let tiles = try_join_all(fetches).await.map_err(Failure::Fetch)?.into_iter().collect();
+        let width = self.width.load(Relaxed);
+        let fetches: Vec<_> = errand.tiles().iter().map(|id| self.fetch(*id)).collect();
+        let tiles = stream::iter(fetches).buffer_unordered(width).try_collect().await;
+        match tiles {
+            Ok(_) => self.widen(),
+            Err(_) => self.width.store(width.div_ceil(2), Relaxed),
+        }
+        let tiles = tiles.map_err(Failure::Fetch)?;
         let checked = tokio::task::spawn_blocking(|| errand.check(tiles)).await;
         let checked = checked.map_err(|stopping| Failure::Fetch(stopping.to_string()))?;
         self.mirror.write().keep(checked.map_err(Failure::Check)?);

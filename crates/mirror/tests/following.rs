@@ -9,7 +9,7 @@ use quietmeter_credit::tree::{Leaf, MemoryTree, TileId};
 use quietmeter_mirror::{Following, Source};
 use quietmeter_protocol::{Commitment, Element, Head, Money};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 #[derive(Clone, Copy, Default)]
 enum Mood {
@@ -76,4 +76,30 @@ async fn a_head_is_shown_only_with_its_tiles_and_nothing_is_fetched_on_demand() 
     for name in ["0/78", "0/81", "0/82.8", "1/0.82"] {
         assert_eq!(tile(name).as_deref(), ledger.0.lock().0.tile(name.parse().unwrap()));
     }
+}
+
+/// Carries 25 tiles a second, also those that were given up, and waits a second for each.
+struct Narrow(Ledger, Mutex<Instant>);
+
+impl Source for Narrow {
+    async fn fetch(&self, id: TileId) -> Result<Bytes, String> {
+        let arrival = {
+            let mut busy_until = self.1.lock();
+            *busy_until = Instant::now().max(*busy_until) + Duration::from_millis(40);
+            *busy_until
+        };
+        timeout(Duration::from_secs(1), sleep_until(arrival)).await.map_err(|_| "too late")?;
+        self.0.fetch(id).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_root_gets_through_a_slow_link() {
+    let ledger = Ledger::default();
+    let head = ledger.grow(30_000, Mood::Honest);
+    let (_publish, heads) = watch::channel(head);
+    let mirror = Following::start(heads, |head| *head, Narrow(ledger, Instant::now().into()));
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(*mirror.covered().borrow(), Some(head));
+    assert!(mirror.is_complete());
 }

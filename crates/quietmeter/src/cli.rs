@@ -43,7 +43,8 @@ impl Cli {
             Command::Run(_) | Command::Relay(_) => tokio::runtime::Builder::new_current_thread(),
             _ => tokio::runtime::Builder::new_multi_thread(),
         };
-        let runtime = runtime.enable_all().build()?;
+        // Tokio panics if it has no thread left for blocking work and cannot start one.
+        let runtime = runtime.thread_keep_alive(std::time::Duration::MAX).enable_all().build()?;
         let outcome = runtime.block_on(async {
             match self.command {
                 Command::Demo => demo::run(program).await,

@@ -251,6 +251,8 @@ async fn a_killed_nodes_file_holds_every_deposit_that_it_confirmed() -> Result<(
     lose_ledger(&mut testbed)?;
     restore(&mut testbed, &file, &[&"--forget-later-heads"], &[])?;
     testbed.until_healthy().await?;
+    // Payouts are off in this file, but may have been turned on since.
+    until_status_says(&testbed, "payouts are paused").await?;
     for (index, Deposit { code, amount }) in (0..).zip(deposits) {
         let state = testbed.operator.ledger.check_code(code).await?;
         assert_eq!(state, CodeState::Funded { index, amount });

@@ -97,8 +97,8 @@ impl Cache {
 
     pub fn answer(&self, path: &str) -> Result<Page, Refusal> {
         if let Some(name) = path.strip_prefix(api::TILES_PATH) {
-            let id =
-                name.parse().map_err(|_| Refusal(Code::UnknownRoute, "that is no tile's name"))?;
+            let id = TileId::in_request(name)
+                .map_err(|_| Refusal(Code::UnknownRoute, "that is no tile's name"))?;
             let tile = self.tree.get().and_then(|tree| tree.tiles.tile(id));
             return Ok(Page::new(tile.ok_or(LACKING)?, BYTES, LASTING));
         }

@@ -51,6 +51,8 @@ impl Strain {
         let (pausing, resuming) = (self.clone(), self.clone());
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(threads).thread_name("relay").enable_all();
+        // Tokio panics if it has no thread left to check tiles on and cannot start one.
+        builder.thread_keep_alive(Duration::MAX);
         builder.on_thread_park(move || pausing.pause()).on_thread_unpark(move || resuming.resume());
         builder.build()
     }

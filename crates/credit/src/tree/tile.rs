@@ -36,6 +36,11 @@ impl TileId {
     /// The largest tile, in bytes.
     pub const MAX_BYTES: usize = TILE_WIDTH as usize * Leaf::BYTES;
 
+    /// Parses a name that a query may follow. A wallet adds one only to get past a cache.
+    pub fn in_request(target: &str) -> Result<Self, <Self as FromStr>::Err> {
+        target.split_once('?').map_or(target, |(name, _)| name).parse()
+    }
+
     /// The tile of `level` above the leaf at `leaf`, as wide as it is in a tree of `size` leaves.
     pub(super) fn above(leaf: u64, level: usize, size: u64) -> Option<Self> {
         let index = ancestor(leaf, (level + 1) * TILE_HEIGHT);

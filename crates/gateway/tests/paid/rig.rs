@@ -109,6 +109,7 @@ impl Rig {
         };
         let peers = vec![Peer { name: "ledger".into(), address: format!("{host}:7000") }];
         let config = quietmeter_ledger::Config {
+            moved: tokio::sync::watch::channel(Vec::new()).1,
             credentials: authority.credentials("ledger", Role::Ledger).unwrap(),
             listen: peers[0].address.clone(),
             billing_listen: None,

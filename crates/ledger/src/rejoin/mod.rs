@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::rule::{Plan, Summary, Wait};
 use crate::disk::{Applied, Disk, Reading, Writing};
-use crate::limits::{ENTRIES_PER_MESSAGE, PEER_CALL, RETRY};
+use crate::limits::{COPY_CALL, ENTRIES_PER_MESSAGE, PEER_CALL, RETRY};
 use crate::node::Node;
 use crate::peers::{PeerAnswer, PeerRequest, mismatch, refused, unavailable};
 use crate::raft::{Entry, LogId, MemberId, Membership, Vote, member_id};
@@ -208,7 +208,7 @@ async fn fetch_entries(
     let mut entries = Vec::new();
     while let Some(last) = last.filter(|last| after < Some(*last)) {
         let request = PeerRequest::Entries { from: after.next_index(), last };
-        let PeerAnswer::Entries(more) = node.peers.call(source, request, PEER_CALL).await? else {
+        let PeerAnswer::Entries(more) = node.peers.call(source, request, COPY_CALL).await? else {
             return Err(mismatch());
         };
         after = Some(more.last().ok_or_else(mismatch)?.log_id);

@@ -37,6 +37,9 @@ pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerRespon
         PeerRequest::Stubs(range) => {
             PeerAnswer::Leaves(serve_part(&node.disk, Part::Stubs(range)).await?)
         }
+        PeerRequest::Append(request) if replica()?.doubts.shuns(request.vote.leader_id.term) => {
+            return Err(unavailable("this node wants another leader"));
+        }
         PeerRequest::Append(request) => {
             match raft()?.append_entries(request).await.map_err(unavailable)? {
                 Ok(last) => PeerAnswer::Appended(last),
@@ -68,6 +71,7 @@ pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerRespon
             PeerAnswer::SealingKeys(replica().map(|_| node.keys.answer(&request))?)
         }
         PeerRequest::Mark(index) => PeerAnswer::Mark(replica()?.mark(index).await),
+        PeerRequest::Suspect(term) => PeerAnswer::Seconded(replica()?.second(term).await),
         PeerRequest::Heard => PeerAnswer::Heard(node.heard.list()),
     })
 }

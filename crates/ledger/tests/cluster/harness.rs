@@ -29,6 +29,8 @@ pub struct Cluster {
     pub scrub_interval: Duration,
     /// Where the first node serves the billing API.
     pub billing: Option<String>,
+    /// For each node, the addresses at which it looks for the others, if not their own.
+    pub moved: Vec<watch::Sender<Vec<Peer>>>,
     running: Vec<Option<Running>>,
     pub directory: TempDir,
 }
@@ -80,6 +82,7 @@ impl Cluster {
             deposits: Money::ZERO..=Money::MAX,
             scrub_interval: Duration::from_millis(500),
             billing: None,
+            moved: Vec::new(),
             running: Vec::new(),
             directory: TempDir::new().unwrap(),
         };
@@ -102,6 +105,7 @@ impl Cluster {
         let peer = Peer { name: format!("ledger-{}", self.peers.len()), address: free_address() };
         self.peers.push(peer.clone());
 
+        self.moved.push(watch::Sender::default());
         self.running.push(None);
         peer
     }
@@ -117,6 +121,7 @@ impl Cluster {
             listen: address.clone(),
             billing_listen: self.billing.clone().filter(|_| node == 0),
             peers: self.peers.clone(),
+            moved: self.moved[node].subscribe(),
             data_dir: self.directory.path().join(name),
             deployment: self.deployment.clone(),
             head_key: head_key(),

@@ -5,6 +5,8 @@ mod damage;
 mod deposits;
 mod generations;
 mod harness;
+mod hop;
+mod links;
 mod map;
 mod payouts;
 mod rejoin;

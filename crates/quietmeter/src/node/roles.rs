@@ -160,6 +160,7 @@ pub(super) fn ledger(bundle: &Bundle, data_dir: PathBuf) -> Result<quietmeter_le
         listen: listen(bundle),
         billing_listen: node.billing.as_ref().map(|it| it.listen_privately(node.private_bind)),
         peers: settings.ledger.clone(),
+        moved: standing::ledger_nodes(bundle),
         data_dir,
         deployment: bundle.deployment()?,
         head_key: bundle.head_key()?,

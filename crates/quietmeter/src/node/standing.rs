@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use metrics::gauge;
 use quietmeter_deploy::Bundle;
-use quietmeter_ledger_client::LedgerClient;
+use quietmeter_ledger_client::{LedgerClient, Peer};
 use quietmeter_transport::{CertificateError, Credentials};
+use tokio::sync::watch;
 
 use super::reload;
 
@@ -47,10 +48,22 @@ async fn report(credentials: Credentials) {
 pub fn ledger(bundle: &Bundle, credentials: &Credentials) -> LedgerClient {
     let client = LedgerClient::new(credentials.clone(), bundle.settings.ledger.clone());
     tokio::spawn(client.clone().follow_members());
-    let (followed, directory) = (client.clone(), bundle.path(Path::new("")));
+    let followed = client.clone();
+    follow_ledger_nodes(bundle, move |nodes| followed.configure(nodes));
+    client
+}
+
+/// The ledger nodes that the settings name, for a ledger node to find the others by.
+pub fn ledger_nodes(bundle: &Bundle) -> watch::Receiver<Vec<Peer>> {
+    let (changed, nodes) = watch::channel(bundle.settings.ledger.clone());
+    follow_ledger_nodes(bundle, move |nodes| drop(changed.send_replace(nodes)));
+    nodes
+}
+
+fn follow_ledger_nodes(bundle: &Bundle, take: impl Fn(Vec<Peer>) + Send + 'static) {
+    let directory = bundle.path(Path::new(""));
     reload::follow("settings", vec![bundle.settings_path()], move || {
-        followed.configure(Bundle::open(&directory)?.settings.ledger);
+        take(Bundle::open(&directory)?.settings.ledger);
         Ok(())
     });
-    client
 }

@@ -1,4 +1,4 @@
-//! What gateways keep of a lost ledger must not stop a wallet after the restore.
+//! What gateways and caches keep of a lost ledger must not stop a wallet after the restore.
 
 use std::process::Command;
 
@@ -6,7 +6,7 @@ use quietmeter::local::Shape;
 use quietmeter_deploy::NodeRole;
 use quietmeter_lab::Billing;
 use quietmeter_ledger_client::Deposit;
-use quietmeter_protocol::api::HEADS_PATH;
+use quietmeter_protocol::api::{HEADS_PATH, TILES_PATH};
 
 use super::stand_in::{Act, StandIn};
 use super::*;
@@ -54,4 +54,29 @@ async fn a_head_whose_tiles_a_gateway_never_got_is_restored_too() -> Result<()> 
     let said = String::from_utf8([output.stdout, output.stderr].concat())?;
     assert!(said.contains("restored up to root 2, with 2 deposits"), "{said}");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_wallet_gets_past_a_cache_that_holds_the_tiles_of_a_lost_tree() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let cache = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&cache.url]).await?;
+    cache.rule(|request| {
+        match (request.uri().path().starts_with(TILES_PATH), request.uri().query()) {
+            (true, None) => Act::Alter(|reply| {
+                let mut tile = reply.body().to_vec();
+                tile[0] ^= 1;
+                *reply.body_mut() = tile.into();
+            }),
+            _ => Act::Pass,
+        }
+    });
+    pay(&wallet, "behind a cache").await?;
+
+    let relay = &testbed.urls(NodeRole::Relay)[0];
+    let tile = async || {
+        Ok(Some(fetch::get(&format!("{relay}{TILES_PATH}0/0.1?root=00")).await?)
+            .filter(|it| it.status() == 200))
+    };
+    eventually("a relay ignores the query too", tile).await.map(drop)
 }

@@ -36,25 +36,50 @@ pub(crate) async fn fetch(
     Ok(Window::new(gateways.ask(2, one).await?.concat()))
 }
 
-pub(crate) async fn tiles(
-    gateways: &Gateways,
-    from: &Hop,
-    ids: Vec<TileId>,
-) -> Result<Tiles, Miss> {
-    let one = async |id: TileId| {
-        let bytes = gateways.fetch(from, &format!("{TILES_PATH}{id}"), TileId::MAX_BYTES).await?;
-        Ok((id, bytes.into()))
+/// Where one try at reading the tree gets its tiles.
+pub(crate) struct Shelf<'a> {
+    gateways: &'a Gateways,
+    hop: Hop,
+    query: String,
+}
+
+impl Shelf<'_> {
+    pub async fn tiles(&self, ids: Vec<TileId>) -> Result<Tiles, Miss> {
+        let one = async |id: TileId| {
+            let path = format!("{TILES_PATH}{id}{}", self.query);
+            Ok((id, self.gateways.fetch(&self.hop, &path, TileId::MAX_BYTES).await?.into()))
+        };
+        let fetches: Vec<_> = ids.into_iter().map(one).collect();
+        stream::iter(fetches).buffer_unordered(limits::TILE_FETCHES).try_collect().await
+    }
+}
+
+/// Has `read` try one hop after another. A cache may still hold the tiles of a tree that a restore has
+/// replaced. So wrong ones are asked for once more, under a name that only the root of `head` has.
+pub(crate) async fn read_tree<'a, T, F: Future<Output = Result<T, Miss>>>(
+    gateways: &'a Gateways,
+    head: &Head,
+    read: impl Fn(Shelf<'a>) -> F,
+) -> Result<T> {
+    let read = &read;
+    let attempt = |hop: Hop| async move {
+        let shelf = |query| Shelf { gateways, hop: hop.clone(), query };
+        match read(shelf(String::new())).await {
+            Err(wrong @ Miss::Tree(_)) => {
+                read(shelf(format!("?root={}", head.root.0))).await.map_err(|_| wrong)
+            }
+            outcome => outcome,
+        }
     };
-    let fetches: Vec<_> = ids.into_iter().map(one).collect();
-    stream::iter(fetches).buffer_unordered(limits::TILE_FETCHES).try_collect().await
+    gateways.shuffled()?.first(attempt).await
 }
 
 /// The edge of the tree that `head` names.
-pub(crate) async fn frontier(gateways: &Gateways, head: &Head) -> Result<Frontier> {
-    let read = |gateway| async move {
-        let tiles = tiles(gateways, &gateway, Frontier::tiles(head.size)).await?;
+pub(crate) async fn frontier<'a>(gateways: &'a Gateways, head: &Head) -> Result<Frontier> {
+    let read = |shelf: Shelf<'a>| async move {
+        let tiles = shelf.tiles(Frontier::tiles(head.size)).await?;
         let frontier = Frontier::from_tiles(head.size, &tiles)?;
         if frontier.root() == head.root { Ok(frontier) } else { Err(TreeError::WrongRoot.into()) }
     };
-    gateways.shuffled()?.first(read).await
+    read_tree(gateways, head, read).await
 }

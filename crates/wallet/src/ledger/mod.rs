@@ -13,7 +13,7 @@ use quietmeter_protocol::{Commitment, Head, Height, SignedHead};
 use tokio::time::sleep;
 
 use self::codes::Codes;
-use self::heads::{frontier, tiles};
+use self::heads::frontier;
 use crate::clock::now;
 use crate::core::deposits::{Deposits, Mark, Pass};
 use crate::core::heads::{Checkpoint, Fallback, Heads, Standing, Window, to_hex};
@@ -323,10 +323,10 @@ impl Ledger {
         awaited: &[Commitment],
     ) -> Result<Tracker> {
         // A tile is only known to be bad at the end, so all of them come from one gateway.
-        let read = |gateway| async move {
+        let read = |shelf| async move {
             let mut update = tracker.update(head.size, head.root, awaited.iter().copied())?;
             loop {
-                let tiles = tiles(&self.home.gateways, &gateway, update.tiles()).await?;
+                let tiles = heads::Shelf::tiles(&shelf, update.tiles()).await?;
                 match blocking(move || update.step(&tiles)).await? {
                     Progress::Done(tracker) => return Ok(tracker),
                     Progress::More(more) => update = more,
@@ -335,7 +335,7 @@ impl Ledger {
                 self.home.options.say(format_args!("searching for deposits: {left} to go"));
             }
         };
-        self.home.gateways.shuffled()?.first(read).await
+        heads::read_tree(&self.home.gateways, head, read).await
     }
 
     async fn checkpoint(

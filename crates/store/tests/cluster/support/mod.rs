@@ -120,6 +120,7 @@ impl Cluster {
         let ledger_peers: Vec<Peer> = (0..3).map(peer).collect();
         let start_ledger = |peer: &Peer| {
             let config = quietmeter_ledger::Config {
+                moved: tokio::sync::watch::channel(Vec::new()).1,
                 credentials: authority.credentials(&peer.name, Role::Ledger).unwrap(),
                 listen: peer.address.clone(),
                 billing_listen: None,
