@@ -17,8 +17,8 @@ use crate::refusal::Refusal;
 pub struct Keys {
     /// The current key comes first.
     held: ArcSwap<Vec<Held>>,
-    /// Of the ring that they came from.
-    fingerprint: Mutex<Option<[u8; 32]>>,
+    /// The ring that they came from, and when, for a ledger that loses it.
+    ring: Mutex<Option<(Arc<KeyRing>, Instant)>>,
 }
 
 #[derive(Clone)]
@@ -43,11 +43,16 @@ impl Keys {
             .map(|held| held.key.clone())
     }
 
-    /// Asks the ledger once. If it cannot answer, the keys stay as they are, however old.
+    /// Asks the ledger once. If it cannot answer, the keys stay as they are, however old, and are
+    /// offered to it.
     pub async fn refresh(&self, ledger: &LedgerClient, deployment: &Deployment) {
-        let known = *self.fingerprint.lock();
-        if let Ok(Some(ring)) = ledger.sealing_keys(known).await {
-            self.adopt(&ring, deployment, Instant::now());
+        let ours = self.ring.lock().clone();
+        match (ledger.sealing_keys(ours.as_ref().map(|(ring, _)| ring.fingerprint())).await, ours) {
+            (Ok(Some(ring)), _) => self.adopt(&ring, deployment, Instant::now()),
+            (Err(_), Some((ring, since))) => {
+                _ = ledger.return_sealing_keys(&ring, since.elapsed()).await
+            }
+            _ => {}
         }
     }
 
@@ -71,7 +76,7 @@ impl Keys {
         if held.first().is_some_and(|ours| ours.key.public() == keys[1].public()) {
             return;
         }
-        *self.fingerprint.lock() = Some(ring.fingerprint());
+        *self.ring.lock() = Some((Arc::new(ring.clone()), now));
         // When keys turn in order, the ring still has every key that a wallet may be using.
         let is_break = held
             .first()

@@ -210,6 +210,15 @@ impl LedgerClient {
         ring.map(|ring| receiver.open(ring).map(Box::new).ok_or_else(unreadable)).transpose()
     }
 
+    /// Hands `ring` back if the ledger has lost its keys, as when all its nodes restart. Gateways only.
+    pub async fn return_sealing_keys(&self, ring: &KeyRing, age: Duration) -> Result<(), Error> {
+        if let Success::KeysWanted(request) = self.call(&Request::ReturnSealingKeys(None)).await? {
+            let wrapped = request.answer(ring).ok_or(Error::Mismatch)?;
+            self.call(&Request::ReturnSealingKeys(Some((wrapped, age)))).await?;
+        }
+        Ok(())
+    }
+
     /// Makes a running, caught-up node a voting member of the ledger. Operator only.
     pub async fn add_member(&self, peer: Peer) -> Result<(), Error> {
         self.call_within(&Request::AddMember(peer), MEMBERSHIP_ATTEMPT).await.map(drop)

@@ -72,6 +72,9 @@ pub enum Request {
     Payouts(PayoutQuestion),
     Calendar,
     DiskMark(MarkReport),
+    /// Gives a ledger that has lost its sealing keys a gateway's copy, with its age. With none, it asks
+    /// whether they are wanted.
+    ReturnSealingKeys(Option<(WrappedRing, Duration)>),
 }
 
 impl Request {
@@ -95,6 +98,7 @@ impl Request {
             | Self::BackupState
             | Self::BackupLeaves(_) => FIRST_FORMAT,
             Self::BackupPayments(_) | Self::SealingKeys(_) | Self::Members | Self::Record(_) => 2,
+            Self::ReturnSealingKeys(_) => 3,
             Self::WatchNotices(_) | Self::OfferNotices(_) | Self::Switch { .. } => 2,
             Self::Payouts(question) => question.format(),
             Self::Calendar => 2,
@@ -127,6 +131,8 @@ pub enum Success {
     Payouts(PayoutAnswer),
     Calendar(Calendar),
     DiskMark(Option<DiskMark>),
+    /// What to seal the lost keys to.
+    KeysWanted(RingRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

@@ -1,61 +1,114 @@
 //! The keys that calls are sealed to (R4).
 //!
 //! The leader makes them, the other nodes copy them, and gateways ask any node. They never enter the
-//! log, since a disk would keep what has to be erased. If every node stops they are lost, and the next
-//! leader begins anew: that costs no money, and at worst a retry.
+//! log, since a disk would keep what has to be erased. Only their digest does, so that after every
+//! node has stopped a gateway can hand back exactly those keys. If none does, the next leader begins
+//! anew. That costs no money, but wallets allow it only a few times in a period.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Phase;
-use quietmeter_ledger_client::message::Failure;
-use quietmeter_seal::{KeyRing, RingRequest, WrappedRing, key_period, last_epoch_of_key};
+use quietmeter_ledger_client::message::{Failure, Response, Success};
+use quietmeter_seal::{
+    KeyRing, RingReceiver, RingRequest, WrappedRing, key_period, last_epoch_of_key,
+};
 use tokio::time::sleep;
 
 use crate::limits::{PEER_POLL, RETRY, TOUCH_LASTS};
 use crate::node::Node;
-use crate::peers::{PeerAnswer, PeerRequest, unavailable};
+use crate::peers::{PeerAnswer, PeerRequest, refused, unavailable};
 use crate::replica::Replica;
+use crate::state::{Change, State};
 
 /// How often the nodes compare their keys.
 const COMPARED_EVERY: Duration = Duration::from_secs(1);
+/// How long a leader with no keys waits for a gateway to hand them back.
+const RETURNED_WITHIN: Duration = Duration::from_secs(5);
 
-/// This node's keys, and when they last turned.
 #[derive(Default)]
-pub struct Keys(Mutex<Option<(KeyRing, Instant)>>);
+pub struct Keys {
+    /// This node's keys, and when they last turned.
+    held: Mutex<Option<(KeyRing, Instant)>>,
+    /// While it has none: what gateways seal theirs to.
+    wanted: Mutex<Option<(RingRequest, RingReceiver)>>,
+    /// Whether a gateway with keys has asked, and whether one without has.
+    has_met_holder: AtomicBool,
+    has_met_newcomer: AtomicBool,
+}
 
 impl Keys {
     /// The keys and their age, unless the asker has them.
     pub fn answer(&self, request: &RingRequest) -> Option<(WrappedRing, Duration)> {
-        let held = self.0.lock();
+        let held = self.held.lock();
         let (ring, since) = held.as_ref()?;
         Some((request.answer(ring)?, since.elapsed()))
     }
 
     fn fingerprint(&self) -> Option<[u8; 32]> {
-        self.0.lock().as_ref().map(|(ring, _)| ring.fingerprint())
+        self.held.lock().as_ref().map(|(ring, _)| ring.fingerprint())
     }
 
     /// Numbers only rise, and the fingerprint settles a tie, so all nodes end up with one ring.
     fn offer(&self, ring: KeyRing, age: Duration) {
         let rank = |ring: &KeyRing| (ring.current().number(), ring.fingerprint());
-        let mut held = self.0.lock();
+        let mut held = self.held.lock();
         if held.as_ref().is_none_or(|(ours, _)| rank(ours) < rank(&ring)) {
             let now = Instant::now();
             *held = Some((ring, now.checked_sub(age).unwrap_or(now)));
         }
+        drop(held);
+        *self.wanted.lock() = None;
+    }
+
+    /// After a power cut the gateways have none either, and should not wait for nothing.
+    fn may_come_back(&self) -> bool {
+        self.has_met_holder.load(Ordering::Relaxed)
+            || !self.has_met_newcomer.load(Ordering::Relaxed)
     }
 }
 
 /// Answers a gateway. A node that is cut off would hand out keys that the others have left behind.
 pub fn for_gateway(node: &Node, request: RingRequest) -> Result<Option<WrappedRing>, Failure> {
+    let Keys { has_met_holder, has_met_newcomer, .. } = &node.keys;
+    let met = if request.has_ring() { has_met_holder } else { has_met_newcomer };
+    met.store(true, Ordering::Relaxed);
     if !node.replica()?.was_current_within(TOUCH_LASTS) {
         return Err(unavailable(Phase::CutOff));
     }
     node.keys.fingerprint().ok_or_else(|| unavailable("it has no sealing keys yet"))?;
     Ok(node.keys.answer(&request).map(|(ring, _)| ring))
+}
+
+/// Takes from a gateway the very keys that were last handed out. A stolen one could otherwise bring back
+/// older keys, or true public keys with false secrets.
+pub async fn take_back(node: &Node, returned: Option<(WrappedRing, Duration)>) -> Response {
+    let state = &node.replica()?.current().await?.state;
+    let lost = state.added.sealing_keys.filter(|_| node.keys.fingerprint().is_none());
+    let Some((digest, made)) = lost else { return Ok(Success::Done) };
+    let (ring, age) = {
+        let mut wanted = node.keys.wanted.lock();
+        let (request, receiver) = wanted.get_or_insert_with(|| RingRequest::new(None));
+        let Some((ring, age)) = returned else { return Ok(Success::KeysWanted(request.clone())) };
+        (receiver.open(ring), age)
+    };
+    let ring = ring.filter(|ring| ring.digest() == digest);
+    let ring =
+        ring.ok_or_else(|| refused("these are not the sealing keys that the ledger lost"))?;
+    // The ledger's time misses the outage, and the gateway's what came before its own start.
+    let age = age.max(Duration::from_millis(state.now().time.saturating_sub(made)));
+    node.keys.offer(ring, age.min(key_period(&node.config.deployment)));
+    Ok(Success::Done)
+}
+
+/// Whether `ring` may be handed out. A ledger that cannot leave an older format yet keeps no digest.
+async fn note(replica: &Replica, ring: &KeyRing) -> bool {
+    let entry = Change::SealingKeys(ring.digest());
+    let format = entry.format();
+    replica.commit(entry).await.is_ok() || replica.applied().state.format < format
 }
 
 async fn copy_keys(node: &Node, replica: &Replica) {
@@ -74,9 +127,15 @@ async fn copy_keys(node: &Node, replica: &Replica) {
 /// Copies newer keys from the other nodes, and on the leader turns them once a period.
 pub async fn keep_keys(node: &Node, replica: &Replica) {
     let (head_key, period) = (&node.config.head_key, key_period(&node.config.deployment));
+    let mut could_not_lead = Instant::now();
     loop {
         copy_keys(node, replica).await;
-        let held = node.keys.0.lock().clone();
+        let held = node.keys.held.lock().clone();
+        if !replica.raft.is_leader() || !replica.was_current_within(TOUCH_LASTS) {
+            could_not_lead = Instant::now();
+        }
+        let may_come_back = node.keys.may_come_back() && could_not_lead.elapsed() < RETURNED_WITHIN;
+        let is_noted = |state: &State| state.added.sealing_keys.is_some();
         // Epochs that were cut short must not outrun a key, or wallets would refuse it.
         let epoch = replica.applied().state.head().epoch;
         let is_due = |(ring, since): &(KeyRing, Instant)| {
@@ -85,6 +144,7 @@ pub async fn keep_keys(node: &Node, replica: &Replica) {
         if held.as_ref().is_none_or(is_due)
             && replica.raft.is_leader()
             && let Ok(applied) = replica.current().await
+            && (held.is_some() || !may_come_back || !is_noted(&applied.state))
         {
             let id = &applied.state.deployment;
             let last_epoch = last_epoch_of_key(&node.config.deployment, applied.state.head().epoch);
@@ -97,7 +157,15 @@ pub async fn keep_keys(node: &Node, replica: &Replica) {
                     KeyRing::generate(number, last_epoch, head_key, id)
                 }
             };
-            node.keys.offer(ring, Duration::ZERO);
+            if note(replica, &ring).await {
+                node.keys.offer(ring, Duration::ZERO);
+            }
+        } else if let Some((ring, _)) = held
+            && replica.raft.is_leader()
+            && !is_noted(&replica.applied().state)
+        {
+            // They are from before an upgrade.
+            note(replica, &ring).await;
         }
         sleep(if node.keys.fingerprint().is_some() { COMPARED_EVERY } else { RETRY }).await;
     }

@@ -78,6 +78,8 @@ pub enum Change {
     Date(Epoch, u64),
     /// A store node has synced this mark (S18).
     DiskMark(MarkReport),
+    /// The digest of the sealing keys that are about to be handed out: see [`crate::sealing`].
+    SealingKeys([u8; 32]),
 }
 
 impl Change {
@@ -101,7 +103,7 @@ impl Change {
                 FIRST_FORMAT
             }
             Self::Upgrade(format) => *format,
-            Self::DiskMark(_) => 3,
+            Self::DiskMark(_) | Self::SealingKeys(_) => 3,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
             Self::Notices(..) | Self::Hurry(_) | Self::Date(..) => 2,
             Self::Payouts(entry) => entry.format(),
@@ -120,6 +122,7 @@ impl fmt::Display for Change {
             Self::Map(_) => "map",
             Self::Upgrade(_) => "upgrade",
             Self::Record(_) => "record",
+            Self::SealingKeys(_) => "sealing keys",
             Self::Notices(..) => "notices",
             Self::Hurry(_) => "hurry",
             Self::Payouts(_) => "payouts",
@@ -167,6 +170,9 @@ pub struct Added {
     pub ceiling: Option<Ceiling>,
     #[serde(skip_serializing_if = "Marks::is_empty")]
     pub marks: Marks,
+    /// The digest of the newest sealing keys, and the [`Now::time`] at which they were made.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sealing_keys: Option<([u8; 32], u64)>,
 }
 
 /// The furthest that a lost ledger can have come by the date of its restore.
@@ -247,6 +253,8 @@ impl State {
         heads: &[Head],
     ) -> Result<Self, Refusal> {
         self.added.payouts.pause(Pause::Restored);
+        // They have long been replaced, and may have been stolen.
+        self.added.sealing_keys = None;
         if !self.added.dates.is_empty() {
             // The lost ledger may have stood still since, or have cut epochs short.
             self.added.dates.insert(self.head().epoch + 1, Calendar::UNKNOWN);
@@ -425,6 +433,9 @@ impl State {
             }
             Change::Notices(chain, schedule) => _ = self.take_notices(chain, schedule),
             Change::Hurry(epoch) => self.hurry(*epoch),
+            Change::SealingKeys(digest) => {
+                self.added.sealing_keys = Some((*digest, self.now().time))
+            }
             // It could otherwise pass a switch that only the store nodes remember (K4).
             Change::Tick(_) if self.map.awaits_nodes() => {}
             Change::Tick(time) if *time == self.next_tick() => self.tick(*time),

@@ -4,6 +4,7 @@
 //! which nothing wipes. So the asker makes a key for one answer, and those buffers see only ciphertext.
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use crate::hpke::Cipher;
@@ -35,7 +36,26 @@ fn cipher(shared: &xwing::Shared) -> Cipher {
     Cipher::new(*shared.first_chunk().expect("it has 32 bytes"), [0; 12])
 }
 
+fn encode<'a>(ring: &KeyRing, room: &'a mut [u8]) -> &'a [u8] {
+    postcard::to_slice(ring, room).expect("there is room for three keys")
+}
+
+impl KeyRing {
+    /// A hash of all its bytes, the secret ones too. It gives nothing away, so a disk may keep it.
+    pub fn digest(&self) -> [u8; 32] {
+        let mut room = Zeroizing::new(vec![0; RING_BYTES]);
+        encode(self, &mut room);
+        // With the zeros that follow, which are then all that the hash's own buffer keeps.
+        Sha256::digest(&room[..]).into()
+    }
+}
+
 impl RingRequest {
+    /// Whether the asker has a ring already.
+    pub fn has_ring(&self) -> bool {
+        self.known.is_some()
+    }
+
     /// Asks for any ring but the one with the fingerprint `known`.
     pub fn new(known: Option<[u8; 32]>) -> (Self, RingReceiver) {
         let (secret, public) = xwing::generate();
@@ -49,8 +69,7 @@ impl RingRequest {
         }
         let (encapsulated, shared) = xwing::encapsulate(&self.public)?;
         let (mut room, mut sealed) = (Zeroizing::new(vec![0; RING_BYTES]), Vec::new());
-        let text = postcard::to_slice(ring, &mut room).expect("there is room for three keys");
-        cipher(&shared).seal(&[], text, &mut sealed);
+        cipher(&shared).seal(&[], encode(ring, &mut room), &mut sealed);
         Some(WrappedRing { encapsulated, sealed })
     }
 }

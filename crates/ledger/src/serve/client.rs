@@ -31,7 +31,7 @@ use crate::{payouts, rejoin, sealing};
 fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
-        Request::SealingKeys(_) => role == Role::Gateway,
+        Request::SealingKeys(_) | Request::ReturnSealingKeys(_) => role == Role::Gateway,
         Request::WatchNotices(_) => true,
         Request::DiskMark(_) => role == Role::Store,
         Request::Payouts(question) => payouts::serve::is_allowed(role, question),
@@ -100,6 +100,7 @@ pub async fn answer(
             super::marks::answer(&node, &caller, report).await.map(Success::DiskMark)
         }
         Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Success::SealingKeys),
+        Request::ReturnSealingKeys(ring) => sealing::take_back(&node, ring).await,
         Request::Payouts(question) => payouts::serve::answer(&node, question).await,
         Request::Calendar => calendar(&node, format).await.map(Success::Calendar),
         Request::Tile(name) => tile(&node, &name).await.map(Success::Tile),

@@ -11,5 +11,6 @@ mod map;
 mod payouts;
 mod rejoin;
 mod restore;
+mod sealing;
 mod showing;
 mod upgrade;

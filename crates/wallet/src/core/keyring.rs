@@ -18,6 +18,8 @@ pub(crate) struct Keyring {
     held: Option<Held>,
     /// The latest that any head has shown.
     epoch: Epoch,
+    /// When it was seen to rise.
+    epoch_turns: Vec<Millis>,
     breaks: Vec<Break>,
 }
 
@@ -42,7 +44,7 @@ struct Held {
 
 impl Keyring {
     pub fn new(period: Duration) -> Self {
-        Self { period, held: None, epoch: 0, breaks: Vec::new() }
+        Self { period, held: None, epoch: 0, epoch_turns: Vec::new(), breaks: Vec::new() }
     }
 
     /// The key, if gateways are sure to open it still.
@@ -51,7 +53,11 @@ impl Keyring {
         (elapsed(held.confirmed?, now) < self.period / 2).then(|| held.key.clone())
     }
 
-    pub fn saw_epoch(&mut self, epoch: Epoch) {
+    pub fn saw_epoch(&mut self, epoch: Epoch, now: Millis) {
+        self.epoch_turns.retain(|at| elapsed(*at, now) < self.period);
+        if (1..epoch).contains(&self.epoch) {
+            self.epoch_turns.push(now);
+        }
         self.epoch = self.epoch.max(epoch);
     }
 
@@ -139,7 +145,11 @@ impl Keyring {
     /// Where periods are short, turns alone sort users as finely, so breaks count for one period.
     pub fn check(&mut self, now: Millis) -> Result<()> {
         self.breaks.retain(|it| elapsed(it.at, now) < self.period);
-        if self.breaks.len() > limits::KEY_BREAKS { Err(Error::KeyBreaks) } else { Ok(()) }
+        // Emergency switches cut epochs short, and the ledger then turns a key early that has reached
+        // its last. Each epoch explains one such turn, and costs every user some of their credit's life.
+        let early = self.breaks.iter().filter(|it| it.between[0].last_epoch() <= self.epoch);
+        let unexplained = self.breaks.len() - early.count().min(self.epoch_turns.len());
+        if unexplained > limits::KEY_BREAKS { Err(Error::KeyBreaks) } else { Ok(()) }
     }
 }
 
@@ -213,10 +223,10 @@ mod tests {
         let mut keys = holding(&key);
         let odd = [2, 4, 5].map(|hours| offer(&mut keys, &[&key], hours * HOUR).1);
         assert_eq!(odd, [false, true, false]);
-        keys.saw_epoch(key.last_epoch());
+        keys.saw_epoch(key.last_epoch(), 0);
         assert!(keys.current(5 * HOUR).is_some());
-        keys.saw_epoch(key.last_epoch() + 1);
-        keys.saw_epoch(1);
+        keys.saw_epoch(key.last_epoch() + 1, 0);
+        keys.saw_epoch(1, 0);
         assert!(keys.current(5 * HOUR).is_none() && keys.is_stale(&key));
     }
 
@@ -266,5 +276,26 @@ mod tests {
             offer(&mut keys, &[&public], count);
         }
         assert!(keys.check(4).is_err());
+    }
+
+    #[test]
+    fn keys_that_turn_early_because_epochs_were_cut_short_do_not_stop_the_wallet() {
+        let (signer, id) = (HeadKey::from_seed(&[1; 32]), DeploymentId([2; 32]));
+        let key = |number: u64, last_epoch| {
+            let secret = KeySecret::generate(number, last_epoch, &signer, &id);
+            SealingKey::verify(secret.document(), &id, &signer.public()).unwrap()
+        };
+        for epochs_turn in [true, false] {
+            let mut keys = holding(&key(0, 1));
+            for step in 1..20 {
+                let epoch = if epochs_turn { step } else { 1 };
+                keys.saw_epoch(epoch, step.into());
+                keys.adopt(
+                    vec![key(2 * u64::from(step), epoch + u32::from(epochs_turn))],
+                    step.into(),
+                );
+            }
+            assert_eq!(keys.check(20).is_ok(), epochs_turn);
+        }
     }
 }

@@ -262,7 +262,7 @@ impl Gateways {
 
     /// No key is used from now on that a head of this epoch shows to be stale.
     pub fn saw_epoch(&self, epoch: Epoch) {
-        self.sealing().keys.lock().saw_epoch(epoch);
+        self.sealing().keys.lock().saw_epoch(epoch, now());
     }
 
     fn adopt(&self, offered: Vec<SealingKey>) -> Arc<SealingKey> {

@@ -1,0 +1,36 @@
+//! The sealing keys, which no disk holds, through a restart of every node.
+
+use std::time::Duration;
+
+use quietmeter_seal::KeyRing;
+use quietmeter_testkit::eventually;
+use quietmeter_transport::Role;
+
+use crate::harness::{Cluster, head_key};
+
+/// The keys after a restart of the ledger, through which a gateway keeps offering `held`.
+async fn after_a_restart(cluster: &mut Cluster, held: &KeyRing) -> KeyRing {
+    cluster.stop_all().await;
+    cluster.start_all();
+    let gateway = cluster.client("gateway", Role::Gateway).with_patience(Duration::from_secs(1));
+    eventually("sealing keys", async || {
+        let _ = gateway.return_sealing_keys(held, Duration::ZERO).await;
+        let news = gateway.sealing_keys(Some(held.fingerprint())).await.ok()?;
+        Some(news.map_or(held.clone(), |ring| *ring))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_gateway_can_hand_back_the_last_keys_and_no_others() {
+    let mut cluster = Cluster::founded(1).await;
+    let first =
+        *cluster.client("gateway", Role::Gateway).sealing_keys(None).await.unwrap().unwrap();
+    assert!(after_a_restart(&mut cluster, &first).await == first);
+
+    let other = KeyRing::generate(1, 9, &head_key(), &cluster.deployment.id());
+    let second = after_a_restart(&mut cluster, &other).await;
+    assert!(second != other && second.current().number() > first.current().number());
+    let third = after_a_restart(&mut cluster, &first).await;
+    assert!(third.current().number() > second.current().number());
+}
