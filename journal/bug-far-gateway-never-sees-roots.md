@@ -10,6 +10,9 @@ In each, an answer was given up just before it came, and the same question was a
 | `lossy-link-ledger-never-rejoins` | A page of 655 kB had 3 s, and each retry queued behind the last | A page of deposits, redemptions or log has 60 s. The link's heartbeat still finds a dead peer | `links::an_empty_node_copies_the_deposits_over_a_narrow_link` |
 | `slow-link-freezes-relay` | 64 tiles were asked for at once, with a second for each, and one late tile dropped all | The mirror halves the number at once after a failure, and raises it with each quick tile. The second stays, so a frozen gateway is left as soon as before | `a_large_root_gets_through_a_slow_link` |
 
+The watcher's test then failed again, once links were dialled anew after a call that timed out. On a long link each short call began a handshake of three round trips, behind which the patient calls timed out too.
+A late answer on the old link now ends that dial.
+
 **Cost.** A rejoin from a peer whose disk hangs waits 60 s before it tries again. After an outage, a mirror's first large fetch takes a few more round trips.
 
 **Still open.** `distant-regions-have-no-ledger`: with 1.4 s between all three regions no deposit is funded. This was read, and no change was tried. Longer waits in this project's code cannot mend it: openraft takes a write only while a majority has answered something

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::limits::{CALLS, DOUBTED_SILENCE};
+use crate::limits::{CALLS, DOUBTED_SILENCE, FIRST_RETRY};
 use crate::{Backoff, Credentials, Endpoint, Error, Link, Protocol, Receiver, Sender, connect};
 
 /// Answers each request on `link` in a task of its own, until the link ends, and says why it did.
@@ -148,7 +148,11 @@ impl<Response: DeserializeOwned + Send + 'static> Dialer<Response> {
         if let Some(known) = state.known() {
             return known;
         }
-        let dialled = connect(&self.credentials, &self.endpoint, self.protocol).await;
+        let dialled = tokio::select! {
+            dialled = connect(&self.credentials, &self.endpoint, self.protocol) => dialled,
+            // On a long link every short call times out, and handshakes would hold up all the others.
+            session = Session::once_cleared(state.session.clone()) => return Ok(session),
+        };
         let doubted = state.session.clone().filter(|it| !it.sender.is_closed());
         match dialled {
             Ok(link) => {
@@ -192,6 +196,15 @@ impl<Response: DeserializeOwned + Send + 'static> Session<Response> {
             Arc::new(Mutex::new(Calls { last_number: 0, waiting, heard, is_doubted: false }));
         tokio::spawn(Self::deliver(link.receiver, calls.clone()));
         Self { version: link.version, sender: link.sender, calls }
+    }
+
+    /// Returns `doubted` if a late answer shows that it is only slow.
+    async fn once_cleared(doubted: Option<Arc<Self>>) -> Arc<Self> {
+        let Some(session) = doubted else { return std::future::pending().await };
+        while session.sender.is_closed() || session.calls.lock().is_doubted {
+            tokio::time::sleep(FIRST_RETRY).await;
+        }
+        session
     }
 
     async fn deliver(mut receiver: Receiver, calls: Arc<Mutex<Calls<Response>>>) {
