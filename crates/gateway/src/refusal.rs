@@ -118,8 +118,17 @@ impl Refusal {
     }
 
     /// As the last event of a stream. OpenAI's SDKs raise on its data, and Anthropic's on its name.
-    pub fn as_event(&self) -> Vec<u8> {
-        [b"event: error\ndata: ", &self.body()[..], b"\n\n"].concat()
+    /// Other clients go by its `type`, and want the members that the responses API gives an error.
+    pub fn as_event(&self, sequence_number: u64) -> Vec<u8> {
+        let Self { code, message, .. } = self;
+        let data = serde_json::json!({
+            "type": "error", "code": code, "message": message, "param": null,
+            "sequence_number": sequence_number,
+            "error": {
+                "type": "api_error", "code": code, "message": message, "retryable": code.retryable(),
+            },
+        });
+        format!("event: error\ndata: {data}\n\n").into_bytes()
     }
 
     pub async fn send(self, gateway: &Gateway, caller: &mut impl Caller) {

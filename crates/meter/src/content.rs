@@ -4,14 +4,15 @@
 
 use std::fmt;
 
+use memchr::memmem;
 use serde::Deserializer;
-use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::dialect::Dialect;
 use crate::json::{Object, Text, alike, is_plain};
-use crate::scan::{member, text};
-use crate::{QuoteError, limits};
+use crate::scan::text;
+use crate::{QuoteError, guess, limits};
 
 /// Top-level fields that bring in stored content or media, in any API.
 const REFERENCES: [&str; 6] = [
@@ -25,6 +26,19 @@ const REFERENCES: [&str; 6] = [
 
 /// Top-level fields that hold the prompt.
 const PROMPTS: [&str; 5] = ["messages", "input", "prompt", "system", "instructions"];
+
+/// Top-level fields that most backends put before the model too.
+const BESIDE_PROMPTS: [&str; 9] = [
+    "content",
+    "documents",
+    "functions",
+    "output_config",
+    "output_format",
+    "response_format",
+    "suffix",
+    "text",
+    "tools",
+];
 
 /// Keys inside a prompt that hold a link, the id of a stored file, or encoded media.
 const MEDIA: [&str; 13] = [
@@ -62,6 +76,9 @@ pub(crate) struct Survey<'a> {
     image_tokens: u64,
     /// Of the text that the model is sure to read.
     pub text_bytes: u64,
+    /// The [`guess::weight`] of that text, and of what else it is likely to read.
+    pub sure_weight: u64,
+    pub likely_weight: u64,
     /// Of the images and sounds, and the most tokens that those come to.
     pub media_bytes: u64,
     pub media_tokens: u64,
@@ -86,15 +103,26 @@ impl<'a> Survey<'a> {
             if is_among(&REFERENCES) || is_among(dialect.stored) {
                 survey.found_unbounded();
             } else if is_among(&PROMPTS) && value.get().starts_with(['[', '{']) {
-                let walk = Walk { survey: &mut survey, is_text: true };
+                let walk = Walk { survey: &mut survey, reading: Reading::Sure };
                 walk.deserialize(&mut serde_json::Deserializer::from_str(value.get()))?;
             } else if is_among(&PROMPTS) {
-                let bytes =
-                    serde_json::from_str::<Text>(value.get()).map_or(0, |text| text.0.len());
-                survey.text_bytes += bytes as u64;
+                if let Ok(Text(text)) = serde_json::from_str(value.get()) {
+                    survey.take_text(&text);
+                }
+            } else if is_among(&BESIDE_PROMPTS) {
+                survey.take_likely(Some(value));
             }
         }
         Ok(survey)
+    }
+
+    fn take_text(&mut self, text: &str) {
+        self.text_bytes += text.len() as u64;
+        self.sure_weight += guess::weight(text.bytes());
+    }
+
+    fn take_likely(&mut self, json: Option<&RawValue>) {
+        self.likely_weight += json.map_or(0, |json| guess::escaped_weight(json.get().as_bytes()));
     }
 
     fn found_unbounded(&mut self) {
@@ -105,12 +133,23 @@ impl<'a> Survey<'a> {
     fn attach(&mut self, kind: &str, key: &str, value: &[u8]) {
         self.is_mixed = true;
         let bytes = value.len() as u64;
-        let inner = |name| member(value, name).and_then(text);
+        // Parsers differ on an object with a repeated key, and on a key in another spelling.
+        let object = match value.starts_with(b"{").then(|| Object::parse(value)) {
+            Some(Err(_)) => return self.found_unbounded(),
+            object => object.and_then(Result::ok).unwrap_or_default(),
+        };
+        let inner = |name| text(object.raw(name).ok()??.get().as_bytes());
+        let has_colon = |data: &[u8]| {
+            [":", "\\u003a", "\\u003A"].iter().any(|it| memmem::find(data, it.as_bytes()).is_some())
+        };
         let tokens = match (kind, key) {
             ("image", "source") => self.image(bytes, inner("type") == Some(b"base64")),
             ("input_image", "file_id") => self.image(bytes, false),
             ("image_url" | "input_image" | "computer_screenshot", "image_url") => {
-                match text(value).or(inner("url")).map(|url| url.strip_prefix(b"data:")) {
+                // An escape could spell `data:`.
+                let url = text(value).or(inner("url"));
+                let url = url.filter(|url| !url.iter().take(5).any(|byte| *byte == b'\\'));
+                match url.map(|url| url.strip_prefix(b"data:")) {
                     Some(None) => self.image(bytes, false),
                     Some(Some(data)) if data.starts_with(b"image") => self.image(bytes, true),
                     // Some backends take a document or a film here too.
@@ -118,12 +157,15 @@ impl<'a> Survey<'a> {
                 }
             }
             ("input_audio", "input_audio")
-                if inner("data").is_some_and(|data| !data.contains(&b':')) =>
+                if inner("data").is_some_and(|data| !has_colon(data)) =>
             {
                 self.has_audio = true;
                 bytes.div_ceil(AUDIO_BYTES_PER_TOKEN)
             }
-            ("document", "source") if inner("type") == Some(b"text") => bytes,
+            ("document", "source") if inner("type") == Some(b"text") => {
+                self.likely_weight += guess::escaped_weight(value);
+                bytes
+            }
             ("search_result" | "search_result_location", "source") => bytes,
             _ => return self.found_unbounded(),
         };
@@ -141,8 +183,16 @@ impl<'a> Survey<'a> {
 /// Walks a value without building it. The parser refuses nesting deeper than 128.
 struct Walk<'s, 'a> {
     survey: &'s mut Survey<'a>,
-    /// Whether a string here is text for the model.
-    is_text: bool,
+    reading: Reading,
+}
+
+/// Whether the model reads a string.
+#[derive(Clone, Copy, PartialEq)]
+enum Reading {
+    Sure,
+    /// Only where the backend ignores the case of a key.
+    Likely,
+    No,
 }
 
 impl<'de> DeserializeSeed<'de> for Walk<'_, 'de> {
@@ -170,18 +220,24 @@ impl<'de> Visitor<'de> for Walk<'_, 'de> {
 
     /// A prompt may be given as a list of tokens, each worth four bytes of text or so.
     fn visit_u64<E>(self, _: u64) -> Result<(), E> {
-        self.survey.text_bytes += if self.is_text { 4 } else { 0 };
+        if self.reading == Reading::Sure {
+            self.survey.take_text("word");
+        }
         Ok(())
     }
 
     fn visit_str<E>(self, text: &str) -> Result<(), E> {
-        self.survey.text_bytes += if self.is_text { text.len() as u64 } else { 0 };
+        match self.reading {
+            Reading::Sure => self.survey.take_text(text),
+            Reading::Likely => self.survey.likely_weight += guess::weight(text.bytes()),
+            Reading::No => {}
+        }
         Ok(())
     }
 
     fn visit_seq<S: SeqAccess<'de>>(self, mut items: S) -> Result<(), S::Error> {
-        let Self { survey, is_text } = self;
-        while items.next_element_seed(Walk { survey, is_text })?.is_some() {}
+        let Self { survey, reading } = self;
+        while items.next_element_seed(Walk { survey, reading })?.is_some() {}
         Ok(())
     }
 
@@ -195,9 +251,11 @@ impl<'de> Visitor<'de> for Walk<'_, 'de> {
             // The official SDKs send an earlier answer back with `"audio": null`.
             let mut value = || members.next_value::<Option<&RawValue>>();
             if TEXTS.contains(&&*key) {
-                members.next_value_seed(Walk { survey, is_text: true })?;
+                members.next_value_seed(Walk { survey, reading: Reading::Sure })?;
             } else if matches!(&*key, "role" | "function") {
-                has_role |= members.next_value::<Option<IgnoredAny>>()?.is_some();
+                let value = value()?;
+                has_role |= value.is_some();
+                survey.take_likely(value.filter(|_| key == "function"));
             } else if alike(&key, "type") {
                 let name = value()?.and_then(|name| serde_json::from_str::<Text>(name.get()).ok());
                 let name = name.map(|name| name.0);
@@ -207,7 +265,7 @@ impl<'de> Visitor<'de> for Walk<'_, 'de> {
                 kind = name.filter(|_| key == "type");
             } else if is_among(&["input", "arguments"]) {
                 // The arguments of an earlier tool call are plain text to the model.
-                value()?;
+                survey.take_likely(value()?);
             } else if key == "encrypted_content" {
                 let bytes = value()?.map_or(0, |sealed| sealed.get().len());
                 survey.is_mixed |= bytes > 0;
@@ -215,7 +273,9 @@ impl<'de> Visitor<'de> for Walk<'_, 'de> {
             } else if is_among(&["tools", "definition"]) {
                 let room = survey.tools.len() <= limits::TOOLS;
                 let holds_tools = |tools: &&RawValue| room && tools.get().starts_with(['[', '{']);
-                survey.tools.extend(value()?.filter(holds_tools));
+                let tools = value()?;
+                survey.take_likely(tools);
+                survey.tools.extend(tools.filter(holds_tools));
             } else if is_among(&MEDIA) || !is_plain(&key) {
                 if let Some(value) = value()?
                     && attachment.replace((key, value)).is_some()
@@ -226,7 +286,8 @@ impl<'de> Visitor<'de> for Walk<'_, 'de> {
                 survey.is_unbounded |= value()?.is_some();
             } else {
                 has_id |= alike(&key, "id");
-                members.next_value_seed(Walk { survey, is_text: false })?;
+                let reading = if is_among(&TEXTS) { Reading::Likely } else { Reading::No };
+                members.next_value_seed(Walk { survey, reading })?;
             }
         }
         if let Some((key, value)) = attachment {

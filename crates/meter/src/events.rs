@@ -53,6 +53,10 @@ impl Splitter {
 
 /// Where the first blank line at or after `from` ends. A line ends in LF, CR LF or CR.
 fn event_end(bytes: &[u8], mut from: usize) -> Option<usize> {
+    // A keep-alive between events must not wait for the next one, so such a line stands alone.
+    if matches!(bytes.first()?, b':' | b'\n' | b'\r') {
+        return Some(from + memchr2(b'\n', b'\r', &bytes[from..])? + 1);
+    }
     loop {
         from += memchr2(b'\n', b'\r', &bytes[from..])?;
         match bytes[from..] {
@@ -75,11 +79,26 @@ pub(crate) struct Event<'a> {
     pub data: Cow<'a, [u8]>,
     /// Where `data` starts in `bytes`, if it is on one line.
     data_at: Option<usize>,
+    /// It has a line that no event stream has.
+    pub is_stray: bool,
 }
 
 impl<'a> Event<'a> {
+    /// One line of a stream of JSON lines.
+    pub fn of_json(bytes: &'a [u8]) -> Self {
+        Self { bytes, name: b"", data: bytes.into(), data_at: None, is_stray: false }
+    }
+
+    /// Whether it begins a web page, which is how a proxy or a login portal says no.
+    pub fn is_page(&self) -> bool {
+        let text = without_mark(self.bytes).trim_ascii_start();
+        let begins =
+            |tag: &[u8]| text.get(..tag.len()).is_some_and(|it| it.eq_ignore_ascii_case(tag));
+        begins(b"<html") || begins(b"<!doctype") || begins(b"<?xml")
+    }
+
     pub fn read(bytes: &'a [u8]) -> Self {
-        let mut event = Self { bytes, name: b"", data: Cow::default(), data_at: None };
+        let mut event = Self { data: Cow::default(), ..Self::of_json(bytes) };
         let (mut rest, mut has_data) = (without_mark(bytes), false);
         while !rest.is_empty() {
             let (line, after) = rest.split_at(memchr2(b'\n', b'\r', rest).unwrap_or(rest.len()));
@@ -91,6 +110,9 @@ impl<'a> Event<'a> {
                 }
             } else if let Some(name) = line.strip_prefix(b"event:") {
                 event.name = name.trim_ascii();
+            } else {
+                let field = line.split(|byte| *byte == b':').next().unwrap_or_default();
+                event.is_stray |= !matches!(field.trim_ascii(), b"" | b"data" | b"id" | b"retry");
             }
             rest = after.get(1..).unwrap_or_default();
         }

@@ -38,6 +38,10 @@ impl<'a> Features<'a> {
         }
     }
 
+    pub fn has_tools(&self) -> bool {
+        self.tools > 0
+    }
+
     fn unless_allowed(&self, name: &str) -> Result<(), QuoteError> {
         match self.route.allows(name) {
             true => Ok(()),

@@ -71,6 +71,19 @@ impl<'a> Part<'a> {
         self.name.split('[').next().unwrap_or_default()
     }
 
+    /// Whether every parser takes it for a field, and reads the same text in it. Some make a file
+    /// of any other type, and some decode by the charset.
+    pub(crate) fn is_text(&self) -> bool {
+        let label = self.content_type.unwrap_or("text/plain").to_ascii_lowercase();
+        let label = label.replace([' ', '"'], "");
+        let (media, charset) = label.split_once(";charset=").unwrap_or((&label, "utf-8"));
+        let is_plain =
+            media == "text/plain" || (media == "application/json" && !self.content.contains(&b'"'));
+        let is_utf_8 = charset == "utf-8"
+            || (matches!(charset, "us-ascii" | "iso-8859-1") && self.content.is_ascii());
+        self.file_name.is_none() && is_plain && is_utf_8
+    }
+
     fn parse(bytes: &'a [u8]) -> Option<Self> {
         let end = memmem::find(&bytes[..bytes.len().min(PART_HEAD_BYTES)], b"\r\n\r\n")?;
         let (mut disposition, mut content_type) = (None, None);
@@ -96,7 +109,7 @@ impl<'a> Part<'a> {
 /// The field's name and the file's, from a `Content-Disposition`.
 fn names(disposition: &[u8]) -> Option<(&str, Option<&[u8]>)> {
     let mut rest = disposition.strip_prefix(b"form-data")?;
-    let (mut name, mut file_name) = (None, None);
+    let (mut name, mut file_name, mut encoded_name) = (None, None, None);
     while !rest.is_empty() {
         let parameter = rest.strip_prefix(b";")?.trim_ascii_start();
         let (key, after) = parameter.split_at(memchr::memchr(b'=', parameter)?);
@@ -114,12 +127,12 @@ fn names(disposition: &[u8]) -> Option<(&str, Option<&[u8]>)> {
             _ if value.ends_with(b"\\") || hides_a_name => false,
             b"name" => name.replace(word(value, b"_-.[]")?).is_none(),
             b"filename" => file_name.replace(value).is_none(),
-            b"filename*" => true,
+            b"filename*" => encoded_name.replace(value).is_none(),
             _ => false,
         };
         is_understood.then_some(())?;
     }
-    Some((name?, file_name))
+    Some((name?, file_name.or(encoded_name)))
 }
 
 /// `bytes`, if it has only letters, digits and these `marks`, and is not empty.

@@ -10,9 +10,35 @@ const PLAIN_WORD: u64 = 6;
 /// An event of one ASCII word and up to this many bytes is taken for one token.
 const LONE_TOKEN: usize = 12;
 
-/// The tokens that `bytes` of text are billed as.
-pub(crate) fn tokens(bytes: u64) -> u64 {
-    bytes.div_ceil(BYTES_PER_TOKEN)
+/// Text is weighed in sixteenths of a byte of English.
+const BYTE_WEIGHT: u64 = 16;
+
+/// The tokens that text of this weight is billed as.
+pub(crate) fn tokens(weight: u64) -> u64 {
+    weight.div_ceil(BYTES_PER_TOKEN * BYTE_WEIGHT)
+}
+
+/// A tokenizer that knows a script fits as many of its letters in a token as it does of English,
+/// however many bytes each takes. Padding and ruled lines come to hardly any tokens.
+pub(crate) fn weight(text: impl IntoIterator<Item = u8>) -> u64 {
+    let weigh = |(sum, before): (u64, u8), byte: u8| {
+        let weight = match byte {
+            0x80..0xc0 => 0,
+            // Cyrillic, Greek, Arabic and the like.
+            0xc0..0xe0 => BYTE_WEIGHT * 5 / 8,
+            // Chinese, Japanese, Korean and emoji.
+            0xe3.. => BYTE_WEIGHT * 2,
+            ..0x80 if byte == before && !byte.is_ascii_alphanumeric() => 1,
+            _ => BYTE_WEIGHT,
+        };
+        (sum + weight, byte)
+    };
+    text.into_iter().fold((0, 0), weigh).0
+}
+
+/// Of JSON, or of what stands between a string's quotes.
+pub(crate) fn escaped_weight(json: &[u8]) -> u64 {
+    weight(unescaped(json))
 }
 
 /// The tokens that a whole reply's text is billed as. The JSON around it counts for nothing, and
@@ -22,8 +48,7 @@ pub(crate) fn reply_tokens(json: &[u8]) -> u64 {
         .filter(|(key, _)| matches!(*key, b"choices" | b"output" | b"content"))
         .flat_map(|(_, answer)| scan::mentions(answer));
     let texts = answers.filter(|member| is_output_key(member.key));
-    let characters = |text: &[u8]| unescaped(text).count() as u64;
-    tokens(texts.filter_map(|member| scan::text(member.onward)).map(characters).sum())
+    tokens(texts.filter_map(|member| scan::text(member.onward)).map(escaped_weight).sum())
 }
 
 /// The bytes of a JSON string, where an escape is one byte: a line feed, a quote or one beyond ASCII.

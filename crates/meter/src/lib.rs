@@ -3,6 +3,8 @@
 //! A wallet and a gateway both call [`PriceTable::quote`], so they agree on the least reserve.
 //! The gateway then meters the reply with the quote's [`Tariff`]. `docs/pricing.md` has the rules.
 
+mod calls;
+mod choices;
 mod content;
 pub mod dialect;
 mod events;
@@ -13,6 +15,7 @@ mod json;
 pub mod limits;
 mod quote;
 mod rates;
+mod reply;
 mod request;
 pub mod scan;
 mod settings;
@@ -23,9 +26,11 @@ mod units;
 mod usage;
 mod walk;
 
+pub use calls::Calls;
 pub use dialect::Api;
 pub use dialect::rpc::UnlistedCalls;
 pub use quote::{BodyType, Kind, Quote, QuoteError};
+pub use reply::{Head, Label, ReplyMeter, Withheld};
 pub use stream::{Flow, StreamMeter};
 pub use table::{PriceTable, TableError, matches};
 pub use tariff::{Basis, Charge, HangUp, Tariff, Tokens};

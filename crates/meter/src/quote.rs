@@ -6,7 +6,7 @@ use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code};
 use crate::dialect::rpc;
 use crate::request::{self, Rule};
 use crate::table::Route;
-use crate::{Api, PriceTable, Tariff, UnlistedCalls, units};
+use crate::{Api, Calls, PriceTable, Tariff, UnlistedCalls, units};
 
 /// Codex CLI offers the backend's search tool unless it is told not to.
 const CODEX_ADVICE: &str = " (in Codex CLI, with -c web_search=disabled)";
@@ -114,6 +114,8 @@ pub struct Quote {
     pub added_cap: Option<u64>,
     /// The calls of a JSON-RPC batch that `edited_body` leaves out, for the gateway to answer.
     pub unlisted_calls: Option<UnlistedCalls>,
+    /// The calls of a JSON-RPC request that the backend is sent.
+    pub calls: Option<Calls>,
     pub body_type: BodyType,
     /// It uses state that one backend holds, so every gateway must send it to the same one.
     pub is_stateful: bool,
@@ -135,6 +137,7 @@ impl Quote {
             edited_body: None,
             added_cap: None,
             unlisted_calls: None,
+            calls: None,
             body_type: BodyType::AsSent,
             is_stateful: false,
             reply_headers: Vec::new(),
@@ -208,11 +211,17 @@ impl PriceTable {
             }
             (_, None) => {
                 let rpc::Priced { calls, cost, is_stateful, unlisted } = rpc::price(route, body)?;
-                let quote =
-                    Quote::new(kind, fixed.and_then(|fixed| fixed.with_calls(calls, cost)))?;
+                let quote = Quote::new(kind, fixed.and_then(|fixed| fixed.with_calls(cost)))?;
                 let (unlisted_calls, edited_body) = unlisted.unzip();
                 let body_type = BodyType::Json;
-                Ok(Quote { edited_body, unlisted_calls, body_type, is_stateful, ..quote })
+                Ok(Quote {
+                    edited_body,
+                    unlisted_calls,
+                    calls: Some(calls),
+                    body_type,
+                    is_stateful,
+                    ..quote
+                })
             }
             (_, Some(dialect)) => {
                 let request::Priced { model, terms, most, for_output, edited_body, added_cap } =

@@ -114,7 +114,8 @@ pub(crate) fn price(
         rates: schedule,
         unreported: model.unreported,
         on_hang_up: model.on_hang_up,
-        input_guess: guess::tokens(survey.text_bytes),
+        input_guess: guess::tokens(survey.sure_weight),
+        likely_input: guess::tokens(survey.sure_weight + survey.likely_weight),
         input_bound: input.bound,
         output_bound: output.bound * choices,
         choices,
@@ -124,6 +125,7 @@ pub(crate) fn price(
             || features.adds_input
             || features.searches
             || prompts > 1,
+        may_call_tools: features.has_tools() || request.members().any(|(it, _)| it == "functions"),
         added,
     };
     Ok(Priced {
@@ -152,13 +154,18 @@ fn input(
         None => template + features.predefined * PREDEFINED_TOOL_TOKENS,
     };
     let seen = bytes - survey.media_bytes + survey.media_tokens + framing;
+    let fine = match () {
+        () if survey.is_unbounded => context * prompts,
+        () if features.adds_input => seen.max(context * prompts),
+        () if survey.is_mixed => seen.min(context * prompts),
+        () => seen,
+    };
+    let is_beyond_bytes = survey.is_unbounded || features.adds_input || features.predefined > 0;
     let bound = match rule {
+        Rule::Current => fine,
         Rule::V1 if survey.is_mixed => context * prompts,
+        Rule::V1 if is_beyond_bytes => fine.max(bytes + template * prompts),
         Rule::V1 => bytes + template * prompts,
-        Rule::Current if survey.is_unbounded => context * prompts,
-        Rule::Current if features.adds_input => seen.max(context * prompts),
-        Rule::Current if survey.is_mixed => seen.min(context * prompts),
-        Rule::Current => seen,
     };
     // The bytes of an attached file say nothing of its tokens.
     let longest =

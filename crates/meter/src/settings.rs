@@ -3,7 +3,7 @@
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
-use crate::form::{Form, Part};
+use crate::form::Form;
 use crate::json::{Object, Text, alike};
 use crate::units::Units;
 use crate::{QuoteError, limits};
@@ -54,6 +54,13 @@ impl<'a> Settings<'a> {
             units.ok_or(wrong(pointer, "a number from 1 up, with no exponent"))
         };
         self.find(pointer)?.map(read).transpose()
+    }
+
+    /// Whether it is a list that a loose backend could read as a number, as JavaScript does `[600]`.
+    pub fn is_list_of_numbers(&self, pointer: &str) -> bool {
+        let opens = |it: char| "[\"+.".contains(it) || it.is_whitespace();
+        matches!(self.find(pointer), Ok(Some(Setting::Json(list))) if list.starts_with('[')
+            && list.trim_start_matches(opens).starts_with(|it: char| it.is_ascii_digit()))
     }
 
     /// A number of things that cannot be parted.
@@ -107,11 +114,15 @@ impl<'a> Settings<'a> {
         let object = match self {
             Self::Json(object) => object,
             Self::Form(form) => {
-                let is_plain = |part: &Part| part.name == &pointer[1..] && part.file_name.is_none();
                 let mut parts = form.parts.iter().filter(|part| alike(part.field(), name));
                 let text = match (parts.next(), parts.next()) {
                     (None, _) => return Ok(None),
-                    (Some(part), None) if is_plain(part) => str::from_utf8(part.content),
+                    (Some(part), None) if !part.is_text() => {
+                        return Err(wrong(pointer, "a field of plain UTF-8 text, and no file"));
+                    }
+                    (Some(part), None) if part.name == &pointer[1..] => {
+                        str::from_utf8(part.content)
+                    }
                     _ => return Err(wrong(pointer, ONCE)),
                 };
                 return text.map(Setting::Field).map(Some).map_err(|_| wrong(pointer, "UTF-8"));

@@ -2,10 +2,11 @@
 
 use std::ops::ControlFlow;
 
+use crate::choices::Choices;
 use crate::dialect::{End, Meaning, chat};
 use crate::events::{Event, Splitter, without_mark};
 use crate::guess::Span;
-use crate::tariff::Terms;
+use crate::tariff::{Terms, is_one_object};
 use crate::usage::{Carrier, Report};
 use crate::{Basis, Charge, HangUp, Tariff, limits, scan};
 
@@ -34,8 +35,14 @@ struct Tally {
     report: Report,
     /// The report is of the whole call, and is not a running count.
     is_final: bool,
-    /// The latest count of each choice, from a backend that keeps them apart.
-    by_choice: Vec<u64>,
+    choices: Choices,
+    /// Events of any kind, and those among them that are in the API's shape.
+    all_events: u64,
+    own_events: u64,
+    /// The last event brought no output, and counts that only an end brings.
+    looks_final: bool,
+    /// The latest bytes brought output or counts, so the model has done nothing unseen since.
+    is_fresh: bool,
     /// Events that carried output.
     events: u64,
     /// The tokens in those that came after the backend's last count.
@@ -49,6 +56,8 @@ struct Tally {
 enum Ending {
     Complete,
     Error,
+    /// The reply closed before the API's own end, and the backend gave no error.
+    Cut,
     Overrun,
     /// The reply was one JSON object after all, which costs this much.
     NoStream(Charge),
@@ -64,10 +73,12 @@ impl StreamMeter {
     /// Takes the backend's next bytes, and appends to `relay` the whole events to pass on.
     pub fn feed(&mut self, bytes: &[u8], relay: &mut Vec<u8>) -> Flow {
         let terms = terms(&self.tariff);
+        self.tally.is_fresh = false;
         match self.splitter.feed(bytes, |event| self.tally.take(terms, &Event::read(event), relay))
         {
             ControlFlow::Break(Flow::Ended(mut last)) => {
                 last.append(&mut self.splitter.finish());
+                self.take_late_counts(&last);
                 Flow::Ended(last)
             }
             ControlFlow::Break(flow) => flow,
@@ -76,22 +87,73 @@ impl StreamMeter {
         }
     }
 
-    /// The backend ended its reply in good order. Returns what goes after the refund ticket.
+    /// Whether the stream has ended without its counts, which some servers send after the end.
+    pub fn awaits_counts(&self) -> bool {
+        self.tally.ending == Some(Ending::Complete) && self.charge().is_estimate()
+    }
+
+    /// Looks for them in the stream's last event and all that has come after it.
+    pub fn take_late_counts(&mut self, last: &[u8]) {
+        if !self.awaits_counts() {
+            return;
+        }
+        let (terms, mut splitter) = (terms(&self.tariff), Splitter::default());
+        let mut take = |event: &[u8]| {
+            let carrier = Carrier::read(&Event::read(event).data, terms.dialect().usage);
+            if carrier.report != Report::default() {
+                self.tally.record(terms, &carrier, &Meaning::default());
+            }
+            ControlFlow::<()>::Continue(())
+        };
+        _ = splitter.feed(last, &mut take);
+        _ = take(&splitter.finish());
+    }
+
+    /// The backend closed its reply in good order, as a dead one's proxy does too: see
+    /// [`Self::was_cut`]. Returns what is left to pass on, which is never half an event.
     pub fn finish(&mut self) -> Vec<u8> {
-        let rest = self.splitter.finish();
-        let event = Event::read(&rest);
-        if self.tally.events == 0 && without_mark(&rest).trim_ascii_start().starts_with(b"{") {
-            self.tally.ending = Some(Ending::NoStream(self.tariff.whole(&rest)));
+        let (rest, terms, tally) = (self.splitter.finish(), terms(&self.tariff), &mut self.tally);
+        let (json, mut relay) = (without_mark(&rest).trim_ascii(), Vec::new());
+        let is_json = tally.all_events == 0 && is_one_object(json);
+        let is_lines = tally.all_events == 0 && !is_json && json.starts_with(b"{\"");
+        let event = match is_lines {
+            true => Event::of_json(json.rsplit(|byte| *byte == b'\n').next().unwrap_or(json)),
+            false if is_json => Event::of_json(json),
+            false => Event::read(&rest),
+        };
+        let is_half = match event.data.is_empty() {
+            true if tally.own_events > 0 => {
+                event.is_stray || !event.name.is_empty() || json.starts_with(b"data")
+            }
+            true => !event.name.is_empty(),
+            false => scan::value_len(&event.data).is_none(),
+        };
+        if is_half {
+            tally.ending.get_or_insert(Ending::Cut);
+            return relay;
+        }
+        if is_json {
+            tally.ending = Some(Ending::NoStream(self.tariff.whole(&rest)));
             return rest;
         }
-        if !event.data.is_empty() && scan::value_len(&event.data).is_none() {
-            self.broken();
-            return rest;
+        if is_lines {
+            let mut lines = json.split(|byte| *byte == b'\n').map(Event::of_json);
+            _ = lines.try_for_each(|line| tally.take(terms, &line, &mut Vec::new()));
+            relay = rest.clone();
+        } else if let ControlFlow::Break(Flow::Ended(last)) = tally.take(terms, &event, &mut relay)
+        {
+            relay = last;
         }
-        let mut relay = Vec::new();
-        let flow = self.tally.take(terms(&self.tariff), &event, &mut relay);
-        self.tally.ending.get_or_insert(Ending::Complete);
-        if let ControlFlow::Break(Flow::Ended(last)) = flow { last } else { relay }
+        let ending = if tally.is_whole() { Ending::Complete } else { Ending::Cut };
+        if *tally.ending.get_or_insert(ending) == Ending::Cut && !relay.is_empty() {
+            relay.extend_from_slice(b"\n\n");
+        }
+        relay
+    }
+
+    /// Whether [`Self::finish`] found the stream short of its end, with no error to say so.
+    pub fn was_cut(&self) -> bool {
+        self.tally.ending == Some(Ending::Cut)
     }
 
     /// The charge if the stream stops here, for whatever reason.
@@ -101,13 +163,12 @@ impl StreamMeter {
         match (*ending, reported) {
             (Some(Ending::NoStream(charge)), _) => charge,
             (Some(Ending::Overrun), _) => {
-                Charge { basis: Basis::Overrun, ..tariff.estimate(*report, u64::MAX) }
+                Charge { basis: Basis::Overrun, ..tariff.unreported(*report, u64::MAX) }
             }
-            (Some(Ending::Error), _) if *events == 0 => tariff.failed(),
+            (Some(Ending::Error | Ending::Cut), _) if *events == 0 => tariff.failed(),
             (_, Some(charge)) => charge,
-            (Some(Ending::Complete), _) if *events == 0 && report.output.is_none() => {
-                tariff.failed()
-            }
+            (Some(Ending::Complete), _) if self.tally.all_events == 0 => tariff.failed(),
+            (Some(Ending::Complete), _) => tariff.unreported(*report, uncounted.least),
             _ => tariff.estimate(*report, uncounted.least),
         }
     }
@@ -142,6 +203,9 @@ impl StreamMeter {
         if events == 0 || report.input.is_none() || hides_work {
             return false;
         }
+        if terms.may_call_tools && !self.tally.is_fresh {
+            return false;
+        }
         let keeps_count = report.output.is_some() && uncounted.least == 0;
         if !keeps_count && !terms.dialect().shows_hidden_output {
             return false;
@@ -161,6 +225,11 @@ impl StreamMeter {
         self.tally.events
     }
 
+    /// How many events of any kind have passed.
+    pub fn all_events(&self) -> u64 {
+        self.tally.all_events
+    }
+
     /// Whether the backend has sent its whole answer.
     pub fn has_ended(&self) -> bool {
         matches!(self.tally.ending, Some(Ending::Complete | Ending::NoStream(_)))
@@ -177,10 +246,27 @@ fn terms(tariff: &Tariff) -> &Terms {
 }
 
 impl Tally {
+    /// Whether the answer is all there though no last event has come, which not every server sends.
+    fn is_whole(&self) -> bool {
+        let is_foreign = self.all_events > 0 && self.own_events == 0;
+        self.choices.have_finished() || self.is_final || self.looks_final || is_foreign
+    }
+
     fn take(&mut self, terms: &Terms, event: &Event, relay: &mut Vec<u8>) -> ControlFlow<Flow> {
         let dialect = terms.dialect();
         let meaning = (dialect.event)(event);
         self.hides_work |= meaning.hides_work;
+        self.is_fresh |= meaning.output.is_some() || meaning.has_counts;
+        if event.is_stray && self.all_events == 0 && event.is_page() {
+            self.ending = Some(Ending::Error);
+        }
+        let is_keep_alive = event.name == b"ping" || (event.data.is_empty() && !event.is_stray);
+        if !is_keep_alive && !event.data.starts_with(b"[DONE]") {
+            self.all_events += 1;
+            self.own_events += u64::from(!meaning.is_foreign);
+            self.looks_final = false;
+            self.choices.follow(&event.data, &meaning, terms.choices as usize);
+        }
         if let Some(tokens) = meaning.output {
             self.events += 1;
             self.uncounted.least += tokens.least;
@@ -208,17 +294,21 @@ impl Tally {
     }
 
     fn record(&mut self, terms: &Terms, carrier: &Carrier, meaning: &Meaning) {
-        let (mut report, choices) = (carrier.report, terms.choices as usize);
+        let mut report = carrier.report;
         if meaning.is_opening {
             report.output = None;
         }
         if let (Some(choice), Some(output)) = (carrier.choice, report.output)
-            && choices > 1
+            && terms.choices > 1
         {
-            self.by_choice.resize(choices, 0);
-            self.by_choice[choice.min(choices - 1)] = output;
-            report.output = Some(self.by_choice.iter().fold(0, |sum, n| n.saturating_add(sum)));
+            let has_output = meaning.output.is_some();
+            report.output = Some(self.choices.total(choice, output, has_output, self.events));
         }
+        let asks_to_run = terms.added.running_usage || terms.added.running_timings;
+        self.looks_final = self.report == Report::default()
+            && report.output > Some(0)
+            && meaning.output.is_none()
+            && !asks_to_run;
         let before = self.report.output.unwrap_or(0);
         self.report = self.report.then(report);
         // A count that stands still while output flows is a placeholder, and counts nothing.
@@ -227,6 +317,7 @@ impl Tally {
             self.uncounted = Span::default();
         }
         let closes = carrier.choice.is_none() && meaning.output.is_none() && !meaning.is_opening;
+        self.looks_final |= closes && report.input > Some(0) && report.output.is_some();
         self.is_final = closes && report.output > Some(0) && self.report.input.is_some();
         if self.is_final {
             self.uncounted = Span::default();

@@ -2,13 +2,13 @@
 
 use quietmeter_protocol::Money;
 
-use crate::dialect::{Dialect, rpc};
+use crate::dialect::Dialect;
 use crate::events::without_mark;
 use crate::rates::Schedule;
 use crate::table::{OnHangUp, Unreported};
 use crate::units::{self, UnitTerms};
-use crate::usage::{Carrier, Report};
-use crate::{Api, Flow, StreamMeter, UnitMeter, Usage, guess};
+use crate::usage::{Carrier, Report, is_only_a_notice};
+use crate::{Api, Flow, StreamMeter, UnitMeter, Usage, guess, limits, scan};
 
 /// Which rule gave a charge. A closed list, so it also serves as a metric label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,6 +144,8 @@ pub(crate) struct Terms {
     pub on_hang_up: OnHangUp,
     /// What the prompt's text comes to at least. Attachments count for nothing.
     pub input_guess: u64,
+    /// The same with its tools, their calls and the like, which not every backend reads.
+    pub likely_input: u64,
     pub input_bound: u64,
     /// Of all choices together.
     pub output_bound: u64,
@@ -151,6 +153,8 @@ pub(crate) struct Terms {
     pub streams: bool,
     /// The request asks for work that a stream's text does not show, such as thinking.
     pub hides_work: bool,
+    /// A server that parses a tool call sends nothing while the model writes it.
+    pub may_call_tools: bool,
     pub added: Added,
 }
 
@@ -173,7 +177,6 @@ impl Terms {
 #[expect(clippy::large_enum_variant, reason = "most calls count tokens, and a box would allocate")]
 enum Metering {
     Nothing,
-    Calls(rpc::Calls),
     Tokens(Terms),
     Units(UnitTerms),
 }
@@ -195,9 +198,9 @@ impl Tariff {
         Some(Self { base_fee, fixed: price, price, metering: Metering::Nothing })
     }
 
-    pub(crate) fn with_calls(self, calls: rpc::Calls, cost: Money) -> Option<Self> {
+    pub(crate) fn with_calls(self, cost: Money) -> Option<Self> {
         let price = self.fixed.checked_add(cost)?;
-        Some(Self { fixed: price, price, metering: Metering::Calls(calls), ..self })
+        Some(Self { fixed: price, price, ..self })
     }
 
     pub(crate) fn with_tokens(self, terms: Terms, most: Money) -> Option<Self> {
@@ -309,18 +312,12 @@ impl Tariff {
         let json = without_mark(body).trim_ascii_start();
         match &self.metering {
             Metering::Nothing => self.abandoned(),
-            Metering::Calls(calls) => match calls.not_served(json) {
-                rpc::NotServed::All => self.failed(),
-                rpc::NotServed::Worth(cost) => {
-                    Charge::new(self.price.saturating_sub(cost), Basis::Fixed)
-                }
-            },
             Metering::Units(_) => {
                 let mut meter = UnitMeter::new(*self, None, None).expect("this counts units");
                 meter.feed(body);
                 meter.charge(None)
             }
-            Metering::Tokens(terms) if json.starts_with(b"{") => self.for_reply(terms, json),
+            Metering::Tokens(terms) if is_one_object(json) => self.for_reply(terms, json),
             Metering::Tokens(_) => {
                 let mut meter = StreamMeter::new(*self).expect("this tariff counts tokens");
                 if meter.feed(body, &mut Vec::new()) == Flow::More {
@@ -341,10 +338,22 @@ impl Tariff {
         let is_blank = reply.report.output == Some(0) && terms.output_bound > 0 && output() > 0;
         match self.reported(reply.report).filter(|_| !is_blank) {
             Some(charge) => charge,
-            None if !reply.has_answer && reply.report == Report::default() => self.failed(),
-            None if reply.report.output > Some(0) => self.estimate(reply.report, 0),
-            None => self.estimate(reply.report, output()),
+            None if is_only_a_notice(json) => self.failed(),
+            None if reply.report.output > Some(0) => self.unreported(reply.report, 0),
+            None => self.unreported(reply.report, output()),
         }
+    }
+
+    /// Whether a backend has read a cap of zero as no limit. No output was reserved for.
+    pub(crate) fn is_past_a_zero_cap(&self, body: &[u8]) -> bool {
+        let is_zero = |terms: &&Terms| terms.output_bound == 0 && terms.choices > 0;
+        self.terms().filter(is_zero).is_some_and(|terms| {
+            let json = without_mark(body);
+            let spare = terms.choices * limits::SPARE_EVENTS;
+            // The text may repeat the prompt.
+            Carrier::read(json, terms.dialect().usage).report.output > Some(spare)
+                || guess::reply_tokens(json) > terms.input_bound * terms.choices + spare
+        })
     }
 
     /// `None` unless the report has every count that this call needs.
@@ -358,12 +367,22 @@ impl Tariff {
     /// Fills in what the report lacks, in the caller's favour. `uncounted` output came after the
     /// last count, if any.
     pub(crate) fn estimate(&self, report: Report, uncounted: u64) -> Charge {
-        let amount = match self.terms() {
-            None => return Charge::new(self.price, Basis::Fixed),
-            Some(terms) if terms.unreported == Unreported::FullPrice => self.price,
-            Some(_) => self.range(report, uncounted).0.min(self.price),
-        };
-        Charge::new(amount, Basis::Estimated)
+        match self.terms() {
+            None => Charge::new(self.price, Basis::Fixed),
+            Some(_) => {
+                Charge::new(self.range(report, uncounted).0.min(self.price), Basis::Estimated)
+            }
+        }
+    }
+
+    /// The same for a call that ran to its end, and so cannot cost more than the finished one.
+    pub(crate) fn unreported(&self, report: Report, uncounted: u64) -> Charge {
+        let Some(terms) = self.terms() else { return self.estimate(report, uncounted) };
+        if terms.unreported == Unreported::FullPrice {
+            return Charge::new(self.price, Basis::Estimated);
+        }
+        let metering = Metering::Tokens(Terms { input_guess: terms.likely_input, ..*terms });
+        Self { metering, ..*self }.estimate(report, uncounted)
     }
 
     /// The least and the most that such a call costs, over every use of a cache that `report`
@@ -378,8 +397,20 @@ impl Tariff {
         if report.tells_of_cache() {
             return (plain, plain);
         }
+        // Whatever the cache held has been counted as input so far.
+        let report = Report { cache_is_apart: false, ..report };
         let read = cost(Report { cached: Some(input), ..report });
         let written = cost(Report { written: input, ..report });
         (plain.min(read), plain.max(written))
     }
+}
+
+/// Whether it is neither JSON lines, nor bytes that happen to begin with a brace.
+pub(crate) fn is_one_object(json: &[u8]) -> bool {
+    let opens = |text: &[u8]| {
+        let inside = text.trim_ascii_start().strip_prefix(b"{").unwrap_or_default();
+        matches!(inside.trim_ascii_start(), [b'"' | b'}', ..])
+    };
+    let Some(end) = memchr::memchr(b'\n', json) else { return opens(json) };
+    opens(json) && !(opens(&json[end..]) && scan::value_len(&json[..end]).is_some())
 }

@@ -3,8 +3,10 @@
 use quietmeter_protocol::Money;
 
 use crate::dialect::media::Media;
+use crate::reply::Label;
 use crate::settings::Settings;
 use crate::table::Route;
+use crate::usage::is_of_an_error;
 use crate::walk::{Value, Walker};
 use crate::{Api, Basis, BodyType, Charge, QuoteError, Tariff};
 
@@ -49,6 +51,10 @@ pub(crate) struct UnitTerms {
     pub most: Units,
     /// The request asks for just so many.
     is_fixed: bool,
+    /// They are the items of a list that a backend could take for a number.
+    is_doubtful: bool,
+    /// They are the characters of a text, which the reply may repeat.
+    counts_text: bool,
 }
 
 /// A request that is sold by the unit, priced.
@@ -65,6 +71,8 @@ pub(crate) fn price(route: &Route, media: &Media, body: &[u8]) -> Result<Priced,
         unit_price,
         most: fixed.unwrap_or(Units::whole(limit)),
         is_fixed: fixed.is_some(),
+        is_doubtful: false,
+        counts_text: route.request_text.is_some(),
     };
     if let Some(unit_price) = route.unit_price.filter(|_| !route.reads_body()) {
         let terms = terms(unit_price, None);
@@ -78,8 +86,9 @@ pub(crate) fn price(route: &Route, media: &Media, body: &[u8]) -> Result<Priced,
     if fixed > Some(Units::whole(limit)) {
         return Err(QuoteError::Units { limit, unit: media.unit });
     }
+    let is_doubtful = route.request_units.as_ref().is_some_and(|it| request.is_list_of_numbers(it));
     Ok(Priced {
-        terms: terms(unit_price(route, &request)?, fixed),
+        terms: UnitTerms { is_doubtful, ..terms(unit_price(route, &request)?, fixed) },
         model: request.text("/model")?.map(Into::into),
         body_type: match request {
             Settings::Json(_) => BodyType::Json,
@@ -91,18 +100,28 @@ pub(crate) fn price(route: &Route, media: &Media, body: &[u8]) -> Result<Priced,
 /// That of the first variant which the request matches, or else the route's own.
 pub(crate) fn unit_price(route: &Route, request: &Settings) -> Result<Money, QuoteError> {
     for variant in &route.variants {
-        let mut is_match = true;
+        let misspelled = |name: &String| QuoteError::Setting {
+            name: name.clone(),
+            expected: "spelled as the price table spells it",
+        };
+        let (mut is_match, mut respelled) = (true, None);
         for (name, wanted) in &variant.when {
             let given = request.text(&format!("/{name}"))?.unwrap_or_default();
-            // A backend may read `HD` as `hd`, or as nothing, so neither price is sure.
-            if given != *wanted && given.trim().eq_ignore_ascii_case(wanted) {
-                let expected = "spelled as the price table spells it";
-                return Err(QuoteError::Setting { name: name.clone(), expected });
+            if given == *wanted {
+                continue;
             }
-            is_match &= given == *wanted;
+            // A backend may read `HD` as `hd`, or as nothing, so neither price is sure.
+            if given.trim().eq_ignore_ascii_case(wanted) {
+                return Err(misspelled(name));
+            }
+            // Nor is it for `5e1`, which one reads as 50 and another as 5.
+            match (given.trim().parse::<f64>(), wanted.parse::<f64>()) {
+                (Ok(given), Ok(wanted)) if given == wanted => respelled = Some(name),
+                _ => is_match = false,
+            }
         }
         if is_match {
-            return Ok(variant.unit_price);
+            return respelled.map_or(Ok(variant.unit_price), |name| Err(misspelled(name)));
         }
     }
     route.unit_price.ok_or(QuoteError::UnknownVariant)
@@ -156,16 +175,86 @@ impl UnitTerms {
 pub struct UnitMeter {
     tariff: Tariff,
     terms: UnitTerms,
+    label: Label,
     header: Report,
-    /// Each place to look in the reply's JSON, best first, with what stood there last.
-    pointers: Vec<(String, Report)>,
-    items: Option<u64>,
-    /// The reply's first document is an error.
-    has_error: bool,
+    found: Found,
     /// Until the reply is known not to be JSON or events.
     walker: Option<Walker>,
     has_begun: bool,
 }
+
+/// What the JSON of a reply has said so far.
+#[derive(Default)]
+struct Found {
+    /// Each place to look, best first, with what stood there last.
+    pointers: Vec<(String, Report)>,
+    items: Option<u64>,
+    /// The document and the index of the last item that was counted.
+    last_item: (u64, Vec<u8>),
+    /// The latest document's number, and what it holds.
+    document: u64,
+    has_error: bool,
+    has_more_than_error: bool,
+    /// A stream has said that it is over.
+    has_ended: bool,
+}
+
+impl Found {
+    fn take(&mut self, document: u64, at: &[u8], value: Value, counts_items: bool) {
+        let text = if let Value::Scalar(text) = value { Some(text) } else { None };
+        let mut steps = at.split(|byte| *byte == b'/').skip(1);
+        let (Some(first), second, third) = (steps.next(), steps.next(), steps.next()) else {
+            return;
+        };
+        if at == b"/0" && text == Some(b"DONE") {
+            self.has_ended = true;
+            return;
+        }
+        if std::mem::replace(&mut self.document, document) != document {
+            (self.has_error, self.has_more_than_error) = (false, false);
+        }
+        for (_, report) in self.pointers.iter_mut().filter(|(it, _)| it.as_bytes() == at) {
+            *report = text.map_or(Report::Invalid, |text| Report::read(Some(text)));
+        }
+        let says_something = !matches!(text, None | Some(b"" | b"0" | b"false"));
+        self.has_error |= first == b"error" && says_something;
+        self.has_more_than_error |= !is_of_an_error(first);
+        let kind = text.filter(|_| at == b"/type").unwrap_or_default();
+        self.has_error |= kind == b"error";
+        self.has_ended |= kind.ends_with(b".done") || kind.ends_with(b".completed");
+        if counts_items && (first == b"data" || kind.starts_with(b"image_")) {
+            self.items.get_or_insert(0);
+        }
+        let is_image =
+            |key: &[u8]| key == b"id" || !(is_of_an_error(key) || NO_IMAGE.contains(&key));
+        let item = match second.filter(|index| index.iter().all(u8::is_ascii_digit)) {
+            Some(index) if first == b"data" && says_something && third.is_none_or(is_image) => {
+                index
+            }
+            _ if kind.ends_with(b".completed") => b"",
+            _ => return,
+        };
+        if counts_items && (document, item) != (self.last_item.0, &*self.last_item.1) {
+            self.last_item = (document, item.to_vec());
+            *self.items.get_or_insert(0) += 1;
+        }
+    }
+
+    /// A later document with more than an error is about one part of the work, which the caller
+    /// can arrange to fail.
+    fn ends_in_error(&self) -> bool {
+        self.has_error && (self.document == 1 || !self.has_more_than_error)
+    }
+}
+
+/// What an item of `data` can have, beside an error, though its image has failed.
+const NO_IMAGE: [&[u8]; 5] = [
+    b"content_filter_results",
+    b"finish_reason",
+    b"index",
+    b"prompt_filter_results",
+    b"revised_prompt",
+];
 
 impl UnitMeter {
     /// `pointer` is [`crate::Quote::units_at`], and `header` the value of the reply's
@@ -173,67 +262,94 @@ impl UnitMeter {
     pub fn new(tariff: Tariff, pointer: Option<&str>, header: Option<&[u8]>) -> Option<Self> {
         let terms = *tariff.unit_terms()?;
         let pointers = pointer.iter().chain(terms.media().pointers);
+        let pointers = pointers.map(|pointer| ((*pointer).into(), Report::Missing)).collect();
         Some(Self {
             tariff,
             terms,
+            label: Label::Stream,
             header: Report::read(header),
-            pointers: pointers.map(|pointer| ((*pointer).into(), Report::Missing)).collect(),
-            items: None,
-            has_error: false,
+            found: Found { pointers, ..Found::default() },
             walker: Some(Walker::default()),
             has_begun: false,
         })
     }
 
+    /// The bytes of audio, of images and of the caller's own text are the caller's to choose.
+    pub(crate) fn labelled(mut self, label: Label) -> Self {
+        let is_chosen = label == Label::Media || (label == Label::Other && self.terms.counts_text);
+        self.walker.take_if(|_| is_chosen);
+        Self { label, ..self }
+    }
+
     /// The charge, if the reply's head has settled it.
     pub fn known(&self) -> Option<Charge> {
-        matches!(self.header, Report::Of(_)).then(|| self.charge(None))
+        let charge = matches!(self.header, Report::Of(_)).then(|| self.charge(None));
+        charge.filter(|charge| !self.falls_short(*charge))
+    }
+
+    /// Whether the body could still report the units.
+    pub(crate) fn searches(&self) -> bool {
+        self.walker.is_some()
+            && (self.terms.media().counts_items || !self.found.pointers.is_empty())
+    }
+
+    pub(crate) fn is_inside_json(&self) -> bool {
+        self.walker.as_ref().is_some_and(Walker::is_inside)
     }
 
     /// Takes the next bytes of the reply's body.
     pub fn feed(&mut self, bytes: &[u8]) {
-        // Audio and images are not searched: their bytes are the caller's to choose.
         if let Some(first) = bytes.trim_ascii_start().first().filter(|_| !self.has_begun) {
             self.has_begun = true;
             self.walker.take_if(|_| !b"{[:deir\xef".contains(first));
         }
-        let Self { walker: Some(walker), pointers, items, has_error, terms, .. } = self else {
-            return;
-        };
+        let Self { walker: Some(walker), found, terms, .. } = self else { return };
         let counts_items = terms.media().counts_items;
-        walker.feed(bytes, |document, at, value| {
-            for (_, report) in pointers.iter_mut().filter(|(it, _)| it.as_bytes() == at) {
-                *report = match value {
-                    Value::Scalar(text) => Report::read(Some(text)),
-                    Value::Compound => Report::Invalid,
-                };
-            }
-            *has_error |= document == 1 && at == b"/error" && value != Value::Scalar(b"false");
-            let is_item = match (at.strip_prefix(b"/data/"), value) {
-                (Some(index), Value::Compound) => index.iter().all(u8::is_ascii_digit),
-                (None, Value::Scalar(name)) => at == b"/type" && name.ends_with(b".completed"),
-                _ => false,
-            };
-            if counts_items && (is_item || (at, value) == (b"/data", Value::Compound)) {
-                *items.get_or_insert(0) += u64::from(is_item);
-            }
-        });
+        walker.feed(bytes, |document, at, value| found.take(document, at, value, counts_items));
+        // Servers mislabel their JSON, but text that only begins as JSON does is none.
+        if self.label == Label::Other && walker.has_other_text {
+            (self.walker, self.found) = (None, Found::default());
+        }
     }
 
     /// The charge if the backend has broken off here. Only the images that came whole are due.
     pub fn broken(mut self) -> Charge {
-        self.items = self.items.or(self.terms.media().counts_items.then_some(0));
+        self.found.items = self.found.items.or(self.terms.media().counts_items.then_some(0));
         self.charge(None)
     }
 
     /// The charge if the reply ends here. `trailer` is the value of its `Quietmeter-Units` trailer.
     pub fn charge(&self, trailer: Option<&[u8]>) -> Charge {
-        let in_json = self.pointers.iter().map(|(_, report)| *report);
-        let items = self.items.map(|items| Report::Of(Units::whole(items)));
+        let in_json = self.found.pointers.iter().map(|(_, report)| *report);
+        let items = self.found.items.map(|items| Report::Of(Units::whole(items)));
         let report = [Report::read(trailer)].into_iter().chain(in_json).chain(items);
         match report.fold(self.header, Report::or) {
-            Report::Missing if self.has_error => self.tariff.failed(),
+            Report::Missing if self.found.ends_in_error() => self.tariff.failed(),
             report => self.terms.charge(self.tariff.fixed, report),
+        }
+    }
+
+    /// Whether this `charge` leaves the work unpaid, in a way that a caller can bring about.
+    pub(crate) fn falls_short(&self, charge: Charge) -> bool {
+        self.terms.unit_price > Money::ZERO
+            && match charge.basis {
+                Basis::UnitsMissing | Basis::UnitsInvalid => !self.terms.is_fixed,
+                Basis::UnitsOver => self.terms.is_doubtful,
+                _ => false,
+            }
+    }
+
+    /// The charge for a reply that has reached its caller and ended in good order.
+    pub(crate) fn delivered(&self, trailer: Option<&[u8]>) -> Charge {
+        let charge = self.charge(trailer);
+        // Behind a proxy, a stream whose backend died before its report ends in good order too.
+        let may_be_cut = self.label == Label::Stream
+            && self.searches()
+            && charge.basis == Basis::UnitsMissing
+            && !self.found.has_ended;
+        match self.falls_short(charge) && !may_be_cut {
+            true => Charge { amount: self.tariff.price, ..charge },
+            false => charge,
         }
     }
 }

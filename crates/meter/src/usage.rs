@@ -91,13 +91,31 @@ impl Carrier {
                     }
                 }
                 b"output" | b"content" | b"data" => carrier.has_answer = true,
-                b"error" => carrier.has_error |= !matches!(value, b"false" | b"\"\"" | b"{}"),
+                b"error" => carrier.has_error |= !is_nothing(value),
                 b"object" | b"type" => carrier.has_error |= value == b"\"error\"",
                 _ => {}
             }
         }
         Self { report: elsewhere.then(carrier.report), ..carrier }
     }
+}
+
+/// Whether it is what some API writes as its `error` when all went well.
+fn is_nothing(value: &[u8]) -> bool {
+    matches!(value, b"false" | b"0" | b"\"\"" | b"{}" | b"[]")
+}
+
+/// Whether a member of this name can stand in a reply that says only what went wrong.
+pub(crate) fn is_of_an_error(key: &[u8]) -> bool {
+    const KEYS: &str = "code detail details error errors id message msg object param request_id \
+        sequence_number status status_code statusCode success title type";
+    KEYS.split(' ').any(|name| name.as_bytes() == key)
+}
+
+/// Whether an object has no room for an answer, as `{"detail":"overloaded"}` has not.
+pub(crate) fn is_only_a_notice(json: &[u8]) -> bool {
+    // Ollama's own API has its answer in `message`.
+    members(json).all(|(key, value)| is_of_an_error(key) && (key, value[0]) != (b"message", b'{'))
 }
 
 /// llama.cpp's own counts. `prompt_n` leaves out what its cache held.
@@ -134,7 +152,7 @@ impl Report {
 
     /// Whether it says how much of the input came from a cache.
     pub fn tells_of_cache(&self) -> bool {
-        self.cache_is_apart || self.cached.is_some()
+        self.cached.is_some() || (self.cache_is_apart && self.written > 0)
     }
 
     /// The kinds of token in a call with this `input` and `output`.

@@ -30,6 +30,8 @@ pub(crate) struct Walker {
     place: Place,
     /// How many documents have begun.
     documents: u64,
+    /// Something has come that is neither a document nor `data:`.
+    pub has_other_text: bool,
 }
 
 struct Open {
@@ -57,7 +59,8 @@ impl Walker {
             match (self.place, *byte) {
                 // No string holds a line break, so this document is broken and the next may not be.
                 (Place::Text | Place::Skipping, b'\n') => {
-                    *self = Self { documents: self.documents, ..Self::default() };
+                    *self =
+                        Self { documents: self.documents, has_other_text: true, ..Self::default() };
                 }
                 (Place::Skipping, _) => {}
                 (Place::Text, b'"') => self.end_token(&mut found),
@@ -79,6 +82,11 @@ impl Walker {
         }
     }
 
+    /// Whether a document has begun and not ended.
+    pub fn is_inside(&self) -> bool {
+        !self.open.is_empty()
+    }
+
     /// Before a document there may be white space, a byte order mark and an event's `data:`.
     fn outside(&mut self, byte: u8, found: &mut impl FnMut(u64, &[u8], Value)) {
         match byte {
@@ -90,7 +98,7 @@ impl Walker {
             b'\n' | b'\r' => self.token.clear(),
             b' ' | b'\t' | 0xef | 0xbb | 0xbf => {}
             _ if b"data:".get(self.token.len()) == Some(&byte) => self.token.push(byte),
-            _ => self.place = Place::Skipping,
+            _ => (self.place, self.has_other_text) = (Place::Skipping, true),
         }
     }
 

@@ -196,7 +196,8 @@ async fn each_report_is_charged_and_counted_and_a_hang_up_reads_on_to_it() -> Re
         for report in ["1", "75", "750", "many", ""] {
             let header = [(if report.is_empty() { "x-other" } else { UNITS_HEADER }, report)];
             let (_, reply) = rig.exchange(app.to("/work"), "", whole(200, &header, "done")).await?;
-            assert_eq!(reply.collect().await?.to_bytes(), "done");
+            let is_delivered = reply.collect().await?.to_bytes() == "done";
+            assert_eq!(is_delivered, report.parse::<u64>().is_ok());
         }
         let expected = [1, 75, 100, 0, 0].map(|units| FEE + units * UNIT);
         assert_eq!(app.charges(5).await?, expected);

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
-use quietmeter_meter::{Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
+use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, OPEN, TOKENS_HEADER,
@@ -38,6 +38,7 @@ pub struct Forward<'a, C> {
 pub struct Expected {
     pub kind: Kind,
     pub added_cap: Option<u64>,
+    pub calls: Option<Box<Calls>>,
     pub unlisted_calls: Option<Box<UnlistedCalls>>,
     pub units_at: Option<Box<str>>,
 }
@@ -186,7 +187,7 @@ impl<C: Caller> Forward<'_, C> {
         self.refuse(refusal, tariff.failed(), payment).await
     }
 
-    async fn refuse(&mut self, refusal: Refusal, charge: Charge, payment: Payment<'_>) {
+    pub(super) async fn refuse(&mut self, refusal: Refusal, charge: Charge, payment: Payment<'_>) {
         let ticket = payment.settle_now(charge).await;
         refusal.with(ticket).of_a_cleared_call().send(self.gateway, self.caller).await;
     }

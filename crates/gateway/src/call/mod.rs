@@ -187,7 +187,7 @@ async fn clear<'a>(
         }
     };
     let Quote { kind, model, tariff, edited_body, added_cap, unlisted_calls, .. } = quote;
-    let Quote { body_type, is_stateful, mut reply_headers, units_at, .. } = quote;
+    let Quote { body_type, is_stateful, mut reply_headers, units_at, calls, .. } = quote;
     let Request { mut head, body, mut memory, .. } = request;
     let body = edited_body.unwrap_or(body);
     memory.set(body.capacity());
@@ -201,23 +201,24 @@ async fn clear<'a>(
     }
     let is_json = body_type == BodyType::Json;
     let (is_paid, _memory) = (claimed.is_some(), memory);
-    let request =
+    let mut request =
         Box::new(Outgoing { head, is_json, body, is_stateful, is_paid, reply_headers, _memory });
     let path = request.head.target.split('?').next().unwrap_or_default();
     if kind == Kind::Free && request.head.method == "GET" && path == models::PATH {
-        Box::pin(models::answer(context, &request, caller)).await;
+        Box::pin(models::answer(context, &mut request, caller)).await;
         return Ok(None);
     }
     let till = gateway.stats.takings.of(model.as_deref());
-    let expected =
-        Expected { kind, added_cap, unlisted_calls: unlisted_calls.map(Box::new), units_at };
+    let (calls, unlisted_calls) = (calls.map(Box::new), unlisted_calls.map(Box::new));
+    let expected = Expected { kind, added_cap, calls, unlisted_calls, units_at };
     Ok(Some(Cleared { request, pool, descriptor, expected, tariff, till, claimed }))
 }
 
 fn pool_of<'a>(gateway: &'a Gateway, head: &RequestHead, model: Option<&str>) -> &'a Pool {
     let path = head.target.split('?').next().unwrap_or_default();
     let in_path = path.strip_prefix(models::PATH).and_then(|rest| rest.strip_prefix('/'));
-    gateway.pools.choose(model.or(in_path), path)
+    let in_path = in_path.map(|name| name.replace("%2F", "/").replace("%2f", "/"));
+    gateway.pools.choose(model.or(in_path.as_deref()), path)
 }
 
 /// The request's price and its digest (C7).

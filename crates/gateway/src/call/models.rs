@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use futures_util::future::join_all;
+use percent_encoding::percent_decode_str;
 use quietmeter_protocol::api::Code;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -16,9 +17,55 @@ use crate::upstream::{Outgoing, Pool, Tried};
 
 pub const PATH: &str = "/v1/models";
 
-pub async fn answer(context: &Context, request: &Outgoing, caller: &mut impl Caller) {
+/// The part of a list that a caller asks for, in the terms of Anthropic's API.
+#[derive(Default)]
+struct Page {
+    limit: Option<usize>,
+    after_id: Option<String>,
+    before_id: Option<String>,
+}
+
+impl Page {
+    /// Takes it out of `target`, which then asks for the longest page that the API allows.
+    fn take(target: &mut String) -> Self {
+        let (mut page, mut all) = (Self::default(), format!("{PATH}?limit=1000"));
+        let query = target.split_once('?').unwrap_or_default().1;
+        for pair in query.split('&').filter(|pair| !pair.is_empty()) {
+            let decoded = |id| percent_decode_str(id).decode_utf8_lossy().into_owned();
+            match pair.split_once('=') {
+                Some(("limit", count)) => page.limit = count.parse().ok().filter(|it| *it > 0),
+                Some(("after_id", id)) => page.after_id = Some(decoded(id)),
+                Some(("before_id", id)) => page.before_id = Some(decoded(id)),
+                _ => all.extend(["&", pair]),
+            }
+        }
+        *target = all;
+        page
+    }
+
+    /// Cuts `models` down to it, and says in `list` how to go on.
+    fn cut(self, models: &mut Vec<Value>, list: &mut Value) {
+        let place = |id: &String| models.iter().position(|it| it["id"] == *id);
+        let from =
+            self.after_id.as_ref().map_or(0, |id| place(id).map_or(models.len(), |at| at + 1));
+        let to =
+            self.before_id.as_ref().map_or(models.len(), |id| place(id).unwrap_or(0)).max(from);
+        let count = self.limit.unwrap_or(usize::MAX).min(to - from);
+        let start = if self.before_id.is_some() { to - count } else { from };
+        *models = models.drain(start..start + count).collect();
+        list["has_more"] = (count < to - from).into();
+        for (name, model) in [("first_id", models.first()), ("last_id", models.last())] {
+            list[name] = model.map_or(Value::Null, |it| it["id"].clone());
+        }
+    }
+}
+
+pub async fn answer(context: &Context, request: &mut Outgoing, caller: &mut impl Caller) {
     let (gateway, holder) = (&context.gateway, caller.holder().clone());
     let (pools, prices) = (&gateway.pools, gateway.prices.borrow().clone());
+    // One pool's place in its list means nothing to another, so the merged list is paged here.
+    let page = (pools.all().len() > 1).then(|| Page::take(&mut request.head.target));
+    let request = &*request;
     let ask = |pool| timeout(limits::MODEL_LIST_TIME, list_of(context, pool, request, &holder));
     let lists = join_all(pools.all().iter().map(ask)).await;
     let (mut whole, mut models, mut seen) = (None, Vec::new(), HashSet::new());
@@ -35,8 +82,8 @@ pub async fn answer(context: &Context, request: &Outgoing, caller: &mut impl Cal
         whole = Some(list);
     }
     // Backends take names that they do not list. A table that sells any name says nothing by its own.
-    let is_paged =
-        request.head.target != PATH || whole.as_ref().is_some_and(|it| it["has_more"] == true);
+    let has_more = whole.as_ref().is_some_and(|it| it["has_more"] == true);
+    let is_paged = page.is_none() && (request.head.target != PATH || has_more);
     if whole.is_none() && prices.sells("*") {
         let refusal = Refusal::new(Code::BackendFailed, "no backend gave a list of its models");
         return refusal.worth_a_new_call().of_a_cleared_call().send(gateway, caller).await;
@@ -45,6 +92,9 @@ pub async fn answer(context: &Context, request: &Outgoing, caller: &mut impl Cal
         models.extend(unlisted.map(|id| json!({"id": id, "object": "model", "type": "model", "created": 0, "owned_by": ""})));
     }
     let mut whole = whole.unwrap_or_else(|| json!({"object": "list"}));
+    if let Some(page) = page {
+        page.cut(&mut models, &mut whole);
+    }
     whole["data"] = models.into();
     let (body, mut memory) = (whole.to_string(), holder.memory());
     drop((whole, seen));

@@ -3,17 +3,21 @@
 
 use std::time::{Duration, Instant};
 
-use quietmeter_meter::{Api, Charge, HangUp, Kind, UnitMeter};
-use quietmeter_protocol::api::UNITS_HEADER;
+use quietmeter_meter::{Api, Charge, HangUp, Head, Kind, Label, ReplyMeter};
+use quietmeter_protocol::api::{CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, UNITS_HEADER};
 
 use super::forward::{Expected, Forward, Stop};
 use super::refunds::Payment;
 use crate::front::{Caller, Ending};
+use crate::http::header;
 use crate::limits;
+use crate::refusal::Refusal;
 use crate::upstream::BackendReply;
 
 /// A caller that holds up a reply for so long in all may be why its backend gave up on it.
 const HOLDING_UP: Duration = Duration::from_secs(5);
+/// How much of a reply is held back in the hope of charging for it before any of it leaves.
+const HELD_BYTES: usize = 16 << 20;
 
 /// What the head of a successful reply says about passing it on.
 #[derive(Clone, Copy)]
@@ -22,6 +26,7 @@ struct Shape {
     is_short: bool,
     /// It is one JSON document, of which a part is of no use.
     is_json: bool,
+    is_events: bool,
     /// Its charge, if that does not depend on what follows the head.
     known: Option<Charge>,
 }
@@ -29,7 +34,12 @@ struct Shape {
 impl Shape {
     /// In HTTP/2 a report may come well after the last byte, which need not wait for it.
     fn awaits_trailer(&self, answer: &BackendReply, takes_trailers: bool) -> bool {
-        self.known.is_none() && takes_trailers && answer.has_trailers_to_come()
+        self.known.is_none() && !self.is_json && takes_trailers && answer.has_trailers_to_come()
+    }
+
+    /// A reply that is of no use in part costs the base fee if it breaks off, so its ticket waits.
+    fn charge_ahead(&self, takes_trailers: bool) -> Option<Charge> {
+        self.known.filter(|_| !((self.is_short || self.is_json) && takes_trailers))
     }
 }
 
@@ -38,37 +48,43 @@ impl<C: Caller> Forward<'_, C> {
         &mut self,
         mut answer: BackendReply,
         is_stream: bool,
-        Expected { kind, unlisted_calls, units_at, .. }: Expected,
+        Expected { kind, calls, unlisted_calls, units_at, .. }: Expected,
         payment: Payment<'_>,
     ) {
-        let (tariff, head) = (payment.tariff, &mut answer.head);
+        let (tariff, length, head) = (payment.tariff, answer.length(), &mut answer.head);
         // A 303 says that the work is done or begun, and where its result is.
         let is_success = head.is_success()
             || (head.status == 303 && !tariff.counts_tokens() && head.header("location").is_some());
         let for_an_error =
             if head.status == 403 { tariff.misconfigured() } else { tariff.failed() };
-        let mut meter = None;
-        if tariff.counts_units() {
-            let report = head.take(UNITS_HEADER);
-            meter = UnitMeter::new(tariff, units_at.as_deref(), report.as_deref()).map(Box::new);
-        }
-        let is_short = answer.length().is_some_and(|it| it <= limits::SHORT_REPLY_BYTES as u64);
+        let units = tariff.counts_units().then(|| head.take(UNITS_HEADER)).flatten();
+        let label = Label::of(head.header("content-type").unwrap_or_default());
+        let is_open_ended = length.is_none() && head.status != 206;
+        let said = Head { label, is_open_ended, units: units.as_deref() };
+        let mut meter = ReplyMeter::new(tariff, calls.map(|it| *it), units_at.as_deref(), said);
+        let (takes_trailers, is_rpc) =
+            (self.caller.takes_trailers(), kind == Kind::Paid(Api::JsonRpc));
+        let is_short = length.is_some_and(|it| it <= limits::SHORT_REPLY_BYTES as u64);
         let shape = (answer.head.is_success() && !tariff.counts_tokens()).then(|| Shape {
             is_short,
-            is_json: !is_stream && is_json(answer.head.header("content-type").unwrap_or_default()),
-            known: meter.as_ref().map_or(Some(tariff.abandoned()), |meter| meter.known()),
+            is_json: label == Label::Json || (is_rpc && label != Label::Stream),
+            is_events: is_stream,
+            // This caller looks for its ticket in the head.
+            known: meter.known().or((is_rpc && !takes_trailers).then(|| tariff.abandoned())),
         });
-        let takes_trailers = self.caller.takes_trailers();
-        let enough = match (shape, kind) {
-            (None, _) => usize::MAX,
-            (_, Kind::Paid(Api::JsonRpc)) if is_short => usize::MAX,
+        let has_no_trailer = length.is_some() && !answer.has_trailers_to_come();
+        let enough = match shape {
+            None => usize::MAX,
+            _ if is_rpc && is_short => usize::MAX,
             _ if unlisted_calls.is_some() && !is_stream => usize::MAX,
-            // An error that turns a whole batch away is short.
-            (_, Kind::Paid(Api::JsonRpc)) if !is_stream => limits::SHORT_REPLY_BYTES,
+            _ if is_rpc && !is_stream && takes_trailers => limits::SHORT_REPLY_BYTES,
+            _ if is_rpc && !is_stream => HELD_BYTES,
             // Its length and its ticket can then go in the head, where this caller looks for them.
-            (Some(it), _) if it.is_json && !takes_trailers && (is_short || it.known.is_none()) => {
+            Some(it) if it.is_json && !takes_trailers && (is_short || it.known.is_none()) => {
                 usize::MAX
             }
+            Some(it) if it.is_json && it.known.is_none() => HELD_BYTES,
+            _ if meter.is_unpaid_so_far() && has_no_trailer && label != Label::Stream => HELD_BYTES,
             // A head alone is no answer.
             _ => 1,
         };
@@ -85,16 +101,26 @@ impl<C: Caller> Forward<'_, C> {
             shape.filter(|it| !answer.is_done() || it.awaits_trailer(&answer, takes_trailers))
         {
             memory.set(body.len() + limits::READ_BYTES + answer.unread_limit());
-            return match shape.known.filter(|_| !(is_short && takes_trailers)) {
-                Some(charge) => {
-                    let ticket = payment.settle_now(charge).await;
-                    self.begin_open(&mut answer, ticket, Ending::Plain);
-                    self.pass_on(answer, body, None).await
+            let is_guess = has_no_trailer && meter.is_bound_to_guess();
+            answer.head.headers.extend(is_guess.then_some(header(CHARGE_HEADER, ESTIMATED)));
+            let charge = shape.charge_ahead(takes_trailers);
+            for piece in body.chunks(limits::READ_BYTES).filter(|_| charge.is_none()) {
+                if piece.len() == limits::READ_BYTES {
+                    self.holder.turn_to_move(piece.len()).await;
                 }
-                None => Box::pin(self.flow(answer, body, shape, meter, payment)).await,
+                meter.feed(piece);
+            }
+            if let Some(calls) = unlisted_calls.filter(|_| is_stream) {
+                body = calls.answer_in_events(&body);
+            }
+            let Some(charge) = charge else {
+                return Box::pin(self.flow(answer, body, shape, meter, payment)).await;
             };
+            let ticket = payment.settle_now(charge).await;
+            self.begin_open(&mut answer, ticket, Ending::Plain);
+            return self.pass_on(answer, body, None).await;
         }
-        let trailer = match meter.is_some() && is_success {
+        let trailer = match tariff.counts_units() && is_success {
             true => Box::pin(self.units_trailer(&mut answer)).await,
             false => None,
         };
@@ -103,39 +129,50 @@ impl<C: Caller> Forward<'_, C> {
         let read = move || {
             if !is_success {
                 mask.error(&mut body);
-                return (for_an_error, body);
+                return (Ok(for_an_error), body);
             }
             mask.answer(&mut body);
-            let charge = match &mut meter {
-                Some(meter) => {
-                    meter.feed(&body);
-                    meter.charge(trailer.as_deref())
-                }
-                None => tariff.whole(&body),
-            };
-            (charge, unlisted_calls.map(|calls| calls.answer(&body)).unwrap_or(body))
+            let charge = meter.whole(&body, trailer.as_deref());
+            match unlisted_calls {
+                Some(calls) if is_stream => (charge, calls.answer_in_events(&body)),
+                Some(calls) => (charge, calls.answer(&body)),
+                None => (charge, body),
+            }
         };
         let (charge, body) =
             if is_long { self.gateway.heavy.run(self.holder, read).await } else { read() };
+        let charge = match charge {
+            Ok(charge) => charge,
+            // It has nothing to withhold.
+            Err(withheld) if head.status == 204 => withheld.charge,
+            Err(withheld) => {
+                drop((body, memory));
+                let refusal = Refusal::new(Code::BackendFailed, withheld.cause);
+                return self.refuse(refusal, withheld.charge, payment).await;
+            }
+        };
         // A batch of notifications has no reply, but its unknown methods may.
         let status = if head.status == 204 && !body.is_empty() { 200 } else { head.status };
         self.deliver(status, head.headers, &body, payment, charge).await;
     }
 
-    /// Sends `held` and the rest of a reply, settles, and sends the ticket as a trailer.
+    /// Sends `held`, which `meter` has seen, and the rest of a reply, settles, and sends the ticket
+    /// as a trailer.
     async fn flow(
         &mut self,
         mut answer: BackendReply,
         mut held: Vec<u8>,
         shape: Shape,
-        mut meter: Option<Box<UnitMeter>>,
+        mut meter: ReplyMeter,
         payment: Payment<'_>,
     ) {
         self.begin_open(&mut answer, None, Ending::Ticket);
-        let on_hang_up = if shape.known.is_some() { HangUp::Cancel } else { HangUp::ReadOn };
-        let (mut metered, mut held_up, mut decoder) = (0, Duration::ZERO, self.holder.memory());
+        let awaits_report = shape.known.is_none() && payment.tariff.counts_units();
+        let on_hang_up = if awaits_report { HangUp::ReadOn } else { HangUp::Cancel };
+        let (mut held_up, mut decoder) = (Duration::ZERO, self.holder.memory());
+        let mut last_byte = None;
         let stop = loop {
-            meter.iter_mut().for_each(|meter| meter.feed(&held[metered..]));
+            last_byte = held.last().copied().or(last_byte);
             decoder.set(answer.decoder_bytes());
             let unsure = answer.mask().answer(&mut held);
             if answer.is_done() {
@@ -143,40 +180,39 @@ impl<C: Caller> Forward<'_, C> {
             }
             let (rest, began) = (held.split_off(held.len() - unsure), Instant::now());
             self.send_or_leave(&std::mem::replace(&mut held, rest), 0).await;
-            (metered, held_up) = (held.len(), held_up + began.elapsed());
+            held_up += began.elapsed();
+            let metered = held.len();
             match self.attend(answer.next(), on_hang_up).await {
                 Ok(data) => self.append(&mut held, data).await,
                 Err(stop) => break Some(stop),
             }
+            meter.feed(&held[metered..]);
         };
-        if stop.is_none() {
+        let is_whole = stop.is_none() && !meter.is_cut();
+        if is_whole {
             self.send_or_leave(&held, 0).await;
         }
-        let trailer = match shape.known.is_none() && stop.is_none() {
+        let trailer = match awaits_report && is_whole {
             true => self.units_trailer(&mut answer).await,
             false => None,
         };
         self.kept.put(answer);
-        let is_backends_fault = matches!(stop, Some(Stop::Backend(_))) && held_up < HOLDING_UP;
-        let charge = match meter {
-            _ if is_backends_fault && (shape.is_json || shape.is_short) => payment.tariff.failed(),
-            Some(meter) if is_backends_fault => meter.broken(),
-            Some(meter) => meter.charge(trailer.as_deref()),
-            None => payment.tariff.abandoned(),
+        let charge = match stop {
+            _ if is_whole => meter.ended(trailer.as_deref()),
+            Some(Stop::HungUp) => meter.stopped(),
+            _ if held_up >= HOLDING_UP => meter.stopped(),
+            _ if shape.is_json || shape.is_short => payment.tariff.failed(),
+            _ => meter.broken(),
         };
         let ticket = payment.settle(charge);
-        if stop.is_none() && self.reads_on_until.is_none() {
-            self.caller.end(&[], ticket.await).await;
+        if is_whole && self.reads_on_until.is_none() {
+            let is_marked = shape.is_events && last_byte == Some(b'\n') && charge.is_estimate();
+            let mark = if is_marked { format!("{ESTIMATE_COMMENT}\n") } else { String::new() };
+            self.caller.end(mark.as_bytes(), ticket.await).await;
         }
     }
 
     async fn units_trailer(&mut self, answer: &mut BackendReply) -> Option<Vec<u8>> {
         self.attend(answer.units_trailer(), HangUp::ReadOn).await.ok().flatten()
     }
-}
-
-fn is_json(content_type: &[u8]) -> bool {
-    let media = content_type.split(|&byte| byte == b';').next().unwrap_or_default();
-    let media = media.trim_ascii().to_ascii_lowercase();
-    media == b"application/json" || media.ends_with(b"+json")
 }

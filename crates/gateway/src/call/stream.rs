@@ -19,6 +19,9 @@ use crate::refusal::Refusal;
 use crate::upstream::BackendReply;
 
 const EVENT_STREAM: &str = "text/event-stream";
+/// How long, and how far, counts are looked for after the last event of a stream that had none.
+const LATE_COUNTS_TIME: std::time::Duration = std::time::Duration::from_millis(500);
+const LATE_COUNTS_BYTES: usize = 4 * limits::READ_BYTES;
 
 /// How a stream came to its end.
 enum End {
@@ -81,12 +84,17 @@ impl<C: Caller> Forward<'_, C> {
             answer.head.headers.push(header("content-type", EVENT_STREAM));
         }
         self.begin_open(&mut answer, None, Ending::Plain);
-        let end = self.pass_events(&mut answer, &mut meter).await;
+        let mut end = self.pass_events(&mut answer, &mut meter).await;
+        if let End::Last(last) = &mut end
+            && meter.awaits_counts()
+        {
+            Box::pin(late_counts(&mut answer, &mut meter, last)).await;
+        }
         if matches!(end, End::Broken(_)) {
             meter.broken();
             self.gateway.stats.refused(Code::BackendFailed);
         }
-        let charge = meter.charge();
+        let (charge, events) = (meter.charge(), meter.all_events());
         let ticket = payment.settle(charge);
         drop(meter);
         // A backend that was cut off must stop now, and not once the store has answered.
@@ -94,7 +102,7 @@ impl<C: Caller> Forward<'_, C> {
             End::Last(last) if self.reads_on_until.is_none() => (last, Some(answer)),
             End::Broken(cause) if self.reads_on_until.is_none() => {
                 drop(answer);
-                (Refusal::new(Code::BackendFailed, cause).as_event(), None)
+                (Refusal::new(Code::BackendFailed, cause).as_event(events), None)
             }
             _ => return,
         };
@@ -147,7 +155,15 @@ impl<C: Caller> Forward<'_, C> {
                 Flow::Oversized => {
                     return End::Broken("an event from the backend is too long".into());
                 }
-                Flow::More if answer.is_done() => return End::Last(meter.finish()),
+                Flow::More if answer.is_done() => {
+                    let mut last = meter.finish();
+                    if !meter.was_cut() {
+                        return End::Last(last);
+                    }
+                    answer.mask().answer(&mut last);
+                    self.send_or_leave(&last, 0).await;
+                    return End::Broken("the backend's stream closed before its end".into());
+                }
                 Flow::More => {}
             }
             if gather.is_none() && meter.events() > 0 {
@@ -165,4 +181,15 @@ impl<C: Caller> Forward<'_, C> {
             };
         }
     }
+}
+
+/// Adds to `last` what the backend sends right after it, where some servers put their counts.
+async fn late_counts(answer: &mut BackendReply, meter: &mut StreamMeter, last: &mut Vec<u8>) {
+    let (deadline, most) =
+        (tokio::time::Instant::now() + LATE_COUNTS_TIME, last.len() + LATE_COUNTS_BYTES);
+    while !answer.is_done() && last.len() < most {
+        let Ok(Ok(data)) = tokio::time::timeout_at(deadline, answer.next()).await else { break };
+        last.extend(data);
+    }
+    meter.take_late_counts(last);
 }

@@ -7,6 +7,7 @@ mod handshakes;
 mod links;
 mod metering;
 mod multiplexed;
+mod outcomes;
 mod pools;
 mod replies;
 mod rig;

@@ -81,6 +81,17 @@ async fn a_call_goes_to_the_pool_of_its_model_or_route_and_the_list_is_of_what_i
     let list = Call::get("/v1/models").to(&gateway).await.json();
     let ids: Vec<_> = list["data"].as_array().unwrap().iter().map(|it| &it["id"]).collect();
     assert_eq!(ids, ["big", "rest", "sim"]);
+    assert_eq!(Call::get("/v1/models/big%2Fone").to(&gateway).await.json()["by"], "big");
+    for (query, id, has_more) in [
+        ("", "big", true),
+        ("&after_id=bi%67", "rest", true),
+        ("&after_id=rest", "sim", false),
+        ("&before_id=sim", "rest", true),
+    ] {
+        let page = Call::get(&format!("/v1/models?limit=1{query}")).to(&gateway).await.json();
+        assert_eq!(page["data"].as_array().unwrap().len(), 1);
+        assert_eq!((&page["last_id"], &page["has_more"]), (&json!(id), &json!(has_more)));
+    }
 }
 
 #[tokio::test]

@@ -56,13 +56,9 @@ async fn units_are_charged_from_a_header_a_trailer_or_the_json() {
     let json = |units| ok("application/json", format!(r#"{{"used":{units}}}"#));
     let event = |units| ok("text/event-stream", event(format!(r#"{{"used":{units}}}"#)));
     for reply in [&header as &dyn Fn(_) -> _, &trailer, &json, &event] {
-        for (n, report, charged) in [
-            (None, "7.5", 7.5),
-            (None, "750", 100.0),
-            (Some(5), "750", 5.0),
-            (None, "-1", 0.0),
-            (Some(5), "-1", 5.0),
-        ] {
+        for (n, report, charged) in
+            [(None, "7.5", 7.5), (None, "750", 100.0), (Some(5), "750", 5.0), (Some(5), "-1", 5.0)]
+        {
             for te in ["trailers", "none"] {
                 let (got, _) = stage.exchange(work(n).with("te", te), reply(report)).await;
                 let expected = BASE_FEE + (charged * UNIT as f64) as u64;
@@ -71,7 +67,6 @@ async fn units_are_charged_from_a_header_a_trailer_or_the_json() {
             }
         }
     }
-    assert_eq!(stage.charge(work(None), ok("text/plain", "a")).await, BASE_FEE);
     assert_eq!(stage.charge(work(Some(5)), ok("text/plain", "a")).await, BASE_FEE + 5 * UNIT);
     assert_eq!(stage.charge(work(Some(5)), header("5").replace("200", "500")).await, BASE_FEE);
 }

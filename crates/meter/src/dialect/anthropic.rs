@@ -125,7 +125,10 @@ fn event<'a>(event: &'a Event) -> Meaning<'a> {
             Meaning { hides_work: kind != Some(b"\"text\""), ..nothing }
         }
         b"message_start" => Meaning { has_counts: true, is_opening: true, ..nothing },
-        b"message_delta" => Meaning { has_counts: true, ..nothing },
+        b"message_delta" => {
+            let reason = member(&event.data, "delta").and_then(|it| member(it, "stop_reason"));
+            Meaning { has_counts: true, is_finish: reason.is_some(), ..nothing }
+        }
         b"message_stop" => Meaning { has_counts: true, end: Some(End::Last), ..nothing },
         b"error" => Meaning { end: Some(End::Error), ..nothing },
         b"" => unnamed(event),

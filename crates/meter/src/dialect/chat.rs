@@ -75,6 +75,7 @@ const ENVELOPE: [&[u8]; 10] = [
 pub(super) fn usage(json: &[u8]) -> Report {
     let mut report = Report::default();
     let (mut total, mut reasoning, mut anthropic_style) = (None, 0, false);
+    let mut cached_inside = 0;
     for (key, value) in members(json) {
         let number = || count(value);
         match key {
@@ -98,6 +99,7 @@ pub(super) fn usage(json: &[u8]) -> Report {
             b"reasoning_tokens" => reasoning = number().unwrap_or(0),
             b"prompt_tokens_details" | b"prompt_token_details" | b"input_tokens_details" => {
                 members(value).for_each(|(key, value)| detail(&mut report, key, value));
+                cached_inside = member(value, "cached_tokens").and_then(count).unwrap_or(0);
             }
             b"completion_tokens_details" | b"output_tokens_details" => {
                 let part = |name| member(value, name).and_then(count).unwrap_or(0);
@@ -116,7 +118,18 @@ pub(super) fn usage(json: &[u8]) -> Report {
     // Proxies of Anthropic's API differ in whether they add its cache counts to the prompt's.
     let cache = report.cached.unwrap_or(0).saturating_add(report.written);
     let sum = prompt.saturating_add(cache).saturating_add(report.output.unwrap_or(0));
-    if anthropic_style && cache > 0 && (cache > prompt || report.total == Some(sum)) {
+    let is_apart = anthropic_style && cache > 0 && (cache > prompt || report.total == Some(sum));
+    let has_writes_in_total = report.total == Some(sum - report.cached.unwrap_or(0).min(sum));
+    if anthropic_style
+        && (is_apart || has_writes_in_total)
+        && (1..=prompt).contains(&cached_inside)
+        && report.total != Some(sum)
+    {
+        // Some releases of LiteLLM add the reads and leave out the writes.
+        let whole = prompt.saturating_add(report.written);
+        report.input = Some(whole);
+        prompt = if has_writes_in_total { whole } else { prompt };
+    } else if is_apart {
         report.cache_is_apart = true;
         prompt = if report.total >= Some(sum) { prompt.saturating_add(cache) } else { prompt };
     }
@@ -179,12 +192,16 @@ pub(super) fn event<'a>(event: &'a Event) -> Meaning<'a> {
     plain_text(&event.data).unwrap_or_else(|| any_chunk(event))
 }
 
-/// Nearly every chunk is a piece of text without counts, and three searches tell that.
+/// Nearly every chunk is a piece of text without counts or an end, and four searches tell that.
 fn plain_text(json: &[u8]) -> Option<Meaning<'_>> {
-    static FINDERS: LazyLock<[Finder; 3]> =
-        LazyLock::new(|| [r#""delta":{"content":""#, r#""timings""#, r#""usage"#].map(Finder::new));
-    let [text, timings, usage] = &*FINDERS;
-    if json.get(text.find(json)? + text.needle().len())? == &b'"' || timings.find(json).is_some() {
+    static FINDERS: LazyLock<[Finder; 4]> = LazyLock::new(|| {
+        [r#""delta":{"content":""#, r#""timings""#, r#"finish_reason":""#, r#""usage"#]
+            .map(Finder::new)
+    });
+    let [text, timings, finish, usage] = &*FINDERS;
+    if json.get(text.find(json)? + text.needle().len())? == &b'"'
+        || timings.find(json).or_else(|| finish.find(json)).is_some()
+    {
         return None;
     }
     let mut meaning = Meaning { output: Some(Span::ONE), ..Meaning::default() };
@@ -213,9 +230,13 @@ fn any_chunk<'a>(event: &'a Event) -> Meaning<'a> {
             b"object" | b"type" => may_have_error |= member.onward.starts_with(b"\"error\""),
             b"finish_reason" => {
                 has_error |= member.onward.starts_with(b"\"error\"");
-                meaning.is_finish |= member.has_text();
+                meaning.is_finish |= member.has_text() && !member.onward.starts_with(b"\"null\"");
             }
-            key if has_choices && is_output_key(key) && member.has_text() => {
+            // Sound has its `data`, and some servers put a bare `response` in place of choices.
+            key if member.has_text()
+                && (key == b"response"
+                    || (has_choices && (key == b"data" || is_output_key(key)))) =>
+            {
                 meaning.output = Some(Span::ONE);
             }
             _ => {}
@@ -223,6 +244,7 @@ fn any_chunk<'a>(event: &'a Event) -> Meaning<'a> {
         meaning.has_counts |=
             is_object && (member.key.starts_with(b"usage") || member.key == b"timings");
     }
+    meaning.is_foreign = !has_choices;
     // Only the chunk's own error counts, and not one in a filter's results or a tool's arguments.
     match has_error || (may_have_error && Carrier::read(&event.data, usage).has_error) {
         true => Meaning { end: Some(End::Error), output: None, ..meaning },

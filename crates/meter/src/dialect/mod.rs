@@ -185,6 +185,8 @@ pub(crate) struct Meaning<'a> {
     pub timings: Option<Mention<'a>>,
     /// It gives a choice's reason for finishing.
     pub is_finish: bool,
+    /// It is not in its API's shape, so nothing says what it holds or how its stream ends.
+    pub is_foreign: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -206,5 +208,5 @@ fn event_name<'a>(event: &'a Event) -> &'a [u8] {
 /// A proxy in front of an API that names its events may fail or end in the manner of chat.
 fn unnamed<'a>(event: &'a Event) -> Meaning<'a> {
     let Meaning { end, has_counts, .. } = chat::event(event);
-    Meaning { end, has_counts, ..Meaning::default() }
+    Meaning { end, has_counts, is_foreign: true, ..Meaning::default() }
 }

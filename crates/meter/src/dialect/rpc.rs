@@ -7,13 +7,11 @@ use serde::Deserializer;
 use serde::de::{IgnoredAny, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
+use crate::events::without_mark;
 use crate::json::Object;
-use crate::scan::{items, member};
+use crate::scan::{items, value_len};
 use crate::table::{Route, named_or_any};
-use crate::{QuoteError, limits};
-
-/// The errors of a call that was never run: the standard's first four, and two for a rate limit.
-const TURNED_AWAY: [&[u8]; 6] = [b"-32700", b"-32600", b"-32601", b"-32602", b"-32005", b"429"];
+use crate::{Calls, QuoteError, limits};
 
 /// Ethereum's filters, which live in the memory of the node that made them.
 pub(crate) const STATEFUL: [&str; 6] = [
@@ -24,22 +22,6 @@ pub(crate) const STATEFUL: [&str; 6] = [
     "eth_newPendingTransactionFilter",
     "eth_uninstallFilter",
 ];
-
-/// What metering needs to remember of a JSON-RPC request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Calls {
-    is_batch: bool,
-    count: usize,
-    /// A notification runs and gets no answer.
-    has_notifications: bool,
-    cheapest: Money,
-}
-
-/// The part of a request that its reply shows was never run.
-pub(crate) enum NotServed {
-    All,
-    Worth(Money),
-}
 
 /// The calls of a request whose methods the price table refuses or does not list. No backend sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,7 +54,7 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
     if batch.is_empty() || batch.len() > most as usize {
         return Err(QuoteError::Batch(most));
     }
-    let mut calls = Calls { is_batch, count: 0, has_notifications: false, cheapest: Money::MAX };
+    let mut calls = Calls::new(is_batch);
     let mut unlisted = UnlistedCalls { is_batch, errors: Vec::new() };
     let (mut cost, mut listed, mut answers) = (Money::ZERO, Vec::new(), 0);
     let mut is_stateful = false;
@@ -85,15 +67,13 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
             Some(price) => {
                 is_stateful |= route.holds_state(&method);
                 cost = cost.checked_add(*price).ok_or(QuoteError::TooDear)?;
-                calls.cheapest = calls.cheapest.min(*price);
-                calls.has_notifications |= id.is_none_or(|id| id == "null");
+                calls.push(id, *price);
                 listed.push(text);
             }
             None => unlisted.errors.extend(id.map(|id| (answers, no_such_method(id)))),
         }
         answers += usize::from(id.is_some());
     }
-    calls.count = listed.len();
     if listed.is_empty() {
         return Err(QuoteError::UnknownMethod(unlisted.answer(b"")));
     }
@@ -110,10 +90,11 @@ fn no_such_method(id: &str) -> String {
 
 impl UnlistedCalls {
     /// The backend's `reply` to the rest of the batch, with error -32601 for each of these calls.
-    /// A reply that is no list, such as one error for the whole batch, stays as it is.
+    /// A reply that is no whole list, such as one error for the whole batch, stays as it is.
     pub fn answer(&self, reply: &[u8]) -> Vec<u8> {
         let json = reply.trim_ascii();
-        if self.errors.is_empty() || !(json.is_empty() || json.starts_with(b"[")) {
+        let is_list = || json.starts_with(b"[") && value_len(json).is_some();
+        if self.errors.is_empty() || !(json.is_empty() || is_list()) {
             return reply.to_vec();
         }
         let mut answers: Vec<&[u8]> = items(json).collect();
@@ -123,32 +104,11 @@ impl UnlistedCalls {
         let joined = answers.join(&b',');
         if self.is_batch { [b"[", &*joined, b"]"].concat() } else { joined }
     }
-}
 
-impl Calls {
-    /// A call that ran and failed, as a reverted `eth_call` does, has been served.
-    pub fn not_served(&self, reply: &[u8]) -> NotServed {
-        let error = |answer| member(answer, "error").filter(|_| member(answer, "result").is_none());
-        let is_turned_away = |answer: &&[u8]| {
-            let code = member(answer, "error").and_then(|error| member(error, "code"));
-            code.is_some_and(|code| TURNED_AWAY.contains(&code))
-        };
-        if error(reply).is_some()
-            && (self.is_batch || member(reply, "id").is_none() || is_turned_away(&reply))
-        {
-            return NotServed::All;
-        }
-        let (answers, turned_away) = items(reply).fold((0, 0), |(all, away), answer| {
-            (all + 1, away + usize::from(is_turned_away(&answer)))
-        });
-        let is_one_error =
-            answers == 1 && self.count > 1 && items(reply).all(|a| error(a).is_some());
-        if (is_one_error || (answers > 0 && turned_away == answers)) && !self.has_notifications {
-            return NotServed::All;
-        }
-        // Ids may repeat, so they cannot tell which call an answer is for.
-        let worth = self.cheapest.nanos() * turned_away.min(self.count) as u64;
-        NotServed::Worth(Money::from_nanos(worth).expect("it is at most the batch's price"))
+    /// The same for the `start` of a reply that is an event stream.
+    pub fn answer_in_events(&self, start: &[u8]) -> Vec<u8> {
+        let events = self.errors.iter().flat_map(|(_, error)| ["data: ", error, "\n\n"]);
+        [events.collect::<String>().as_bytes(), without_mark(start)].concat()
     }
 }
 

@@ -3,7 +3,7 @@
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::{ANY, PriceTable, Table, TableError};
+use super::{ANY, PriceTable, Route, Table, TableError};
 use crate::request::Rule;
 
 /// No vendor sells a million tokens for under $0.001, or one token for as much.
@@ -45,6 +45,11 @@ impl PriceTable {
 
     /// What would be a sound table, but is not what its author meant.
     fn check_slips(&self) -> Result<(), TableError> {
+        let routes = self.table.routes.iter().flat_map(Route::names);
+        let mut names = routes.chain(self.table.models.keys().map(String::as_str));
+        if let Some(name) = names.find(|name| name.trim_matches(is_unseen) != *name) {
+            return Err(TableError::Padded(name.into()));
+        }
         let is_pattern = |name: &String| name.contains('*') && name != ANY;
         if let Some(route) =
             self.table.routes.iter().find(|route| route.methods.keys().any(is_pattern))
@@ -67,6 +72,13 @@ impl PriceTable {
         }
         Ok(())
     }
+}
+
+/// Whether a character leaves no mark, as those do that come along when a name is pasted.
+fn is_unseen(character: char) -> bool {
+    character.is_whitespace()
+        || character.is_control()
+        || matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{206f}' | '\u{feff}')
 }
 
 /// What has to be right before the settings can be read.

@@ -34,6 +34,8 @@ pub enum TableError {
     Unknown(String),
     #[error("a model's name with a dot in it needs quotes: write [models.\"{0}\"]")]
     Dotted(String),
+    #[error("{0:?} begins or ends with a space or an invisible character: take that out")]
+    Padded(String),
     #[error("route {path}: {problem}")]
     Route { path: String, problem: &'static str },
     #[error("model {name}: {problem}")]

@@ -120,6 +120,16 @@ impl Route {
         }
     }
 
+    /// Every name and value that a request or a reply is compared with.
+    pub(super) fn names(&self) -> impl Iterator<Item = &str> {
+        let pointers = [&self.units, &self.request_units, &self.request_text].into_iter().flatten();
+        let steps = pointers.chain([&self.path]).flat_map(|pointer| pointer.split('/'));
+        let settings = self.variants.iter().flat_map(|it| &it.when).flat_map(<[_; 2]>::from);
+        let lists = [&self.query, &self.allow, &self.refused_methods].into_iter();
+        let listed = lists.chain(&self.stateful_methods).flatten();
+        listed.chain(self.methods.keys()).chain(settings).map(String::as_str).chain(steps)
+    }
+
     fn prefix(&self) -> Option<&str> {
         self.path.strip_suffix('*').filter(|prefix| prefix.ends_with('/'))
     }
@@ -257,9 +267,10 @@ impl Route {
 
 /// Whether no server's decoding or normalizing could move `path` out from under its prefix.
 fn stays_in_place(path: &str) -> bool {
-    let lower = path.to_ascii_lowercase();
-    let hides_a_step = ["%2e", "%2f", "%5c", "%25", "%00", "\\", ";", "//", "#"];
+    // SDKs encode the slash of a name such as `org/model`, which is harmless wherever a bare one is.
+    let lower = path.to_ascii_lowercase().replace("%2f", "/");
+    let hides_a_step = ["%2e", "%5c", "%25", "%00", "\\", ";", "//", "#"];
     path.is_ascii()
         && !hides_a_step.iter().any(|spelling| lower.contains(spelling))
-        && !path.split('/').any(|segment| segment == "." || segment.starts_with(".."))
+        && !lower.split('/').any(|segment| segment == "." || segment.starts_with(".."))
 }

@@ -95,7 +95,7 @@ fn a_reply_without_usage_is_estimated_within_the_cap() {
     check(tariff(CHAT, PLAIN), &[DELTA, DELTA, DONE], &[DELTA, DELTA], Some(DONE), estimated(2));
 
     let strict = tariff_under("unreported = 'full-price'", CHAT, PLAIN);
-    assert_eq!(strict.abandoned(), cost(Basis::Estimated, 0, 0, PLAIN.len() as u64, 100));
+    assert_eq!(strict.whole(short), cost(Basis::Estimated, 0, 0, PLAIN.len() as u64, 100));
 }
 
 #[test]
@@ -149,7 +149,9 @@ fn running_counts_are_kept_for_each_choice() {
     let running = |choice, tokens| {
         let usage =
             format!(r#"{{"prompt_tokens":9,"cached_tokens":0,"completion_tokens":{tokens}}}"#);
-        format!("data: {{\"choices\":[{{\"index\":{choice}}}],\"usage\":{usage}}}\n\n")
+        format!(
+            "data: {{\"choices\":[{{\"index\":{choice},\"text\":\"a\"}}],\"usage\":{usage}}}\n\n"
+        )
     };
     let (a, b, c) = (running(0, 1), running(1, 2), running(0, 2));
     let reported = |output| cost(Basis::Reported, 9, 0, 0, output);

@@ -30,15 +30,13 @@ fn version_1_has_only_what_its_readers_know() {
 fn a_reserve_that_version_1_justifies_is_accepted() {
     let part = |part: &str| with(&format!(r#""messages":[{{"role":"user","content":[{part}]}}]"#));
     let long = part(&format!(r#"{{"text":"{}"}}"#, "a".repeat(199_000)));
-    let document = part(r#"{"type":"document_url","document_url":"https://example.com/a.pdf"}"#);
     let image = part(r#"{"type":"image_url","image_url":{"url":"https://example.com/a.png"}}"#);
     for (settings, input_rate, output_rate) in
         [(String::new(), 1000, 4000), (newer_settings(), 4000, 6000)]
     {
         let table = sample_with(&settings);
         let version_1 = PriceTable::from_json(&table.to_json()).unwrap();
-        for (body, tokens) in [(&long, long.len()), (&document, document.len()), (&image, 200_000)]
-        {
+        for (body, tokens) in [(&long, long.len()), (&image, 200_000)] {
             let reserve = version_1.quote("POST", CHAT, body.as_bytes()).unwrap().price;
             assert_eq!(reserve.nanos(), BASE_FEE + tokens as u64 * input_rate + 4096 * output_rate);
             let quote = table.quote_paid("POST", CHAT, body.as_bytes(), reserve).unwrap();

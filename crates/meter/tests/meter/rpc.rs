@@ -1,5 +1,7 @@
 //! JSON-RPC calls that are never run cost nothing, and still get their answers.
 
+use quietmeter_meter::{Head, Label, ReplyMeter};
+
 use crate::*;
 
 fn call(id: u32, method: &str) -> Value {
@@ -32,7 +34,11 @@ fn calls_that_are_turned_away_are_not_charged() {
         (&one, error(1.into(), 3), 1),
         (&with_notification, json!([error(1.into(), -32602)]), 1),
     ] {
-        let charge = tariff("/rpc", &request.to_string()).whole(reply.to_string().as_bytes());
+        let Quote { tariff, calls: sent, .. } =
+            quote_under("", "/rpc", &request.to_string()).unwrap();
+        let head = Head { label: Label::Json, is_open_ended: true, units: None };
+        let meter = ReplyMeter::new(tariff, sent, None, head);
+        let charge = meter.whole(reply.to_string().as_bytes(), None).unwrap();
         assert_eq!(charge.amount.nanos(), BASE_FEE + calls * 1_000_000, "{reply}");
     }
 }

@@ -74,7 +74,8 @@ impl Server {
             "\n[models.\"*\"]\ninput = \"$1\"\noutput = \"$4\"\ncontext_tokens = {context}\n{counts}"
         );
         match any_model {
-            true => [SAMPLE_PRICES, &counts, &others].concat(),
+            // A real server may answer to the name `sim` too, and count only one choice of several.
+            true => SAMPLE_PRICES.replace("max_choices = 128\n", "") + &counts + &others,
             // The simulated backend reports the seconds of every transcription.
             false => SAMPLE_PRICES.replace("# allow = ", "allow = ") + &counts,
         }
@@ -95,6 +96,15 @@ mod tests {
     use quietmeter_meter::PriceTable;
 
     use super::*;
+
+    #[test]
+    fn a_real_server_sells_one_choice_under_any_name() {
+        let sells_two = |any_model| {
+            let prices = PriceTable::from_toml(&Server::Other.price_file(any_model)).unwrap();
+            prices.quote("POST", crate::local::CHAT, br#"{"model":"sim","n":2}"#).is_ok()
+        };
+        assert!(sells_two(false) && !sells_two(true));
+    }
 
     #[test]
     fn only_a_server_that_keeps_running_counts_is_asked_for_them() {

@@ -1,0 +1,152 @@
+//! Finds the JSON-RPC calls that a backend turned away unrun, as its reply passes.
+
+use std::collections::HashMap;
+
+use quietmeter_protocol::Money;
+
+use crate::walk::{Value, Walker};
+use crate::{Basis, Charge, Tariff, limits};
+
+/// The errors of a call that was never run: the standard's first four, and two for a rate limit.
+const TURNED_AWAY: [&[u8]; 6] = [b"-32700", b"-32600", b"-32601", b"-32602", b"-32005", b"429"];
+
+/// What metering needs to remember of a JSON-RPC request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Calls {
+    is_batch: bool,
+    /// A call with no id, or a null one, may run without an answer or be answered as if refused.
+    has_notifications: bool,
+    /// Each call's id as JSON, and its price. An id that is too long is left empty.
+    priced: Vec<(Box<str>, Money)>,
+}
+
+impl Calls {
+    pub(crate) fn new(is_batch: bool) -> Self {
+        Self { is_batch, has_notifications: false, priced: Vec::new() }
+    }
+
+    pub(crate) fn push(&mut self, id: Option<&str>, price: Money) {
+        self.has_notifications |= id.is_none_or(|id| id == "null");
+        let id = id.filter(|id| id.len() <= limits::RPC_ID_BYTES).unwrap_or_default();
+        self.priced.push((id.into(), price));
+    }
+}
+
+/// One object of a reply.
+#[derive(Default)]
+struct Answer {
+    is_in_list: bool,
+    id: Option<Vec<u8>>,
+    has_error: bool,
+    has_code: bool,
+    has_result: bool,
+    is_turned_away: bool,
+    /// It is a request or a notification of the server's own.
+    has_method: bool,
+}
+
+impl Answer {
+    fn is_one(&self) -> bool {
+        !self.has_method && (self.has_error || self.has_result || self.id.is_some())
+    }
+}
+
+pub(crate) struct CallMeter {
+    calls: Calls,
+    is_stream: bool,
+    pub walker: Walker,
+    answers: Vec<Answer>,
+}
+
+impl CallMeter {
+    pub fn new(calls: Calls, is_stream: bool) -> Self {
+        Self { calls, is_stream, walker: Walker::default(), answers: Vec::new() }
+    }
+
+    pub fn feed(&mut self, bytes: &[u8]) {
+        let Self { walker, answers, calls, .. } = self;
+        walker.feed(bytes, |_, at, value| {
+            let digits = at.iter().skip(1).take_while(|byte| byte.is_ascii_digit()).count();
+            let inside = if digits > 0 { &at[1 + digits..] } else { at };
+            if inside.is_empty() {
+                // What began before and had no member of an answer was a list, or is of no concern.
+                answers.pop_if(|it| !it.is_one());
+                if answers.len() <= 2 * calls.priced.len() {
+                    answers.push(Answer { is_in_list: digits > 0, ..Answer::default() });
+                }
+            }
+            let Some(answer) = answers.last_mut() else { return };
+            match (inside, value) {
+                (b"/id", Value::Scalar(id)) => answer.id = Some(id.to_vec()),
+                (b"/method", _) => answer.has_method = true,
+                (b"/result", _) => answer.has_result = true,
+                (b"/error", _) => answer.has_error = true,
+                (b"/error/code", Value::Scalar(code)) => {
+                    (answer.has_code, answer.is_turned_away) = (true, TURNED_AWAY.contains(&code));
+                }
+                _ => {}
+            }
+        });
+    }
+
+    /// A call that ran and failed, as a reverted `eth_call` does, has been served.
+    pub fn charge(&self, tariff: &Tariff) -> Charge {
+        let Calls { is_batch, has_notifications, priced } = &self.calls;
+        let answers: Vec<_> = self.answers.iter().filter(|it| it.is_one()).collect();
+        let turned_away = answers.iter().filter(|it| it.is_turned_away).count();
+        let is_refused = match answers[..] {
+            [one] if one.has_error && !one.has_result => match (is_batch, one.is_in_list) {
+                (false, _) => {
+                    one.is_turned_away
+                        || (one.id.is_none() && !(*has_notifications && one.has_code))
+                }
+                // A stream has an event for each answer.
+                (true, false) if self.is_stream && one.id.is_some() => false,
+                (true, false) => true,
+                (true, true) => !has_notifications && (priced.len() > 1 || one.is_turned_away),
+            },
+            _ => {
+                turned_away > 0
+                    && turned_away == answers.len()
+                    && !has_notifications
+                    && !self.is_stream
+            }
+        };
+        if is_refused {
+            return tariff.failed();
+        }
+        let worth = if turned_away == 0 { Money::ZERO } else { worth(priced, &answers) };
+        Charge::new(tariff.price.saturating_sub(worth), Basis::Fixed)
+    }
+}
+
+/// The price of the calls that were turned away. Ids may repeat, or come back in another spelling,
+/// so an answer that does not name just one call stands for the cheapest that is left.
+fn worth(priced: &[(Box<str>, Money)], answers: &[&Answer]) -> Money {
+    let mut by_id = HashMap::<_, (Vec<Money>, Vec<bool>)>::new();
+    for (json, price) in priced {
+        let mut id = None;
+        Walker::default().feed(format!("[{json}]").as_bytes(), |_, at, value| {
+            if let (b"/0", Value::Scalar(text)) = (at, value) {
+                id = Some(text.to_vec());
+            }
+        });
+        by_id.entry(id).or_default().0.push(*price);
+    }
+    for answer in answers {
+        by_id.entry(answer.id.clone()).or_default().1.push(answer.is_turned_away);
+    }
+    let (mut due, mut others, mut unnamed) = (Vec::new(), Vec::new(), 0);
+    for (id, (prices, outcomes)) in by_id {
+        match (id, &prices[..], &outcomes[..]) {
+            (Some(_), [price], [is_turned_away]) => due.extend(is_turned_away.then_some(*price)),
+            _ => {
+                unnamed += outcomes.iter().filter(|it| **it).count();
+                others.extend(prices);
+            }
+        }
+    }
+    others.sort();
+    let all = due.into_iter().chain(others.into_iter().take(unnamed));
+    all.fold(Money::ZERO, |sum, it| sum.checked_add(it).expect("it is at most the batch's price"))
+}
