@@ -242,9 +242,12 @@ class Media(Billed):
         self.saw("audio/transcriptions", 5)
 
     def test_a_bad_report_costs_at_most_what_was_asked_for(self):
-        for directive, charged in [("units=9000", 3600), ("units=many", 1), ("usage=off", 0)]:
+        for directive, charged in [("units=9000", 3600), ("units=many", 1)]:
             self.transcribe(1, prompt=f"[sim {directive}]")
             self.saw("audio/transcriptions", charged)
+        with self.assertRaisesRegex(openai.InternalServerError, "withheld"):
+            self.transcribe(1, prompt="[sim usage=off]")
+        self.saw("audio/transcriptions", 0)
         self.client.images.generate(prompt="[sim units=9]", n=2)
         self.saw("images/generations", 2)
 
