@@ -12,5 +12,6 @@ That alone would have moved the second case to round trips over 2 s. So the time
 A round trip that grows by more than 2 s at once still looks like a frozen gateway, until its first pong.
 
 **Tests.** `a_call_is_kept_while_its_gateways_bytes_keep_coming` and `a_call_to_a_distant_gateway_is_kept_though_its_pongs_take_seconds`.
+The second also passed with the allowance for the round trip taken out, probably because the relay's own fetches keep a link from falling quiet. So no test shows that part yet.
 
 **Cost.** A distant gateway that freezes is noticed a round trip later.
