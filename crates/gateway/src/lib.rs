@@ -181,7 +181,7 @@ pub async fn run(
             gateway.keys.follow(&key_source, &gateway.deployment),
             generations::announce(generations, &ledger),
             loader.follow(),
-            gateway.refunds.fates.remind_after_restores(maps),
+            gateway.refunds.fates.follow(gateway.window.clone(), maps),
         ),
         gateway.pools.check(),
         gateway.readiness.follow(&gateway, &store, &ready),

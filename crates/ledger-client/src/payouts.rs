@@ -28,6 +28,8 @@ pub enum PayoutQuestion {
     ReplayVoids(Vec<Voucher>),
     Voids,
     Remind(Vec<SignedFate>),
+    /// The ids that were redeemed last before this position.
+    RedeemedBefore(u64),
 }
 
 impl PayoutQuestion {
@@ -44,6 +46,7 @@ impl PayoutQuestion {
             Self::Void(_)
             | Self::Close(_)
             | Self::Remind(_)
+            | Self::RedeemedBefore(_)
             | Self::ReplayVoids(_)
             | Self::Voids => 3,
         }
@@ -58,6 +61,8 @@ pub enum PayoutAnswer {
     Vouchers(Vec<Verdict>),
     Voids(Voids),
     Closed(Option<(Fate, SignedFate)>),
+    /// With the position before which there may be more.
+    Redeemed(Vec<VoucherId>, u64),
 }
 
 /// What an operator may say of payouts.
@@ -215,6 +220,21 @@ impl LedgerClient {
             PayoutAnswer::Closed(closed) => Ok(closed),
             _ => Err(Error::Mismatch),
         }
+    }
+
+    /// The ids of about the `most` newest redemptions, or of all if there are fewer. Gateways only.
+    pub async fn last_redeemed(&self, most: usize) -> Result<Vec<VoucherId>, Error> {
+        let (mut ids, mut before) = (Vec::new(), u64::MAX);
+        while before > 0 && ids.len() < most {
+            match self.ask_payouts(PayoutQuestion::RedeemedBefore(before)).await? {
+                PayoutAnswer::Redeemed(more, rest) if rest < before => {
+                    ids.extend(more);
+                    before = rest;
+                }
+                _ => return Err(Error::Mismatch),
+            }
+        }
+        Ok(ids)
     }
 
     /// Gives a restored ledger back what [`close`](Self::close) said. Gateways only.

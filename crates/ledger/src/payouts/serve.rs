@@ -12,6 +12,7 @@ use quietmeter_transport::Role;
 use super::{Entry, Stub, UNFINISHED_RESTORE, Voider};
 use crate::copy::{Part, serve_part};
 use crate::disk::Reading;
+use crate::limits::LEAVES_PER_MESSAGE;
 use crate::node::Node;
 use crate::peers::{mismatch, refused, unavailable};
 use crate::state::{Change, Outcome};
@@ -21,7 +22,7 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     use PayoutQuestion::*;
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
-        Fate(..) | Close(_) | Remind(_) => role == Role::Gateway,
+        Fate(..) | Close(_) | Remind(_) | RedeemedBefore(_) => role == Role::Gateway,
         Check(_) | Redeem(_) | Replay(_) | Void(_) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
         }
@@ -39,6 +40,7 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
             PayoutAnswer::Closed(close_for_gateway(node, payout).await?)
         }
         PayoutQuestion::Remind(fates) => PayoutAnswer::Vouchers(remind(node, fates).await?),
+        PayoutQuestion::RedeemedBefore(position) => redeemed_before(node, position).await?,
         PayoutQuestion::Void(voucher) => PayoutAnswer::Vouchers(vec![void(node, &voucher).await?]),
         PayoutQuestion::ReplayVoids(vouchers) => {
             PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Voided).await?)
@@ -120,6 +122,14 @@ async fn remind(node: &Node, fates: Vec<SignedFate>) -> Result<Vec<Verdict>, Fai
         forgotten if forgotten.is_empty() => Ok(Vec::new()),
         forgotten => propose(node, Entry::Remind(forgotten)).await,
     }
+}
+
+async fn redeemed_before(node: &Node, position: u64) -> Result<PayoutAnswer, Failure> {
+    let end = position.min(node.replica()?.agreed().await?.state.added.payouts.tally.count);
+    let start = end.saturating_sub(LEAVES_PER_MESSAGE);
+    let stubs = node.disk.read(move |disk| disk.stubs(start..end)).await.map_err(unavailable)?;
+    let redeemed = stubs.into_iter().filter(|stub| stub.voider().is_none());
+    Ok(PayoutAnswer::Redeemed(redeemed.map(|stub| stub.id).collect(), start))
 }
 
 /// The entry for `Resume` is older than voids, and must keep its effect. So their rule is applied here.

@@ -50,6 +50,13 @@ async fn restart_gateways(testbed: &mut Testbed) -> Result<()> {
     until_gateways_are_current(testbed).await
 }
 
+fn kill_the_ledger(testbed: &mut Testbed) {
+    let topology = testbed.operator.cluster.topology.clone();
+    for node in topology.with_role(NodeRole::Ledger) {
+        testbed.process(&node.name.to_string()).kill();
+    }
+}
+
 async fn with_a_short_lifetime() -> Result<Testbed> {
     let credit = Credit { epoch: Duration::from_secs(4), lifetime: 12, ..Credit::default() };
     let testbed = common::start(Shape { credit, ..Shape::default() }).await;
@@ -327,13 +334,29 @@ async fn a_wallet_with_a_payout_catches_up_and_pays_while_the_ledger_is_down() -
     cli.balance().await?;
     let restored = backup_of(&testbed, &cli, "backup")?;
     redeem(&testbed, &withdraw(&cli, "0.40", "r-1").await?).await?;
-    let topology = testbed.operator.cluster.topology.clone();
-    for node in topology.with_role(NodeRole::Ledger) {
-        testbed.process(&node.name.to_string()).kill();
-    }
+    kill_the_ledger(&mut testbed);
     for copy in [&cli, &restored] {
         assert_eq!(figures(copy, &["--catch-up"]).await?[1], 40 * CENT);
         copy.call("without the ledger").await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_wallet_whose_payout_was_redeemed_crosses_while_the_ledger_is_down() -> Result<()> {
+    let mut testbed = paying().await?;
+    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    redeem(&testbed, &withdraw(&cli, "0.40", "r-1").await?).await?;
+    operator(&testbed, &["rotate", "--now"]).await?;
+    until_gateways_are_current(&testbed).await?;
+    for gateway in testbed.operator.cluster.topology.with_role(NodeRole::Gateway) {
+        let copied =
+            async || testbed.metric(&gateway.name, "quietmeter_gateway_copied_redemptions").await;
+        eventually("the copy", async || Ok((copied().await.ok() == Some(1.0)).then_some(())))
+            .await?;
+    }
+    kill_the_ledger(&mut testbed);
+    cli.call("under the new key, and without the ledger").await?;
+    assert_eq!(figures(&cli, &[]).await?[1], 40 * CENT);
     Ok(())
 }

@@ -1,17 +1,23 @@
 //! Asks the ledger what has become of payouts, and reminds it of its answers after a restore (W7).
 //!
 //! A refund ticket cannot be taken back, so the fate that it was signed by must outlive the ledger.
+//! And a wallet cannot cross a switch without its payouts' fates, so redemptions are copied at each one.
 
 use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+use metrics::gauge;
 use parking_lot::Mutex;
-use quietmeter_ledger_client::{Error, Fate, LedgerClient, Pause, SignedFate, Unpaid};
+use quietmeter_ledger_client::{Error, Fate, LedgerClient, Pause, SignedFate, Unpaid, Window};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 /// The newest so many are kept, in about 20 MB.
 const KEPT: usize = 65_536;
+/// The newest so many redemptions are copied, in about as much.
+const COPIED: usize = 400_000;
+const BETWEEN_COPIES: Duration = Duration::from_secs(1);
 /// The map changes many times in one restore.
 const BETWEEN_REMINDERS: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(100);
@@ -19,6 +25,8 @@ const RETRY: Duration = Duration::from_millis(100);
 pub struct Fates {
     ledger: LedgerClient,
     kept: Mutex<Kept>,
+    /// For when the ledger is down. An id that is not here may be anything.
+    redeemed: Mutex<HashSet<[u8; 32]>>,
 }
 
 /// Each once, or repeating one look-up would push all the others out.
@@ -41,12 +49,15 @@ impl Kept {
 
 impl Fates {
     pub fn new(ledger: LedgerClient) -> Self {
-        Self { ledger, kept: Mutex::default() }
+        Self { ledger, kept: Mutex::default(), redeemed: Mutex::default() }
     }
 
     /// With `is_old`, a payout that is still open is voided if the ledger allows that.
     pub async fn of(&self, payout: Unpaid, is_old: bool) -> Result<Fate, Error> {
-        let fate = self.ledger.fate(payout.generation, payout.id).await?;
+        let fate = match self.ledger.fate(payout.generation, payout.id).await {
+            Err(_) if self.redeemed.lock().contains(&payout.id.0) => return Ok(Fate::Redeemed),
+            answer => answer?,
+        };
         if fate == Fate::Open && !is_old {
             return Ok(fate);
         }
@@ -56,8 +67,34 @@ impl Fates {
         Ok(closed)
     }
 
+    /// Does its part at each switch and each restore, until it is dropped.
+    pub async fn follow<Map>(
+        &self,
+        window: watch::Receiver<Arc<Window>>,
+        maps: watch::Receiver<Map>,
+    ) {
+        tokio::join!(self.copy_after_switches(window), self.remind_after_restores(maps));
+    }
+
+    async fn copy_after_switches(&self, mut window: watch::Receiver<Arc<Window>>) {
+        let mut copied_in = 0;
+        while let Ok(generation) =
+            window.wait_for(|it| it.generation() > copied_in).await.map(|it| it.generation())
+        {
+            match self.ledger.last_redeemed(COPIED).await {
+                Ok(ids) => {
+                    let (count, ids) = (ids.len(), ids.into_iter().map(|id| id.0).collect());
+                    *self.redeemed.lock() = ids;
+                    gauge!("quietmeter_gateway_copied_redemptions").set(count as f64);
+                    copied_in = generation;
+                }
+                Err(_) => sleep(BETWEEN_COPIES).await,
+            }
+        }
+    }
+
     /// Every restore shows as a change of the shard map.
-    pub async fn remind_after_restores<Map>(&self, mut maps: watch::Receiver<Map>) {
+    async fn remind_after_restores<Map>(&self, mut maps: watch::Receiver<Map>) {
         while maps.changed().await.is_ok() {
             while self.remind().await.is_err() {
                 sleep(RETRY).await;
