@@ -24,6 +24,9 @@ The first plan was only to count the transfer as out of reach. That would have p
 Subtracting each found lane from `out_of_reach` was wrong too, since money that moves between two such lanes would come off twice. The
 amount is now what the lanes hold beyond the history's own sum.
 
+The first version joined a lane at its latest transfer, to save look-ups. The model with two copies lost sight of money in a few runs of 100,000,
+such as seed 37413: the lane had split it off in between. It now joins at the earliest, and a transfer to a still earlier ticket counts as out of reach.
+
 ## Tests
 
 `the_secret_alone_follows_a_young_deposit_into_an_old_lane` and `money_sent_to_a_lane_that_cannot_be_found_counts_as_out_of_reach` failed

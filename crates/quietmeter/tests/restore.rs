@@ -14,8 +14,10 @@ use quietmeter_deploy::{Cluster, Credit, NodeRole, Store};
 use quietmeter_lab::{Billing, CHAT, Testbed, chat, eventually};
 use quietmeter_ledger_client::{CodeState, Deposit};
 use quietmeter_protocol::api::HEADS_PATH;
-use quietmeter_protocol::{Commitment, DepositCode, Element, RefundTicket, SignedHead, Spend};
-use quietmeter_wallet::Request;
+use quietmeter_protocol::{
+    Commitment, DepositCode, Element, ROOT_WINDOW, RefundTicket, SignedHead, Spend,
+};
+use quietmeter_wallet::{Error, Request, Setup, Wallet};
 use serde_json::{Value, json};
 
 const LEDGERS: [&str; 3] = ["ledger-0", "ledger-1", "ledger-2"];
@@ -284,6 +286,72 @@ async fn forgetting_later_heads_does_not_set_the_epoch_back() -> Result<()> {
     testbed.until_healthy().await?;
     assert!(call().await?.status.is_success());
     Ok(())
+}
+
+#[tokio::test]
+async fn wallets_that_saw_lost_roots_halt_and_then_pay_from_the_deposits_that_are_left()
+-> Result<()> {
+    const DOLLAR: u64 = 1_000_000_000;
+    let mut testbed = common::start(quick()).await;
+    let older = testbed.wallet("older", "100").await?;
+    let file = back_up(&testbed)?;
+    let top_up = older.deposit_code().await?;
+    testbed.operator.deposit(top_up, "5".parse()?).await?;
+    save_heads(&testbed).await?;
+    let has = async |wallet: &Wallet, balance: u64| {
+        let has_it =
+            async || Ok((wallet.balance().await?.balance / DOLLAR == balance).then_some(()));
+        eventually("the wallet sees its deposit", has_it).await
+    };
+    has(&older, 105).await?;
+    let newer = Wallet::init(&testbed.scratch("newer"), Setup::new(testbed.gateways())).await?;
+    let code = newer.deposit_code().await?;
+    testbed.operator.deposit(code, "20".parse()?).await?;
+    has(&newer, 20).await?;
+    fs::create_dir(testbed.scratch("bare"))?;
+    fs::copy(testbed.scratch("newer/wallet"), testbed.scratch("bare/wallet"))?;
+
+    lose_ledger(&mut testbed)?;
+    restore(&mut testbed, &file, &[&"--forget-later-heads"], &[])?;
+    for process in &mut testbed.processes {
+        if matches!(process.node.role, NodeRole::Gateway | NodeRole::Relay) {
+            process.kill();
+            process.start()?;
+        }
+    }
+    testbed.until_healthy().await?;
+    // It comes to lie in the tree that its wallet was made at. The heads of the roots that were lost
+    // then leave the window, so that only the trees contradict each other.
+    testbed.operator.deposit(code, "20".parse()?).await?;
+    for number in 0..u64::try_from(ROOT_WINDOW)? + 3 {
+        testbed.operator.ledger.deposit(deposit(&testbed, number)).await?;
+        save_heads(&testbed).await?;
+    }
+    common::until_gateways_are_current(&testbed).await?;
+
+    let pays = async |wallet: &Wallet| {
+        let mut answer = wallet.call(&Request::post(CHAT, chat("hello"))?).await?;
+        assert!(answer.status.is_success());
+        answer.bytes().await?;
+        anyhow::Ok(answer.receipt().await.map(drop)?)
+    };
+    for wallet in [&older, &newer] {
+        assert!(matches!(wallet.balance().await, Err(Error::Fork(..))));
+    }
+    for (name, left, unfunded) in [("older", 99, 5), ("newer", 19, 0), ("bare", 19, 0)] {
+        Wallet::repair(&testbed.scratch(name), <_>::default()).await?;
+        let wallet = Wallet::open(&testbed.scratch(name))?;
+        pays(&wallet).await?;
+        let balance = wallet.balance().await?;
+        assert_eq!(
+            (balance.balance / DOLLAR, balance.unfunded),
+            (left, unfunded * DOLLAR),
+            "{name}"
+        );
+    }
+    testbed.operator.deposit(top_up, "5".parse()?).await?;
+    has(&older, 104).await?;
+    pays(&older).await
 }
 
 #[tokio::test]

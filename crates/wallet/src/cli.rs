@@ -101,7 +101,7 @@ enum Command {
     },
     /// Take back spends that were signed and never arrived
     Cancel,
-    /// Renew the credit that is past half of its lifetime
+    /// Give all the credit a whole lifetime from now, for a base fee a lane
     Renew,
     /// List deposits, charges and fees, oldest first
     History {
@@ -255,7 +255,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Command::Cancel => {
             print(format_args!("spends taken back: {}", open(options)?.cancel().await?))
         }
-        Command::Renew => print(format_args!("base fees paid: {}", open(options)?.upkeep().await?)),
+        Command::Renew => print(format_args!("base fees paid: {}", open(options)?.renew().await?)),
         Command::History { json } => {
             let entries = open(options)?.history().await?;
             match json {

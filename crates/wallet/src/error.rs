@@ -50,6 +50,12 @@ pub enum Error {
     )]
     OutOfReach(u64),
     #[error(
+        "{} is not renewed yet, or not moved to the new refund key. A call, a payout or another copy \
+         of the wallet holds it up, or its shard has just failed. Try again later",
+        Dollars((*.0).into())
+    )]
+    NotRenewed(u64),
+    #[error(
         "{holder} has held {path} for over {} s, and may be suspended. Resume it or end it, and try \
          again. Ending it loses no money",
         limits::LOCK_TIME.as_secs()

@@ -155,6 +155,9 @@ impl History {
 
     /// Accounts for any difference between the entries and the money that `lanes` hold.
     pub fn reconcile(&mut self, lanes: &mut Lanes, now: Millis) {
+        if let expired @ 1.. = lanes.take_unbooked() {
+            self.record(Event::Expired, expired, now);
+        }
         let missing = self.net - lanes.held() as i64;
         let (event, amount) = match missing {
             0.. => (Event::OtherCopy, missing.unsigned_abs()),
@@ -163,6 +166,11 @@ impl History {
         if amount > 0 {
             self.record(event, amount, now);
         }
+    }
+
+    /// It grows with each entry.
+    pub fn extent(&self) -> (u64, usize) {
+        (self.filed.0, self.recent.len())
     }
 
     pub fn charged_today(&self, now: Millis) -> u64 {

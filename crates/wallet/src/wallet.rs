@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::clock::{now, wall};
 use crate::consent::Price;
 use crate::core::deposits::Rescan;
-use crate::core::lanes::{Plan, Purpose, Withdrawal};
+use crate::core::lanes::{Lanes, Plan, Purpose, Scene, Withdrawal};
 use crate::disk::identity::Identity;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
@@ -75,6 +75,8 @@ pub struct Balance {
     /// The part of those two that a newer state may still be able to spend. It is zero unless this
     /// state is a backup older than the credit lifetime, or was rebuilt from the secret.
     pub out_of_reach: u64,
+    /// Credit that cannot be spent because a restored ledger lacks its deposit.
+    pub unfunded: u64,
     pub lanes: usize,
     /// The last epoch in which all of the balance can be spent, unless it is renewed.
     pub last_epoch: Option<Epoch>,
@@ -307,7 +309,8 @@ impl Wallet {
 
     /// Collects waiting deposits and refunds, and adds up. It spends nothing.
     ///
-    /// It shows a gateway one unspent ticket, and catches up if another copy has spent that.
+    /// It shows a gateway one unspent ticket, or after an interrupted call each, and catches up if
+    /// another copy has spent any.
     pub async fn balance(&self) -> Result<Balance> {
         let since = now();
         let collected = self.collect().await;
@@ -354,6 +357,7 @@ impl Wallet {
             expired: totals.expired,
             unresolved: totals.unresolved,
             out_of_reach: totals.out_of_reach,
+            unfunded: state.lanes.unfunded(),
             lanes: totals.lanes,
             last_epoch: totals.last_epoch,
             expires_at,
@@ -368,7 +372,8 @@ impl Wallet {
     async fn collect(&self) -> Result<()> {
         self.look_for_deposits().await?;
         let since = now();
-        jobs::work_through(self, move |lanes, scene| lanes.check(since, scene)).await.map(drop)
+        jobs::work_through(self, move |lanes, scene| lanes.check(since, scene)).await?;
+        self.home.state.note(move |lanes| lanes.checked(since)).await
     }
 
     pub(crate) async fn look_for_deposits(&self) -> Result<()> {
@@ -403,12 +408,43 @@ impl Wallet {
 
     /// Collects lost refunds, takes back abandoned spends, renews ageing lanes and moves credit to a
     /// new refund key. Call it now and then, or have [`Self::keep_warm`] do so. Returns the number of base fees paid.
+    /// It fails if it had to pass over such credit, because its shard has just failed.
     pub async fn upkeep(&self) -> Result<usize> {
         self.up_to_date().await?;
         if self.may_overlook_a_deposit(&*self.home.state.snapshot().await?) {
             self.ledger.read_backlog().await?;
         }
-        Ok(jobs::work_through(self, |lanes, scene| lanes.upkeep(false, scene)).await?.len())
+        let fees = jobs::work_through(self, |lanes, scene| lanes.upkeep(false, scene)).await?;
+        self.none_left(Lanes::passed_over).await.map(|()| fees.len())
+    }
+
+    /// Does the upkeep, and gives all the credit a whole lifetime from now under the current refund key.
+    /// It fails unless that is done. Returns the number of base fees paid, which is about one a lane.
+    pub async fn renew(&self) -> Result<usize> {
+        self.ledger.find_deposits().await?;
+        let began @ (_, epoch) = (now(), self.home.state.snapshot().await?.deposits.epoch());
+        let fees = jobs::work_through(self, move |lanes, scene| lanes.renew(began, scene)).await;
+        let left = self.none_left(|lanes, scene| lanes.left_to_renew(epoch, scene));
+        match fees {
+            Ok(fees) => left.await.map(|()| fees.len()),
+            Err(Error::InProgress) => left.await.and(Err(Error::InProgress)),
+            Err(cause) => Err(cause),
+        }
+    }
+
+    /// Fails if there is any `unrenewed` money.
+    async fn none_left(&self, unrenewed: impl Fn(&Lanes, &Scene) -> u64) -> Result<()> {
+        let (fee, state) =
+            (self.prices.get(Duration::MAX).await?.base_fee(), self.home.state.snapshot().await?);
+        let scene = jobs::scene(self, &state, fee);
+        let out_of_reach = state.lanes.totals(scene.epoch, scene.lifetime).out_of_reach;
+        match unrenewed(&state.lanes, &scene) {
+            0 => Ok(()),
+            _ if out_of_reach > 0 && state.lanes.remainder(&scene).is_some() => {
+                Err(Error::OutOfReach(out_of_reach))
+            }
+            amount => Err(Error::NotRenewed(amount)),
+        }
     }
 
     /// Whether [`Self::upkeep`] had work at the last heads. Once prices are known it asks no gateway.

@@ -22,7 +22,7 @@ async fn rotate(testbed: &Testbed, options: &[&str]) -> Result<()> {
 }
 
 /// Returns once wallets can see the switch.
-async fn rotate_now(testbed: &Testbed) -> Result<()> {
+pub async fn rotate_now(testbed: &Testbed) -> Result<()> {
     rotate(testbed, &["--now"]).await?;
     until_gateways_are_current(testbed).await
 }

@@ -205,3 +205,25 @@ async fn money_that_may_be_out_of_reach_is_reported_until_it_is_found_or_given_u
     assert_eq!(cli.balance().await?, (right, 0));
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "tests/run runs it apart from the others"]
+async fn repair_goes_on_from_the_copy_that_has_not_lost_track() -> Result<()> {
+    let testbed = short_lived_credit().await;
+    let (original, cli) = (testbed.wallet("original", "100").await?, Cli(testbed.scratch("w")));
+    copy_all(&testbed.scratch("original"), &cli.0)?;
+    let restored = Wallet::open(&cli.0)?;
+    age(&testbed, &original).await?;
+    let held = original.balance().await?.balance;
+    assert_fails_with(cli.run(&["repair"]).await, "$100.00 may be out of reach");
+    fund(&testbed, &restored, "1").await?;
+    let charge = pay(&restored, "calls go on from the rest").await?.charge.nanos();
+    let right = held + DOLLAR - charge - FEE * fees(&restored).await? as u64;
+
+    fs::copy(testbed.scratch("original").join("state"), cli.0.join("state"))?;
+    assert!(cli.run(&["repair"]).await?.starts_with("nothing needed repair"));
+    // The copy that had lost track is among the kept ones by now.
+    assert!(cli.run(&["repair"]).await?.starts_with("nothing needed repair"));
+    assert_eq!(cli.balance().await?, (right, 0));
+    Ok(())
+}

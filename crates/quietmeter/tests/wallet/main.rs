@@ -27,6 +27,7 @@ mod privacy;
 mod provider;
 mod proxy;
 mod relayed;
+mod renewal;
 mod requests;
 mod restored;
 mod roots;

@@ -67,3 +67,21 @@ async fn balance_notices_that_a_copy_has_been_used_or_is_in_use() -> Result<()> 
     call.abort();
     assert_books_balance(&testbed, &original).await
 }
+
+#[tokio::test]
+async fn a_state_from_earlier_in_the_epoch_gives_way_to_its_spare() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let cli = Cli(testbed.scratch("w"));
+    cli.call("morning").await?;
+    let morning = std::fs::read(cli.0.join("state"))?;
+    for (turn, command) in [(1, "balance"), (2, "repair")] {
+        cli.call("later").await?;
+        let history = cli.run(&["history"]).await?;
+        std::fs::write(cli.0.join("state"), &morning)?;
+        cli.run(&[command]).await?;
+        assert_eq!(cli.run(&["history"]).await?, history, "{command}");
+        assert_eq!(std::fs::read(cli.0.join(format!("state.kept-{turn}")))?, morning);
+    }
+    Ok(())
+}

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use quietmeter_protocol::{Dollars, Payee, Provider};
+use quietmeter_protocol::{Deployment, Dollars, Payee, Provider};
 
 use super::{print, say};
 use crate::error::explain_expiry;
@@ -26,14 +26,14 @@ pub(super) fn show_balance(wallet: &Wallet, balance: Balance, json: bool) -> any
     if let expired @ 1.. = balance.expired.saturating_sub(balance.out_of_reach) {
         say(&explain_expiry(expired, wallet.home.identity.deployment.lifetime()));
     }
-    print_balance(balance, json)?;
+    print_balance(balance, &wallet.home.identity.deployment, json)?;
     match balance.out_of_reach {
         0 => Ok(()),
         amount => Err(crate::Error::OutOfReach(amount).into()),
     }
 }
 
-fn print_balance(balance: Balance, json: bool) -> anyhow::Result<()> {
+fn print_balance(balance: Balance, deployment: &Deployment, json: bool) -> anyhow::Result<()> {
     if json {
         return print(serde_json::to_string(&balance)?);
     }
@@ -48,13 +48,20 @@ fn print_balance(balance: Balance, json: bool) -> anyhow::Result<()> {
     if balance.expired > 0 {
         print(format_args!("expired {}", Dollars(balance.expired.into())))?;
     }
+    if balance.unfunded > 0 {
+        let amount = Dollars(balance.unfunded.into());
+        print(format_args!("unfunded {amount}, until the provider enters a lost deposit again"))?;
+    }
     if balance.unresolved > 0 {
         print(format_args!("charged or expired {}", Dollars(balance.unresolved.into())))?;
     }
     balance.expires_at.map_or(Ok(()), |at| {
+        // Calls renew a lane from half of its lifetime on.
+        let second_half = u64::from(deployment.lifetime() / 2).saturating_mul(deployment.epoch_ms);
         print(format_args!(
-            "expires {}, unless a call, `serve` or `renew` runs before then",
-            time(at)
+            "expires {}, unless `renew` runs before then, or a call or `serve` runs from {} on",
+            time(at),
+            time(at.saturating_sub(second_half / 1000))
         ))
     })
 }

@@ -61,6 +61,12 @@ pub(crate) struct Deposits {
     /// The backlog: leaves from here on were passed over, though one may be this wallet's.
     #[serde(default)]
     pub unread: Option<Mark>,
+    /// The owner has had a tree forgotten that the provider's heads contradicted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_contradicted: bool,
+    /// The tree that the wallet was made at is not part of the ledger's, so any leaf may be its own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub began_at_nothing: bool,
 }
 
 /// One pass over the leaves.
@@ -92,13 +98,21 @@ impl Deposits {
             rescan: None,
             others_codes_until: 0,
             unread: None,
+            was_contradicted: false,
+            began_at_nothing: false,
         }
     }
 
     /// Forgets the tree, and finds the paths again in whichever tree comes next.
     pub fn start_over(&mut self, created: &Mark) {
-        let Self { offered, funded, paths, others_codes_until, .. } = self.clone();
-        *self = Self { offered, funded, paths, others_codes_until, ..Self::new(created) };
+        let Self { offered, funded, paths, others_codes_until, rescan, .. } = self.clone();
+        *self = Self { offered, funded, paths, others_codes_until, rescan, ..Self::new(created) };
+    }
+
+    /// The same from the empty tree, for a wallet that was `created` under a root which the ledger has lost.
+    pub fn start_from_nothing(&mut self, created: &Mark) {
+        self.start_over(&Mark { epoch: created.epoch, frontier: Frontier::default() });
+        self.began_at_nothing = true;
     }
 
     pub fn is_blank(&self) -> bool {
@@ -242,6 +256,12 @@ impl Deposits {
         leaves
             .filter_map(|(_, leaf)| Some((*tickets.get(&leaf.commitment)?, leaf.amount)))
             .collect()
+    }
+
+    /// The deposits that were found once, and are not in the tree now.
+    pub fn lost(&self) -> Vec<TicketId> {
+        let found: BTreeSet<_> = self.tracker.deposits().map(|(_, leaf)| leaf.commitment).collect();
+        self.paths.iter().filter(|(it, _)| !found.contains(it)).map(|(_, ticket)| *ticket).collect()
     }
 
     /// The ticket of the deposit whose leaf a spend must be proved under, if not any will do (C12, K6).

@@ -243,6 +243,7 @@ pub enum Goal {
     /// Opens the lanes for so many calls with this reserve.
     Ahead(Money, usize),
     Upkeep,
+    Renew(Millis, Epoch),
     Cancel(Millis),
     Check(Millis),
     /// The number names the payee, and is the digest of its request.
@@ -547,7 +548,18 @@ impl World {
                 }
             }
             Goal::Upkeep => (self.lanes.upkeep(true, scene), None),
-            Goal::Check(since) => (self.lanes.check(since, scene), None),
+            Goal::Renew(since, epoch) => {
+                let plan = self.lanes.renew((since, epoch), scene);
+                assert!(plan != Plan::Nothing || self.lanes.left_to_renew(epoch, scene) == 0);
+                (plan, None)
+            }
+            Goal::Check(since) => {
+                let plan = self.lanes.check(since, scene);
+                if plan == Plan::Nothing {
+                    self.lanes.checked(since);
+                }
+                (plan, None)
+            }
             Goal::Cancel(since) => (self.lanes.cancel(since, scene), None),
         };
         match plan {

@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use quietmeter_protocol::{Notices, Schedule, Statement};
 
 use crate::core::deposits::Rescan;
-use crate::disk::envelope;
 use crate::disk::files::{Files, Name, failed};
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::disk::state::State;
 use crate::disk::state_file::{self, Saved};
+use crate::disk::{copies, envelope};
 use crate::error::{Error, Result};
 use crate::home::{Home, blocking};
 use crate::ledger::Ledger;
@@ -56,11 +56,12 @@ pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> 
     {
         let created = identity.created.clone();
         let forget = move |state: &mut State| {
-            (state.fork, state.head) = (None, None);
+            let (fork, _) = (state.fork.take(), state.head.take());
             if state.rival_notices.take().is_some() {
                 state.schedule = Schedule::default();
             }
             state.deposits.start_over(&created);
+            state.deposits.was_contradicted = fork.is_some();
             Ok(())
         };
         home.state.change(forget).await?;
@@ -69,33 +70,33 @@ pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> 
     Ok(done)
 }
 
-/// Goes on from the copy of the state that is furthest on, or failing that from the secret.
+/// Goes on from the best copy of the state, or failing that from the secret.
 fn repair_state(home: &Home) -> Result<Option<String>> {
     let files = &home.files;
     // The search can take a minute, so it is made without the lock.
-    let best = best_copy(home)?;
+    let mut others = other_copies(home)?;
     home.state.locked(|| {
         let present = home.state.peek(Name::State);
-        let progress = best.as_ref().map(|(_, state)| state.lanes.progress());
-        match &present {
-            Ok(present) if Some(present.lanes.progress()) >= progress => return Ok(None),
-            Ok(_) | Err(Error::Damaged { .. } | Error::Foreign(_)) => {}
-            Err(_) => return present.map(|_| None),
+        if !matches!(present, Ok(_) | Err(Error::Damaged { .. } | Error::Foreign(_))) {
+            return present.map(|_| None);
         }
+        let all: Vec<_> = present.iter().chain(others.iter().map(|(_, state)| state)).collect();
+        let saves = all.iter().map(|state| state.saves + 1).max().unwrap_or(0);
+        let best = match copies::best(&all, home.identity.deployment.lifetime()) {
+            Some(0) if present.is_ok() => return Ok(None),
+            best => best.map(|at| others.swap_remove(at - usize::from(present.is_ok()))),
+        };
         let stranded = held_by_another(files, &present).filter(|_| best.is_none());
         if home.state.peek(Name::Spare).is_err() {
             files.keep(Name::Spare)?;
         }
         let kept = files.keep(Name::State)?;
-        let (source, mut state) = match best {
-            Some((path, state)) => (path.display().to_string(), state),
-            None => ("the secret".into(), State::new(&home.identity.created)),
+        let (source, mut state, rescan) = match best {
+            Some((path, state)) => (path.display().to_string(), state, Rescan::SinceCopied),
+            None => ("the secret".into(), State::new(&home.identity.created), Rescan::Everything),
         };
-        state.fall_behind(if progress.is_some() {
-            Rescan::SinceCopied
-        } else {
-            Rescan::Everything
-        });
+        state.saves = saves;
+        state.fall_behind(rescan);
         state_file::save(files, &mut state)?;
         match stranded.zip(kept.clone()) {
             Some((held, kept)) => Err(Error::OthersMoney { kept, held }),
@@ -104,8 +105,8 @@ fn repair_state(home: &Home) -> Result<Option<String>> {
     })
 }
 
-/// Of this wallet's states that can be read or mended, the one that knows the newest spend.
-fn best_copy(home: &Home) -> Result<Option<(PathBuf, State)>> {
+/// This wallet's states that can be read or mended, apart from an intact `state`.
+fn other_copies(home: &Home) -> Result<Vec<(PathBuf, State)>> {
     let (files, kind) = (&home.files, Name::State.kind());
     let own = |path: &PathBuf, read: &dyn Fn(&[u8]) -> Option<envelope::Contents>| {
         let contents = read(&fs::read(path).ok()?)?;
@@ -114,7 +115,9 @@ fn best_copy(home: &Home) -> Result<Option<(PathBuf, State)>> {
     let intact = |path: &PathBuf| own(path, &|bytes| envelope::unwrap(kind, bytes).ok());
     let current = [Name::State, Name::Spare].map(|name| files.path(name));
     let mut copies: Vec<_> = current.iter().filter_map(intact).collect();
-    if copies.iter().all(|(_, state)| state.lanes.progress() == 0) {
+    let knows_no_spend = copies.iter().all(|(_, state)| state.lanes.progress() == 0);
+    copies.retain(|(path, _)| *path != current[0]);
+    if knows_no_spend {
         let mended = |bytes: &[u8]| {
             envelope::unwrap(kind, bytes).err()?;
             home.options.say("looking for a single bad byte in a damaged state");
@@ -125,7 +128,7 @@ fn best_copy(home: &Home) -> Result<Option<(PathBuf, State)>> {
         copies.extend(damaged.iter().filter_map(|path| own(path, &mended)));
     }
     copies.extend(kept_states(files)?.iter().filter_map(intact));
-    Ok(copies.into_iter().rev().max_by_key(|(_, state)| state.lanes.progress()))
+    Ok(copies)
 }
 
 fn kept_states(files: &Files) -> Result<Vec<PathBuf>> {

@@ -17,6 +17,9 @@ pub(crate) struct State {
     pub lanes: Lanes,
     pub deposits: Deposits,
     pub history: History,
+    /// How often it has been saved, which orders two copies of one epoch.
+    #[serde(default)]
+    pub saves: u64,
     /// The newest signed head, in hex.
     pub head: Option<String>,
     /// Two signed heads that one honest ledger cannot have made (P3).
@@ -37,6 +40,7 @@ impl State {
             lanes: Lanes::default(),
             deposits: Deposits::new(created),
             history: History::default(),
+            saves: 0,
             head: None,
             fork: None,
             schedule: Schedule::default(),
@@ -59,8 +63,12 @@ impl State {
         self.lanes.is_behind() || self.deposits.needs_rescan()
     }
 
-    /// Enters in the history what another copy has spent, once all of that is known.
+    /// Fits the lanes to the tree, and enters in the history what another copy has spent, once all of
+    /// that is known.
     pub fn reconcile(&mut self) {
+        if self.deposits.head.is_some() {
+            self.lanes.fit_to(&self.deposits.leaves(), &self.deposits.lost());
+        }
         if !self.is_behind() {
             self.history.reconcile(&mut self.lanes, now());
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quietmeter_credit::WalletSecret;
+use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -13,6 +14,7 @@ use crate::clock::Reading;
 use crate::clock::now;
 use crate::core::deposits::{Mark, Rescan};
 use crate::core::lanes::Lanes;
+use crate::disk::copies;
 use crate::disk::envelope::Contents;
 use crate::disk::files::{Files, Name, failed};
 use crate::disk::identity::Identity;
@@ -95,6 +97,7 @@ pub(crate) struct StateFile {
     files: Files,
     secret: WalletSecret,
     created: Mark,
+    lifetime: Epoch,
     options: Options,
     access: Mutex<Access>,
     queue: Mutex<Queue>,
@@ -108,6 +111,7 @@ impl StateFile {
             files: files.clone(),
             secret: identity.secret.clone(),
             created: identity.created.clone(),
+            lifetime: identity.deployment.lifetime(),
             options: options.clone(),
         }
     }
@@ -230,6 +234,7 @@ impl StateFile {
         let only_lanes = state.lanes.progress() == before.lanes.progress()
             && state.is_complete() == before.is_complete()
             && State { lanes: before.lanes.clone(), ..state.clone() } == *before;
+        state.saves += 1;
         let file = match only_lanes {
             true => write(&self.files, Name::State, &state)?,
             false => save(&self.files, &mut state)?,
@@ -290,12 +295,13 @@ impl StateFile {
             Ok(true)
         };
         match self.peek(Name::Spare) {
-            Ok(spare) if is_backup && spare.lanes.progress() > state.lanes.progress() => {
-                if !spare.is_complete() {
-                    return keep(Name::Spare, "the spare state gives way to the one put back");
-                }
-                *state = spare;
-                keep(Name::State, "the state that was put back is older than its spare")
+            Ok(spare) if is_backup && copies::best(&[state, &spare], self.lifetime) == Some(1) => {
+                *state = State { saves: state.saves.max(spare.saves) + 1, ..spare };
+                keep(Name::State, "the state that was put back gives way to its spare")
+            }
+            Ok(spare) if is_backup && copies::recency(&spare) > copies::recency(state) => {
+                state.saves = state.saves.max(spare.saves) + 1;
+                keep(Name::Spare, "the spare state gives way to the one put back")
             }
             Ok(spare) => Ok(spare.lanes.progress() < state.lanes.progress()),
             Err(Error::Damaged { .. }) => keep(Name::Spare, "the spare state was damaged"),

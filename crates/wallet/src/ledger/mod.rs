@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quietmeter_credit::tree::{Frontier, Progress, Tracker};
+use quietmeter_credit::tree::{Frontier, Progress, Tracker, TreeError};
 use quietmeter_protocol::{Commitment, Head, Height, SignedHead};
 use tokio::time::sleep;
 
@@ -177,7 +177,10 @@ impl Ledger {
             let before = self.home.state.snapshot().await?;
             let head = window.newest().head();
             // A repaired wallet has no head to put beside a lagging gateway's, only the tree it began at.
-            if may_wait && head.size < self.home.identity.created.frontier.size() {
+            if may_wait
+                && before.head.is_none()
+                && head.size < before.deposits.tracker.frontier().size()
+            {
                 sleep(limits::DEPOSIT_MOMENT).await;
                 continue;
             }
@@ -185,8 +188,13 @@ impl Ledger {
             if before.deposits.head.is_some_and(|known| known != *head && known.may_follow(head)) {
                 continue;
             }
-            let Some((deposits, more)) = self.advance(&before, &window).await? else {
-                continue;
+            let (deposits, more) = match self.advance(&before, &window).await {
+                Ok(Some(advanced)) => advanced,
+                Ok(None) => continue,
+                Err(Error::Tree(_)) if self.leave_a_lost_tree(&before, &window).await? => {
+                    continue;
+                }
+                Err(cause) => return Err(cause),
             };
             found += deposits;
             if !more {
@@ -195,6 +203,44 @@ impl Ledger {
                 return Ok(found);
             }
         }
+    }
+
+    /// Returns whether the newest root is shown not to extend the wallet's tree. A wallet that holds
+    /// a head then halts, as at any fork. One that was repaired has none, and reads the whole tree.
+    async fn leave_a_lost_tree(&self, before: &State, window: &Window) -> Result<bool> {
+        let (own, head) = (before.deposits.tracker.frontier().clone(), window.newest().head());
+        let (size, root) = (own.size(), own.root());
+        let read = |shelf| async move {
+            let tiles = heads::Shelf::tiles(&shelf, Frontier::tiles(size)).await?;
+            let theirs = Frontier::from_tiles(size, &tiles)?;
+            // The wallet's own edge does not fit the root, so that would be a cache's or a liar's.
+            if theirs.root() == root { Err(TreeError::WrongRoot.into()) } else { Ok(theirs) }
+        };
+        let is_lost = match own.size() {
+            0 => false,
+            // A smaller tree of the same epoch may just be a gateway's that lags.
+            size if size > head.size => {
+                before.deposits.was_contradicted || head.epoch > before.deposits.epoch()
+            }
+            _ => match heads::read_tree(&self.home.gateways, head, read).await {
+                Ok(theirs) => self.update(&Tracker::starting_at(theirs), head, &[]).await.is_ok(),
+                Err(_) => false,
+            },
+        };
+        if !is_lost {
+            return Ok(false);
+        }
+        let (newest, identity) = (to_hex(window.newest()), self.home.identity.clone());
+        let leave = move |state: &mut State| {
+            match &state.head {
+                // Another process has moved first.
+                _ if *state.deposits.tracker.frontier() != own => {}
+                Some(held) => state.fork = Some((held.clone(), newest)),
+                None => state.deposits.start_from_nothing(&identity.created),
+            }
+            Ok(true)
+        };
+        self.home.state.change(leave).await
     }
 
     /// One pass to the newest head. Returns the number of deposits found and whether another pass
@@ -210,13 +256,13 @@ impl Ledger {
             false => (None, pass),
         };
         let (codes, pass) = Codes::of(&self.home, pass, before).await;
-        let mut awaited = codes.commitments();
         // Paths that were given up with a contradicted tree.
-        awaited.extend(before.paths.iter().map(|(commitment, _)| *commitment));
+        let paths: Vec<_> = before.paths.iter().map(|(commitment, _)| *commitment).collect();
+        let awaited = [codes.commitments(), paths.clone()].concat();
         let tracker = if reached.is_some() || pass.from.frontier == *before.tracker.frontier() {
             self.update(&before.tracker, &head, &awaited).await?
         } else {
-            let mut tracker = self.update(&before.tracker, &head, &[]).await?;
+            let mut tracker = self.update(&before.tracker, &head, &paths).await?;
             let earlier = Tracker::starting_at(pass.from.frontier.clone());
             absorb(&mut tracker, self.update(&earlier, &head, &codes.commitments()).await?)?;
             tracker
@@ -279,8 +325,9 @@ impl Ledger {
         let dropped = deposits.dropped(|(opened, number)| secret.deposit_ticket(opened, number));
         let Some(head) = deposits.head.filter(|_| !dropped.is_empty()) else { return Ok(()) };
         let awaited: Vec<_> = dropped.iter().map(|ticket| secret.commitment(*ticket)).collect();
-        let read =
-            self.update(&Tracker::starting_at(created.frontier.clone()), &head, &awaited).await?;
+        let start =
+            if deposits.began_at_nothing { Frontier::default() } else { created.frontier.clone() };
+        let read = self.update(&Tracker::starting_at(start), &head, &awaited).await?;
         let keep = move |state: &mut State, read: Tracker| {
             let is_found = |wanted| read.deposits().any(|(_, leaf)| leaf.commitment == wanted);
             for path in awaited.iter().copied().zip(dropped.iter().copied()) {

@@ -182,6 +182,16 @@ fn the_secret_alone_follows_a_young_deposit_into_an_old_lane() {
 }
 
 #[test]
+fn the_secret_alone_finds_what_an_old_lane_split_off_between_two_merges() {
+    let (mut world, _, old, young) = too_old(DOLLAR, 10 * DOLLAR);
+    merge(&mut world, young, old, Some(9 * DOLLAR));
+    turn(&mut world, Step::Split { lane: old, amount: money(8 * DOLLAR) });
+    merge(&mut world, young, old, None);
+    put_back(&mut world, &Backup::default());
+    assert_all_is_spendable(&mut world);
+}
+
+#[test]
 fn money_sent_to_a_lane_that_cannot_be_found_counts_as_out_of_reach() {
     let (mut world, backup, target, source) = too_old(20 * DOLLAR, 10 * DOLLAR);
     let hold = turn(&mut world, Step::Hold { target, source }).hold.unwrap();

@@ -217,7 +217,7 @@ impl Lanes {
     }
 
     /// The lanes outside the current generation whose money has been neither lost nor left behind.
-    fn to_cross<'a>(&'a self, scene: &'a Scene) -> impl Iterator<Item = &'a Lane> {
+    pub(super) fn to_cross<'a>(&'a self, scene: &'a Scene) -> impl Iterator<Item = &'a Lane> {
         self.lanes.values().filter(|lane| {
             !lane.is_current(scene)
                 && match self.status(lane, scene) {

@@ -14,11 +14,13 @@ mod holds;
 mod payouts;
 mod plan;
 pub mod rehearsal;
+mod renewal;
 pub mod reserves;
 mod spend;
 mod strays;
 #[cfg(test)]
 mod tests;
+mod unfunded;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +57,8 @@ fn by_ticket<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<LaneId, Lane
 pub(crate) struct Lanes {
     #[serde(deserialize_with = "by_ticket")]
     lanes: BTreeMap<LaneId, Lane>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    unfunded: Vec<Lane>,
     /// The gates that have been sent money, by any copy of the wallet. More would be lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     used_gates: BTreeSet<TicketId>,
@@ -70,14 +74,24 @@ pub(crate) struct Lanes {
     /// The last tickets of the lanes that have ended meanwhile. What was sent to those has moved on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     closed: BTreeSet<TicketId>,
+    /// The tickets from which lanes were followed whose earlier spends are unknown.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    joined: BTreeSet<TicketId>,
     /// A spend of another copy has been met since the lanes were last marked unchecked.
     #[serde(default)]
     news_in_pass: bool,
     /// They were marked before a crossing, with no sign of another copy.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_routine_pass: bool,
+    /// A spend was found settled that no process was waiting for. These lanes may then be a snapshot
+    /// from the middle of a burst, which the next payer alone does not show.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    was_interrupted: bool,
     /// Credit that outlived its lifetime, in nano-dollars.
     written_off: u64,
+    /// The part of that which is not in the history yet.
+    #[serde(default)]
+    unbooked: u64,
     /// The reserves that were still out when their lanes were written off.
     #[serde(default)]
     unresolved: u64,
@@ -226,6 +240,15 @@ impl Purpose {
 struct Look {
     at: Millis,
     in_progress: bool,
+    /// It covered every epoch in which any copy of the wallet could have spent the ticket.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_whole: bool,
+}
+
+impl Look {
+    fn at(at: Millis) -> Self {
+        Self { at, in_progress: false, is_whole: false }
+    }
 }
 
 /// What some task is doing with a lane right now.
@@ -417,6 +440,7 @@ impl Lanes {
     /// Makes every lane wait for a look-up, because another copy may have used any of them.
     pub fn fall_behind(&mut self) {
         (self.news_in_pass, self.is_routine_pass) = (false, false);
+        self.lanes.extend(self.unfunded.drain(..).map(|lane| (lane.id(), lane)));
         for lane in self.lanes.values_mut() {
             lane.unchecked = true;
             lane.look = None;
@@ -442,9 +466,21 @@ impl Lanes {
         spent_from.map(|lane| lane.born).fold(self.last_spent, Epoch::max)
     }
 
+    /// All that has been written off or is past its lifetime in `epoch`, in nano-dollars.
+    pub fn lost_by(&self, epoch: Epoch, lifetime: Epoch) -> u64 {
+        let expired = self.lanes.values().filter(|lane| epoch > lane.born.saturating_add(lifetime));
+        self.written_off + self.unresolved + expired.map(Lane::value).sum::<u64>()
+    }
+
+    /// Whether there is a largest lane, and the store still knows in `epoch` what became of it.
+    pub fn is_alive_in(&self, epoch: Epoch, lifetime: Epoch) -> bool {
+        let largest = self.lanes.values().max_by_key(|lane| lane.value());
+        largest.is_some_and(|lane| epoch <= lane.born.saturating_add(lifetime))
+    }
+
     /// Moves every time to another steady clock, which reads `now`.
     pub fn retime(&mut self, carry: impl Fn(Millis) -> Millis, now: Millis) {
-        for lane in self.lanes.values_mut() {
+        for lane in self.lanes.values_mut().chain(&mut self.unfunded) {
             let attempts = lane.attempts.iter_mut().map(|attempt| &mut attempt.at);
             let look = lane.look.as_mut().map(|look| &mut look.at).into_iter();
             let look = look.chain(lane.trace.as_mut().map(|trace| &mut trace.at));
@@ -456,7 +492,7 @@ impl Lanes {
 
     /// All that has not been spent or written off, in nano-dollars.
     pub fn held(&self) -> u64 {
-        self.lanes.values().map(Lane::value).sum()
+        self.lanes.values().chain(&self.unfunded).map(Lane::value).sum()
     }
 
     pub fn totals(&self, epoch: Epoch, lifetime: Epoch) -> Totals {

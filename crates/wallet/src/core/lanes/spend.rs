@@ -213,7 +213,7 @@ impl Lanes {
             attempt.refused |= attempt.claim.salt == salt;
         }
         if lane.pending() == 0 {
-            lane.look = Some(Look { at: now, in_progress: false });
+            lane.look = Some(Look::at(now));
         }
     }
 
@@ -233,7 +233,7 @@ impl Lanes {
 
     pub fn in_progress(&mut self, ticket: TicketId, now: Millis) {
         if let Some(lane) = self.at(ticket) {
-            lane.look = Some(Look { at: now, in_progress: true });
+            lane.look = Some(Look { in_progress: true, ..Look::at(now) });
         }
     }
 
@@ -242,10 +242,15 @@ impl Lanes {
         let lane = self.lanes.get(&id)?;
         let epochs = || lane.attempts.iter().map(|attempt| attempt.claim.epoch);
         let ending = scene.epoch > lane.born.saturating_add(scene.lifetime);
-        let seen_running = lane.look.is_some_and(|look| look.in_progress);
+        // After a first answer, it is another copy's spend that may be there, in any epoch.
+        let asks_again = |own: Filed| {
+            lane.look.is_some_and(|look| look.in_progress || !own.covers(lane.born, scene.epoch))
+        };
         // A payout may be another copy's, and filed in any epoch.
         let search = match epochs().min().zip(epochs().max()).filter(|_| !lane.paid_out) {
-            Some((first, last)) if !lane.unchecked && !ending && !seen_running => {
+            Some((first, last))
+                if !lane.unchecked && !ending && !asks_again(Filed::Between(first, last)) =>
+            {
                 Filed::Between(first, last)
             }
             _ if lane.is_lead => lane.any_epoch(scene),
@@ -258,7 +263,8 @@ impl Lanes {
     pub fn not_spent(&mut self, ticket: TicketId, search: Filed, scene: &Scene) -> Option<Loss> {
         let lane = self.lanes.get(&lane_of(ticket)).filter(|lane| !lane.paid_out)?;
         if lane.is_lead && lane.ticket == ticket {
-            return Some(self.lose_lead(lane.id()));
+            self.lose_lead(ticket);
+            return None;
         }
         let is_alive = scene.epoch <= lane.born.saturating_add(scene.lifetime);
         let left_behind = is_alive && !lane.is_current(scene) && !self.can_cross(lane, scene);
@@ -268,7 +274,8 @@ impl Lanes {
         if lane.unchecked && !thorough {
             return None;
         }
-        lane.look = Some(Look { at: scene.now, in_progress: false });
+        let is_whole = search.covers(lane.born, scene.epoch);
+        lane.look = Some(Look { is_whole, ..Look::at(scene.now) });
         for attempt in &mut lane.attempts {
             let age = scene.epoch.saturating_sub(attempt.claim.epoch);
             attempt.never_arrived |= (2..=scene.lifetime).contains(&age);
@@ -365,6 +372,8 @@ impl Lanes {
         self.used_gates.extend(was_searched_for.then_some(spent));
         self.last_spent = self.last_spent.max(refund.epoch);
         self.news_in_pass |= own.is_none();
+        self.was_interrupted |=
+            sent.is_none() && own.as_ref().is_some_and(|own| own.0.purpose != Purpose::Signed);
         self.end_holds_for(spent);
         if fell_behind {
             self.fall_behind();
@@ -379,6 +388,7 @@ impl Lanes {
 
     /// Delivers transfers to their targets, and sees whether catching up has ended.
     pub(super) fn tidy_up(&mut self) {
+        self.write_off_skipped_transfers();
         for (to, transfer) in std::mem::take(&mut self.ahead) {
             match self.lanes.get_mut(&lane_of(to)).filter(|lane| !lane.is_lead) {
                 Some(lane) if lane.ticket == to => lane.receive(transfer),
@@ -417,6 +427,15 @@ pub(crate) enum Filed {
     Between(Epoch, Epoch),
     /// Any from the ticket's birth on.
     Since(Epoch),
+}
+
+impl Filed {
+    fn covers(self, born: Epoch, epoch: Epoch) -> bool {
+        match self {
+            Self::Between(first, last) => first <= born && epoch <= last,
+            Self::Since(_) => true,
+        }
+    }
 }
 
 impl Lane {

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use super::{Filed, Lane, LaneId, Lanes, Loss, Scene, lane_of};
+use quietmeter_credit::TicketId;
+
+use super::{Filed, Lane, Lanes, Scene, lane_of};
 
 impl Lane {
     /// Every epoch of its generation that the store remembers.
@@ -23,13 +25,19 @@ impl Lanes {
         let may_miss_a_lane = self.lost_track || self.written_off + self.unresolved > 0;
         let closed: BTreeSet<_> = self.closed.iter().copied().map(lane_of).collect();
         self.ahead.retain(|(to, _)| may_miss_a_lane && !closed.contains(&lane_of(*to)));
+        // The earliest comes first, since the lane may have passed that money on before the next.
         self.ahead.sort_by_key(|(to, _)| *to);
-        for (to, transfer) in self.ahead.iter().rev() {
+        for (to, transfer) in &self.ahead {
             let is_unknown = self.lanes.get(&lane_of(*to)).is_none_or(|lane| lane.untraceable);
             if let Some(before) = to.previous().filter(|_| is_unknown) {
                 let lead = Lane::new(before, transfer.ticket.refund.epoch, 0);
-                self.lanes.insert(lead.id(), Lane { unchecked: true, is_lead: true, ..lead });
+                let lost =
+                    self.lanes.insert(lead.id(), Lane { unchecked: true, is_lead: true, ..lead });
+                // The lane's old ticket may have sent money to others, which are not found with it.
+                let lost = lost.as_ref().map_or(0, Lane::value);
+                (self.written_off, self.unbooked) = (self.written_off + lost, self.unbooked + lost);
                 self.lost_track = true;
+                self.joined.insert(before);
             }
         }
         if !self.is_behind() {
@@ -38,15 +46,33 @@ impl Lanes {
         }
     }
 
-    /// Takes in that the store has forgotten a lead too. What was sent to its lane is out of reach.
-    pub(super) fn lose_lead(&mut self, id: LaneId) -> Loss {
-        self.lanes.remove(&id);
-        let strays = self.ahead.extract_if(.., |(to, _)| lane_of(*to) == id);
-        let expired = strays.map(|(_, transfer)| transfer.amount.nanos()).sum();
-        self.written_off += expired;
-        self.out_of_reach += expired;
+    /// Takes in that the store has forgotten the `lead` too. What was sent just after it is out of reach.
+    pub(super) fn lose_lead(&mut self, lead: TicketId) {
+        self.lanes.remove(&lane_of(lead));
+        self.joined.remove(&lead);
+        self.write_off_transfers(|to| to.previous() == Some(lead));
         self.tidy_up();
-        Loss { expired, unresolved: 0 }
+    }
+
+    /// A transfer to a ticket before the one at which its lane was joined may have gone anywhere since.
+    pub(super) fn write_off_skipped_transfers(&mut self) {
+        let joined = self.joined.clone();
+        self.write_off_transfers(|to| {
+            joined.iter().any(|it| lane_of(*it) == lane_of(to) && to < *it)
+        });
+    }
+
+    fn write_off_transfers(&mut self, is_lost: impl Fn(TicketId) -> bool) {
+        let lost = self.ahead.extract_if(.., |(to, _)| is_lost(*to));
+        let lost: u64 = lost.map(|(_, transfer)| transfer.amount.nanos()).sum();
+        for sum in [&mut self.written_off, &mut self.unbooked, &mut self.out_of_reach] {
+            *sum += lost;
+        }
+    }
+
+    /// What has been written off that the history has yet to hear of.
+    pub fn take_unbooked(&mut self) -> u64 {
+        std::mem::take(&mut self.unbooked)
     }
 
     /// Takes in that the lanes hold `surplus` more than the books say. Returns how much of that had

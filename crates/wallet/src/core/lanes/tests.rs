@@ -153,14 +153,15 @@ fn lanes_double_for_a_burst_at_one_fee_each() {
     }
 }
 
+fn check(world: &mut World) {
+    (world.now, world.looks) = (world.now + 1, 0);
+    world.start(Goal::Check(world.now));
+    world.finish();
+}
+
 /// Between bursts of any size and reserve, the wallet is put back to where it was before the burst.
 #[test]
 fn one_look_up_tells_a_wallet_whether_it_is_an_old_copy() {
-    let check = |world: &mut World| {
-        (world.now, world.looks) = (world.now + 1, 0);
-        world.start(Goal::Check(world.now));
-        world.finish();
-    };
     let (mut bursts, mut missed) = (0, 0);
     for seed in 0..100 {
         let mut world = World::new(seed, 365);
@@ -187,12 +188,9 @@ fn one_look_up_tells_a_wallet_whether_it_is_an_old_copy() {
     assert_eq!(missed, 0, "of {bursts}");
 }
 
-/// The manual's limit: one look-up can miss a snapshot from the middle of a burst. The wallet must
-/// then know that it has not asked about every lane, and catching up must be exact.
 #[test]
-fn a_snapshot_from_mid_burst_is_never_wrong_and_sure_of_it() {
+fn a_snapshot_from_mid_burst_shows_the_true_balance() {
     for later_calls in [0, 1, 10, 100] {
-        let mut missed = 0;
         for seed in 0..300 {
             let mut world = World::new(seed, 365);
             world.deposit(20 * DOLLAR);
@@ -211,22 +209,32 @@ fn a_snapshot_from_mid_burst_is_never_wrong_and_sure_of_it() {
             }
             let (truth, snapshot) = (world.totals(), snapshots.choose(&mut world.rng).unwrap());
             world.restore(snapshot);
-            let since = world.now + 1;
-            let check = |world: &mut World| {
-                world.now += 1;
-                world.start(Goal::Check(world.now));
-                world.finish();
-            };
             check(&mut world);
-            if world.totals() != truth {
-                missed += 1;
-                assert_ne!(world.lanes.unconfirmed(since), 0, "seed {seed}");
-                world.lanes.fall_behind();
-                check(&mut world);
-            }
             assert_eq!(world.totals(), truth, "seed {seed}");
+            check(&mut world);
+            assert_eq!(world.looks, 1, "seed {seed}: it asks about every lane again");
         }
-        println!("{missed} of 300 missed, with {later_calls} calls after the burst");
+    }
+}
+
+#[test]
+fn a_spend_that_never_arrived_does_not_hide_another_copys() {
+    for (is_refused, later) in [(false, 1), (true, 0), (true, 1), (false, 40)] {
+        let mut world = funded(DOLLAR);
+        let lane = *world.lanes.lanes.keys().next().unwrap();
+        let step = Step::Pay { lane, reserve: money(CENT), purpose: Purpose::Call };
+        let lost = begun(&mut world, step, 0);
+        if is_refused {
+            world.lanes.refused(lost.draft.ticket, 0, world.now);
+        }
+        let original = world.backup();
+        world.epoch += later;
+        world.call(CENT, CENT, false, Purpose::Call);
+        world.finish();
+        let truth = world.totals();
+        world.restore(&original);
+        check(&mut world);
+        assert_eq!(world.totals(), truth);
     }
 }
 

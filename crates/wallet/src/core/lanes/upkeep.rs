@@ -14,10 +14,7 @@ impl Lane {
 
     pub(super) fn is_ageing(&self, scene: &Scene) -> bool {
         scene.epoch.saturating_sub(self.born) >= scene.lifetime.div_ceil(2)
-            && self.is_worth_moving(scene)
-            // No renewal carries credit past the end of its generation.
-            && self.born < scene.schedule.named(self.generation(scene), scene.epoch)
-            && !self.left_behind
+            && self.is_older_than(scene.epoch, scene)
     }
 
     pub(super) fn merge_from(&self, source: &Lane) -> Option<Job> {
@@ -33,6 +30,10 @@ impl Lane {
     pub(super) fn was_asked_about(&self, since: Millis, scene: &Scene) -> bool {
         let asked = self.look.map(|look| look.at).max(self.failed_at);
         asked.is_some_and(|at| (since..=scene.now).contains(&at))
+    }
+
+    fn is_confirmed(&self, since: Millis) -> bool {
+        self.look.is_some_and(|look| look.at >= since && look.is_whole)
     }
 
     pub(super) fn cancel(&self, scene: &Scene) -> Option<Job> {
@@ -81,26 +82,38 @@ impl Lanes {
         })
     }
 
-    /// Collects, and then asks whether another copy of the wallet has spent from the next payer.
-    /// Asking about a second unspent ticket would show that the two have one owner (P2).
+    /// Collects, and then asks whether another copy of the wallet has spent from the next payer, or a
+    /// ticket that gateways have seen. Asking about a second unspent ticket would show that the two
+    /// have one owner (P2), so it asks about all only after an interruption.
     pub fn check(&self, since: Millis, scene: &Scene) -> Plan {
-        let asked = |lane: &Lane| lane.attempts.is_empty() && lane.was_asked_about(since, scene);
-        match self.collect(since, scene) {
-            Plan::Nothing if !self.lanes.values().any(asked) => {
-                let lane = self.next_payer(self.with_status(Status::Idle, scene), scene);
-                lane.map_or(Plan::Nothing, |lane| Job::Look { lane: lane.id() }.into())
-            }
-            plan => plan,
+        let plan = self.collect(since, scene);
+        if plan != Plan::Nothing {
+            return plan;
         }
+        let is_doubtful = |lane: &&Lane| {
+            matches!(self.status(lane, scene), Status::Idle | Status::Promised | Status::Held)
+                && (self.was_interrupted || !lane.attempts.is_empty())
+                && !lane.is_confirmed(since)
+                && lane.failed_at.is_none_or(|at| at < since)
+        };
+        let asked = |lane: &Lane| lane.attempts.is_empty() && lane.was_asked_about(since, scene);
+        let lane = self.lanes.values().find(is_doubtful).or_else(|| {
+            let payer = self.next_payer(self.with_status(Status::Idle, scene), scene);
+            payer.filter(|_| !self.lanes.values().any(asked))
+        });
+        lane.map_or(Plan::Nothing, |lane| Job::Look { lane: lane.id() }.into())
     }
 
-    /// The lanes with no spend out that no gateway has called unspent from `since` on.
+    /// For when [`Self::check`] has nothing more to ask.
+    pub fn checked(&mut self, since: Millis) {
+        self.was_interrupted &= self.failed_since(since);
+    }
+
+    /// The lanes with no spend running that no gateway has called unspent from `since` on.
     pub fn unconfirmed(&self, since: Millis) -> usize {
-        let confirmed = |lane: &Lane| lane.look.is_some_and(|look| look.at >= since);
-        self.lanes
-            .values()
-            .filter(|lane| lane.pending() == 0 && !lane.paid_out && !confirmed(lane))
-            .count()
+        let is_running = |lane: &Lane| lane.pending() > 0 && lane.may_be_claimed();
+        let lanes = self.lanes.values().filter(|lane| !lane.paid_out && !is_running(lane));
+        lanes.filter(|lane| !lane.is_confirmed(since)).count()
     }
 
     /// Whether a call is running that this copy of the wallet did not make.

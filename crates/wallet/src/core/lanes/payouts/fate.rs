@@ -68,7 +68,7 @@ impl Lanes {
         if !lane.paid_out && !is_own && shown.is_none_or(|claim| lane.has_sent(claim.salt)) {
             // Gateways of 0.3.0 show no claim, and catching up must get past their true word too.
             (lane.payout.is_rumoured, lane.unchecked, lane.failed_at) = (true, false, Some(now));
-            lane.look = Some(Look { at: now, in_progress: true });
+            lane.look = Some(Look { in_progress: true, ..Look::at(now) });
             self.tidy_up();
             return None;
         }
@@ -83,7 +83,7 @@ impl Lanes {
         }
         let lane = self.at(ticket).expect("it was just there");
         (lane.unchecked, lane.failed_at, lane.held_for) = (false, None, None);
-        (lane.left_behind, lane.look) = (false, Some(Look { at: now, in_progress: false }));
+        (lane.left_behind, lane.look) = (false, Some(Look::at(now)));
         // It will send nothing.
         self.end_holds_for(ticket);
         self.tidy_up();
@@ -112,7 +112,7 @@ impl Lanes {
             let was_believed = std::mem::take(&mut lane.paid_out);
             return was_believed.then(|| PayoutNews::Lapsed(payee, lane.funds()));
         }
-        (lane.unchecked, lane.look) = (false, Some(Look { at: scene.now, in_progress: false }));
+        (lane.unchecked, lane.look) = (false, Some(Look::at(scene.now)));
         lane.payout.asked_in = scene.epoch;
         // In an ended generation it would otherwise hold up the crossing for good.
         if !lane.is_current(scene) || scene.epoch > lane.paid_in().saturating_add(scene.lifetime) {
