@@ -91,6 +91,16 @@ fn honest_crossings_satisfy_the_recorded_constraints() {
     satisfy(Kind::Bridge, [crossing(), whole_leaf, least, Witness { epoch: 20, ..crossing() }]);
 }
 
+/// Known issue: closing it needs a new statement, and so new keys.
+#[test]
+#[should_panic(expected = "credit outlives its lifetime")]
+fn money_cannot_be_sent_to_a_lane_that_opens_in_a_far_off_epoch() {
+    let far_off = TicketId::first(first_spend().epoch + 1_000_000, 1);
+    let parked = Witness { send: Some((far_off, money(1))), ..first_spend() };
+    let violated = violated(Kind::Spend, &honest(Kind::Spend, &parked), None);
+    assert!(!violated.is_empty(), "credit outlives its lifetime");
+}
+
 fn satisfy(kind: Kind, witnesses: [Witness; 4]) {
     let recorded = statement(kind).record();
     for witness in witnesses {

@@ -2,6 +2,8 @@
 //!
 //! The model's store refuses to see a transfer destroyed, so each test checks that too.
 
+use quietmeter_credit::State;
+use quietmeter_protocol::Refund;
 use rand::RngExt;
 
 use super::crossing_tests::current;
@@ -281,4 +283,20 @@ fn no_gate_is_used_while_a_spend_of_an_expired_lane_may_yet_arrive() {
     world.start(Goal::Cancel(world.now));
     world.finish();
     assert_all_is_spendable(&mut world);
+}
+
+/// Known issue: a copy has nothing to check the state of another copy's spend against.
+#[test]
+#[should_panic(expected = "an altered state is believed")]
+fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend_too() {
+    let mut world = funded(DOLLAR);
+    let (backup, lane) = (world.backup(), holding(&world, DOLLAR));
+    let spent = world.lanes.lanes[&lane].ticket;
+    renew(&mut world, lane);
+    put_back(&mut world, &backup);
+    let (_, ticket, state) = world.store.ticket(spent).unwrap();
+    let ticket = RefundTicket { refund: Refund { state: 99.into(), ..ticket.refund }, ..ticket };
+    let robbed = State { left: money(CENT), ..state };
+    let settled = world.lanes.settle((spent, ticket, robbed), None, world.now);
+    assert!(settled.is_err(), "an altered state is believed");
 }
