@@ -120,11 +120,15 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A mistyped port meant port 80](bug-bad-port-means-80.md)
 - [The shipped balancer dropped paid replies and listed headers](bug-balancer-drops-listed-header.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](bug-busy-http2-backend.md)
+- [Reported tokens were billed twice](bug-cache-billed-twice.md)
+- [After a restore, a cache served the lost tree](bug-cache-keeps-lost-tiles.md)
 - [A full refund was read as "did not run"](bug-call-run-again.md)
 - [A wallet that had ever withdrawn could not catch up while the ledger was down](bug-catch-up-needs-ledger.md)
 - [Chaos stalled healthy links on a busy machine](bug-chaos-cut-stalls-bystanders.md)
+- [Failures were billed as work, and work as failure](bug-charged-for-nothing.md)
 - [The checkout both refunded and funded a payment, or did neither](bug-checkout-old-orders.md)
 - [Half a reply arrived as a whole one, and a 204 arrived with a body](bug-cut-reply-looks-whole.md)
+- [A reply that an orderly close had cut looked whole](bug-dead-backend-stream-ends-well.md)
 - [A dead shard was a final error behind a relay](bug-dead-shard-final-error.md)
 - [Cheap calls starved a dear one](bug-dear-call-starves.md)
 - [`deposit` said "nothing changed" of what it had just done](bug-deposit-says-nothing-changed.md)
@@ -132,30 +136,48 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Exact reserves linked a wallet's calls](bug-exact-reserve-links-calls.md)
 - [One unsigned `paid_out` emptied the balance and linked the next calls](bug-false-paid-out.md)
 - [False proofs from a relay's users got its other users refused](bug-false-proofs-crowd-relay.md)
+- [Fixed waits that a slow link always missed](bug-far-gateway-never-sees-roots.md). Not wholly fixed
+- [A healthy ledger refused deposits when over 32 came at once](bug-few-deposits-at-once-refused.md)
+- [A name whose first address was silent was never reached](bug-first-address-silent.md)
 - [With five replicas, shards stayed shut beside a working majority](bug-five-replicas-two-benched-stay-shut.md)
+- [An answer in an unexpected shape was nearly free](bug-free-embeddings.md)
+- [A job whose units were not reported cost the base fee](bug-free-transcription.md)
 - [A GET with a body made one caller get another's answer](bug-get-body-swaps-answers.md)
 - [A sound compressed reply was lost, and charged in full](bug-gzip-piece-breaks-reply.md)
+- [A provider could tag a wallet with a header](bug-header-tag.md)
 - [The wallet gave calls up by the clock](bug-hiccup-pays-for-nothing.md)
 - [Callers who paid nothing took a gateway past its memory](bug-http2-memory.md)
+- [A provider got an app's user ids past the wallet](bug-identity-fields-by-other-path.md)
 - [`provision` took a PEM file with which the gateway could not start](bug-indented-pem.md)
 - [`--instead-of` forgot the first voucher, paid twice, or took the whole balance](bug-instead-of-pays-twice.md)
 - [A caller could read the backend's key](bug-key-shows-in-pieces.md)
 - [A relay that was 2 s behind threw away paid answers](bug-late-relay-loses-calls.md)
+- [A ledger node with a new address never rejoined](bug-ledger-address-change.md)
+- [Nodes exited over a passing shortage](bug-ledger-exits-on-failing-sync.md)
+- [A few restarts of the ledger stopped every running wallet](bug-ledger-restarts-stop-wallets.md)
+- [Headers that were too long looked like an outage](bug-long-head-looks-like-outage.md)
 - [One unpaid request cut everybody's running calls](bug-long-path-breaks-others.md)
 - [When a region lost power, refunds took over 10 s](bug-lost-region-delays-refund.md)
 - [A voucher or code that was pasted from mail was refused](bug-mail-wraps-voucher.md)
 - [The day's cap let too much through, or nothing](bug-max-day-processes.md)
 - [A copy of the wallet spent a merge's target](bug-merge-lost.md). Not wholly fixed
+- [A server's own certificate was taken for an authority](bug-named-certificate-signs-others.md)
+- [The gateway and its backend read one request differently](bug-nested-repeated-key.md)
 - [A new model's prompts went to the default backend](bug-new-model-goes-to-wrong-backend.md)
 - [A wallet could go back one root and no more](bug-no-fallback-after-two-roots.md)
 - [A crossing used up a gate that other money needed](bug-old-backup-burns-gate.md). Not wholly fixed
+- [An old `wallet` file changed or erased the owner's relay or proxy](bug-old-file-drops-chosen-relay.md)
+- [A wallet that had ever withdrawn could not cross a switch while the ledger was down](bug-old-payout-needs-ledger.md). Not wholly fixed
 - [One crash while a seat moved shut shards until that node returned](bug-one-crash-during-drain-shuts-shards.md)
 - [One cut link had a running call refunded](bug-one-cut-link-makes-calls-free.md)
 - [In an outage, calls took minutes to fail](bug-outage-queues-calls.md)
+- [A provider got round the limit on price rises](bug-price-guard-by-other-path.md)
+- [A running proxy paid a thirtyfold rise unseen](bug-price-rise-paid-unseen.md)
 - [How the proxy's connections ended](bug-proxy-cut-reply-looks-whole.md)
 - [Across a rotation and a restore, a payout was neither paid nor returned](bug-redemption-lost.md). Not wholly fixed
 - [After a stall of the store, repeating `withdraw` took the money twice](bug-refused-payout-made-twice.md)
 - [Relayed calls used up a gateway's descriptors](bug-relayed-calls-use-up-descriptors.md)
+- [A relay that was set up or renewed by the manual reached no gateway](bug-renewal-strands-relay.md)
 - [`reopen` forgot calls from before the time that it printed](bug-reopen-window-too-short.md)
 - [The wallet guessed where a reply came from](bug-reply-without-ticket-dropped.md)
 - [A restore funded deposits that had been refused](bug-restore-funds-refused.md)
@@ -166,18 +188,26 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`revoke` succeeded while the revoked gateway went on selling](bug-revoked-gateway-goes-on.md)
 - [The rotation after a theft could switch to the stolen seed](bug-rotate-now-reuses-seed.md)
 - [A route that became free ran again and again](bug-route-made-free-runs-again.md)
+- [JSON-RPC answers reached the app under other calls' ids](bug-rpc-wrong-ids.md)
+- [Any user of the machine could spend through `wallet run`](bug-run-open-to-other-users.md)
 - [A cut reply had SDKs pay twice](bug-sdk-pays-twice-for-cut-reply.md)
 - [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md)
 - [The secret alone lost a young deposit that was merged into an old lane](bug-secret-misses-young-deposit.md)
+- [`serve` exited if it started offline after a change of key](bug-serve-exits-after-rotation.md)
 - [A cut of 3.5 s cost a gateway its running calls' charges](bug-short-cut-makes-calls-free.md)
 - [When open links fell silent, a deposit took 9 to 21 s](bug-silent-links-hide-deposits.md)
+- [A leader that was slow, or whose clock had stopped, kept the lead](bug-slow-leader-stops-ledger.md)
 - [A request that had run was sent again, or the app was told to send it again](bug-spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](bug-spent-ticket-called-unspent.md)
 - [`status` and `node` went by the topology where the ledger knows better](bug-status-dead-member.md)
 - [`status` was healthy while calls were refused, or an audit had failed](bug-status-healthy-on-full-disks.md)
+- [A restore's pause of payouts did not show](bug-status-hidden-pause.md)
 - [A stopped call was charged too little or too much](bug-stop-behind-backlog-underpays.md)
+- [A stopped or broken call cost more than the finished one, or far less than its work](bug-stop-costs-more.md)
 - [One message from a store node expired all credit, or spoilt every later restore](bug-store-sets-epoch.md)
+- [Two store nodes on outdated disks let spends run twice](bug-two-old-disks-run-twice.md)
 - [An unread answer kept its lane](bug-unread-answer-blocks-wallet.md)
+- [An upload silently lost its type](bug-upload-loses-type.md)
 - [Large uploads made a gateway close a relay's shared connection](bug-uploads-drop-relay-link.md)
 - [The money in a voucher that was never redeemed could not come back](bug-voucher-lost.md)
 - [`withdraw` took only a part, or gave a false reason for failing](bug-withdraw-all.md)

@@ -16,4 +16,5 @@ private interface comes up after the node. So the node stops, and its error name
 **Tests.** `bind_moves_neither_the_admin_nor_the_billing_port` and `connections_that_show_no_certificate_keep_no_deposit_out`. Both failed before.
 
 **Cost.** An upgrade step for hosts behind NAT or in containers, and for those whose `/etc/hosts` maps their own name to loopback. The last kind starts, and logs a warning.
+A tester of the fix met the first kind before the changelog had the step (`upgrade-stops-node-behind-nat`).
 A check that asked `localhost` must now ask the named address. The admin port still has 64 places, for those who can reach it.

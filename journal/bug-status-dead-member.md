@@ -11,7 +11,8 @@
 **Cause.** Who serves is recorded twice, in the topology and in the ledger, and nothing compared the two.
 
 **Fix.** `operator/members.rs` does. A member or seated store node that is unlisted, or listed at another address or region, makes the cluster unhealthy.
-A listed ledger node that is no member is a note, and its own state no longer counts. `drain`, `vouch` and `write-off` take the ledger's names too.
+A listed ledger node that is no member is a note, and its own state no longer counts. A ledger of fewer than three members is unhealthy: the first version forgot that, and a tester saw it.
+`drain`, `vouch` and `write-off` take the ledger's names too.
 
 **What lost.** `provision` could refuse a changed region by comparing with the old bundle. But a bundle of 0.3.0 may already hold the wrong one, and putting it right would then be refused.
 

@@ -217,9 +217,13 @@ impl Bundle {
             files::subdirectories(nodes)?.into_iter().filter_map(|it| Self::open(&it).ok());
         let bundles: Vec<_> = opened.collect();
         for NodeSettings { node, pools, .. } in bundles.iter().map(|it| &it.settings) {
+            let typed = topology.node(&node.name).ok().and_then(|it| it.backend_url.as_ref());
+            let typed = typed.unwrap_or(&topology.backend.url);
+            let is_listed = topology.node(&node.name).is_ok();
             ensure!(
-                Pool::route_alike(pools, &Self::pools_of(topology, node)),
-                "the pools of {} have changed, and new prices may need them: bring secrets/ back",
+                Pool::route_alike(pools, &Self::pools_of(topology, node))
+                    && node.backend_url.as_ref().is_none_or(|url| url == typed || !is_listed),
+                "the backends or pools of {} have changed, and new prices may need them: bring secrets/ back",
                 node.name
             );
         }

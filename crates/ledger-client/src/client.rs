@@ -90,6 +90,13 @@ impl LedgerClient {
         Self { patience, ..self }
     }
 
+    /// Runs `call`, and says whether a try went unanswered meanwhile. Such a try may have taken effect,
+    /// so an answer of "done before" may then be about this very call.
+    pub async fn noting_retries<T>(&self, call: impl Future<Output = T>) -> (T, bool) {
+        let before = self.turn.load(Ordering::Relaxed);
+        (call.await, self.turn.load(Ordering::Relaxed) != before)
+    }
+
     /// Founds the ledger, which needs all its nodes running and empty, and returns once all serve.
     /// On a ledger that exists it changes nothing. Operator only.
     ///

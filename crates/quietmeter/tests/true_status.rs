@@ -120,7 +120,12 @@ async fn nodes_are_drained_by_the_ledgers_names_and_the_cluster_is_then_healthy(
     }
     let said = quietmeter(&testbed, &["node", "drain", "store-9"]).unwrap_err().to_string();
     assert!(said.contains("neither the topology nor the ledger"), "{said}");
-    testbed.until_healthy().await
+    testbed.until_healthy().await?;
+
+    quietmeter(&testbed, &["node", "drain", "ledger-2"])?;
+    let is_named =
+        async || Ok(says(&testbed.operator.status().await, "too few members").then_some(()));
+    eventually("a ledger of two is named", is_named).await
 }
 
 #[tokio::test]
@@ -167,4 +172,21 @@ async fn a_gateway_takes_no_new_prices_while_its_pools_wait_for_a_restart() -> R
     testbed.process("gateway-0").kill();
     testbed.process("gateway-0").start()?;
     eventually("it sells the model", async || Ok(sells().await.filter(|it| *it))).await.map(drop)
+}
+
+#[tokio::test]
+async fn of_overlapping_deposits_to_one_code_only_one_says_plainly_that_it_was_made() -> Result<()>
+{
+    let testbed = common::start(Shape::default()).await;
+    for _ in 0..3 {
+        let code = new_code(&testbed).to_string();
+        let said = std::thread::scope(|scope| {
+            let runs =
+                [(); 6].map(|()| scope.spawn(|| quietmeter(&testbed, &["deposit", &code, "5"])));
+            runs.map(|run| run.join().unwrap().unwrap())
+        });
+        assert!(said.iter().filter(|it| it.trim() == "deposited $5.00").count() <= 1, "{said:?}");
+        assert!(said.iter().any(|it| it.starts_with("deposited $5.00")), "{said:?}");
+    }
+    Ok(())
 }

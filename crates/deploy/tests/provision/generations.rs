@@ -98,6 +98,9 @@ fn prices_change_nothing_but_the_price_files_whether_or_not_the_secrets_are_at_h
     assert_eq!(Cluster::reprice_without_secrets(root).unwrap().len(), 2);
     assert_eq!(changed(&before, root), expected);
     assert!(!root.join("secrets").exists());
+
+    fs::write(Cluster::topology_path(root), sample().replace("models.internal", "new")).unwrap();
+    assert!(cause(Cluster::reprice_without_secrets(root)).contains("backends or pools"));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use quietmeter_deploy::{Cluster, NodeRole};
-use quietmeter_ledger_client::{CodeState, Routine};
+use quietmeter_ledger_client::{CodeState, Deposit, Routine};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_shardmap::{Command as Change, Concern, Member};
 use quietmeter_transport::Role;
@@ -133,10 +133,17 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Deposit { at, code, amount } => {
-                let receipt = at.operator()?.deposit(code, amount).await?;
-                print(match receipt.repeated {
-                    true => format!("this code was already funded with {amount}; nothing changed"),
+                let Operator { ledger, .. } = &at.operator()?;
+                let was_funded = matches!(ledger.check_code(code).await?, CodeState::Funded { .. });
+                let deposit = ledger.deposit(Deposit { code, amount });
+                let (receipt, has_retried) = ledger.noting_retries(deposit).await;
+                print(match receipt?.repeated {
                     false => format!("deposited {amount}"),
+                    true if has_retried && !was_funded => format!(
+                        "deposited {amount}, unless another deposit for this code was made in the \
+                         same moment: the ledger's first answer was lost"
+                    ),
+                    true => format!("this code was already funded with {amount}; nothing changed"),
                 })
             }
             Self::CheckCode { at, code } => match at.operator()?.ledger.check_code(code).await? {

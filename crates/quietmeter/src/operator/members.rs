@@ -7,7 +7,7 @@ use quietmeter_deploy::{NodeRole, Topology};
 use quietmeter_ledger_client::Status as Reported;
 use quietmeter_shardmap::{Concern, Duty, Severity};
 
-use super::status::some_of;
+use super::status::{degraded, some_of};
 
 /// How a name can differ, and what to do.
 type Difference = (&'static str, Severity, &'static str);
@@ -69,7 +69,13 @@ pub fn concerns(topology: &Topology, reported: &Reported) -> Vec<Concern> {
         problem: format!("{what}: {}", some_of(&names)),
         advice: advice.into(),
     };
-    groups.into_iter().map(describe).collect()
+    let mut concerns: Vec<_> = groups.into_iter().map(describe).collect();
+    if let few @ ..3 = reported.members.len() {
+        let problem = format!("the ledger has too few members to lose one: {few}");
+        concerns
+            .push(degraded(problem, "Start a ledger node, and run `quietmeter node add` for it."));
+    }
+    concerns
 }
 
 /// The role of a node that the topology no longer lists.

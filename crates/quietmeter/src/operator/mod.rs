@@ -19,7 +19,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use quietmeter_deploy::{Cluster, NodeRole};
-use quietmeter_ledger_client::{CodeState, Deposit, LedgerClient, Receipt};
+use quietmeter_ledger_client::{Deposit, LedgerClient, Receipt};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_transport::{Credentials, Role};
 
@@ -64,11 +64,8 @@ impl Operator {
         Ok(true)
     }
 
-    /// Returns once a published root holds the deposit. It is `repeated` only if the code was funded
-    /// before this call, and not if the client had to send it twice.
+    /// Returns once a published root holds the deposit.
     pub async fn deposit(&self, code: DepositCode, amount: Money) -> Result<Receipt> {
-        let was_funded = matches!(self.ledger.check_code(code).await?, CodeState::Funded { .. });
-        let receipt = self.ledger.deposit(Deposit { code, amount }).await?;
-        Ok(Receipt { repeated: receipt.repeated && was_funded, ..receipt })
+        Ok(self.ledger.deposit(Deposit { code, amount }).await?)
     }
 }
