@@ -7,6 +7,7 @@
 
 mod coordinator;
 mod encoding;
+mod epochs;
 mod key;
 pub mod limits;
 mod message;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, ShardMap};
-use quietmeter_store_core::{Caller, PeerMessage, Question, ReplicaAnswer, Reply, Request, Terms};
+use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_store_link::{Inbox, Post};
 use quietmeter_transport::{Credentials, Link, Role, Sender, serve};
@@ -29,11 +29,17 @@ enum News {
     Closed(Caller, Option<NodeId>),
 }
 
-/// The latest epoch in which a gateway may write: so far `ahead` of what the ledger has `told`.
+/// The latest epoch in which a gateway or peer may write: so far `ahead` of what the ledger has `told` (K2).
 #[derive(Clone)]
 pub struct Latest {
     pub told: watch::Receiver<Epoch>,
     pub ahead: Epoch,
+}
+
+impl Latest {
+    pub fn epoch(&self) -> Epoch {
+        self.told.borrow().saturating_add(self.ahead)
+    }
 }
 
 /// Dropping it ends every link.
@@ -133,10 +139,9 @@ async fn attend(
                 if request.is_audit() != (role == Role::Operator) {
                     return Err(Forbidden);
                 }
-                // K2. A record of a far epoch would never expire, whatever was done about its writer.
-                let epoch = latest_epoch(&request);
+                let epoch = request.latest_epoch();
                 if epoch > allowed {
-                    allowed = latest.told.borrow().saturating_add(latest.ahead);
+                    allowed = latest.epoch();
                 }
                 if epoch <= allowed {
                     return Ok(Some(Heard::Request(caller, request)));
@@ -160,23 +165,6 @@ async fn attend(
         }
     }
     inbox.send(News::Closed(caller, node)).await;
-}
-
-/// The latest epoch that a request would have a replica write down.
-fn latest_epoch(request: &Request) -> Epoch {
-    let of = |terms: &Terms| terms.epoch.max(terms.floor);
-    match request {
-        Request::Ask { question, .. } => match question {
-            Question::Claim(terms) | Question::Prepare { terms, .. } => of(terms),
-            Question::Accept { terms, accepted } => of(terms).max(accepted.settlement.epoch),
-            Question::LookUp(_) => 0,
-        },
-        Request::Decided { settlement, .. } => settlement.epoch,
-        Request::Release { .. }
-        | Request::Running(_)
-        | Request::Audit { .. }
-        | Request::Inspect { .. } => 0,
-    }
 }
 
 /// A message that the caller's role may not send.

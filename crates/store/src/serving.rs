@@ -50,6 +50,7 @@ pub struct Serving {
     node: Node<Disk>,
     clock: Clock,
     ledger: Ledger,
+    latest: Latest,
     callers: Callers,
     searches: Searches,
     peers: Mesh<PeerMessage>,
@@ -72,6 +73,7 @@ impl Serving {
         epochs_ahead: Epoch,
     ) -> Self {
         let map = ledger.maps.borrow_and_update().clone();
+        let latest = Latest { told: ledger.epochs.clone(), ahead: epochs_ahead };
         let mut serving = Self {
             id,
             node: Node::new(0, id, rand::random(), map.clone(), disk),
@@ -80,8 +82,9 @@ impl Serving {
                 listener,
                 credentials.clone(),
                 ledger.maps.clone(),
-                Latest { told: ledger.epochs.clone(), ahead: epochs_ahead },
+                latest.clone(),
             ),
+            latest,
             peers: Mesh::new(credentials).pinging_every(PEER_PING),
             ledger,
             searches: Searches::new(),
@@ -253,6 +256,9 @@ impl Serving {
     }
 
     fn hear_peer(&mut self, tick: Tick, node: NodeId, message: PeerMessage) {
+        if message.latest_epoch() > self.latest.epoch() {
+            return;
+        }
         // Any message may be lost. The node asks again, and so goes on copying once there is room.
         if let PeerMessage::Fetched { fetched: Fetched::Settled(_) | Fetched::Sealed(_), .. } =
             message

@@ -4,6 +4,7 @@
 mod common;
 mod operator;
 mod spender;
+mod store_thief;
 mod thief;
 
 use anyhow::{Result, ensure};

@@ -33,15 +33,12 @@ pub struct Spender {
 #[derive(Clone)]
 pub struct Offer {
     target: &'static str,
+    body: String,
     pub spend: Spend,
 }
 
 pub fn dollars(amount: &str) -> Money {
     amount.parse().expect("it is an amount")
-}
-
-fn body(target: &str) -> String {
-    if target == CHAT { chat("hello") } else { String::new() }
 }
 
 impl Spender {
@@ -117,12 +114,25 @@ impl Spender {
         target: &'static str,
         filed: Epoch,
     ) -> Result<Offer> {
+        let body = if target == CHAT { chat("hello") } else { String::new() };
+        self.offer_body(key, witness, target, body, filed)
+    }
+
+    pub fn offer_body(
+        &self,
+        key: Key,
+        witness: &Witness,
+        target: &'static str,
+        body: String,
+        filed: Epoch,
+    ) -> Result<Offer> {
         let headers: [&[u8]; 3] = [b"application/json", b"", b""];
         let digest =
-            request_digest(&self.deployment.id(), "POST", target, headers, body(target).as_bytes());
+            request_digest(&self.deployment.id(), "POST", target, headers, body.as_bytes());
         let (claim, proof) = self.provers[&key].prove(witness, digest)?;
         Ok(Offer {
             target,
+            body,
             spend: Spend { height: self.height, claim: Claim { epoch: filed, ..claim }, proof },
         })
     }
@@ -141,7 +151,7 @@ impl Spender {
 
 impl Offer {
     pub async fn once(&self, gateway: &str) -> Result<Response<Bytes>> {
-        fetch::pay(&format!("{gateway}{}", self.target), &self.spend, &body(self.target)).await
+        fetch::pay(&format!("{gateway}{}", self.target), &self.spend, &self.body).await
     }
 
     /// Sends it until it is not told to try again.

@@ -17,11 +17,11 @@ use quietmeter_store_client::{ClaimOutcome, StoreClient};
 use crate::spender::{Key, Offer, Spender, dollars};
 use crate::{common, quietmeter};
 
-const OLD: Key = (0, Statement::Spend);
-const NEW: Key = (1, Statement::Spend);
-const BRIDGE: Key = (1, Statement::Bridge);
+pub const OLD: Key = (0, Statement::Spend);
+pub const NEW: Key = (1, Statement::Spend);
+pub const BRIDGE: Key = (1, Statement::Bridge);
 /// The first epoch of generation 1.
-const E: Epoch = 2;
+pub const E: Epoch = 2;
 const FORTUNE: &str = "1000000";
 
 struct Thief {
@@ -94,15 +94,15 @@ impl Thief {
     }
 }
 
-fn rich() -> State {
+pub fn rich() -> State {
     State { left: dollars(FORTUNE), ..State::default() }
 }
 
-fn gate(leaf: TicketId) -> TicketId {
+pub fn gate(leaf: TicketId) -> TicketId {
     leaf.gate(E).expect("it was opened before the switch")
 }
 
-fn unprovable(offer: Result<Offer>) -> ProveError {
+pub fn unprovable(offer: Result<Offer>) -> ProveError {
     offer.err().expect("it was proved").downcast().expect("the prover refused")
 }
 

@@ -3,6 +3,7 @@
 mod benching;
 mod costs;
 mod leases;
+mod liars;
 mod marks;
 mod pitfalls;
 mod reopening;

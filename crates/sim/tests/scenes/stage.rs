@@ -252,7 +252,7 @@ impl Stage {
         slot: Slot,
         question: Question,
     ) -> ReplicaAnswer {
-        let (now, peer) = (self.now, NodeId(self.processes[pid].0.0 + 1));
+        let (now, peer) = (self.now, NodeId((self.processes[pid].0.0 + 1) % 3));
         let request = PeerMessage::Request(Request::Ask { tag, slot, question });
         self.node(pid).on_peer(now, peer, request);
         let answer = self.outputs(pid).into_iter().find_map(|output| match output {

@@ -9,6 +9,7 @@ mod io;
 mod leases;
 mod marking;
 mod membership;
+mod peers;
 mod pull;
 mod replica;
 mod round;
@@ -138,7 +139,13 @@ impl<S: Storage> Node<S> {
 
     pub fn on_peer(&mut self, now: Tick, from: NodeId, message: PeerMessage) {
         self.io.now = now;
-        self.hear(from, message);
+        if self.believes(from, &message) {
+            self.hear(from, message);
+        } else if let PeerMessage::Fetch { tag, shard, .. } = message {
+            // It may only be ahead of this node's map, and then soon asks again.
+            let fetched = Fetched::OtherView(None);
+            self.io.send(Output::Peer(from, PeerMessage::Fetched { tag, shard, fetched }));
+        }
         self.settle_down();
     }
 

@@ -6,6 +6,7 @@ mod filling;
 mod hangs;
 mod moves;
 mod payouts;
+mod peers;
 mod replays;
 mod returns;
 mod searches;

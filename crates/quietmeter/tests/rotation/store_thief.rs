@@ -1,0 +1,151 @@
+//! A depositor has one store node's certificate. It comes with neither the refund key nor the store key.
+
+use anyhow::{Context, Result};
+use quietmeter::fetch;
+use quietmeter::local::Shape;
+use quietmeter_circuit::{ProveError, Witness};
+use quietmeter_credit::TicketId;
+use quietmeter_deploy::Bundle;
+use quietmeter_lab::{CHAT, Testbed, chat, eventually};
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, REFUNDS_PATH};
+use quietmeter_protocol::{Money, RefundTicket, Salt};
+use quietmeter_store_core::{Fetch, Fetched, PeerMessage, Request, Settlement, Slot, Terms};
+use quietmeter_store_link::wire::{Frame, PROTOCOL};
+use quietmeter_transport::{Credentials, Endpoint, Link, Role, connect};
+
+use crate::spender::{Spender, dollars};
+use crate::thief::{BRIDGE, E, NEW, OLD, gate, rich, unprovable};
+use crate::{common, quietmeter};
+
+const ROBBED: &str = "store-2";
+const DEPOSIT: &str = "5";
+
+struct Heist {
+    testbed: Testbed,
+    spender: Spender,
+    stolen: Credentials,
+    leaf: TicketId,
+    /// For the first spend of `leaf`, with a state of his own choosing.
+    ticket: RefundTicket,
+}
+
+async fn links(testbed: &Testbed, stolen: &Credentials) -> Result<Vec<Link>> {
+    let (map, mut links) = (testbed.operator.ledger.status().await?.map, Vec::new());
+    for (_, node) in map.nodes().filter(|(_, node)| node.spec.name != ROBBED) {
+        let (name, address) = (node.spec.name.clone(), node.spec.address.clone());
+        links
+            .push(connect(stolen, &Endpoint { name, role: Role::Store, address }, PROTOCOL).await?);
+    }
+    Ok(links)
+}
+
+/// Reads a replica's undecided records, as a peer that rejoins would.
+async fn find(testbed: &Testbed, link: &mut Link, salt: Salt) -> Result<Option<(Slot, Terms)>> {
+    for (shard, view) in testbed.operator.ledger.status().await?.map.shards() {
+        let fetch = Fetch::Open { view: view.clone(), after: None };
+        link.sender.send(&Frame::Message(PeerMessage::Fetch { tag: 1, shard, fetch }))?;
+        let fetched = loop {
+            if let Frame::Message(PeerMessage::Fetched { fetched, .. }) =
+                link.receiver.receive().await?
+            {
+                break fetched;
+            }
+        };
+        if let Fetched::Open { records, .. } = fetched
+            && let Some((key, record)) = records.iter().find(|(_, it)| it.terms.salt == salt)
+        {
+            return Ok(Some((Slot { shard, key: *key }, record.terms)));
+        }
+    }
+    Ok(None)
+}
+
+impl Heist {
+    /// He makes a slow call of his own, finds its record by its salt, and marks it decided.
+    async fn commit() -> Result<Self> {
+        let mut testbed = common::start(Shape::default()).await;
+        let (gateway, mut spender) = (testbed.gateways().remove(0), Spender::new(&testbed));
+        let stolen = Bundle::open(&testbed.operator.cluster.bundle_path(ROBBED))?.credentials()?;
+        testbed.process(ROBBED).kill();
+        let leaf = spender.deposit_everywhere(&testbed, 1, DEPOSIT).await?;
+        spender.fetch_key(&gateway, OLD).await?;
+        let (witness, body) = (spender.witness(leaf, leaf, 0, 1), chat("[sim tokens=8 pace=60s]"));
+        let slow = spender.offer_body(OLD, &witness, CHAT, body, 1)?;
+        let claim = slow.spend.claim;
+
+        let minting = async {
+            let mut links = links(&testbed, &stolen).await?;
+            let (slot, terms) = eventually("his claim is found", async || {
+                find(&testbed, &mut links[0], claim.salt).await
+            })
+            .await?;
+            // The refund is no more than the reserve, so no bound on amounts would stop this.
+            let state = spender.secret.seal(leaf, claim.salt, &rich());
+            let settlement = Settlement { state, ..terms.charged(Money::ZERO) };
+            for link in &links {
+                link.sender.send(&Frame::Message(PeerMessage::Request(Request::Decided {
+                    slot,
+                    settlement,
+                })))?;
+            }
+            let look_up = format!("{gateway}{REFUNDS_PATH}{}?epoch=1", claim.nullifier.0);
+            eventually("his ticket is signed", async || {
+                Ok(fetch::ticket(&fetch::get(&look_up).await?).ok())
+            })
+            .await
+        };
+        let calling = async {
+            slow.to(&gateway).await?;
+            std::future::pending().await
+        };
+        let ticket =
+            tokio::select! { ticket = minting => ticket?, failed = calling => return failed };
+        Ok(Self { testbed, spender, stolen, leaf, ticket })
+    }
+}
+
+/// Still open: see `journal/bug-stolen-store-certificate.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "one store node's certificate has minted credit")]
+async fn one_store_nodes_certificate_mints_nothing() {
+    let Heist { spender, leaf, ticket, testbed: _running, .. } = Heist::commit().await.unwrap();
+    let held = spender.kept(leaf, &ticket).unwrap();
+    assert!(held <= dollars(DEPOSIT).nanos(), "one store node's certificate has minted credit");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_revoke_and_rotate_he_keeps_no_more_than_he_deposited() -> Result<()> {
+    let Heist { testbed, mut spender, stolen, leaf, ticket } = Heist::commit().await?;
+    let gateway = testbed.gateways().remove(0);
+    quietmeter(&testbed, &["revoke", ROBBED]).await?;
+    eventually("his certificate is refused", async || {
+        let Ok(mut links) = links(&testbed, &stolen).await else { return Ok(Some(())) };
+        Ok(find(&testbed, &mut links[0], 0).await.err().map(drop))
+    })
+    .await?;
+    quietmeter(&testbed, &["rotate", "--now"]).await?;
+    for key in [NEW, BRIDGE] {
+        spender.fetch_key(&gateway, key).await?;
+    }
+
+    // His fortune buys nothing, under either key.
+    let next = leaf.next().context("it is the first")?;
+    let fortune = Witness { carried: Some(ticket), ..spender.witness(next, leaf, 1, 1) };
+    let refused = spender.offer(OLD, &fortune, CHAT, E)?.to(&gateway).await?;
+    assert_eq!(fetch::refusal(&refused), Some(Code::GenerationEnded));
+    assert!(
+        spender.offer(NEW, &Witness { epoch: E, floor: E, ..fortune.clone() }, CHAT, E).is_err()
+    );
+
+    // He can send it to his deposit's gate, where none of it gets through.
+    let moved = Witness { send: Some((gate(leaf), dollars("1000"))), ..fortune };
+    let sent = spender.offer(OLD, &moved, BUILT_IN_PATH, E)?.served(&gateway).await?;
+    let at_gate =
+        Witness { transferred: Some((next, sent)), ..spender.witness(gate(leaf), leaf, E, E) };
+    assert_eq!(unprovable(spender.offer(NEW, &at_gate, CHAT, E)), ProveError::ForeignRefund);
+    assert_eq!(
+        unprovable(spender.offer(BRIDGE, &at_gate, BRIDGE_PATH, E)),
+        ProveError::OverTheDeposit
+    );
+    Ok(())
+}

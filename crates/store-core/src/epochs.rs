@@ -1,0 +1,58 @@
+//! K2: the latest epoch that a message could have a replica write down.
+//!
+//! A record of a far epoch would never expire, whatever was done about its writer.
+
+use quietmeter_protocol::Epoch;
+
+use crate::{Accepted, Fetched, PeerMessage, Question, Record, ReplicaAnswer, Request, Terms};
+
+fn of_claim(terms: &Terms, accepted: Option<Accepted>) -> Epoch {
+    terms.epoch.max(terms.floor).max(accepted.map_or(0, |accepted| accepted.settlement.epoch))
+}
+
+fn of_record(record: &Record) -> Epoch {
+    of_claim(&record.terms, record.accepted)
+}
+
+impl Request {
+    pub fn latest_epoch(&self) -> Epoch {
+        match self {
+            Self::Ask { question, .. } => match question {
+                Question::Claim(terms) | Question::Prepare { terms, .. } => of_claim(terms, None),
+                Question::Accept { terms, accepted } => of_claim(terms, Some(*accepted)),
+                Question::LookUp(_) => 0,
+            },
+            Self::Decided { settlement, .. } => settlement.epoch,
+            Self::Release { .. } | Self::Running(_) | Self::Audit { .. } | Self::Inspect { .. } => {
+                0
+            }
+        }
+    }
+}
+
+impl PeerMessage {
+    pub fn latest_epoch(&self) -> Epoch {
+        let latest = match self {
+            Self::Request(request) => Some(request.latest_epoch()),
+            // A sweep passes these on to every replica.
+            Self::Reply(reply) => match &reply.answer {
+                ReplicaAnswer::Promised(accepted) => accepted.map(|it| it.settlement.epoch),
+                ReplicaAnswer::Open { record, .. } => Some(of_record(record)),
+                ReplicaAnswer::Decided(settlement) => Some(settlement.epoch),
+                _ => None,
+            },
+            Self::Fetched { fetched: Fetched::Open { records, .. }, .. } => {
+                records.iter().map(|(_, record)| of_record(record)).max()
+            }
+            Self::Fetched { fetched: Fetched::Settled(page), .. } => {
+                page.settlements.iter().map(|(_, settlement)| settlement.epoch).max()
+            }
+            // A sealed file is taken for the epoch that the summary lists it under.
+            Self::Fetched { fetched, .. } => {
+                fetched.summary().and_then(|it| it.filed.iter().map(|(epoch, _)| *epoch).max())
+            }
+            Self::Fetch { .. } | Self::Copied { .. } => None,
+        };
+        latest.unwrap_or(0)
+    }
+}
