@@ -116,7 +116,6 @@ async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it() -> Result<()> {
 /// One node's engine with its default batches, and wallets whose conversations grow dearer by turns.
 #[test]
 fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -> Result<()> {
-    let hasty = |path: &Path| Config { log_age: Duration::from_millis(200), ..Config::new(path) };
     for (traffic, wallets, calls) in [("thin", 48, 3_000), ("heavy", 500, 140_000)] {
         let records = converse(hasty, false, wallets, calls)?;
         // In each shard, the first batch has number 0 and each later one a higher number.
@@ -152,25 +151,54 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
     Ok(())
 }
 
-/// What a copy of the running node's disk shows once it has no more to do within a minute.
+/// Still open: see `journal/bug-stored-amounts-pair-calls.md`.
+#[test]
+#[should_panic(expected = "stored amounts pair calls of one wallet")]
+fn nor_do_the_amounts_on_a_disk_pair_one_wallets_calls() {
+    // Each wallet serves an app whose calls are all much alike.
+    let alike = |charge| charge + rand::random_range(0..100);
+    let records = call_in_turns(hasty, false, 48, 3_000, alike).unwrap();
+    let found = links("amounts", &records, &BY_AMOUNTS);
+    assert_eq!(found, [], "stored amounts pair calls of one wallet");
+}
+
+fn hasty(path: &Path) -> Config {
+    Config { log_age: Duration::from_millis(200), ..Config::new(path) }
+}
+
+fn first_charge() -> u64 {
+    rand::random_range(100_000..10_000_000)
+}
+
 fn converse(
     config: impl Fn(&Path) -> Config,
     keeps_order: bool,
     wallets: usize,
     calls: usize,
 ) -> Result<Vec<Record>> {
+    call_in_turns(config, keeps_order, wallets, calls, |charge| {
+        let dearer = charge * rand::random_range(102..=105) / 100;
+        if rand::random_ratio(1, 12) { first_charge() } else { dearer }
+    })
+}
+
+/// What a copy of the running node's disk shows once it has no more to do within a minute.
+fn call_in_turns(
+    config: impl Fn(&Path) -> Config,
+    keeps_order: bool,
+    wallets: usize,
+    calls: usize,
+    next_charge: fn(u64) -> u64,
+) -> Result<Vec<Record>> {
     let (directory, mut truths) = (tempfile::tempdir()?, Truths::new());
     let mut disk = Disk::open(config(directory.path()), Arc::new(|| ()))?;
     disk.keep_order(keeps_order);
-    let (pause, first_charge) =
-        (|| rand::random_range(500..1500u64), || rand::random_range(100_000..10_000_000u64));
+    let pause = || rand::random_range(500..1500u64);
     let mut due: BinaryHeap<_> =
         (0..wallets).map(|wallet| (Reverse(pause()), wallet, first_charge())).collect();
     for time in 0..calls {
         let (Reverse(now), wallet, charge) = due.pop().unwrap();
-        let dearer = charge * rand::random_range(102..=105) / 100;
-        let next = if rand::random_ratio(1, 12) { first_charge() } else { dearer };
-        due.push((Reverse(now + pause()), wallet, next));
+        due.push((Reverse(now + pause()), wallet, next_charge(charge)));
 
         let key = Key::from(rand::random::<[u8; Key::BYTES]>());
         let (salt, state) = (rand::random(), Element::truncating(rand::random()));
