@@ -5,7 +5,7 @@ use quietmeter_shardmap::NodeId;
 use quietmeter_store_core::limits::{HEARTBEAT, LEASE};
 use quietmeter_store_core::{Ballot, Effect, Outcome, Question, ReplicaAnswer, Request};
 
-use crate::stage::{A, B, Pid, Stage, accept, charged, prepare, proof, slot};
+use crate::stage::{A, B, Pid, Stage, accept, charged, prepare, proof, slot, terms};
 
 const X: Pid = 0;
 const Y: Pid = 1;
@@ -94,5 +94,20 @@ fn a_cover_does_not_keep_an_orphan_from_its_refund() {
         }
         stage.talk(&living, 5_000);
         assert_eq!(stage.holds(living[0], slot(0)), Some(proof(A).charged(Money::ZERO)));
+    }
+}
+
+/// A look-up for the spend that ran searches that spend's epoch.
+#[test]
+fn an_orphan_that_a_later_proof_recovers_is_refunded_on_its_own_terms() {
+    for holders in [[X, Y], [Y, Z], [X, Z]] {
+        let mut stage = Stage::new(3, 0);
+        assert!(holders.iter().all(|pid| stage.grants(*pid, A)));
+        stage.now += LEASE;
+        let mut gateway = stage.coordinator();
+        gateway.claim(stage.now, 0, slot(0), terms(B, 6, 5));
+        let outcome = stage.serve(&mut gateway, &[X, Y, Z]);
+        let refund = proof(A).charged(Money::ZERO);
+        assert!(matches!(outcome, Outcome::Settled(it) if it == refund), "{outcome:?}");
     }
 }

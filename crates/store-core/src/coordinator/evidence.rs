@@ -1,13 +1,17 @@
 //! What an operation has learned about a record from all the answers that it has had.
 
+use std::cmp::Reverse;
+
 use quietmeter_shardmap::NodeId;
 
 use crate::{Accepted, Ballot, Hold, Record, ReplicaAnswer, Terms};
 
 #[derive(Default)]
 pub(super) struct Evidence {
-    /// One whole claim, never a mix (S4): the first seen with the highest floor.
-    pub terms: Option<Terms>,
+    /// Each claim, with the replica that showed it, if one did.
+    claims: Vec<(Option<NodeId>, Terms)>,
+    /// Whether a replica has refused a floor as behind its horizon.
+    has_expired: bool,
     pub accepted: Option<Accepted>,
     pub highest: Ballot,
     pub running: bool,
@@ -19,7 +23,8 @@ impl Evidence {
     pub fn note(&mut self, from: NodeId, answer: &ReplicaAnswer) {
         match answer {
             ReplicaAnswer::Open { record, running } => {
-                self.note_record(record);
+                self.claims.retain(|(node, _)| *node != Some(from));
+                self.note_record(Some(from), record);
                 self.running |= running;
                 self.holds.retain(|(node, _)| *node != from);
                 self.holds.push((from, record.hold));
@@ -29,21 +34,32 @@ impl Evidence {
             }
             ReplicaAnswer::Outbid(ballot) => self.highest = self.highest.max(*ballot),
             ReplicaAnswer::Running => self.running = true,
+            ReplicaAnswer::Expired => self.has_expired = true,
             ReplicaAnswer::Busy => self.busy = true,
             _ => {}
         }
     }
 
-    pub fn note_record(&mut self, record: &Record) {
-        self.note_terms(record.terms);
+    pub fn note_record(&mut self, from: Option<NodeId>, record: &Record) {
+        self.claims.push((from, record.terms));
         self.accepted = Accepted::latest(self.accepted, record.accepted);
         self.highest = self.highest.max(record.promised);
     }
 
     pub fn note_terms(&mut self, terms: Terms) {
-        if self.terms.is_none_or(|known| terms.floor > known.floor) {
-            self.terms = Some(terms);
-        }
+        self.claims.push((None, terms));
+    }
+
+    /// One whole claim to recover with, never a mix (S4). Its refund is looked for under the epoch of
+    /// the spend that ran, so that is the one that most replicas hold. Only the horizon calls for the
+    /// highest floor instead.
+    pub fn terms(&self) -> Option<Terms> {
+        let holders = |terms: &Terms| {
+            self.claims.iter().filter(|(node, held)| node.is_some() && held == terms).count()
+        };
+        let floor = |terms: &Terms| self.has_expired.then_some(terms.floor);
+        let claims = self.claims.iter().map(|(_, terms)| *terms);
+        claims.max_by_key(|terms| (floor(terms), holders(terms), Reverse(terms.epoch)))
     }
 
     /// Whether only live rivals are in the way, none of which is known to have won. They may all be

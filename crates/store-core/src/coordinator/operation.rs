@@ -96,7 +96,7 @@ impl Operation {
         let accepted = Accepted { ballot: Ballot::default(), settlement: terms.won(charge) };
         let question = Question::Accept { terms, accepted };
         let mut operation = Self::new(wire, Purpose::Settle, slot, question);
-        operation.evidence.terms = Some(terms);
+        operation.evidence.note_terms(terms);
         operation.evidence.accepted = Some(accepted);
         Self { job: Some(job), involved, slack, ..operation }
     }
@@ -105,7 +105,7 @@ impl Operation {
     pub fn sweep(wire: &mut Wire, slot: Slot, record: &Record) -> Self {
         let question = Question::LookUp(record.lowest_floor..=Epoch::MAX);
         let mut operation = Self::new(wire, Purpose::Sweep, slot, question);
-        operation.evidence.note_record(record);
+        operation.evidence.note_record(None, record);
         operation
     }
 
@@ -320,7 +320,9 @@ impl Operation {
                 let (slot, involved, distance) = (self.slot, self.involved, self.plan.distance);
                 Next::Finish(Outcome::Won(Permit { slot, terms, involved, distance }))
             }
-            Question::LookUp(_) if self.evidence.terms.is_none() => Next::Finish(Outcome::NotFound),
+            Question::LookUp(_) if self.evidence.terms().is_none() => {
+                Next::Finish(Outcome::NotFound)
+            }
             Question::LookUp(_) => {
                 self.evidence.running &= self.purpose != Purpose::Sweep;
                 self.recover(wire)
@@ -340,7 +342,7 @@ impl Operation {
         self.setbacks += 1;
         let Question::Claim(terms) = self.question else { return self.recover(wire) };
         self.release(wire);
-        if self.evidence.terms.is_none() {
+        if self.evidence.terms().is_none() {
             return Next::Finish(Outcome::Unavailable(Unavailable::Expired));
         }
         let patient = self.setbacks <= MAX_TIES && wire.now - self.begun < DEADLINE / 3;
@@ -360,7 +362,7 @@ impl Operation {
         if self.evidence.running && !finishing {
             return Next::Finish(Outcome::InProgress);
         }
-        let Some(terms) = self.evidence.terms else {
+        let Some(terms) = self.evidence.terms() else {
             return self.fail(wire, Unavailable::NoMajority);
         };
         let rival = matches!(self.question, Question::Prepare { .. } | Question::Accept { .. });
