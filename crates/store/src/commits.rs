@@ -12,7 +12,7 @@ use quietmeter_transport::Load;
 use tokio::time::Instant;
 
 use crate::limits::{
-    CROWD, CYCLE, FULL_RATE, GROUP, QUICK_SYNC, SHARED_TIME, SHORTEST_CYCLE, SYNC_LAG,
+    CROWD, CYCLE, FULL_RATE, GROUP, HUNG, QUICK_SYNC, SHARED_TIME, SHORTEST_CYCLE, SYNC_LAG,
 };
 
 pub struct Commits {
@@ -116,6 +116,11 @@ impl Commits {
 
     pub fn is_idle(&self) -> bool {
         self.wanted.is_none() && self.running.is_none()
+    }
+
+    /// When the sync that is under way will count as hung.
+    pub fn hangs_at(&self) -> Option<Instant> {
+        self.running.as_ref().map(|running| running.begun + HUNG)
     }
 
     pub fn is_late(&self, now: Instant) -> bool {

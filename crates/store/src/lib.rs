@@ -44,6 +44,11 @@ pub struct Config {
     pub scrub_interval: Duration,
 }
 
+/// The node of this name runs elsewhere. Starting this process again would oust that one.
+#[derive(Debug, thiserror::Error)]
+#[error("a newer process has started as {0}: run only one with each certificate")]
+pub struct Superseded(String);
+
 /// Serves until `shutdown`. `ready` is true while the node votes in all its shards (S9).
 pub async fn run(
     config: Config,

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::ledger::Ledger;
 use crate::restarts::Restarts;
 use crate::serving::{End, Serving};
-use crate::{Config, Mount, owner};
+use crate::{Config, Mount, Superseded, owner};
 
 pub async fn live_until_shutdown(
     config: Config,
@@ -32,9 +32,6 @@ pub async fn live_until_shutdown(
         .with_context(|| format!("cannot listen on {listen}"))?;
     let (mut restarts, mut has_served) = (Restarts::load(data_dir), false);
     loop {
-        owner::take_or_confirm(data_dir, &config.credentials.identity().name, config.deployment)
-            .with_context(|| format!("cannot use {}", data_dir.display()))?;
-        config.credentials.revoked().keep_in(data_dir);
         let disk_news = Arc::new(Notify::new());
         let (news, resting) = (disk_news.clone(), rest.clone());
         let wake = Arc::new(move || {
@@ -42,11 +39,20 @@ pub async fn live_until_shutdown(
             resting.interrupt();
         });
         let starting = async {
-            let disk = open(&config, &mount, wake, has_served.then_some(&mut restarts)).await?;
+            let disk = open(&config, mount.clone(), wake).await?;
             start(&config, epochs_ahead, &listener, disk, &mut restarts).await
         };
         let Some(serving) = shutdown.run_until_cancelled(starting).await else { return Ok(()) };
-        let end = serving?.run(&disk_news, &rest, &mut restarts, &ready, &shutdown).await;
+        let serving = match serving {
+            // A first start reports it instead, since it may be a wrong setting.
+            Err(error) if has_served && may_pass(&error) => {
+                tracing::error!("{error:#}: trying again");
+                shutdown.run_until_cancelled(tokio::time::sleep(restarts.begin())).await;
+                continue;
+            }
+            serving => serving?,
+        };
+        let end = serving.run(&disk_news, &rest, &mut restarts, &ready, &shutdown).await;
         ready.send_replace(false);
         has_served = true;
         match end {
@@ -54,10 +60,7 @@ pub async fn live_until_shutdown(
                 restarts.clear();
                 return Ok(());
             }
-            End::Superseded => bail!(
-                "a newer process has started as {}: run only one with each certificate",
-                config.credentials.identity().name
-            ),
+            End::Superseded => bail!(Superseded(config.credentials.identity().name.clone())),
             End::LedgerRestored => bail!(
                 "the ledger was restored from a backup: start this node again, on its own disk"
             ),
@@ -66,36 +69,30 @@ pub async fn live_until_shutdown(
     }
 }
 
-/// With `retries`, it outwaits a disk that is full or failing. A first start reports that instead,
-/// since it may be a wrong setting.
-async fn open(
-    config: &Config,
-    mount: &Mount,
-    wake: Wake,
-    mut retries: Option<&mut Restarts>,
-) -> anyhow::Result<Disk> {
+/// Whether a node that has served should outwait `error`, as that of a disk that is full, failing or
+/// away. Its last life's searches may also hold the directory's lock for a moment.
+fn may_pass(error: &anyhow::Error) -> bool {
+    let is_unreadable = matches!(
+        error.downcast_ref(),
+        Some(OpenError::Format { .. } | OpenError::Unintelligible { .. })
+    );
+    !is_unreadable && !error.is::<owner::Foreign>()
+}
+
+async fn open(config: &Config, mount: Mount, wake: Wake) -> anyhow::Result<Disk> {
+    let Config { credentials, data_dir, .. } = config;
+    owner::take_or_confirm(data_dir, &credentials.identity().name, config.deployment)
+        .with_context(|| format!("cannot use {}", data_dir.display()))?;
+    credentials.revoked().keep_in(data_dir);
     let settings = quietmeter_disk::Config {
         scrub_interval: config.scrub_interval,
         // The serving loop sets the pace, so that each sync follows a reading of the sockets.
         commit_interval: Duration::ZERO,
-        ..quietmeter_disk::Config::new(&config.data_dir)
+        ..quietmeter_disk::Config::new(data_dir)
     };
-    loop {
-        let (settings, mount, wake) = (settings.clone(), mount.clone(), wake.clone());
-        let open =
-            move || Disk::open_in(mount(LockedDirectory::open(&settings.dir)?), settings, wake);
-        let opened = tokio::task::spawn_blocking(open).await?;
-        match (opened, &mut retries) {
-            (Err(error @ OpenError::Io(_)), Some(retries)) => {
-                tracing::error!("{error}: trying again");
-                tokio::time::sleep(retries.begin()).await;
-            }
-            (opened, _) => {
-                return opened
-                    .with_context(|| format!("cannot open {}", config.data_dir.display()));
-            }
-        }
-    }
+    let open = move || Disk::open_in(mount(LockedDirectory::open(&settings.dir)?), settings, wake);
+    let opened = tokio::task::spawn_blocking(open).await?;
+    opened.with_context(|| format!("cannot open {}", data_dir.display()))
 }
 
 async fn start(
@@ -118,4 +115,23 @@ async fn start(
         Ledger::join(&config.ledger, &config.credentials.identity().name, &config.data_dir).await;
     let listener = listener.try_clone()?.try_into()?;
     Ok(Serving::new(id, disk, ledger, listener, config.credentials.clone(), epochs_ahead))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_held_lock_is_outwaited_but_not_a_newer_format_or_another_owner() {
+        let wrapped = |error: OpenError| anyhow::Error::from(error).context("cannot open it");
+        assert!(may_pass(&wrapped(OpenError::InUse)));
+        let file = quietmeter_disk::FileName::parse("0000000001.log").unwrap();
+        assert!(!may_pass(&wrapped(OpenError::Format { file, found: 99 })));
+
+        let (dir, deployment) =
+            (tempfile::tempdir().unwrap(), quietmeter_protocol::DeploymentId([1; 32]));
+        owner::take_or_confirm(dir.path(), "store-0", deployment).unwrap();
+        let refusal = owner::take_or_confirm(dir.path(), "store-1", deployment).unwrap_err();
+        assert!(!may_pass(&refusal.context("cannot use it")));
+    }
 }

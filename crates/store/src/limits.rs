@@ -33,6 +33,9 @@ pub const REPORTS: usize = 4;
 pub const BACKLOG: Duration = Duration::from_millis(100);
 /// They are also refused while the oldest write has waited this long for its sync.
 pub const SYNC_LAG: Duration = Duration::from_millis(1500);
+/// After this long the node falls silent, and only looks at its disk every so often.
+pub const HUNG: Duration = Duration::from_secs(5);
+pub const HUNG_POLL: Duration = Duration::from_millis(20);
 
 /// Finished searches that the serving thread answers before it turns to other requests.
 pub const SEARCHES_IN_A_ROW: usize = 32;

@@ -11,6 +11,16 @@ use quietmeter_protocol::DeploymentId;
 
 const PREFIX: &str = "owner.";
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it holds the records of {node} in deployment {deployment}: give {name} its own directory, or an empty one"
+)]
+pub struct Foreign {
+    node: String,
+    deployment: String,
+    name: String,
+}
+
 /// The owner is in the file's name, so that damage to a file's contents cannot keep a node down.
 pub fn take_or_confirm(data_dir: &Path, name: &str, deployment: DeploymentId) -> Result<()> {
     let ours = format!("{name}.{deployment}");
@@ -18,11 +28,8 @@ pub fn take_or_confirm(data_dir: &Path, name: &str, deployment: DeploymentId) ->
     quietmeter_files::restrict(data_dir)?;
     match read(data_dir)? {
         Some((node, theirs)) if format!("{node}.{theirs}") == ours => return Ok(()),
-        Some((node, deployment)) => bail!(
-            "it holds the records of {node} in deployment {deployment}: give {name} its own \
-             directory, or an empty one"
-        ),
-        None => {}
+        Some((node, deployment)) => bail!(Foreign { node, deployment, name: name.into() }),
+        None => tracing::warn!(?data_dir, "the directory is new to this node: starting empty"),
     }
     let note = "This file's name says which node and deployment the directory belongs to.\n";
     Ok(quietmeter_files::create(&data_dir.join(format!("{PREFIX}{ours}")), note)?)

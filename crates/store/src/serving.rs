@@ -21,8 +21,8 @@ use crate::callers::{Callers, Heard, Latest};
 use crate::commits::Commits;
 use crate::ledger::Ledger;
 use crate::limits::{
-    DRAIN, PEER_PING, PEER_TURN, SEAL_INTERVAL, SEARCHES_IN_A_ROW, STABLE, USAGE_INTERVAL,
-    WAITING_PEER_MESSAGES,
+    DRAIN, HUNG_POLL, PEER_PING, PEER_TURN, SEAL_INTERVAL, SEARCHES_IN_A_ROW, STABLE,
+    USAGE_INTERVAL, WAITING_PEER_MESSAGES,
 };
 use crate::metrics::{Metrics, record_usage};
 use crate::restarts::Restarts;
@@ -163,6 +163,17 @@ impl Serving {
                 return End::Shutdown;
             }
 
+            if self.commits.hangs_at().is_some_and(|at| now >= at) {
+                ready_since = None;
+                ready.send_replace(false);
+                if let Err(end) = self.outwait_disk(shutdown) {
+                    return end;
+                }
+                // The replies that the sync has released are still to be sent.
+                alarm.as_mut().reset(now);
+                continue;
+            }
+
             let is_ready = self.node.is_ready() && stop_by.is_none();
             if is_ready != ready_since.is_some() {
                 tracing::info!(ready = is_ready, "the node's readiness changed");
@@ -178,6 +189,21 @@ impl Serving {
             rest.until(self.commits.next_cycle().into_std());
             alarm.as_mut().reset(stop_by.map_or(next, |stop_by| stop_by.min(next)));
         }
+    }
+
+    /// Holds up the whole runtime, as a sync that hangs on this thread does. A node that went on
+    /// answering pings and the ledger would count as a source, and never be benched or replaced.
+    fn outwait_disk(&mut self, shutdown: &CancellationToken) -> Result<(), End> {
+        tracing::error!("a sync has hung: this node is silent until it returns");
+        while self.commits.hangs_at().is_some() {
+            if shutdown.is_cancelled() {
+                return Err(End::Shutdown);
+            }
+            std::thread::sleep(HUNG_POLL);
+            self.poll_disk(Instant::now())
+                .inspect_err(|_| self.metrics.disk_failures.increment(1))?;
+        }
+        Ok(())
     }
 
     fn on_map(&mut self) {
@@ -255,16 +281,19 @@ impl Serving {
         self.commits.note_load(now, requests, has_claims, self.node.open_records());
     }
 
-    fn hear_peer(&mut self, tick: Tick, node: NodeId, message: PeerMessage) {
+    fn hear_peer(&mut self, tick: Tick, node: NodeId, mut message: PeerMessage) {
         if message.latest_epoch() > self.latest.epoch() {
             return;
         }
-        // Any message may be lost. The node asks again, and so goes on copying once there is room.
-        if let PeerMessage::Fetched { fetched: Fetched::Settled(_) | Fetched::Sealed(_), .. } =
-            message
+        // With no room for a page its round fails. The next begins with a summary, which brings the
+        // peer's pruning, and so room.
+        if let PeerMessage::Fetched {
+            fetched: page @ (Fetched::Settled(_) | Fetched::Sealed(_)),
+            ..
+        } = &mut message
             && self.node.storage().room() == Room::Spent
         {
-            return;
+            *page = Fetched::OtherView(None);
         }
         self.metrics.count_copies(&message);
         self.node.on_peer(tick, node, message);
@@ -312,7 +341,13 @@ impl Serving {
         }
         let next = self.peers.flush(now).min(self.clock.instant_of(self.node.next_tick()));
         let disk = self.node.storage().next_poll().map(Instant::from_std);
-        Ok(self.commits.due().into_iter().chain(disk).fold(next, Instant::min))
+        Ok(self
+            .commits
+            .due()
+            .into_iter()
+            .chain(self.commits.hangs_at())
+            .chain(disk)
+            .fold(next, Instant::min))
     }
 
     /// Releases the replies whose writes are durable, and commits the writes that others wait for.

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use quietmeter_disk::Space;
 use quietmeter_protocol::{Claim, Epoch};
 use quietmeter_store_client::{ClaimOutcome, Unavailable};
 use quietmeter_testkit::until;
@@ -103,4 +104,20 @@ async fn pruning_frees_the_disk_keeps_the_totals_and_reopens_nothing() {
             other => panic!("a pruned spend ended in {other:?}"),
         }
     }
+}
+
+#[tokio::test]
+async fn a_node_with_no_room_for_its_peers_pages_still_prunes() {
+    let plan = Plan { epoch: EPOCH, lifetime: 30, devices: true, ..Plan::default() };
+    let cluster = Cluster::start(plan).await;
+    let (gateway, dir) = (cluster.gateway().await, cluster.data_dir(0));
+    pay_many(&gateway, 300, epoch(&cluster).await).await;
+    until("it has sealed them", async || !sealed_files(&dir).is_empty()).await;
+    cluster.devices[0].state().space = Some(Space { free: 1 << 20, total: 1 << 40 });
+    // Calls that it misses, for longer than it takes to notice how full it is.
+    let until_epoch = epoch(&cluster).await + 6;
+    while epoch(&cluster).await < until_epoch {
+        pay_many(&gateway, 30, epoch(&cluster).await).await;
+    }
+    until("it has pruned what it held", async || sealed_files(&dir).is_empty()).await;
 }

@@ -100,3 +100,26 @@ async fn a_hung_node_confirms_only_what_it_has_synced_and_votes_again_afterwards
     drop(served);
     lanes.join_all().await;
 }
+
+#[tokio::test]
+async fn a_node_whose_disks_thread_hangs_is_covered_and_another_can_restart_beside_it() {
+    let mut cluster = start().await;
+    let gateway = cluster.gateway().await;
+    // After a slow sync the serving thread leaves the next one to the other thread.
+    cluster.devices[0].state().log_sync_takes = Duration::from_millis(10);
+    let load = Load::start(&gateway);
+    let hung = cluster.devices[0].hang(SYNCING_THREAD).await;
+    let is_covered = |(_, shard): (_, &Shard)| !shard.is_active(NodeId(0)) && !shard.awaits_cover();
+    until("the node is covered", async || cluster.maps.borrow().shards().all(is_covered)).await;
+    assert!(!cluster.is_ready(0));
+    let mut history = load.finish().await;
+
+    cluster.stop_store(1).await;
+    cluster.crash_on_start(1).await;
+    cluster.start_store(1);
+    until("the second has rejoined", async || cluster.is_ready(1)).await;
+    history.absorb(pay_many(&gateway, 200, 1).await);
+    drop(hung);
+    cluster.until_caught_up().await;
+    history.check(&cluster).await;
+}

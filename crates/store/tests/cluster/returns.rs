@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use quietmeter_protocol::DeploymentId;
-use quietmeter_shardmap::{Command, MarkReport, Member, Node, NodeId, ShardId};
+use quietmeter_shardmap::{Command, MarkReport, Member, Node, NodeId, Shard, ShardId};
 use quietmeter_store_client::{StoreClient, inspect};
 use quietmeter_testkit::{copy_dir, free_address, until};
 use quietmeter_transport::Role;
@@ -220,6 +220,7 @@ async fn an_old_process_ends_when_a_new_one_takes_its_name() {
     let old = cluster.stores[0].running.take().unwrap();
     let error = old.task.await.unwrap().unwrap_err();
     assert!(error.to_string().contains("a newer process"), "{error:#}");
+    assert!(error.is::<quietmeter_store::Superseded>());
 }
 
 #[tokio::test]
@@ -250,6 +251,34 @@ async fn a_node_whose_disk_fails_rejoins_by_itself() {
     cluster.until_caught_up().await;
     history.absorb(load.finish().await);
     history.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_node_outwaits_a_directory_that_cannot_be_opened() {
+    let plan = Plan { epoch: Duration::from_millis(500), lifetime: 9999, ..Plan::default() };
+    let mut cluster = Cluster::start(plan).await;
+    let (dir, volume) = (cluster.data_dir(0), cluster.data_dir(0).with_extension("volume"));
+    let point_at = |target: &Path| {
+        std::os::unix::fs::symlink(target, dir.with_extension("next")).unwrap();
+        fs::rename(dir.with_extension("next"), &dir).unwrap();
+    };
+    cluster.stop_store(0).await;
+    fs::rename(&dir, &volume).unwrap();
+    point_at(&volume);
+    cluster.start_store(0);
+    cluster.until_caught_up().await;
+
+    let load = Load::start(&cluster.gateway().await);
+    fs::write(dir.with_extension("file"), "").unwrap();
+    point_at(&dir.with_extension("file"));
+    let is_benched = |(_, shard): (_, &Shard)| !shard.is_active(NodeId(0));
+    until("it has been away for long enough to be benched", async || {
+        !cluster.is_ready(0) && cluster.maps.borrow().shards().all(is_benched)
+    })
+    .await;
+    point_at(&volume);
+    cluster.until_caught_up().await;
+    load.finish().await.check(&cluster).await;
 }
 
 fn files_aside(dir: &Path) -> Vec<PathBuf> {
