@@ -62,13 +62,20 @@ impl Cli {
     }
 }
 
+/// Of a store process that must not be started again. `ops/quietmeter@.service` names it too.
+const SUPERSEDED: u8 = 78;
+
 /// Prints a failure with its causes.
 pub fn exit_code(outcome: Result<()>) -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output::note(format_args!("error: {}", output::explain(&error)));
-            ExitCode::FAILURE
+            if error.is::<quietmeter_store::Superseded>() {
+                SUPERSEDED.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }
