@@ -12,6 +12,9 @@ Found by a model, in the first independent check of 0.3.0.
 This adds no safety rule: any seat could already be benched at any moment, and a covered one moved. Each step is one `Vacate` command that looks at the seat as it is when
 it is applied. A plain `Replace`, planned from a map that showed the cover, could have met a seat that had just returned. Five replicas move the same way, so two deaths are survived there.
 
+It also mends `new-node-beside-cut-link-shuts-shards`, which another model found. A node that was cut off from the ledger could not adopt a view with a newcomer that it had never heard of.
+Such a node cannot report a cover either, so its shards' seats now stay where they are.
+
 **What does not work.**
 
 - Copying ahead only shortens the window.

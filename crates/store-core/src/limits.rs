@@ -43,6 +43,8 @@ pub const BORNE_CUT: Tick = 5_000;
 pub const MAX_NAMED_CALLS: usize = 2_000_000;
 pub const MAX_RUNNING_PER_MESSAGE: usize = 8_192;
 pub const SWEEP_INTERVAL: Tick = 250;
+/// For each so many shards that it holds, a node waits a tick between two looks at them all.
+pub const REPLICAS_PER_TICK: Tick = 32;
 /// Each seat sweeps this much later than the one before, so that they seldom compete.
 pub const SWEEP_STAGGER: Tick = 500;
 /// By then a sweep has filed a settlement whose decided mark was lost.

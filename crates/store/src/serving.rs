@@ -192,7 +192,7 @@ impl Serving {
     }
 
     /// Holds up the whole runtime, as a sync that hangs on this thread does. A node that went on
-    /// answering pings and the ledger would count as a source, and never be benched or replaced.
+    /// answering pings would count as a source, and never be benched.
     fn outwait_disk(&mut self, shutdown: &CancellationToken) -> Result<(), End> {
         tracing::error!("a sync has hung: this node is silent until it returns");
         while self.commits.hangs_at().is_some() {
@@ -221,8 +221,16 @@ impl Serving {
     }
 
     /// The disk forgets the order of arrival only once no peer needs it. A peer that has not been
-    /// reached since this start changes nothing.
+    /// reached since this start changes nothing. Until all are upgraded, this node may also go back.
     fn follow_versions(&mut self) {
+        let map = self.ledger.maps.borrow().clone();
+        let may_be_old = |node: NodeId| {
+            map.node(node).is_some_and(|node| !node.heeds_benching)
+                && self.peers.version(node).is_none_or(|version| version < BATCHES_SINCE)
+        };
+        let is_beside = self.peers.nodes().any(may_be_old);
+        self.node.set_beside_old_release(is_beside);
+
         let mut versions = self.peers.versions().peekable();
         let has_peers = versions.peek().is_some();
         if versions.clone().flatten().any(|version| version < BATCHES_SINCE) {

@@ -164,7 +164,8 @@ impl<S: Storage> Node<S> {
             }
         }
         let is_known = self.map.node(member.node).is_some_and(|node| node.heeds_benching);
-        ((!is_known || !shards.is_empty()).then_some(Command::Observe { member, shards }), due)
+        let is_news = !is_known && !self.is_beside_old_release;
+        ((is_news || !shards.is_empty()).then_some(Command::Observe { member, shards }), due)
     }
 
     fn unreported(&self) -> Vec<Command> {

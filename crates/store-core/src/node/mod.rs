@@ -26,7 +26,7 @@ use self::io::{Asker, Io};
 use self::marking::Marking;
 use self::membership::{Identity, Stop};
 use self::replica::{Replica, Role};
-use crate::limits::{PAUSE, PULL_BUSY, PULL_IDLE, REASK, SWEEP_INTERVAL};
+use crate::limits::{PAUSE, PULL_BUSY, PULL_IDLE, REASK, REPLICAS_PER_TICK, SWEEP_INTERVAL};
 use crate::reopening::Inspection;
 use crate::wide::{Searches, WideSearch};
 use crate::{
@@ -84,6 +84,7 @@ pub struct Node<S> {
     reported_at: Tick,
     report_due: Tick,
     restart_delay: Tick,
+    is_beside_old_release: bool,
 }
 
 impl<S: Storage> Node<S> {
@@ -111,6 +112,7 @@ impl<S: Storage> Node<S> {
             reported_at: now,
             report_due: now,
             restart_delay: 0,
+            is_beside_old_release: false,
         };
         // The last process may have died between an import and dropping what that settled.
         while let Err(damaged) =
@@ -152,6 +154,14 @@ impl<S: Storage> Node<S> {
     /// While set, new claims are refused and everything else goes on.
     pub fn set_overloaded(&mut self, overloaded: bool) {
         self.admission.overloaded = overloaded;
+    }
+
+    /// While set, the ledger is not told that this node heeds benching. Once it knows, version 0.2.0
+    /// can never start as this node again.
+    pub fn set_beside_old_release(&mut self, is_beside: bool) {
+        if std::mem::replace(&mut self.is_beside_old_release, is_beside) != is_beside {
+            self.due = self.io.now;
+        }
     }
 
     /// Cheap when nothing is due.
@@ -287,7 +297,7 @@ impl<S: Storage> Node<S> {
             PeerMessage::Copied { shard, view, horizon } => {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.on_copied(from, view, horizon);
-                    self.due = self.io.now;
+                    self.attend_within(0);
                 }
                 Ok(())
             }
@@ -304,12 +314,14 @@ impl<S: Storage> Node<S> {
         shard: ShardId,
         fetch: Fetch,
     ) -> Result<(), Damaged> {
+        if matches!(fetch, Fetch::Open { .. } | Fetch::Summary { .. }) {
+            self.attend_within(REASK);
+        }
         let (me, io) = (self.member(), &mut self.io);
         let mut fetched = Fetched::OtherView(None);
         if let Some(replica) = self.replicas.get_mut(&shard) {
             if let Fetch::Open { view, .. } | Fetch::Summary { view, .. } = &fetch {
                 replica.adopt(io, me, view);
-                self.due = self.due.min(io.now + REASK);
             }
             fetched = replica.serve(io, fetch, self.map.announced_horizon())?;
         }
@@ -331,6 +343,7 @@ impl<S: Storage> Node<S> {
         shard: ShardId,
         fetched: Fetched,
     ) -> Result<(), Damaged> {
+        self.attend_within(0);
         let (me, io) = (self.member(), &mut self.io);
         let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
         if let Fetched::OtherView(Some(view)) = &fetched {
@@ -338,8 +351,16 @@ impl<S: Storage> Node<S> {
         } else if let Some(summary) = fetched.summary() {
             replica.adopt(io, me, &summary.view);
         }
-        self.due = io.now;
         replica.on_fetched(io, from, tag, fetched)
+    }
+
+    /// Attending walks every replica. Done for each answer, it would make a rejoin cost their square.
+    fn attending_gap(&self) -> Tick {
+        self.replicas.len() as Tick / REPLICAS_PER_TICK
+    }
+
+    fn attend_within(&mut self, wait: Tick) {
+        self.due = self.due.min(self.io.now + wait.max(self.attending_gap()));
     }
 
     /// Runs whatever is due, and passes messages between the replicas and the coordinator.
@@ -394,7 +415,11 @@ impl<S: Storage> Node<S> {
         self.admission.open_records = self.open_records();
         self.named_calls = self.replicas.values().map(|replica| replica.named.len()).sum();
         self.had_leases = self.replicas.values().any(Replica::has_leases);
-        self.due = due.min(self.report()).min(self.mark()).min(now + PULL_IDLE).max(now + 1);
+        self.due = due
+            .min(self.report())
+            .min(self.mark())
+            .min(now + PULL_IDLE)
+            .max(now + self.attending_gap().max(1));
         Ok(())
     }
 }
