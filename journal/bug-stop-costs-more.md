@@ -12,4 +12,7 @@ Scripts: `stop-costs-more`, `broken-stream-costs-reserve`, `stop-forfeits-cache`
 
 **Cost.** A quote makes one more pass over the prompt's text. With both `full-price` and `on_hang_up = "cancel"`, a caller who leaves pays the estimate. The weights rest on two tokenizers' counts, and are no proof for every text.
 
+**What failed.** The first weights took every repeated space for padding. Text with double spaces then fell under 80% of its work, and the lab's
+`failures_stalls_and_slow_readers_are_billed_as_documented` failed. Padding now begins after a run of eight.
+
 **What was set aside.** Treating tools as hidden work would have read every agent's stopped call to its end, at the caller's cost.

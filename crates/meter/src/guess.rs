@@ -12,6 +12,8 @@ const LONE_TOKEN: usize = 12;
 
 /// Text is weighed in sixteenths of a byte of English.
 const BYTE_WEIGHT: u64 = 16;
+/// A run of up to this many spaces or marks is no padding: it takes a token of its own.
+const SHORT_RUN: u64 = 8;
 
 /// The tokens that text of this weight is billed as.
 pub(crate) fn tokens(weight: u64) -> u64 {
@@ -21,19 +23,20 @@ pub(crate) fn tokens(weight: u64) -> u64 {
 /// A tokenizer that knows a script fits as many of its letters in a token as it does of English,
 /// however many bytes each takes. Padding and ruled lines come to hardly any tokens.
 pub(crate) fn weight(text: impl IntoIterator<Item = u8>) -> u64 {
-    let weigh = |(sum, before): (u64, u8), byte: u8| {
+    let weigh = |(sum, before, run): (u64, u8, u64), byte: u8| {
+        let run = if byte == before { run + 1 } else { 1 };
         let weight = match byte {
             0x80..0xc0 => 0,
             // Cyrillic, Greek, Arabic and the like.
             0xc0..0xe0 => BYTE_WEIGHT * 5 / 8,
             // Chinese, Japanese, Korean and emoji.
             0xe3.. => BYTE_WEIGHT * 2,
-            ..0x80 if byte == before && !byte.is_ascii_alphanumeric() => 1,
+            ..0x80 if run > SHORT_RUN && !byte.is_ascii_alphanumeric() => 1,
             _ => BYTE_WEIGHT,
         };
-        (sum + weight, byte)
+        (sum + weight, byte, run)
     };
-    text.into_iter().fold((0, 0), weigh).0
+    text.into_iter().fold((0, 0, 0), weigh).0
 }
 
 /// Of JSON, or of what stands between a string's quotes.
