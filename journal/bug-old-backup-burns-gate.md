@@ -40,3 +40,4 @@ Money may wait, as above. Looking up gates shows the provider that they have one
 
 **Still open.** The store shows a gate only once it is spent. Two copies that each know of different money can therefore both send to one gate,
 if the first has not spent it yet. No wallet can see that. The model counts these runs, and fails if they are over one in 1,000.
+`two_copies_that_each_lost_track_of_other_money_send_to_different_gates` shows one, and is expected to fail.

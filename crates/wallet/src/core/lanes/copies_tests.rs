@@ -300,3 +300,82 @@ fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend_too()
     let settled = world.lanes.settle((spent, ticket, robbed), None, world.now);
     assert!(settled.is_err(), "an altered state is believed");
 }
+
+/// The first half of a merge as 0.3.0 makes it: a renewal, and a hold that only this copy knows of.
+fn unmarked_hold(world: &mut World, source: LaneId, target: LaneId) -> Step {
+    renew(world, target);
+    let source = world.lanes.lanes[&source].ticket;
+    let held = world.lanes.lanes.get_mut(&target).unwrap();
+    held.held_for = Some(source);
+    Step::Merge(holds::Hold { source, target: held.ticket, filed: world.epoch, amount: None })
+}
+
+/// Known issue: to a copy, the target of such a merge looks like any renewed lane.
+#[test]
+#[should_panic(expected = "money is sent to a ticket that is spent")]
+fn a_call_from_a_copy_between_the_halves_of_an_unmarked_merge_destroys_nothing() {
+    let mut world = funded(10 * DOLLAR);
+    world.deposit(DOLLAR);
+    let (source, target) = (holding(&world, 10 * DOLLAR), holding(&world, DOLLAR));
+    let backup = world.backup();
+    let second_half = unmarked_hold(&mut world, source, target);
+    let late = begun(&mut world, second_half, 1);
+    put_back(&mut world, &backup);
+    small_call(&mut world);
+    world.store.claim(&late, world.epoch);
+    world.finish();
+    world.lanes.fall_behind();
+    assert_all_is_spendable(&mut world);
+}
+
+/// Known issue: nothing tells the backup which ticket to look up.
+#[test]
+#[should_panic(expected = "a transfer is left behind")]
+fn a_backup_that_cannot_follow_an_unmarked_merges_source_still_takes_in_its_transfer() {
+    let (mut world, backup, old, young) = too_old(100 * DOLLAR, DOLLAR);
+    let second_half = unmarked_hold(&mut world, old, young);
+    turn(&mut world, second_half);
+    put_back(&mut world, &backup);
+    small_call(&mut world);
+    assert_all_is_spendable(&mut world);
+}
+
+/// What is lost if two copies cross, each of which can follow only one of two deposits.
+fn lost_by_two_crossings(first_spends_its_gate: bool) -> u64 {
+    let mut world = funded(10 * DOLLAR);
+    world.deposit(10 * DOLLAR);
+    let start = world.backup();
+    let lanes: Vec<_> = world.lanes.lanes.keys().copied().collect();
+    let [first, second] = [lanes[0], lanes[1]].map(|lane| {
+        world.restore(&start);
+        for epoch in [2, 200, 400] {
+            world.epoch = epoch;
+            renew(&mut world, lane);
+        }
+        world.backup()
+    });
+    world.store.forget_before(30);
+    world.switch();
+
+    put_back(&mut world, &first);
+    world.start(Goal::Upkeep);
+    let has_sent = |world: &World| world.lanes.lanes.values().any(Lane::is_gate);
+    (0..1000).find(|_| (world.round(true), has_sent(&world)).1).expect("it sends to a gate");
+    if first_spends_its_gate {
+        tend(&mut world);
+    }
+    let first = world.backup();
+    for copy in [second, first] {
+        put_back(&mut world, &copy);
+        tend(&mut world);
+    }
+    world.store.deposited - world.store.charged - world.store.alive(world.epoch, world.lifetime)
+}
+
+/// Known issue: the store shows a gate only once it is spent.
+#[test]
+#[should_panic(expected = "two copies sent to one gate")]
+fn two_copies_that_each_lost_track_of_other_money_send_to_different_gates() {
+    assert_eq!(lost_by_two_crossings(true), 0, "a gate that is spent can be seen");
+    assert_eq!(lost_by_two_crossings(false), 0, "two copies sent to one gate");
+}
