@@ -12,4 +12,4 @@ A self-signed certificate of X.509's first version cannot be marked, and stays a
 
 **Tests.** `a_servers_certificate_vouches_for_no_other_and_a_relay_follows_its_file` failed before the fix. `only_an_authority_vouches_for_others` covers each marking.
 
-**Cost.** A private authority whose certificate lacks `CA:TRUE` must be made again. A self-signed server certificate that is renewed on the same key must be named anew.
+**Cost.** A private authority whose certificate lacks both `CA:TRUE` and [`keyCertSign`](bug-root-without-constraints-refused.md) must be made again. A self-signed server certificate that is renewed on the same key must be named anew.

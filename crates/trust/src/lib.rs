@@ -36,10 +36,15 @@ impl Trust {
     }
 }
 
-/// The first version of X.509 cannot say, and old private authorities still have it.
+/// As OpenSSL judges a root. A private one may say so only by its key's usage, and the first version
+/// of X.509 cannot say at all.
 fn may_sign(certificate: &CertificateDer) -> bool {
     x509_parser::parse_x509_certificate(certificate).is_ok_and(|(_, it)| {
-        it.is_ca() || (it.version() == X509Version::V1 && it.subject() == it.issuer())
+        let is_for_signing =
+            matches!(it.key_usage(), Ok(Some(usage)) if usage.value.key_cert_sign());
+        it.is_ca()
+            || (is_for_signing && matches!(it.basic_constraints(), Ok(None)))
+            || (it.version() == X509Version::V1 && it.subject() == it.issuer())
     })
 }
 
@@ -104,6 +109,7 @@ impl ServerCertVerifier for Trust {
 
 #[cfg(test)]
 mod tests {
+    use rcgen::KeyUsagePurpose::{DigitalSignature, KeyCertSign};
     use rcgen::{BasicConstraints, Certificate, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 
     use super::*;
@@ -123,9 +129,16 @@ mod tests {
     #[test]
     fn only_an_authority_vouches_for_others() {
         let authority = IsCa::Ca(BasicConstraints::Unconstrained);
-        for (role, signs) in [(IsCa::NoCa, false), (IsCa::ExplicitNoCa, false), (authority, true)] {
+        for (role, usage, signs) in [
+            (IsCa::NoCa, None, false),
+            (IsCa::NoCa, Some(DigitalSignature), false),
+            (IsCa::NoCa, Some(KeyCertSign), true),
+            (IsCa::ExplicitNoCa, None, false),
+            (IsCa::ExplicitNoCa, Some(KeyCertSign), false),
+            (authority, None, true),
+        ] {
             let (mut one, key) = (settings("one"), KeyPair::generate().unwrap());
-            one.is_ca = role;
+            (one.is_ca, one.key_usages) = (role, Vec::from_iter(usage));
             let named = one.self_signed(&key).unwrap();
             let other =
                 settings("other").signed_by(&key, &Issuer::from_params(&one, &key)).unwrap();
