@@ -15,7 +15,7 @@ who can read the secret anyway. There are two traps. Linux lists a closed socket
 **Set aside.** A token in the URL's path would show in `ps` once it is an argument, and in SDKs' errors, which agents paste into prompts.
 
 **Two more in `run`.** It guessed from its own stdin whether a SIGINT was a Ctrl-C that the command had had too, and so dropped every `kill -INT` in a terminal. It now
-asks the kernel who sent it. A signal that a process sends to the whole group still arrives twice, since nothing tells it from one to `run` alone.
+asks the kernel who sent it. A signal that a process sent to the whole group then arrived twice, which was [mended next](bug-run-doubles-group-interrupt.md).
 It also set both spellings of `NO_PROXY` from the first that it found. Each now keeps its own hosts.
 
 **Tests.** The three in `crates/quietmeter/tests/wallet/run.rs` failed before the fix. The part with another user needs root. `tests/bugs/run-swallows-interrupt` also

@@ -7,10 +7,11 @@ pub(crate) use std::os::unix::fs::FileExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
+use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpgid, getpgrp, kill_process};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -19,7 +20,7 @@ use signal_hook::low_level::siginfo::{Cause, Origin};
 use signal_hook_tokio::SignalsInfo;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
-use tokio::process::Child;
+use tokio::process::{Child, Command};
 
 use crate::limits;
 
@@ -127,7 +128,7 @@ impl Signals {
     }
 
     /// Leaves it to `child` whether a signal ends it, since many take Ctrl-C and go on calling.
-    pub async fn attend(&mut self, child: &mut Child) -> io::Result<i32> {
+    pub async fn attend(&mut self, child: &mut Child, mut witness: Witness) -> io::Result<i32> {
         loop {
             tokio::select! {
                 ended = child.wait() => {
@@ -138,12 +139,38 @@ impl Signals {
                     let signal = if origin.signal == SIGINT { Signal::INT } else { Signal::TERM };
                     // A terminal has sent its Ctrl-C to the child too.
                     let is_typed = signal == Signal::INT && !matches!(origin.cause, Cause::Sent(_));
-                    if let Some(pid) = pid.filter(|_| !is_typed) {
+                    let was_for_all = std::mem::replace(&mut witness, Witness::start()).saw(signal).await;
+                    let has_it = |pid| is_typed || (was_for_all && getpgid(Some(pid)) == Ok(getpgrp()));
+                    if let Some(pid) = pid.filter(|pid| !has_it(*pid)) {
                         let _ = kill_process(pid, signal);
                     }
                 }
             }
         }
+    }
+}
+
+/// An idle process in this one's group. Nothing in a signal says whether it was sent to the whole
+/// group, but one that was ends the witness.
+pub(crate) struct Witness(io::Result<Child>);
+
+impl Witness {
+    pub fn start() -> Self {
+        Self(
+            Command::new("cat")
+                .stdin(Stdio::piped())
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn(),
+        )
+    }
+
+    /// Waiting closes its input, which ends it if no signal has.
+    async fn saw(self, signal: Signal) -> bool {
+        let Ok(mut process) = self.0 else { return false };
+        // It may have been stopped.
+        let ended = tokio::time::timeout(limits::SILENCE, process.wait()).await;
+        matches!(ended, Ok(Ok(ended)) if ended.signal() == Some(signal.as_raw()))
     }
 }
 

@@ -1,7 +1,9 @@
 //! Whom `wallet run` serves, and what it hands on to its command.
 
 use quietmeter::local::Shape;
-use rustix::process::{Pid, Signal, geteuid, kill_process};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, geteuid, kill_process, kill_process_group, waitid,
+};
 use tokio::io::Lines;
 use tokio::process::ChildStdout;
 
@@ -75,5 +77,32 @@ async fn each_spelling_of_no_proxy_keeps_its_own_hosts() -> Result<()> {
     ] {
         assert_eq!(start(command.env("no_proxy", lower).env("NO_PROXY", upper)).await?.1, expected);
     }
+    Ok(())
+}
+
+/// The command prints each signal, and whether the wallet sent it.
+#[tokio::test]
+async fn a_signal_to_the_whole_job_is_not_passed_on_as_well() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let script = "import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [2, 15])
+print('up', flush=True)
+while got := signal.sigtimedwait([2, 15], 60):
+    print(got.si_signo, got.si_pid == os.getppid(), flush=True)
+    if got.si_signo == 15: break";
+    let mut command = Cli(testbed.scratch("w")).command(&["run", "--", "python3", "-c", script]);
+    command.process_group(0).stdin(Stdio::null()).stdout(Stdio::piped());
+    let (run, _, mut lines) = start(&mut command).await?;
+    let run = Pid::from_raw(run.id().unwrap() as i32).unwrap();
+    let mut next = async || anyhow::Ok(lines.next_line().await?.context("it ended")?);
+    // The wallet is held until the command has had its own, since two that wait count as one.
+    kill_process(run, Signal::STOP)?;
+    waitid(WaitId::Pid(run), WaitIdOptions::STOPPED)?;
+    kill_process_group(run, Signal::INT)?;
+    assert_eq!(next().await?, "2 False");
+    kill_process(run, Signal::CONT)?;
+    kill_process(run, Signal::TERM)?;
+    assert_eq!(next().await?, "15 True");
     Ok(())
 }

@@ -8,7 +8,7 @@ use anyhow::Context;
 use tokio::process::Command;
 
 use super::{print, say, upkeep};
-use crate::unix::{Signals, allow_huge_pages, nth_signal};
+use crate::unix::{Signals, Witness, allow_huge_pages, nth_signal};
 use crate::{Access, Proxy, Wallet};
 
 #[derive(Debug, clap::Args)]
@@ -85,7 +85,7 @@ pub(super) async fn run(wallet: Wallet, words: &[OsString]) -> anyhow::Result<i3
     proxy.admit_own_user();
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(environment(&url, &token));
-    let mut signals = Signals::catch()?;
+    let (mut signals, witness) = (Signals::catch()?, Witness::start());
     allow_huge_pages(true);
     let spawned = command.spawn();
     allow_huge_pages(false);
@@ -97,7 +97,7 @@ pub(super) async fn run(wallet: Wallet, words: &[OsString]) -> anyhow::Result<i3
         }
     };
     let mut ended = Ok(0);
-    proxy.run_until(async { ended = signals.attend(&mut child).await }).await;
+    proxy.run_until(async { ended = signals.attend(&mut child, witness).await }).await;
     // The command may have hung up on a call, whose refund is still to be collected.
     tokio::select! {
         () = upkeep(&wallet) => {}
