@@ -8,7 +8,7 @@ without its `/v1`, or answered with a 307 to another route, to which the SDK sen
 **Cause.** Outside the routes for models, a request was known by its exact path, after the proxy had rewritten that to suit the provider's table.
 
 **Fix.** A request is known by how its path ends. The SDK writes the ending, and all before it is a base URL that the provider hands out, so `/openai/v1` and Azure's
-`/deployments/NAME` are covered too. A chat need no longer name a model to count. `Location` is withheld from any redirect after which a client would repeat a request
+`/deployments/NAME` are covered too. A chat need no longer name a model to count. The ending alone [proved too wide](bug-other-api-taken-for-model.md). `Location` is withheld from any redirect after which a client would repeat a request
 other than a `GET`.
 
 **Set aside.** Judging by the body alone would take any API with `model` and `prompt` for a vendor's, and refuse its own fields as unknown.

@@ -15,6 +15,7 @@ A path is looked up under each spelling that the proxy could have turned into it
 
 A redirect that repeats a request with its body is [withheld](bug-identity-fields-by-other-path.md). A 303 must pass, since jobs are polled that way, and it
 could lead to a new `GET` at $9. So once a reply has sent the app on, a `GET` to a route outside the owner's own table may cost at most twice that call.
+That rule proved [both too wide and too narrow](bug-price-guard-by-kept-post.md).
 
 **Set aside.** Treating only the four "unknown" errors as new leaves the three cases above. Remembering each path that a reply named needs the URL resolved just as the
 app's client does, and a provider can fill any bounded set. Withholding a `Location` that leads to an unknown route loses the address of a job that was paid for.

@@ -32,7 +32,7 @@ pub use dialect::rpc::UnlistedCalls;
 pub use quote::{BodyType, Kind, Quote, QuoteError};
 pub use reply::{Head, Label, ReplyMeter, Withheld};
 pub use stream::{Flow, StreamMeter};
-pub use table::{PriceTable, TableError, matches};
+pub use table::{Line, PriceTable, TableError, matches};
 pub use tariff::{Basis, Charge, HangUp, Tariff, Tokens};
 pub use units::UnitMeter;
 pub use usage::Usage;

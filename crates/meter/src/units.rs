@@ -99,7 +99,13 @@ pub(crate) fn price(route: &Route, media: &Media, body: &[u8]) -> Result<Priced,
 
 /// That of the first variant which the request matches, or else the route's own.
 pub(crate) fn unit_price(route: &Route, request: &Settings) -> Result<Money, QuoteError> {
-    for variant in &route.variants {
+    let variant = variant(route, request)?.map(|at| route.variants[at].unit_price);
+    variant.or(route.unit_price).ok_or(QuoteError::UnknownVariant)
+}
+
+/// The place of the first variant which the request matches.
+pub(crate) fn variant(route: &Route, request: &Settings) -> Result<Option<usize>, QuoteError> {
+    for (at, variant) in route.variants.iter().enumerate() {
         let misspelled = |name: &String| QuoteError::Setting {
             name: name.clone(),
             expected: "spelled as the price table spells it",
@@ -121,10 +127,10 @@ pub(crate) fn unit_price(route: &Route, request: &Settings) -> Result<Money, Quo
             }
         }
         if is_match {
-            return respelled.map_or(Ok(variant.unit_price), |name| Err(misspelled(name)));
+            return respelled.map_or(Ok(Some(at)), |name| Err(misspelled(name)));
         }
     }
-    route.unit_price.ok_or(QuoteError::UnknownVariant)
+    Ok(None)
 }
 
 /// What one place in a reply says of the units.

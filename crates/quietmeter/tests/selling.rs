@@ -317,6 +317,74 @@ async fn a_model_request_loses_its_ids_wherever_and_however_it_is_sold() -> Resu
 }
 
 #[tokio::test]
+async fn another_api_keeps_its_body_though_its_path_ends_as_a_vendors_does() -> Result<()> {
+    let rig = Rig::start().await?;
+    for app in rig.apps(Default::default()).await? {
+        for (path, body) in [
+            ("/openai/7/messages", r#"{"model": "Golf", "text": "a noise", "metadata": {}}"#),
+            ("/openai/v1/responses", r#"{"model": "Golf", "mileage": 9000}"#),
+            ("/openai/embeddings", r#"{"model": "nomic", "prompt": "hi", "keep_alive": "5m"}"#),
+            ("/openai/7/images/edits", r#"{"crop": 3, "user": "ann"}"#),
+        ] {
+            let (seen, _) = rig.exchange(app.to(path), body, whole(200, &[], "{}")).await?;
+            assert_eq!(seen.body(), body);
+        }
+    }
+    Ok(())
+}
+
+/// Sells each of `routes`, a method and a path, at $0.01, and waits until `apps` know of it.
+async fn add_dear_routes(rig: &Rig, apps: &[App], routes: &[(&str, &str)]) -> Result<()> {
+    let prices = rig.testbed.directory().join("nodes/gateway-0/prices.toml");
+    let route = |(method, path): &(&str, &str)| {
+        format!(
+            "[[routes]]\nmethod = '{method}'\npath = '{path}'\napi = 'per-call'\nprice = '$0.01'\n"
+        )
+    };
+    let more: String = routes.iter().map(route).collect();
+    quietmeter_deploy::files::write(&prices, std::fs::read_to_string(&prices)? + &more)?;
+    for app in apps {
+        eventually("the wallet is shown the routes", async || {
+            Ok(app.0.price_list(false).await?.into_iter().find(|it| it.name.contains(routes[0].1)))
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_link_stops_no_route_that_the_app_chose() -> Result<()> {
+    let rig = Rig::start().await?;
+    let apps = rig.apps(Default::default()).await?;
+    add_dear_routes(&rig, &apps, &[("GET", "/paid"), ("GET", "/unnamed")]).await?;
+    for app in apps {
+        let get = |path| app.to(path).method("GET");
+        rig.exchange(get("/paid"), "", whole(200, &[], "")).await?;
+        let links = [("link", "</jobs?page=2>; rel=next, </paid>; rel=related")];
+        rig.exchange(app.to("/jobs"), "{}", whole(200, &links, "")).await?;
+        for path in ["/paid", "/unnamed"] {
+            assert_eq!(rig.exchange(get(path), "", whole(200, &[], "")).await?.1.status(), 200);
+        }
+    }
+    Ok(())
+}
+
+/// As `curl -L -X POST` does.
+#[tokio::test]
+async fn a_redirect_that_is_followed_with_the_same_method_leads_to_no_dear_new_route() -> Result<()>
+{
+    let rig = Rig::start().await?;
+    let apps = rig.apps(Default::default()).await?;
+    add_dear_routes(&rig, &apps, &[("POST", "/dear")]).await?;
+    for (app, location) in apps.iter().zip(["/v1/dear?a", "/jobs/../%64ear"]) {
+        rig.exchange(app.to("/jobs"), "{}", whole(302, &[("location", location)], "")).await?;
+        let followed = fetch::send(app.to("/dear").body(Bytes::new())?);
+        assert_eq!(timeout(PATIENCE, followed).await??.status(), 402);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_redirect_has_nothing_sent_again_and_leads_to_no_dear_new_route() -> Result<()> {
     let rig = Rig::start().await?;
     let apps = rig.apps(Default::default()).await?;

@@ -1,14 +1,17 @@
 //! The prices that the owner has accepted, and the refusal to pay much more than those.
 
+mod sent_on;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use http::Method;
 use parking_lot::Mutex;
-use quietmeter_meter::{PriceTable, Quote};
+use quietmeter_meter::{Line, PriceTable, Quote};
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use self::sent_on::SentOn;
 use crate::core::lanes::{Draft, Purpose, Step};
 use crate::disk::files::{Files, Name};
 use crate::error::{Error, Result};
@@ -16,16 +19,27 @@ use crate::home::{Home, blocking};
 use crate::limits;
 use crate::request::Request;
 
-/// The table that the owner accepted, and then each later one that was the first to price some
-/// request. Each rate is measured against the first of them that has it, so no rise hides behind
-/// something new in the request or in the table.
+/// The table that the owner accepted, and then each later one under which something new was first
+/// called. Each rate is measured against the first of them in which it is accepted, so no rise hides
+/// behind something new in the request or in the table.
 #[derive(Clone, Debug)]
-pub(crate) struct Accepted(Vec<PriceTable>);
+pub(crate) struct Accepted {
+    tables: Vec<PriceTable>,
+    /// By a table's place, the only items of it that are accepted. The others are accepted whole.
+    called: BTreeMap<usize, BTreeSet<String>>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
     tables: Vec<Box<RawValue>>,
+    /// Formats 1 and 2 lack it.
+    #[serde(default)]
+    called: BTreeMap<usize, BTreeSet<String>>,
 }
+
+/// Where these are among a call's rates.
+const BASE_FEE: usize = 0;
+const ROUTE: usize = 1;
 
 /// One line of the price table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -38,10 +52,9 @@ pub struct Price {
     pub accepted: Option<Money>,
 }
 
-/// The lines of `table`, each beside the same line of the first of `earlier` that has it.
-pub(crate) fn compared(table: &PriceTable, earlier: &[PriceTable]) -> Vec<Price> {
-    let earlier: std::collections::HashMap<_, _> =
-        earlier.iter().rev().flat_map(PriceTable::rates).collect();
+/// The lines of `table`, each beside the first accepted one of its name.
+pub(crate) fn compared(table: &PriceTable, accepted: Option<&Accepted>) -> Vec<Price> {
+    let earlier = accepted.map(Accepted::lines).unwrap_or_default();
     let line = |(name, amount): (String, Money)| Price {
         accepted: earlier.get(&name).copied(),
         name: name.escape_debug().to_string(),
@@ -55,8 +68,20 @@ fn is_too_dear(was: Money, now: Money) -> bool {
 }
 
 impl Accepted {
-    pub fn tables(&self) -> &[PriceTable] {
-        &self.0
+    pub fn whole(table: &PriceTable) -> Self {
+        Self { tables: vec![table.clone()], called: BTreeMap::new() }
+    }
+
+    fn covers(&self, place: usize, line: &Line) -> bool {
+        self.called.get(&place).is_none_or(|items| items.contains(&line.item))
+    }
+
+    fn lines(&self) -> HashMap<String, Money> {
+        let tables = self.tables.iter().enumerate().rev();
+        let lines = tables.flat_map(|(place, table)| {
+            table.lines().into_iter().filter(move |(_, line)| self.covers(place, line))
+        });
+        lines.map(|(name, line)| (name, line.amount)).collect()
     }
 
     /// Each rate that `table` can charge `request` at.
@@ -66,25 +91,50 @@ impl Accepted {
         };
         let now = rates_in(table, &request.target);
         let mut accepted = vec![None; now.len()];
-        for earlier in &self.0 {
+        for (place, earlier) in self.tables.iter().enumerate() {
             if now.iter().zip(&accepted).all(|((_, now), was)| now.is_none() || was.is_some()) {
                 break;
             }
             let targets = former_targets(request, earlier, table);
             let asked = Vec::from_iter(targets.iter().map(|target| rates_in(earlier, target)));
+            let lowest = |at: usize| {
+                let lines = asked.iter().filter_map(|rates| rates[at].1.as_ref());
+                lines.filter(|line| self.covers(place, line)).map(|line| line.amount).min()
+            };
+            // Only the table in which a route was accepted knows that it was free.
+            let is_its_first = accepted[ROUTE].is_none() && lowest(ROUTE).is_some();
+            if is_its_first && lowest(BASE_FEE) == Some(Money::ZERO) {
+                accepted[BASE_FEE] = Some(Money::ZERO);
+            }
             for (at, was) in accepted.iter_mut().enumerate() {
-                *was = was.or(asked.iter().filter_map(|rates| rates[at].1).min());
+                *was = was.or(lowest(at));
             }
         }
-        let rate = |((name, now), was): ((String, Option<_>), _)| {
-            Some(Rate { what: format!("the rate `{name}` of {}", request.path()), now: now?, was })
+        let rate = |((name, now), was): ((String, Option<Line>), _)| {
+            let (what, Line { item, amount }) =
+                (format!("the rate `{name}` of {}", request.path()), now?);
+            Some(Rate { what, item, now: amount, was })
         };
         now.into_iter().zip(accepted).filter_map(rate).collect()
+    }
+
+    /// Accepts these items of `table` too, unless there is no room for it.
+    fn with(mut self, table: &PriceTable, items: BTreeSet<String>) -> Option<Self> {
+        let known = self.tables.iter().position(|known| known == table);
+        if known.is_none() {
+            self.called.insert(self.tables.len(), BTreeSet::new());
+            self.tables.push(table.clone());
+        }
+        let place = known.unwrap_or(self.tables.len() - 1);
+        self.called.entry(place).and_modify(|called| called.extend(items));
+        (place <= limits::LATER_TABLES).then_some(self)
     }
 }
 
 struct Rate {
     what: String,
+    /// Its [`Line::item`] in today's table.
+    item: String,
     now: Money,
     /// `None` if it is new.
     was: Option<Money>,
@@ -117,20 +167,12 @@ pub(crate) struct Consent {
     home: Home,
     /// What the file held when it was last read.
     accepted: Mutex<Option<Arc<Accepted>>>,
-    /// The lowest price of a call whose reply sent the app to another path.
-    sent_on_at: Mutex<Option<Money>>,
+    pub sent_on: SentOn,
 }
 
 impl Consent {
     pub fn new(home: Home) -> Self {
-        Self { home, accepted: Mutex::default(), sent_on_at: Mutex::default() }
-    }
-
-    /// Notes that a call at `price` has sent the app on. Clients follow by themselves, and each resolves
-    /// a URL in its own way, so any `GET` from now on may be the provider's choice.
-    pub fn note_sent_on(&self, price: Money) {
-        let mut lowest = self.sent_on_at.lock();
-        *lowest = Some(lowest.map_or(price, |lowest| lowest.min(price)));
+        Self { home, accepted: Mutex::default(), sent_on: SentOn::default() }
     }
 
     /// Has the next use read the file again.
@@ -142,9 +184,9 @@ impl Consent {
     /// place of that.
     pub async fn review(&self, table: Arc<PriceTable>, accept: bool) -> Result<Vec<Price>> {
         let before = self.accepted(&table).await;
-        let lines = compared(&table, before.as_ref().map_or(&[], |before| before.tables()));
+        let lines = compared(&table, before.as_deref().ok());
         match accept {
-            true => self.update_accepted(move |_| Ok(Some(Accepted(vec![(*table).clone()])))).await,
+            true => self.update_accepted(move |_| Ok(Some(Accepted::whole(&table)))).await,
             false => before,
         }
         .map(|_| lines)
@@ -156,10 +198,8 @@ impl Consent {
             return Ok(accepted);
         }
         let current = current.clone();
-        self.update_accepted(move |stored| {
-            Ok(stored?.is_none().then(|| Accepted(vec![(*current).clone()])))
-        })
-        .await
+        self.update_accepted(move |stored| Ok(stored?.is_none().then(|| Accepted::whole(&current))))
+            .await
     }
 
     /// Reads the file, and replaces it with whatever `change` gives, if anything.
@@ -175,8 +215,10 @@ impl Consent {
                 return Ok(unchanged.expect("a wallet without the file is given one"));
             };
             let json = |table: &PriceTable| serde_json::from_slice(&table.to_json_v2());
-            let tables = changed.0.iter().map(json).collect::<Result<_, _>>().expect("it is JSON");
-            let json = serde_json::to_vec(&Stored { tables }).expect("it has no maps");
+            let tables =
+                changed.tables.iter().map(json).collect::<Result<_, _>>().expect("it is JSON");
+            let json = serde_json::to_vec(&Stored { tables, called: changed.called.clone() })
+                .expect("its keys are numbers");
             files.write(Name::Prices, |_| json).map(|_| changed)
         };
         let state = self.home.state.clone();
@@ -193,19 +235,20 @@ impl Consent {
         quote: &Quote,
     ) -> Result<()> {
         self.judge(table, |accepted| async move {
-            if accepted.0[0] == **table {
+            if accepted.tables[0] == **table {
                 return Ok(());
             }
             let (rates, price) = (accepted.rates(table, request, quote), quote.price);
-            let rises = rates.iter().filter_map(|Rate { what, was, now }| {
+            let rises = rates.iter().filter_map(|Rate { what, was, now, .. }| {
                 Some((what, was.filter(|was| was < now)?, *now))
             });
             if let Some((what, was, now)) = rises.clone().find(|it| is_too_dear(it.1, it.2)) {
                 return Err(Error::PriceRise { what: what.clone(), was, now });
             }
-            self.check_if_sent_on(&accepted.0[0], table, request, price)?;
-            if rates.iter().any(|rate| rate.was.is_none()) {
-                self.accept_for_new_requests(table.clone(), price).await?;
+            if rates[ROUTE].was.is_none() {
+                self.check_if_sent_on(request, price)?;
+            }
+            if self.accept_what_is_new(table, &rates, price).await? {
                 let path = request.path();
                 self.home.mention(format!(
                     "accepting the prices of a new kind of call to {path}. This one costs up to {price}"
@@ -222,20 +265,9 @@ impl Consent {
     }
 
     /// A new route counts as accepted because the owner chose to call it, and a redirect is no choice.
-    fn check_if_sent_on(
-        &self,
-        owners: &PriceTable,
-        table: &PriceTable,
-        request: &Request,
-        now: Money,
-    ) -> Result<()> {
-        let is_known = |target: &String| owners.has_route("GET", target);
-        match *self.sent_on_at.lock() {
-            Some(was)
-                if request.method == Method::GET
-                    && is_too_dear(was, now)
-                    && !former_targets(request, owners, table).iter().any(is_known) =>
-            {
+    fn check_if_sent_on(&self, request: &Request, now: Money) -> Result<()> {
+        match self.sent_on.price_before(request) {
+            Some(was) if is_too_dear(was, now) => {
                 let what = "the price of a call that the provider may have sent to a new route";
                 Err(Error::PriceRise { what: what.into(), was, now })
             }
@@ -243,21 +275,40 @@ impl Consent {
         }
     }
 
-    async fn accept_for_new_requests(&self, table: Arc<PriceTable>, price: Money) -> Result<()> {
-        let add = move |stored: Result<Option<Accepted>>| {
-            let mut tables = stored?.map_or(Vec::new(), |accepted| accepted.0);
-            if tables.len() > limits::LATER_TABLES {
-                let what = "the price of this new kind of call".into();
-                return Err(Error::PriceRise { what, was: Money::ZERO, now: price });
-            }
-            let is_new = !tables.contains(&table);
-            tables.push((*table).clone());
-            Ok(is_new.then_some(Accepted(tables)))
-        };
-        self.update_accepted(add).await.map(drop)
+    /// A new route's first call sets its accepted price even if that is nothing.
+    pub async fn accept_as_free(
+        &self,
+        table: &Arc<PriceTable>,
+        request: &Request,
+        quote: &Quote,
+    ) -> Result<bool> {
+        let rates = self.accepted(table).await?.rates(table, request, quote);
+        self.accept_what_is_new(table, &rates, quote.price).await
     }
 
-    /// The same for a built-in call. Credit would expire without a renewal, and cannot be renewed
+    /// Returns whether any of a call's `rates` was new.
+    async fn accept_what_is_new(
+        &self,
+        table: &Arc<PriceTable>,
+        rates: &[Rate],
+        price: Money,
+    ) -> Result<bool> {
+        let new = rates.iter().filter(|rate| rate.was.is_none());
+        let (items, table) = (BTreeSet::from_iter(new.map(|it| it.item.clone())), table.clone());
+        if items.is_empty() {
+            return Ok(false);
+        }
+        let add = move |stored: Result<Option<Accepted>>| {
+            let accepted = stored?.unwrap_or_else(|| Accepted::whole(&table));
+            accepted.with(&table, items).map(Some).ok_or_else(|| {
+                let what = "the price of this new kind of call".into();
+                Error::PriceRise { what, was: Money::ZERO, now: price }
+            })
+        };
+        self.update_accepted(add).await.map(|_| true)
+    }
+
+    /// Refuses a built-in call whose fee has more than doubled. Credit would expire without a renewal, and cannot be renewed
     /// under an abandoned spend or in half a merge, or in a generation that has ended. So those go on for longer.
     pub async fn check_fee(
         &self,
@@ -274,7 +325,7 @@ impl Consent {
             return Ok(());
         }
         self.judge(table, |accepted| async move {
-            match accepted.0[0].base_fee() {
+            match accepted.tables[0].base_fee() {
                 was if is_too_dear(was, fee) => {
                     Err(Error::PriceRise { what: "the base fee".into(), was, now: fee })
                 }
@@ -305,8 +356,8 @@ fn stored(files: &Files) -> Result<Option<Accepted>> {
         None | Some(Err(Error::Foreign(_))) => return Ok(None),
         Some(contents) => contents?,
     };
-    let Stored { tables } = files.parse(name, &contents)?;
+    let Stored { tables, called } = files.parse(name, &contents)?;
     let tables = tables.iter().map(|json| PriceTable::from_json(json.get().as_bytes()));
     let tables: Vec<_> = tables.collect::<Result<_, _>>().map_err(|it| files.damaged(name, it))?;
-    Ok((!tables.is_empty()).then_some(Accepted(tables)))
+    Ok((!tables.is_empty()).then_some(Accepted { tables, called }))
 }

@@ -220,5 +220,7 @@ pub const PRICE_RISE: u64 = 2;
 pub const RENEWAL_FEE: u64 = 10_000_000;
 /// Risen prices that one note names.
 pub const NAMED_RISES: usize = 4;
-/// Price tables kept besides the accepted one, each the first to price some request.
-pub const LATER_TABLES: usize = 16;
+/// Price tables kept besides the accepted one, each the first to price some call.
+pub const LATER_TABLES: usize = 64;
+/// Places that replies have sent an app to, before any place may be one.
+pub const NAMED_PLACES: usize = 256;

@@ -10,7 +10,7 @@ use quietmeter_protocol::api::{PRICES_PATH, PRICES_V2_PATH, SIGNED_PRICES_PATH};
 use quietmeter_seal::verify_prices;
 
 use crate::clock::now;
-use crate::consent::{Consent, Price, compared};
+use crate::consent::{Accepted, Consent, Price, compared};
 use crate::core::{Millis, elapsed};
 use crate::error::Result;
 use crate::home::Home;
@@ -64,14 +64,14 @@ impl Prices {
         let consent = consent.accepted(&prices).await.ok();
         let before = last.lock().replace(prices.clone());
         match before {
-            Some(before) => self.report_rises(&prices, std::slice::from_ref(&before)),
-            None => self.report_rises(&prices, consent.as_ref().map_or(&[], |it| it.tables())),
+            Some(before) => self.report_rises(&prices, Some(&Accepted::whole(&before))),
+            None => self.report_rises(&prices, consent.as_deref()),
         }
         *known.lock() = Some((now(), prices.clone()));
         Ok(prices)
     }
 
-    fn report_rises(&self, table: &PriceTable, earlier: &[PriceTable]) {
+    fn report_rises(&self, table: &PriceTable, earlier: Option<&Accepted>) {
         let mut rises = compared(table, earlier).into_iter().filter_map(|line| {
             let was = line.accepted.filter(|was| *was < line.amount)?;
             Some(format!("{} from {was} to {}", line.name, line.amount))

@@ -12,7 +12,7 @@ use flate2::read::{MultiGzDecoder, ZlibDecoder};
 use http::header::{AUTHORIZATION, CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, TE};
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
-use quietmeter_meter::dialect::fields::{Field, MODEL_PATHS, SURE_MODEL_PATHS};
+use quietmeter_meter::dialect::fields::{Field, asks_a_model};
 use quietmeter_meter::dialect::headers;
 use quietmeter_meter::form::Form;
 use quietmeter_meter::{Kind, PriceTable, Quote, QuoteError};
@@ -21,7 +21,7 @@ use quietmeter_protocol::{
     DeploymentId, Element, FORWARDED_HEADERS, Spend, quoted, request_digest_with,
 };
 
-pub(crate) use self::replies::{ReplyFilter, sends_on};
+pub(crate) use self::replies::ReplyFilter;
 use crate::error::{Error, Result};
 use crate::rpc::{self, Ids};
 use crate::wallet::Options;
@@ -220,13 +220,19 @@ impl Request {
 
     /// Whether it is one of the vendors' own, however it is priced.
     fn is_for_a_model(&self) -> bool {
-        let fields = || serde_json::from_slice::<canonical::Object>(&self.body);
-        let path = self.path().trim_end_matches('/');
-        let ends_in = |endings: &[&str]| endings.iter().any(|ending| path.ends_with(ending));
-        if ends_in(&SURE_MODEL_PATHS) {
-            return Form::is_one(&self.body) || fields().is_ok();
+        let is_a_form = Form::is_one(&self.body);
+        // Most bodies are told by the path alone, and need no reading.
+        if !asks_a_model(self.path(), is_a_form, |_| true) {
+            return false;
         }
-        ends_in(&MODEL_PATHS) && fields().is_ok_and(|it| it.contains_key("model"))
+        if is_a_form {
+            // One that cannot be read may hide anything.
+            return Form::parse(&self.body).map_or(true, |Form { parts, .. }| {
+                asks_a_model(self.path(), true, |name| parts.iter().any(|it| it.field() == name))
+            });
+        }
+        serde_json::from_slice::<canonical::Object>(&self.body)
+            .is_ok_and(|fields| asks_a_model(self.path(), false, |name| fields.contains_key(name)))
     }
 
     /// A sealed head that is too long is refused outside the seal, which would look like a lost link.

@@ -34,7 +34,7 @@ use crate::pay::answer::Answer;
 use crate::pay::proofs::Proofs;
 use crate::pay::{background, call, caps, free, jobs};
 use crate::prices::Prices;
-use crate::request::{ReplyFilter, Request, sends_on};
+use crate::request::{ReplyFilter, Request};
 use crate::warnings::Warnings;
 
 type Progress = Arc<dyn Fn(&str) + Send + Sync>;
@@ -201,16 +201,18 @@ impl Wallet {
         if is_head {
             request.method = Method::GET;
         }
-        let quietmeter_meter::Quote { kind, price, reply_headers, .. } =
-            match request.quote(&prices) {
-                Ok(quote) => quote,
-                Err(cause) => return free::refuse_unpriced(self, cause).await,
-            };
+        let quote = match request.quote(&prices) {
+            Ok(quote) => quote,
+            Err(cause) => return free::refuse_unpriced(self, cause).await,
+        };
+        let quietmeter_meter::Quote { kind, price, .. } = quote;
         let (options, note) = (&self.home.options, |note| self.home.mention(note));
         let (request, way) =
             (request.anonymous(&prices, kind, options, note)?, self.home.gateways.way()?);
-        if kind != Kind::Free {
-            self.warnings.about_the_crowd(&self.home).await?;
+        match kind {
+            // A file that is damaged or full need not stop a call that costs nothing.
+            Kind::Free => _ = self.prices.consent.accept_as_free(&prices, &request, &quote).await,
+            _ => self.warnings.about_the_crowd(&self.home).await?,
         }
         let mut answer = match kind {
             Kind::Free if is_head => free::call(self, &request).await?.without_body(),
@@ -227,7 +229,7 @@ impl Wallet {
             },
         };
         let filter = ReplyFilter {
-            listed: &reply_headers,
+            listed: &quote.reply_headers,
             table: &prices,
             method: &request.method,
             status: answer.status,
@@ -236,9 +238,7 @@ impl Wallet {
             keeps_length: answer.is_free(),
         };
         answer.headers = filter.apply(&answer.headers, note);
-        if sends_on(&answer.headers) {
-            self.prices.consent.note_sent_on(price);
-        }
+        self.prices.consent.sent_on.note(&request, answer.status, &answer.headers, price);
         Ok(answer)
     }
 

@@ -28,27 +28,43 @@ impl Field {
     }
 }
 
-/// How the paths end at which the vendors' SDKs ask a model, whatever a price table says of them. What
-/// comes before is the app's base URL. Other APIs use these words too, so a body must name a model.
-pub const MODEL_PATHS: [&str; 7] = [
-    "/completions",
-    "/embeddings",
-    "/responses",
-    "/responses/compact",
-    "/responses/input_tokens",
-    "/messages",
-    "/messages/count_tokens",
+/// Whether a request is one with which the vendors' SDKs ask a model, whatever a price table says of it.
+/// `has` says whether its body has a field.
+///
+/// The SDK writes the path's ending, and what comes before is the app's base URL. Other APIs use the
+/// same words, so under any base but `/v1` the body must look like the vendor's too.
+pub fn asks_a_model(path: &str, is_a_form: bool, has: impl Fn(&str) -> bool) -> bool {
+    let path = path.trim_end_matches('/');
+    let fits = |(ending, fields): &(&str, &str)| {
+        path.strip_suffix(ending).is_some_and(|base| base == "/v1" || fields.split(' ').any(&has))
+    };
+    SURE_MODEL_PATHS.iter().any(fits)
+        || (!is_a_form && has("model") && MODEL_PATHS.iter().any(fits))
+}
+
+/// The endings at which a request always names its model, each with the fields that may hold its prompt.
+const MODEL_PATHS: [(&str, &str); 7] = [
+    ("/completions", "prompt"),
+    ("/embeddings", "input messages"),
+    ("/responses", RESPONSE_PROMPTS),
+    ("/responses/compact", RESPONSE_PROMPTS),
+    ("/responses/input_tokens", RESPONSE_PROMPTS),
+    ("/messages", "messages"),
+    ("/messages/count_tokens", "messages"),
 ];
 
+const RESPONSE_PROMPTS: &str =
+    "conversation input instructions messages previous_response_id prompt";
+
 /// The same for requests that need not name a model. Some may be forms.
-pub const SURE_MODEL_PATHS: [&str; 7] = [
-    "/chat/completions",
-    "/images/generations",
-    "/images/edits",
-    "/images/variations",
-    "/audio/speech",
-    "/audio/transcriptions",
-    "/audio/translations",
+const SURE_MODEL_PATHS: [(&str, &str); 7] = [
+    ("/chat/completions", "model messages"),
+    ("/images/generations", "model prompt"),
+    ("/images/edits", "model prompt"),
+    ("/images/variations", "model image"),
+    ("/audio/speech", "model input"),
+    ("/audio/transcriptions", "model file"),
+    ("/audio/translations", "model file"),
 ];
 
 const HARMLESS: [&str; 8] =

@@ -1,19 +1,66 @@
-//! The rates that one request can be charged at, for a wallet to compare between two tables.
+//! The rates that a table states and those that one request can be charged at, for a wallet to compare between two tables.
 
 use std::collections::BTreeSet;
 
 use quietmeter_protocol::Money;
 
-use super::{PriceTable, Route, named_or_any, path_of};
+use super::{ANY, PriceTable, Route, named_or_any, path_of};
 use crate::json::Object;
-use crate::rates::{NAMES, Rates};
+use crate::rates::NAMES;
 use crate::settings::Settings;
-use crate::{Api, Kind, Quote, QuoteError, Tariff, scan, units};
+use crate::{Api, Kind, Quote, Tariff, scan, units};
+
+/// One amount of a price table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    /// The route, model, variant or JSON-RPC method that it belongs to. Wallets store these names.
+    pub item: String,
+    /// What is asked.
+    pub amount: Money,
+}
 
 impl PriceTable {
+    /// Every amount that the table states, under a name for people to read.
+    pub fn rates(&self) -> Vec<(String, Money)> {
+        self.lines().into_iter().map(|(name, line)| (name, line.amount)).collect()
+    }
+
+    /// The same, with what each belongs to.
+    pub fn lines(&self) -> Vec<(String, Line)> {
+        let alone = |line: Line| (line.item.clone(), line);
+        let mut lines = vec![alone(self.fee_line())];
+        for route in &self.table.routes {
+            let named = |what: &str, amount| {
+                let line = route_line(route, amount);
+                (format!("{}, each {what}", line.item), line)
+            };
+            lines.extend(route.price.map(|price| named("call", price)));
+            lines.extend(route.unit_price.map(|price| named(unit_of(route), price)));
+            lines.extend((0..route.variants.len()).map(|at| alone(variant_line(route, at))));
+            lines.extend(route.methods.keys().filter_map(|it| method_line(route, it)).map(alone));
+        }
+        for (name, model) in &self.table.models {
+            lines.extend(model.stated().map(|(kind, rate)| {
+                let line = self.model_line(name, rate);
+                (format!("{}, a million tokens of {kind}", line.item), line)
+            }));
+        }
+        lines
+    }
+
+    fn fee_line(&self) -> Line {
+        Line { item: "base fee".into(), amount: self.base_fee() }
+    }
+
+    fn model_line(&self, name: &str, amount: Money) -> Line {
+        let entry = if self.table.models.contains_key(name) { name } else { ANY };
+        Line { item: format!("model {entry}"), amount }
+    }
+
     /// What this table asks for each thing that `quote` charges for, whichever table made that. Every
     /// table gives the same names in the same order, even one whose limits would refuse the request.
     ///
+    /// The first two are the base fee, which a free route lacks, and the route's price.
     /// `None` means that it does not know the route, model, variant or method. A route that it sells in
     /// another way has a rate of zero. A token rate is the highest that this prompt can meet.
     pub fn rates_for(
@@ -22,33 +69,33 @@ impl PriceTable {
         method: &str,
         target: &str,
         body: &[u8],
-    ) -> Vec<(String, Option<Money>)> {
+    ) -> Vec<(String, Option<Line>)> {
         let route = self.route(method, path_of(target));
-        let mut rates = vec![
-            ("base_fee".into(), Some(self.base_fee())),
-            ("price".into(), route.map(|route| route.price.unwrap_or_default())),
-        ];
+        let nothing = |route| route_line(route, Money::ZERO);
+        let fee = route.filter(|it| it.api == Api::Free).map_or(self.fee_line(), nothing);
+        let price = route.map(|route| route_line(route, route.price.unwrap_or_default()));
+        let mut rates = vec![("base_fee".into(), Some(fee)), ("price".into(), price)];
         let prompt_of = |quote: &Quote| quote.tariff.terms().map(|terms| terms.input_bound);
         if let Some((prompt, model)) = prompt_of(quote).zip(quote.model.as_deref()) {
             // Or a newer table could inflate the prompt, and be measured against a dearer tier.
             let own = self.quote(method, target, body).ok().as_ref().and_then(prompt_of);
-            let tokens = match route {
-                Some(route) if !route.api.counts_tokens() => Some(Rates::default()),
-                _ => self.model(model).ok().map(|it| it.schedule().highest(own.unwrap_or(prompt))),
+            let tokens = self.model(model).map(|it| it.schedule().highest(own.unwrap_or(prompt)));
+            let line = |kind: usize| match route {
+                Some(route) if !route.api.counts_tokens() => Some(nothing(route)),
+                _ => tokens.as_ref().ok().map(|it| self.model_line(model, it.0[kind])),
             };
-            let rate = |(kind, name): (usize, &str)| (name.into(), tokens.map(|it| it.0[kind]));
-            rates.extend(NAMES.into_iter().enumerate().map(rate));
+            rates.extend(NAMES.into_iter().enumerate().map(|(at, name)| (name.into(), line(at))));
         }
         if quote.tariff.unit_terms().is_some() {
-            rates.push(("unit_price".into(), route.and_then(|route| unit_price(route, body))));
+            rates.push(("unit_price".into(), route.and_then(|route| unit_line(route, body))));
         }
         if quote.kind == Kind::Paid(Api::JsonRpc) {
             rates.extend(rpc_methods(body).iter().map(|name| {
-                let price = route.and_then(|route| match route.api {
-                    Api::JsonRpc => named_or_any(&route.methods, name).copied(),
-                    _ => Some(Money::ZERO),
+                let line = route.and_then(|route| match route.api {
+                    Api::JsonRpc => method_line(route, name),
+                    _ => Some(nothing(route)),
                 });
-                (name.escape_debug().to_string(), price)
+                (name.escape_debug().to_string(), line)
             }));
         }
         rates
@@ -68,11 +115,34 @@ impl Quote {
     }
 }
 
-fn unit_price(route: &Route, body: &[u8]) -> Option<Money> {
-    match Settings::parse(body).and_then(|request| units::unit_price(route, &request)) {
-        Ok(price) => Some(price),
-        Err(QuoteError::UnknownVariant) if route.api.media().is_some() => None,
-        Err(_) => Some(route.unit_price.unwrap_or_default()),
+fn route_line(route: &Route, amount: Money) -> Line {
+    Line { item: format!("{} {}", route.method, route.path), amount }
+}
+
+fn unit_of(route: &Route) -> &'static str {
+    route.api.media().map_or("", |it| it.unit)
+}
+
+fn variant_line(route: &Route, at: usize) -> Line {
+    let variant = &route.variants[at];
+    let mut line = route_line(route, variant.unit_price);
+    line.item += &format!(", each {}", unit_of(route));
+    line.item.extend(variant.when.iter().map(|(field, value)| format!(", {field}={value}")));
+    line
+}
+
+fn method_line(route: &Route, name: &str) -> Option<Line> {
+    let mut line = route_line(route, *named_or_any(&route.methods, name)?);
+    let entry = if route.methods.contains_key(name) { name } else { ANY };
+    line.item += &format!(", method {entry}");
+    Some(line)
+}
+
+fn unit_line(route: &Route, body: &[u8]) -> Option<Line> {
+    match Settings::parse(body).and_then(|request| units::variant(route, &request)) {
+        Ok(Some(at)) => Some(variant_line(route, at)),
+        Ok(None) if route.unit_price.is_none() && route.api.media().is_some() => None,
+        _ => Some(route_line(route, route.unit_price.unwrap_or_default())),
     }
 }
 

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 
+pub use self::charged::Line;
 pub(crate) use self::model::{Model, OnHangUp, StreamUsage, Unreported};
 pub(crate) use self::route::Route;
 use crate::request::Rule;
@@ -79,30 +80,6 @@ impl PriceTable {
     /// What every call costs that reaches a backend, whatever becomes of it.
     pub fn base_fee(&self) -> Money {
         self.table.base_fee
-    }
-
-    /// Every amount that the table states, under a name for people to read.
-    pub fn rates(&self) -> Vec<(String, Money)> {
-        let mut rates = vec![("base fee".to_owned(), self.base_fee())];
-        for route in &self.table.routes {
-            let name = format!("{} {}", route.method, route.path);
-            rates.extend(route.price.map(|price| (format!("{name}, each call"), price)));
-            let each = format!("{name}, each {}", route.api.media().map_or("", |it| it.unit));
-            rates.extend(route.unit_price.map(|price| (each.clone(), price)));
-            rates.extend(route.variants.iter().map(|variant| {
-                let when = variant.when.iter().map(|(field, value)| format!(", {field}={value}"));
-                (each.clone() + &when.collect::<String>(), variant.unit_price)
-            }));
-            let methods = route.methods.iter();
-            rates.extend(
-                methods.map(|(method, price)| (format!("{name}, method {method}"), *price)),
-            );
-        }
-        for (name, model) in &self.table.models {
-            let named = |(kind, rate)| (format!("model {name}, a million tokens of {kind}"), rate);
-            rates.extend(model.stated().map(named));
-        }
-        rates
     }
 
     /// Whether a route covers this request.

@@ -199,3 +199,57 @@ async fn a_rate_that_has_more_than_doubled_is_not_paid_unseen() -> Result<()> {
     assert_eq!(testbed.all_runs().await?, 0);
     assert_books_balance(&testbed, &wallet).await
 }
+
+#[tokio::test]
+async fn what_is_new_is_accepted_by_its_own_first_call_and_no_other() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "20").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let sign = async |(path, body)| cli.run(&["sign", path, "--data", body]).await;
+    let more = "[[routes]]\npath = '/first'\napi = 'per-call'\nprice = '$0.001'
+        [[routes]]\npath = '/second'\napi = 'per-call'\nprice = '$0.777'
+        [[routes]]\npath = '/nodes'\napi = 'json-rpc'\nmethods = { a = '$0.001', b = '$0.777' }
+        [models.new]\ninput = '$0.777'\noutput = '$1'\ncontext_tokens = 1000
+        [models.sim]";
+    reprice(&testbed, ("[models.sim]", more), 777_000_000).await?;
+    sign(("/first", "{}")).await?;
+    sign(("/nodes", r#"{"id":1,"method":"a"}"#)).await?;
+    let others = [
+        ("/second", "{}"),
+        ("/nodes", r#"{"id":1,"method":"b"}"#),
+        (CHAT, r#"{"model":"new","max_tokens":1,"messages":[]}"#),
+    ];
+    reprice(&testbed, ("$0.777", "$0.00123"), 1_230_000).await?;
+    for call in others {
+        sign(call).await?;
+    }
+    reprice(&testbed, ("$0.00123", "$0.777"), 777_000_000).await?;
+    for call in others {
+        assert_fails_with(sign(call).await, "from $0.00123 to $0.777");
+    }
+    assert!(cli.run(&["prices"]).await?.contains("POST /second, each call (was $0.00123)"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_free_route_does_not_begin_to_cost_the_base_fee() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let call = async |path| {
+        wallet.price_list(false).await?;
+        let request = Request::new(http::Method::GET, path, &Default::default(), "".into())?;
+        wallet.call(&request).await.map(drop)
+    };
+    let later = "[[routes]]\nmethod = 'GET'\npath = '/later'\napi = \"free\"
+        [[routes]]\npath = '/mark'\napi = 'per-call'\nprice = '$0.0123'\n[models.sim]";
+    reprice(&testbed, ("[models.sim]", later), 12_300_000).await?;
+    call("/later").await?;
+    reprice(&testbed, ("api = \"free\"", "api = 'per-call'\nprice = '$0'"), FEE).await?;
+    // This one is there only once the change before it is.
+    reprice(&testbed, ("$0.0123", "$0.0124"), 12_400_000).await?;
+    for path in ["/v1/models/sim", "/later"] {
+        let refused = call(path).await;
+        assert!(matches!(refused, Err(Error::PriceRise { .. })), "{path}: {refused:?}");
+    }
+    Ok(())
+}

@@ -130,3 +130,13 @@ async fn a_state_in_format_1_is_not_taken_for_another_wallets() {
     assert!(deposits.needs_rescan() && deposits.head.is_none());
     assert_eq!(*deposits.tracker.frontier(), wallet.home.identity.created.frontier);
 }
+
+#[tokio::test]
+async fn a_wallet_of_0_3_0_keeps_its_accepted_prices() {
+    let dir = copy_of("written-by-0.3.0/busy");
+    let dearer = quietmeter_meter::SAMPLE_PRICES.replace("$0.000001", "$0.5");
+    let table = quietmeter_meter::PriceTable::from_toml(&dearer).unwrap();
+    let lines = Wallet::open(dir.path()).unwrap().prices.consent.review(table.into(), false).await;
+    let fee = lines.unwrap().remove(0);
+    assert_eq!((fee.amount.nanos(), fee.accepted.unwrap().nanos()), (500_000_000, 1000));
+}

@@ -51,7 +51,7 @@ impl ReplyFilter<'_> {
 
     /// Whether a client would repeat the request at the `Location`. It would arrive there as another
     /// kind of call, past the guards on its fields and its price. A `GET` has no fields, and
-    /// [`sends_on`] guards its price.
+    /// [`crate::consent`] guards the price of whatever follows.
     fn has_it_sent_again(&self) -> bool {
         let is_then_a_get = match self.status.as_u16() {
             301 | 302 => self.method == Method::POST,
@@ -98,11 +98,6 @@ impl ReplyFilter<'_> {
         let names_a_server = url.starts_with("//") || first_segment.contains([':', '\'']);
         (is_plain && !names_a_server && !url.is_empty()).then_some(url)
     }
-}
-
-/// Whether these headers of a reply name a path that a client may `GET` by itself.
-pub(crate) fn sends_on(headers: &HeaderMap) -> bool {
-    headers.keys().any(|name| name == LINK || is_a_location(name.as_str()))
 }
 
 const SENT_AGAIN: &str =
