@@ -34,6 +34,7 @@ pub mod limits;
 mod net;
 mod pay;
 mod prices;
+mod read_ahead;
 mod request;
 mod rpc;
 mod serve;

@@ -194,7 +194,10 @@ pub const CUT_MEMORY: Duration = Duration::from_secs(60);
 /// How long it reads on after its last reply on a connection.
 pub const LINGER_TIME: Duration = Duration::from_secs(10);
 /// What the proxy holds of a whole reply, so that its head can give the cost, or an error if it is cut.
+/// It also reads this far ahead of an app.
 pub const HELD_REPLY_BYTES: usize = 16 << 20;
+/// How long it holds JSON of no declared length, which may be a stream.
+pub const HELD_STREAM_TIME: Duration = Duration::from_secs(3);
 /// Credit is low below this fraction of what the wallet held after its last deposit,
 pub const LOW_SHARE: u64 = 10;
 /// or below so many reserves of the last call.

@@ -1,11 +1,14 @@
 //! `wallet call` and `wallet sign`: one request, described as it would be to curl.
 
-use std::io::{self, IsTerminal, Read, Write};
+use std::io::{self, IsTerminal, Read};
 
+use crate::read_ahead::read_ahead;
 use anyhow::{Context, bail, ensure};
+use futures_util::{FutureExt, TryStreamExt, stream};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use quietmeter_meter::form::Part;
+use tokio::io::AsyncWriteExt;
 
 use super::show::basis;
 use super::{explained, print, say, upkeep};
@@ -109,18 +112,22 @@ impl CallArgs {
             }
         }
         let (status, mut ends_line) = (answer.status, true);
+        let (mut chunks, reading) = read_ahead(stream::try_unfold(&mut answer, async |answer| {
+            Ok(answer.chunk().await?.map(|chunk| (chunk, answer)))
+        }));
         let printed = async {
-            while let Some(chunk) = answer.chunk().await? {
-                let mut stdout = io::stdout();
-                stdout
-                    .write_all(&chunk)
-                    .and_then(|()| stdout.flush())
-                    .context("cannot write to stdout")?;
+            let mut stdout = tokio::io::stdout();
+            while let Some(chunk) = chunks.try_next().await? {
+                let written = async { stdout.write_all(&chunk).await.and(stdout.flush().await) };
+                written.await.context("cannot write to stdout")?;
                 ends_line = chunk.ends_with(b"\n");
             }
             anyhow::Ok(())
         };
-        let printed = printed.await;
+        let printed = tokio::select! {
+            printed = printed => printed,
+            never = reading.then(|()| std::future::pending()) => never,
+        };
         if !ends_line && io::stdout().is_terminal() {
             print("")?;
         }

@@ -1,5 +1,7 @@
 //! An answer as it arrives, and the refund ticket that comes with it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, StatusCode};
@@ -85,9 +87,9 @@ pub(crate) fn has_media_type(headers: &HeaderMap, wanted: &str) -> bool {
 }
 
 /// Whether the body is one JSON document, of which a part is of no use.
-pub(crate) fn is_json(headers: &HeaderMap) -> bool {
+fn is_json(headers: &HeaderMap) -> bool {
     let name = media_type(headers);
-    name == b"application/json" || name.ends_with(b"+json")
+    name == b"application/json" || name.ends_with(b"+json") && name != b"application/stream+json"
 }
 
 pub(crate) fn is_event_stream(headers: &HeaderMap) -> bool {
@@ -212,10 +214,15 @@ impl Answer {
         matches!(self.payment, Payment::Free)
     }
 
-    /// Whether a proxy should read on before it sends the head. That head can then give the cost, and
+    /// How long a proxy should read on before it sends the head. That head can then give the cost, and
     /// a reply that breaks off can be an error, where a broken connection would have an SDK pay again.
-    pub(crate) fn is_worth_holding(&self) -> bool {
-        !self.is_free() && (self.is_whole || is_json(&self.headers))
+    pub(crate) fn holding_time(&self) -> Option<Duration> {
+        if self.is_free() || !self.is_whole && !is_json(&self.headers) {
+            return None;
+        }
+        // Some APIs stream under the type of a document.
+        let may_be_a_stream = !self.is_whole && !self.headers.contains_key(CONTENT_LENGTH);
+        Some(if may_be_a_stream { limits::HELD_STREAM_TIME } else { limits::LONGEST_SILENCE })
     }
 
     pub(crate) fn receipt_so_far(&self) -> Option<Receipt> {

@@ -10,7 +10,7 @@ use quietmeter_protocol::api::{ANSWER_HEADER, Code};
 use serde::de::IgnoredAny;
 use tokio::time::sleep;
 
-use super::answer::{Answer, Reply, has_media_type, is_json};
+use super::answer::{Answer, Reply, has_media_type};
 use super::watch::Watch;
 use crate::error::Result;
 use crate::ledger::heads;
@@ -69,7 +69,7 @@ async fn exchange(wallet: &Wallet, channel: Channel<'_>, request: &Request) -> R
     let (home, hop) = (&wallet.home, channel.line.hop.clone());
     let (mut head, body) = channel.send(request.to_http(None), None).await?.into_parts();
     // Half of a JSON document is of no use, and one that is read whole can be asked for again.
-    let reply = if head.status.is_success() && !is_json(&head.headers) {
+    let reply = if head.status.is_success() && !has_media_type(&head.headers, "application/json") {
         Reply { head, start: Bytes::new(), rest: Some(body) }
     } else {
         let start = body.whole(&mut head, limits::DOCUMENT_BYTES, limits::LONGEST_SILENCE).await?;

@@ -22,8 +22,9 @@ use quietmeter_meter::{PriceTable, QuoteError};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::cuts::{Cuts, Try};
 pub use self::guard::Access;
@@ -34,6 +35,7 @@ use crate::error::{Error, Result};
 use crate::home::blocking;
 use crate::limits;
 use crate::pay::answer::{Answer, is_event_stream};
+use crate::read_ahead::read_ahead;
 use crate::request::Request;
 use crate::wallet::Wallet;
 
@@ -190,8 +192,10 @@ impl Handler {
     /// app hangs up, dropping the answer hangs up too.
     async fn pass_on(&self, mut answer: Answer, this: Option<Try>) -> Result<Response<Body>> {
         let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
-        while answer.is_worth_holding() && bytes < limits::HELD_REPLY_BYTES && !has_ended {
-            let chunk = next_chunk(&mut answer).await?;
+        let until = answer.holding_time().map(|time| Instant::now() + time);
+        while let Some(until) = until.filter(|_| bytes < limits::HELD_REPLY_BYTES && !has_ended) {
+            let Ok(chunk) = timeout_at(until, next_chunk(&mut answer)).await else { break };
+            let chunk = chunk?;
             (bytes, has_ended) = (bytes + chunk.as_ref().map_or(0, Bytes::len), chunk.is_none());
             held.extend(chunk.map(|chunk| Ok(Frame::data(chunk))));
         }
@@ -217,10 +221,18 @@ impl Handler {
         let rest = stream::try_unfold((answer, keep), move |(mut answer, mut keep)| async move {
             let chunk = if has_ended { None } else { next_chunk(&mut answer).await? };
             keep(&answer);
-            Ok(chunk.map(|chunk| (Frame::data(chunk), (answer, keep))))
+            Ok(chunk.map(|chunk| (chunk, (answer, keep))))
         });
         let cuts = self.cuts.clone();
         let rest = rest.inspect_err(move |_| this.into_iter().for_each(|this| cuts.note(this)));
+        let (rest, work) = read_ahead(rest);
+        // It goes with the body, so an app that leaves hangs the call up.
+        let work = AbortOnDropHandle::new(tokio::spawn(work));
+        let rest = rest
+            .inspect(move |_| {
+                let _running = &work;
+            })
+            .map_ok(Frame::data);
         Ok(response
             .map(|()| BodyExt::boxed_unsync(StreamBody::new(stream::iter(held).chain(rest)))))
     }
