@@ -37,6 +37,9 @@ impl Engine {
         None
     }
 
+    // Both variables gain nothing, and are off because they only slow the arithmetic. Set them to
+    // measure or test what a processor without IFMA or AVX2 does. journal/verifier.md has each
+    // engine's figures.
     /// The fastest engine that this processor has. For measuring, `QUIETMETER_NO_IFMA=1` rules out
     /// IFMA, and `QUIETMETER_PORTABLE=1` leaves only blst.
     pub fn detect() -> Self {

@@ -68,6 +68,9 @@ enum Command {
         /// Print JSON, in nano-dollars
         #[arg(long)]
         json: bool,
+        // Gains a balance that has asked about every lane; not measured. Off because gateways can
+        // link the look-ups. Turn it on after another copy of the wallet was used. See
+        // journal/wallet-lanes.md.
         /// Ask about every lane and deposit in place of one ticket. Gateways can link the look-ups
         #[arg(long)]
         catch_up: bool,
@@ -111,6 +114,9 @@ enum Command {
     },
     /// Rebuild damaged files from the copies that are left, or from the secret
     Repair {
+        // Ends the warnings and waits for credit that is out of reach; nothing to measure. Off
+        // because a newer state may yet bring it back. Turn it on once none is left. See
+        // journal/wallet-damage.md.
         /// Count credit that is out of reach as expired, and stop warning of it
         #[arg(long)]
         accept_loss: bool,
@@ -144,9 +150,15 @@ struct RouteArgs {
     /// Go through this relay in place of those that the deployment names. May be repeated
     #[arg(long, value_name = "URL")]
     relay: Vec<String>,
+    // Gains one hop less for each call, and needs no relay; the wait saved was not measured by
+    // itself. Off because the provider could link calls by address. Turn it on where the address is
+    // hidden otherwise, or is no secret. See journal/wallet-relays.md.
     /// Use no relay. The provider then sees this machine's address with every call
     #[arg(long, conflicts_with = "relay")]
     direct: bool,
+    // Gains an address that no relay sees; its cost was not measured. Off because it needs a proxy,
+    // and a connection for each call. Turn it on if you trust none of the relays. See
+    // journal/wallet-relays.md.
     /// Make every connection through this SOCKS5 proxy, such as Tor's, in place of a relay
     #[arg(long, value_name = "HOST:PORT")]
     socks5: Option<String>,
@@ -157,18 +169,27 @@ struct RouteArgs {
 
 #[derive(Debug, clap::Args)]
 struct LimitArgs {
+    // This and the next bound what an app or a provider can take; their cost was not measured. Off
+    // because no amount suits every API. Turn them on for an app that runs unattended. See
+    // journal/bug-max-day-processes.md.
     /// Refuse a call that could cost more than this, in dollars
     #[arg(long, value_name = "AMOUNT")]
     max_call: Option<Money>,
     /// Refuse calls that could take a day's charges (UTC) above this, in dollars
     #[arg(long, value_name = "AMOUNT")]
     max_day: Option<Money>,
+    // This and the next let through what an API needs and the wallet does not know; nothing to
+    // measure. Off because such a value can name the user. Turn them on for a name whose values you
+    // have seen. See journal/wallet-requests.md.
     /// Send this field of a model request, which would otherwise be removed or refused
     #[arg(long, value_name = "NAME")]
     allow_field: Vec<String>,
     /// Let this header through on routes that list it, though it can tag you, as a cookie does
     #[arg(long, value_name = "NAME")]
     allow_header: Vec<String>,
+    // Gains an answer where an app sends fields that cannot be turned off; nothing to measure. Off
+    // because a dropped field can change the answer unnoticed. Turn it on for such an app. See
+    // journal/wallet-requests.md.
     /// Remove the fields that the wallet does not know, in place of refusing their request
     #[arg(long)]
     drop_unknown_fields: bool,

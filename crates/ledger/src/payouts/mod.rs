@@ -139,6 +139,9 @@ pub struct Now {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Payouts {
+    // Payouts let customers take credit back; nothing to measure. Off because a stolen gateway can
+    // sign vouchers, and billing needs a hold and checks first. Turn them on once it has those. See
+    // journal/payouts.md.
     /// `None` while payouts are off.
     pub daily_limit: Option<Money>,
     pub pause: Option<Pause>,

@@ -71,6 +71,9 @@ pub(crate) enum StreamUsage {
     /// Once, in the last chunk.
     #[default]
     AtEnd,
+    // This and the next let a stopped call be cancelled at once, where it otherwise runs on and is
+    // billed in full. Off because other backends may refuse the option. Turn them on for these
+    // servers. journal/stopped-calls.md has the trials.
     /// In every chunk, as vLLM and SGLang can.
     Continuous,
     /// In every chunk's `timings`, as llama.cpp can.
@@ -85,6 +88,9 @@ pub(crate) enum StreamUsage {
 pub(crate) enum OnHangUp {
     #[default]
     ReadOn,
+    // Frees the backend as soon as a caller leaves; the gain was not measured by itself. Off
+    // because callers can then get hidden work for nothing. Turn it on where the backend's time
+    // matters more. See journal/stopped-calls.md.
     /// The operator bears what the estimate misses.
     Cancel,
 }
@@ -95,6 +101,9 @@ pub(crate) enum OnHangUp {
 pub(crate) enum Unreported {
     #[default]
     Estimate,
+    // Keeps an answer with no count from being undercharged; not measured. Off because the caller
+    // then pays the whole reserve for the backend's fault. Turn it on where the estimate misses
+    // most of the work. See journal/bug-stop-costs-more.md.
     FullPrice,
 }
 

@@ -52,6 +52,9 @@ pub struct Args {
     /// Billing's records since the backup, as JSON bodies of requests, in any order. May be repeated
     #[arg(long, value_name = "FILE")]
     deposits: Vec<PathBuf>,
+    // Lets a restore go on without the newest heads; nothing to measure. Off because wallets that
+    // saw them halt. Turn it on only when no gateway or saved copy has them. See
+    // journal/restore.md.
     /// Go on from the newest root in the file, in --heads or at a --gateway. Every wallet that has
     /// seen a later one will halt
     #[arg(long)]

@@ -72,6 +72,8 @@ pub enum Command {
     Reopen {
         #[command(flatten)]
         at: At,
+        // Opens shards that would stay shut; nothing to measure. Off because forgotten spends can
+        // run again. Turn it on once the lost disks cannot come back. See journal/chaos.md.
         /// Accept that recent spends may be forgotten, and can then run again
         #[arg(long)]
         accept_loss: bool,
@@ -108,6 +110,9 @@ pub enum Command {
     Rotate {
         #[command(flatten)]
         at: At,
+        // Stops a thief's minting at once, and not at the next epoch; nothing to measure. Off
+        // because it does not wait for gateways to have the seed. Turn it on after a theft. See
+        // journal/generations.md.
         /// After a theft: begin that epoch at once, with a seed that no gateway has had
         #[arg(long)]
         now: bool,

@@ -19,6 +19,9 @@ pub(super) struct ServeArgs {
     /// Let web pages of this origin spend, such as https://app.example
     #[arg(long, value_name = "ORIGIN")]
     allow_origin: Vec<String>,
+    // Lets apps in containers pay; nothing to measure. Off because the token and the prompts then
+    // cross a network unencrypted. Turn it on only on a private one. No journal entry weighs it:
+    // docs/apps.md has the set-up.
     /// Let --listen name any address, as apps in containers need. The traffic is not encrypted
     #[arg(long, requires_all = ["token_file", "max_day"])]
     allow_remote: bool,
