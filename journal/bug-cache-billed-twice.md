@@ -8,6 +8,6 @@ Scripts: `cache-billed-twice`, `choices-billed-twice`. Found by testing of the c
 
 **Fix.** Reads that the prompt's details list, and that fit in it, are a part of it. A count beside a choice is the whole call's until the counts fall, stand still while output flows, or lag behind the events.
 
-**Tests.** In the meter, `cache_reads_inside_the_prompt_are_not_billed_again_beside_writes_outside_it` and `counts_of_the_whole_call_are_not_added_up_over_its_choices`. An older test of running counts had chunks with no output, which prove neither reading, and now has text in them.
+**Tests.** In the meter, `cache_reads_inside_the_prompt_are_not_billed_again_beside_writes_outside_it` and `counts_of_the_whole_call_are_not_added_up_over_its_choices`. The first version billed too little: see [second-choice-is-free](bug-second-choice-is-free.md).
 
 **Cost.** Where both readings fit, the caller gets the cheaper one.

@@ -10,6 +10,6 @@ Scripts: `free-embeddings`, `unknown-answer-key-is-free`, `usage-ignored`, `esti
 
 **Tests.** In the meter, `an_answer_in_an_unknown_shape_costs_the_estimate`, `usage_counts_after_the_last_event_and_in_json_lines` and `a_finished_answer_without_usage_pays_for_text_wherever_it_stands`. In the gateway, `counts_that_come_after_the_last_event_are_waited_for`.
 
-**Cost.** The last event of a stream without counts waits for the end of its reply, for at most half a second. An error that a backend sends as plain text with status 200 costs the estimate.
+**Cost.** The last event of a stream without counts waits for the end of its reply, for at most half a second. The list of failures was too short at first: see [busy-notice-charged-for-prompt](bug-busy-notice-charged-for-prompt.md).
 
 **Why two estimates.** Not every backend reads a schema or a deferred tool, so counting those in a broken stream could charge more than the finished call. The bytes that size a reserve are counted as before, since wallets of 0.3.0 must reach the same quote.

@@ -10,10 +10,14 @@ pub(crate) struct Choices {
     has_finished: Vec<Option<bool>>,
     /// The latest count that came beside each.
     counts: Vec<u64>,
-    /// The last of those, with its choice.
-    latest: (usize, u64),
+    /// The last of those, with its choice and the events of output until then.
+    latest: (usize, u64, u64),
+    /// By index, whether it has shown any output.
+    has_spoken: Vec<bool>,
     /// The counts have shown themselves to be each choice's own.
     are_apart: bool,
+    /// They are taken for the whole call's, but fit each choice as well.
+    pub may_be_apart: bool,
 }
 
 fn slot<T: Default + Clone>(list: &mut Vec<T>, index: usize) -> &mut T {
@@ -37,6 +41,7 @@ impl Choices {
         for choice in member(json, "choices").into_iter().flat_map(items) {
             let index = member(choice, "index").and_then(count).unwrap_or(0) as usize;
             note(index, meaning.is_finish && member(choice, "finish_reason").is_some());
+            *slot(&mut self.has_spoken, index) |= meaning.output.is_some();
         }
     }
 
@@ -46,23 +51,35 @@ impl Choices {
 
     /// The output of the whole call, given a `count` beside `choice` after so many `events` of output.
     /// Servers differ on whose count that is, so it is the whole call's until it cannot be.
-    pub fn total(&mut self, choice: usize, count: u64, has_output: bool, events: u64) -> u64 {
+    pub fn total(&mut self, choice: usize, count: u64, meaning: &Meaning, events: u64) -> u64 {
         let sum = |counts: &[u64]| counts.iter().fold(0, |sum, n| n.saturating_add(sum));
         if count == 0 {
             return 0;
         }
-        if !has_output && count >= sum(&self.counts).max(events) {
-            if !self.are_apart {
-                *slot(&mut self.counts, choice) = count;
-                self.latest = (choice, count);
-            }
+        let (has_output, before) = (meaning.output.is_some(), *slot(&mut self.counts, choice));
+        let (last_choice, last_count, last_events) = self.latest;
+        let follows_another = choice != last_choice && last_count > 0;
+        let is_first_at_finish = meaning.is_finish && before == 0;
+        // A count of the whole call does not leap while no output flows.
+        self.are_apart |= is_first_at_finish
+            && follows_another
+            && events == last_events
+            && *slot(&mut self.has_spoken, choice)
+            && count.saturating_sub(last_count) > limits::SPARE_EVENTS;
+        let covers_all = !has_output && count >= sum(&self.counts).max(events);
+        if covers_all && self.are_apart && !is_first_at_finish {
             return count;
         }
-        let (last_choice, last_count) = std::mem::replace(&mut self.latest, (choice, count));
-        // A count of the whole call grows with each piece of output, and keeps up with the events.
-        let stands_still = has_output && choice != last_choice && count == last_count;
-        self.are_apart |= count < last_count || stands_still || count < events / 4 * 3;
-        *slot(&mut self.counts, choice) = count;
+        // It grows with each piece of output, shown or not, and keeps up with the events.
+        let is_hidden_piece = events == 0 && !meaning.is_finish && (1..count).contains(&before);
+        let stands_still = follows_another && count == last_count;
+        self.are_apart |= !covers_all
+            && (count < last_count
+                || (stands_still && (has_output || is_hidden_piece))
+                || count < events / 4 * 3);
+        self.may_be_apart =
+            !self.are_apart && stands_still && is_first_at_finish && count > events + events / 4;
+        (*slot(&mut self.counts, choice), self.latest) = (count, (choice, count, events));
         if self.are_apart { sum(&self.counts) } else { count }
     }
 }

@@ -89,14 +89,6 @@ impl<'a> Event<'a> {
         Self { bytes, name: b"", data: bytes.into(), data_at: None, is_stray: false }
     }
 
-    /// Whether it begins a web page, which is how a proxy or a login portal says no.
-    pub fn is_page(&self) -> bool {
-        let text = without_mark(self.bytes).trim_ascii_start();
-        let begins =
-            |tag: &[u8]| text.get(..tag.len()).is_some_and(|it| it.eq_ignore_ascii_case(tag));
-        begins(b"<html") || begins(b"<!doctype") || begins(b"<?xml")
-    }
-
     pub fn read(bytes: &'a [u8]) -> Self {
         let mut event = Self { data: Cow::default(), ..Self::of_json(bytes) };
         let (mut rest, mut has_data) = (without_mark(bytes), false);

@@ -13,6 +13,8 @@ pub mod form;
 mod guess;
 mod json;
 pub mod limits;
+mod notice;
+mod outcome;
 mod quote;
 mod rates;
 mod reply;

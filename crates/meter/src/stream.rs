@@ -6,6 +6,7 @@ use crate::choices::Choices;
 use crate::dialect::{End, Meaning, chat};
 use crate::events::{Event, Splitter, without_mark};
 use crate::guess::Span;
+use crate::notice::{is_only_a_notice, is_page};
 use crate::tariff::{Terms, is_one_object};
 use crate::usage::{Carrier, Report};
 use crate::{Basis, Charge, HangUp, Tariff, limits, scan};
@@ -39,6 +40,9 @@ struct Tally {
     /// Events of any kind, and those among them that are in the API's shape.
     all_events: u64,
     own_events: u64,
+    /// Before any output: the last event was only a notice, and a foreign one may be an answer.
+    ends_in_notice: bool,
+    has_foreign_answer: bool,
     /// The last event brought no output, and counts that only an end brings.
     looks_final: bool,
     /// The latest bytes brought output or counts, so the model has done nothing unseen since.
@@ -166,8 +170,11 @@ impl StreamMeter {
                 Charge { basis: Basis::Overrun, ..tariff.unreported(*report, u64::MAX) }
             }
             (Some(Ending::Error | Ending::Cut), _) if *events == 0 => tariff.failed(),
+            (_, Some(charge)) if self.tally.choices.may_be_apart && !self.tally.is_final => {
+                Charge::new(charge.amount, Basis::Estimated)
+            }
             (_, Some(charge)) => charge,
-            (Some(Ending::Complete), _) if self.tally.all_events == 0 => tariff.failed(),
+            (Some(Ending::Complete), _) if self.tally.has_no_answer() => tariff.failed(),
             (Some(Ending::Complete), _) => tariff.unreported(*report, uncounted.least),
             _ => tariff.estimate(*report, uncounted.least),
         }
@@ -252,16 +259,32 @@ impl Tally {
         self.choices.have_finished() || self.is_final || self.looks_final || is_foreign
     }
 
+    fn has_no_answer(&self) -> bool {
+        let has_answer = self.events > 0 || self.has_foreign_answer || self.choices.have_finished();
+        self.all_events == 0 || (self.ends_in_notice && !has_answer)
+    }
+
+    fn look_for_notice(&mut self, event: &Event, meaning: &Meaning) {
+        let body = if event.data.is_empty() { event.bytes } else { &event.data };
+        // Text that goes on and on is an answer.
+        let goes_on = self.all_events > self.own_events && !body.starts_with(b"{");
+        self.ends_in_notice = !goes_on && meaning.end.is_none() && is_only_a_notice(body);
+        self.has_foreign_answer |= meaning.is_foreign && !self.ends_in_notice;
+    }
+
     fn take(&mut self, terms: &Terms, event: &Event, relay: &mut Vec<u8>) -> ControlFlow<Flow> {
         let dialect = terms.dialect();
         let meaning = (dialect.event)(event);
         self.hides_work |= meaning.hides_work;
         self.is_fresh |= meaning.output.is_some() || meaning.has_counts;
-        if event.is_stray && self.all_events == 0 && event.is_page() {
+        if event.is_stray && self.all_events == 0 && is_page(event.bytes) {
             self.ending = Some(Ending::Error);
         }
         let is_keep_alive = event.name == b"ping" || (event.data.is_empty() && !event.is_stray);
         if !is_keep_alive && !event.data.starts_with(b"[DONE]") {
+            if self.events == 0 && meaning.output.is_none() {
+                self.look_for_notice(event, &meaning);
+            }
             self.all_events += 1;
             self.own_events += u64::from(!meaning.is_foreign);
             self.looks_final = false;
@@ -301,8 +324,7 @@ impl Tally {
         if let (Some(choice), Some(output)) = (carrier.choice, report.output)
             && terms.choices > 1
         {
-            let has_output = meaning.output.is_some();
-            report.output = Some(self.choices.total(choice, output, has_output, self.events));
+            report.output = Some(self.choices.total(choice, output, meaning, self.events));
         }
         let asks_to_run = terms.added.running_usage || terms.added.running_timings;
         self.looks_final = self.report == Report::default()

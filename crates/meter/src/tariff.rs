@@ -4,10 +4,11 @@ use quietmeter_protocol::Money;
 
 use crate::dialect::Dialect;
 use crate::events::without_mark;
+use crate::notice::is_only_a_notice;
 use crate::rates::Schedule;
 use crate::table::{OnHangUp, Unreported};
 use crate::units::{self, UnitTerms};
-use crate::usage::{Carrier, Report, is_only_a_notice};
+use crate::usage::{Carrier, Report};
 use crate::{Api, Flow, StreamMeter, UnitMeter, Usage, guess, limits, scan};
 
 /// Which rule gave a charge. A closed list, so it also serves as a metric label.
@@ -338,8 +339,8 @@ impl Tariff {
         let is_blank = reply.report.output == Some(0) && terms.output_bound > 0 && output() > 0;
         match self.reported(reply.report).filter(|_| !is_blank) {
             Some(charge) => charge,
-            None if is_only_a_notice(json) => self.failed(),
             None if reply.report.output > Some(0) => self.unreported(reply.report, 0),
+            None if is_only_a_notice(json) && output() == 0 => self.failed(),
             None => self.unreported(reply.report, output()),
         }
     }

@@ -3,11 +3,12 @@
 use quietmeter_protocol::Money;
 
 use crate::dialect::media::Media;
+use crate::notice::{NOTICE_BYTES, is_of_an_error, is_page};
+use crate::outcome::Outcome;
 use crate::reply::Label;
 use crate::settings::Settings;
 use crate::table::Route;
-use crate::usage::is_of_an_error;
-use crate::walk::{Value, Walker};
+use crate::walk::{LINE, Value, Walker};
 use crate::{Api, Basis, BodyType, Charge, QuoteError, Tariff};
 
 const MILLION: u64 = 1_000_000;
@@ -177,7 +178,7 @@ impl UnitTerms {
     }
 }
 
-/// Looks for the units in one successful reply as it passes, and keeps none of the reply.
+/// Looks for the units in one successful reply as it passes, and keeps only its start.
 pub struct UnitMeter {
     tariff: Tariff,
     terms: UnitTerms,
@@ -186,7 +187,8 @@ pub struct UnitMeter {
     found: Found,
     /// Until the reply is known not to be JSON or events.
     walker: Option<Walker>,
-    has_begun: bool,
+    /// The first bytes after any white space, up to one more than a notice has.
+    start: Vec<u8>,
 }
 
 /// What the JSON of a reply has said so far.
@@ -197,37 +199,28 @@ struct Found {
     items: Option<u64>,
     /// The document and the index of the last item that was counted.
     last_item: (u64, Vec<u8>),
-    /// The latest document's number, and what it holds.
-    document: u64,
-    has_error: bool,
-    has_more_than_error: bool,
-    /// A stream has said that it is over.
-    has_ended: bool,
+    outcome: Outcome,
 }
 
 impl Found {
     fn take(&mut self, document: u64, at: &[u8], value: Value, counts_items: bool) {
         let text = if let Value::Scalar(text) = value { Some(text) } else { None };
+        if at == LINE {
+            return self.outcome.take_line(text.unwrap_or_default());
+        }
+        self.outcome.take(document, at, text);
         let mut steps = at.split(|byte| *byte == b'/').skip(1);
         let (Some(first), second, third) = (steps.next(), steps.next(), steps.next()) else {
             return;
         };
         if at == b"/0" && text == Some(b"DONE") {
-            self.has_ended = true;
             return;
-        }
-        if std::mem::replace(&mut self.document, document) != document {
-            (self.has_error, self.has_more_than_error) = (false, false);
         }
         for (_, report) in self.pointers.iter_mut().filter(|(it, _)| it.as_bytes() == at) {
             *report = text.map_or(Report::Invalid, |text| Report::read(Some(text)));
         }
         let says_something = !matches!(text, None | Some(b"" | b"0" | b"false"));
-        self.has_error |= first == b"error" && says_something;
-        self.has_more_than_error |= !is_of_an_error(first);
         let kind = text.filter(|_| at == b"/type").unwrap_or_default();
-        self.has_error |= kind == b"error";
-        self.has_ended |= kind.ends_with(b".done") || kind.ends_with(b".completed");
         if counts_items && (first == b"data" || kind.starts_with(b"image_")) {
             self.items.get_or_insert(0);
         }
@@ -244,12 +237,6 @@ impl Found {
             self.last_item = (document, item.to_vec());
             *self.items.get_or_insert(0) += 1;
         }
-    }
-
-    /// A later document with more than an error is about one part of the work, which the caller
-    /// can arrange to fail.
-    fn ends_in_error(&self) -> bool {
-        self.has_error && (self.document == 1 || !self.has_more_than_error)
     }
 }
 
@@ -276,7 +263,7 @@ impl UnitMeter {
             header: Report::read(header),
             found: Found { pointers, ..Found::default() },
             walker: Some(Walker::default()),
-            has_begun: false,
+            start: Vec::new(),
         })
     }
 
@@ -296,7 +283,13 @@ impl UnitMeter {
     /// Whether the body could still report the units.
     pub(crate) fn searches(&self) -> bool {
         self.walker.is_some()
+            && !self.is_text()
             && (self.terms.media().counts_items || !self.found.pointers.is_empty())
+    }
+
+    /// Servers mislabel their JSON and events, but text that only has some in it is neither.
+    fn is_text(&self) -> bool {
+        self.label == Label::Other && self.walker.as_ref().is_some_and(|it| it.has_other_text)
     }
 
     pub(crate) fn is_inside_json(&self) -> bool {
@@ -305,15 +298,17 @@ impl UnitMeter {
 
     /// Takes the next bytes of the reply's body.
     pub fn feed(&mut self, bytes: &[u8]) {
-        if let Some(first) = bytes.trim_ascii_start().first().filter(|_| !self.has_begun) {
-            self.has_begun = true;
+        let is_first = self.start.is_empty();
+        let start = if is_first { bytes.trim_ascii_start() } else { bytes };
+        self.start.extend(start.iter().take(NOTICE_BYTES + 1 - self.start.len()));
+        if let Some(first) = start.first().filter(|_| is_first && self.label != Label::Other) {
             self.walker.take_if(|_| !b"{[:deir\xef".contains(first));
         }
         let Self { walker: Some(walker), found, terms, .. } = self else { return };
         let counts_items = terms.media().counts_items;
         walker.feed(bytes, |document, at, value| found.take(document, at, value, counts_items));
-        // Servers mislabel their JSON, but text that only begins as JSON does is none.
-        if self.label == Label::Other && walker.has_other_text {
+        // Where the other choice is the whole reserve, even a report in such text is of use.
+        if self.is_text() && self.terms.is_fixed {
             (self.walker, self.found) = (None, Found::default());
         }
     }
@@ -326,11 +321,18 @@ impl UnitMeter {
 
     /// The charge if the reply ends here. `trailer` is the value of its `Quietmeter-Units` trailer.
     pub fn charge(&self, trailer: Option<&[u8]>) -> Charge {
-        let in_json = self.found.pointers.iter().map(|(_, report)| *report);
-        let items = self.found.items.map(|items| Report::Of(Units::whole(items)));
+        match self.is_text() {
+            true => self.charge_by(&Found::default(), trailer),
+            false => self.charge_by(&self.found, trailer),
+        }
+    }
+
+    fn charge_by(&self, found: &Found, trailer: Option<&[u8]>) -> Charge {
+        let in_json = found.pointers.iter().map(|(_, report)| *report);
+        let items = found.items.map(|items| Report::Of(Units::whole(items)));
         let report = [Report::read(trailer)].into_iter().chain(in_json).chain(items);
         match report.fold(self.header, Report::or) {
-            Report::Missing if self.found.ends_in_error() => self.tariff.failed(),
+            Report::Missing if found.outcome.ends_in_error() => self.tariff.failed(),
             report => self.terms.charge(self.tariff.fixed, report),
         }
     }
@@ -348,14 +350,25 @@ impl UnitMeter {
     /// The charge for a reply that has reached its caller and ended in good order.
     pub(crate) fn delivered(&self, trailer: Option<&[u8]>) -> Charge {
         let charge = self.charge(trailer);
+        if !self.falls_short(charge) {
+            return charge;
+        }
+        let (charge, outcome) = (self.charge_by(&self.found, trailer), &self.found.outcome);
+        let has_documents = outcome.has_documents() && !self.is_text();
         // Behind a proxy, a stream whose backend died before its report ends in good order too.
-        let may_be_cut = self.label == Label::Stream
-            && self.searches()
-            && charge.basis == Basis::UnitsMissing
-            && !self.found.has_ended;
-        match self.falls_short(charge) && !may_be_cut {
-            true => Charge { amount: self.tariff.price, ..charge },
-            false => charge,
+        let is_finished = match self.label {
+            Label::Json | Label::Media => !self.start.is_empty(),
+            Label::Other if !has_documents && !outcome.has_events => {
+                self.start.len() > NOTICE_BYTES
+            }
+            Label::Other | Label::Stream => outcome.has_ended,
+        };
+        match self.falls_short(charge) {
+            true if outcome.is_in_doubt || (self.label != Label::Media && is_page(&self.start)) => {
+                Charge { basis: charge.basis, ..self.tariff.failed() }
+            }
+            true if is_finished => Charge { amount: self.tariff.price, ..charge },
+            _ => charge,
         }
     }
 }

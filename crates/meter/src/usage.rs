@@ -101,21 +101,8 @@ impl Carrier {
 }
 
 /// Whether it is what some API writes as its `error` when all went well.
-fn is_nothing(value: &[u8]) -> bool {
+pub(crate) fn is_nothing(value: &[u8]) -> bool {
     matches!(value, b"false" | b"0" | b"\"\"" | b"{}" | b"[]")
-}
-
-/// Whether a member of this name can stand in a reply that says only what went wrong.
-pub(crate) fn is_of_an_error(key: &[u8]) -> bool {
-    const KEYS: &str = "code detail details error errors id message msg object param request_id \
-        sequence_number status status_code statusCode success title type";
-    KEYS.split(' ').any(|name| name.as_bytes() == key)
-}
-
-/// Whether an object has no room for an answer, as `{"detail":"overloaded"}` has not.
-pub(crate) fn is_only_a_notice(json: &[u8]) -> bool {
-    // Ollama's own API has its answer in `message`.
-    members(json).all(|(key, value)| is_of_an_error(key) && (key, value[0]) != (b"message", b'{'))
 }
 
 /// llama.cpp's own counts. `prompt_n` leaves out what its cache held.

@@ -3,12 +3,16 @@
 //! It takes one document, one on each line, or one in each event of a stream. Like [`crate::scan`],
 //! it judges nothing: what it cannot follow it leaves out.
 
-use memchr::memchr3;
+use memchr::{memchr, memchr3};
 
 /// A longer key, number or string is cut, and then equals nothing that is looked for.
 const TOKEN_BYTES: usize = 128;
 /// Values that lie deeper are not reported.
 pub(crate) const DEPTH: usize = 16;
+/// In place of a pointer, for the start of a line that holds no JSON.
+pub(crate) const LINE: &[u8] = b"line";
+/// How the lines of an event stream begin.
+const FIELDS: [&[u8]; 5] = [b":", b"data:", b"event:", b"id:", b"retry:"];
 
 /// A value, as far as metering cares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +34,7 @@ pub(crate) struct Walker {
     place: Place,
     /// How many documents have begun.
     documents: u64,
-    /// Something has come that is neither a document nor `data:`.
+    /// Something has come that is neither a document nor a line of an event stream.
     pub has_other_text: bool,
 }
 
@@ -48,7 +52,7 @@ enum Place {
     Between,
     Text,
     Escape,
-    /// In a line of an event stream that holds no data.
+    /// In a line that holds no JSON.
     Skipping,
 }
 
@@ -58,11 +62,21 @@ impl Walker {
         while let [byte, rest @ ..] = bytes {
             match (self.place, *byte) {
                 // No string holds a line break, so this document is broken and the next may not be.
-                (Place::Text | Place::Skipping, b'\n') => {
+                (Place::Text, b'\n') => {
                     *self =
                         Self { documents: self.documents, has_other_text: true, ..Self::default() };
                 }
-                (Place::Skipping, _) => {}
+                (Place::Skipping, b'\n') => {
+                    found(self.documents, LINE, Value::Scalar(&self.token));
+                    self.token.clear();
+                    self.place = Place::Between;
+                }
+                (Place::Skipping, _) => {
+                    let line = memchr(b'\n', bytes).unwrap_or(bytes.len());
+                    self.keep(&bytes[..line]);
+                    bytes = &bytes[line..];
+                    continue;
+                }
                 (Place::Text, b'"') => self.end_token(&mut found),
                 (Place::Text, b'\\') => self.place = Place::Escape,
                 (Place::Text, _) => {
@@ -97,8 +111,14 @@ impl Walker {
             }
             b'\n' | b'\r' => self.token.clear(),
             b' ' | b'\t' | 0xef | 0xbb | 0xbf => {}
-            _ if b"data:".get(self.token.len()) == Some(&byte) => self.token.push(byte),
-            _ => (self.place, self.has_other_text) = (Place::Skipping, true),
+            _ => {
+                self.token.push(byte);
+                let is_field = FIELDS.iter().any(|field| self.token.starts_with(field));
+                if !FIELDS.iter().any(|field| field.starts_with(&self.token)) {
+                    self.place = Place::Skipping;
+                    self.has_other_text |= !is_field;
+                }
+            }
         }
     }
 

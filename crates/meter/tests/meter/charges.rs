@@ -146,18 +146,18 @@ fn anthropics_counts_are_not_added_up() {
 
 #[test]
 fn running_counts_are_kept_for_each_choice() {
-    let running = |choice, tokens| {
-        let usage =
-            format!(r#"{{"prompt_tokens":9,"cached_tokens":0,"completion_tokens":{tokens}}}"#);
-        format!(
-            "data: {{\"choices\":[{{\"index\":{choice},\"text\":\"a\"}}],\"usage\":{usage}}}\n\n"
-        )
-    };
-    let (a, b, c) = (running(0, 1), running(1, 2), running(0, 2));
-    let reported = |output| cost(Basis::Reported, 9, 0, 0, output);
-    check(tariff(CHAT, WITH_USAGE), &[&a, &b, &c], &[&a, &b, &c], None, reported(4));
-    let events = [&a, &b, &c, USAGE, DONE];
-    check(tariff(CHAT, WITH_USAGE), &events, &events[..4], Some(DONE), reported(5));
+    for text in ["", r#","text":"a""#] {
+        let running = |choice, tokens| {
+            let usage =
+                format!(r#"{{"prompt_tokens":9,"cached_tokens":0,"completion_tokens":{tokens}}}"#);
+            format!("data: {{\"choices\":[{{\"index\":{choice}{text}}}],\"usage\":{usage}}}\n\n")
+        };
+        let (a, b, c) = (running(0, 1), running(1, 2), running(0, 2));
+        let reported = |output| cost(Basis::Reported, 9, 0, 0, output);
+        check(tariff(CHAT, WITH_USAGE), &[&a, &b, &c], &[&a, &b, &c], None, reported(4));
+        let events = [&a, &b, &c, USAGE, DONE];
+        check(tariff(CHAT, WITH_USAGE), &events, &events[..4], Some(DONE), reported(5));
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The meter from outside: price files and requests go in, and reserves and charges come out.
 
 mod charges;
+mod failures;
 mod features;
 mod published;
 mod quotes;

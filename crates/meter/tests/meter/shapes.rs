@@ -143,6 +143,30 @@ fn counts_of_the_whole_call_are_not_added_up_over_its_choices() {
 }
 
 #[test]
+fn counts_at_each_finish_are_added_up_where_they_cannot_be_the_whole_calls() {
+    let text = |index: u64| data(json!({"choices": [{"index": index, "delta": {"content": "a"}}]}));
+    let both = |events| (text(0) + &text(1)).repeat(events);
+    let finish = |index: u64, output: u64| {
+        let usage = json!({"prompt_tokens": 9, "completion_tokens": output});
+        data(json!({"choices": [{"index": index, "finish_reason": "stop"}], "usage": usage}))
+    };
+    for (start, last, basis, output) in [
+        (both(20) + &finish(0, 20) + &text(1).repeat(180), 200, Basis::Reported, 220),
+        (both(20) + &finish(0, 20) + &text(1).repeat(100), 200, Basis::Reported, 220),
+        (both(50) + &finish(0, 150), 200, Basis::Reported, 350),
+        (both(50) + &finish(0, 200), 150, Basis::Reported, 350),
+        (both(50) + &finish(0, 101), 102, Basis::Reported, 102),
+        (both(20) + &finish(0, 40) + &text(1).repeat(180), 220, Basis::Reported, 220),
+        // Two tokens to an event or four: nothing tells.
+        (both(50) + &finish(0, 200), 200, Basis::Estimated, 200),
+    ] {
+        let stream = start + &finish(1, last) + DONE;
+        let charge = played(tariff(CHAT, &asking("", json!({"n": 2}))), &stream).1;
+        assert_eq!(charge, cost(basis, 9, 0, 0, output));
+    }
+}
+
+#[test]
 fn the_estimate_stays_below_what_tokenizers_make_of_padding_and_of_other_scripts() {
     let russian = "Пожалуйста, внимательно прочитайте этот договор и объясните, какие \
                    обязательства принимает на себя каждая сторона. ";

@@ -1,0 +1,102 @@
+//! Work that fails inside a 200 costs the base fee, and a report counts under any label.
+
+use quietmeter_meter::{Head, Label, ReplyMeter};
+
+use crate::*;
+
+const DONE: &str = "data: [DONE]\n\n";
+const STEP: &str = "data: {\"progress\":1}\n\n";
+const EVENTS: &str = "text/event-stream";
+const UNIT: u64 = 1_000_000;
+const WORK: &str = "[[routes]]\npath = '/work'\napi = 'per-unit'\nunit_price = '$0.001'\n\
+                    max_units = 100\nunits = '/used'\nrequest_units = '/n'\n";
+
+/// The units that a reply costs if it is passed on byte by byte, and ends in good order.
+fn units(request: &str, label: &str, reply: &str) -> u64 {
+    let tariff = quote_under(WORK, "/work", request).unwrap().tariff;
+    let head = Head { label: Label::of(label.as_bytes()), is_open_ended: true, units: None };
+    let mut meter = ReplyMeter::new(tariff, None, Some("/used"), head);
+    reply.as_bytes().chunks(1).for_each(|byte| meter.feed(byte));
+    (meter.ended(None).amount.nanos() - BASE_FEE) / UNIT
+}
+
+#[test]
+fn a_job_that_fails_in_its_stream_costs_no_units() {
+    for failure in [
+        "event: error\ndata: {\"message\":\"oom\"}\n\n".to_owned(),
+        "event: job.failed\r\ndata: oom\r\n\r\n".to_owned(),
+        data(json!({"object": "error", "message": "oom", "code": 500})),
+        data(json!({"error": "oom", "job_id": "7"})),
+        data(json!({"error": "oom"})) + &data(json!({"type": "job.done"})),
+    ] {
+        for (request, label) in [("{}", EVENTS), ("{}", "text/plain"), (r#"{"n":5}"#, EVENTS)] {
+            let reply = format!("{STEP}{failure}{DONE}");
+            assert_eq!(units(request, label, &reply), 0, "{request} {label} {reply}");
+        }
+    }
+}
+
+#[test]
+fn only_a_reply_with_no_sign_of_failure_costs_its_reserve() {
+    for failure in [
+        data(json!({"status": "FAILED", "worker": "a"})),
+        data(json!({"job": {"error_message": "oom"}})),
+        data(json!({"error": "oom", "used": -1})),
+        data(json!({"code": 503})),
+        data(json!({"error": "oom"})) + STEP,
+        data("Error: oom"),
+    ] {
+        assert_eq!(units("{}", EVENTS, &format!("{STEP}{failure}{DONE}")), 0, "{failure}");
+    }
+    let (uploaded, long) = (data(json!({"type": "upload.completed"})), "words\n".repeat(900));
+    for (label, reply, due) in [
+        (EVENTS, uploaded.clone() + STEP, 0),
+        (EVENTS, uploaded, 0),
+        ("text/plain", STEP.repeat(900), 0),
+        ("text/html", format!("<html>{long}</html>"), 0),
+        ("text/plain", "busy".into(), 0),
+        ("video/mp4", String::new(), 0),
+        ("text/plain", long, 100),
+        (EVENTS, format!("{STEP}{DONE}"), 100),
+        (EVENTS, data(json!({"type": "transcript.text.done", "text": "error"})), 100),
+    ] {
+        assert_eq!(units("{}", label, &reply), due, "{label} {reply}");
+    }
+}
+
+#[test]
+fn a_report_counts_in_events_that_are_labelled_as_text() {
+    let after = |first: &str| format!("{first}{STEP}{}{DONE}", data(json!({"used": 3})));
+    for first in [": ping\n\n", "event: step\n", "id: 1\r\n", "retry: 9\n\n", "data: hello\n\n"] {
+        for request in ["{}", r#"{"n":5}"#] {
+            assert_eq!(units(request, "text/plain", &after(first)), 3, "{request} {first}");
+        }
+    }
+    assert_eq!(units("{}", "text/plain", &after("Starting\n")), 3);
+    assert_eq!(units(r#"{"n":5}"#, "text/plain", &after("Starting\n")), 5);
+}
+
+#[test]
+fn a_models_notice_costs_the_base_fee_in_any_shape() {
+    let tariff = tariff(CHAT, &with(r#""stream":true,"input":"a long prompt""#));
+    let limited = json!({"status_code": 1002, "status_msg": "rate limit"});
+    for notice in [
+        json!({"detail": "busy"}).to_string(),
+        json!({"code": 503, "message": "busy", "timestamp": 1}).to_string(),
+        json!({"code": 503, "message": "busy", "region": "north"}).to_string(),
+        json!({"id": "", "choices": null, "created": 0, "model": "sim", "base_resp": limited})
+            .to_string(),
+        json!([{"error": {"code": 429}}]).to_string(),
+        "Too many requests".to_owned(),
+        "<!-- x --><html>busy</html>".to_owned(),
+    ] {
+        assert_eq!(tariff.whole(notice.as_bytes()), tariff.failed(), "{notice}");
+        for stream in [data(&notice), data(&notice) + DONE] {
+            assert_eq!(played(tariff, &stream).1, tariff.failed(), "{stream}");
+        }
+    }
+    let late = chunk(json!({"role": "assistant"}), json!({})) + &data(json!({"detail": "busy"}));
+    assert_eq!(played(tariff, &(late + DONE)).1, tariff.failed());
+    let answer = data(json!({"words": ["a"]})) + &data(json!({"status": "done"}));
+    assert_eq!(played(tariff, &(answer + DONE)).1.basis, Basis::Estimated);
+}
