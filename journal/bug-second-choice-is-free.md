@@ -6,7 +6,7 @@ Script: `second-choice-is-free`. Found by a tester of the meter's fixes, a model
 
 **Cause.** A count with no output beside it was taken for the whole call's whenever it covered the events, even after the counts had shown themselves to be apart. An older test had caught a case of this, and its input was changed to suit the fix, which was a mistake.
 
-**Fix.** Once counts are apart, a choice's first count at its finish is its own. They are also apart if they leap between two finishes with no output between, or stand still across choices in a stream whose output is all hidden.
+**Fix.** Once counts are apart, a choice's first count at its finish is its own. They are also apart if they leap between two finishes with no output between, fall behind the events by most of an earlier choice, or stand still across choices in a stream whose output is all hidden.
 
 **Tests.** In the meter, `counts_at_each_finish_are_added_up_where_they_cannot_be_the_whole_calls`, and `running_counts_are_kept_for_each_choice` with its old input beside the new.
 

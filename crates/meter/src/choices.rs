@@ -66,6 +66,11 @@ impl Choices {
             && events == last_events
             && *slot(&mut self.has_spoken, choice)
             && count.saturating_sub(last_count) > limits::SPARE_EVENTS;
+        // Nor, having kept up with the events, does it fall behind by most of another choice.
+        self.are_apart |= is_first_at_finish
+            && follows_another
+            && last_count >= last_events
+            && events.saturating_sub(count) > limits::SPARE_EVENTS.max(last_count / 2);
         let covers_all = !has_output && count >= sum(&self.counts).max(events);
         if covers_all && self.are_apart && !is_first_at_finish {
             return count;

@@ -196,8 +196,9 @@ async fn each_report_is_charged_and_counted_and_a_hang_up_reads_on_to_it() -> Re
         for report in ["1", "75", "750", "many", ""] {
             let header = [(if report.is_empty() { "x-other" } else { UNITS_HEADER }, report)];
             let (_, reply) = rig.exchange(app.to("/work"), "", whole(200, &header, "done")).await?;
-            let is_delivered = reply.collect().await?.to_bytes() == "done";
-            assert_eq!(is_delivered, report.parse::<u64>().is_ok());
+            let is_valid = report.parse::<u64>().is_ok();
+            assert_eq!(reply.status(), if is_valid { 200 } else { 502 });
+            assert_eq!(reply.collect().await?.to_bytes() == "done", is_valid);
         }
         let expected = [1, 75, 100, 0, 0].map(|units| FEE + units * UNIT);
         assert_eq!(app.charges(5).await?, expected);

@@ -26,9 +26,9 @@ struct Page {
 }
 
 impl Page {
-    /// Takes it out of `target`, which then asks for the longest page that the API allows.
+    /// Takes it out of `target`.
     fn take(target: &mut String) -> Self {
-        let (mut page, mut all) = (Self::default(), format!("{PATH}?limit=1000"));
+        let (mut page, mut all) = (Self::default(), PATH.to_owned());
         let query = target.split_once('?').unwrap_or_default().1;
         for pair in query.split('&').filter(|pair| !pair.is_empty()) {
             let decoded = |id| percent_decode_str(id).decode_utf8_lossy().into_owned();
@@ -36,7 +36,7 @@ impl Page {
                 Some(("limit", count)) => page.limit = count.parse().ok().filter(|it| *it > 0),
                 Some(("after_id", id)) => page.after_id = Some(decoded(id)),
                 Some(("before_id", id)) => page.before_id = Some(decoded(id)),
-                _ => all.extend(["&", pair]),
+                _ => add_to_query(&mut all, pair),
             }
         }
         *target = all;
@@ -60,17 +60,31 @@ impl Page {
     }
 }
 
+fn add_to_query(target: &mut String, pair: &str) {
+    target.extend([if target.contains('?') { "&" } else { "?" }, pair]);
+}
+
 pub async fn answer(context: &Context, request: &mut Outgoing, caller: &mut impl Caller) {
     let (gateway, holder) = (&context.gateway, caller.holder().clone());
     let (pools, prices) = (&gateway.pools, gateway.prices.borrow().clone());
     // One pool's place in its list means nothing to another, so the merged list is paged here.
     let page = (pools.all().len() > 1).then(|| Page::take(&mut request.head.target));
-    let request = &*request;
-    let ask = |pool| timeout(limits::MODEL_LIST_TIME, list_of(context, pool, request, &holder));
-    let lists = join_all(pools.all().iter().map(ask)).await;
+    let ask = |pool| list_in_time(context, pool, request, &holder);
+    let mut lists = join_all(pools.all().iter().map(ask)).await;
+    if page.is_some() {
+        // A backend that does not page its list may refuse the parameter.
+        add_to_query(&mut request.head.target, "limit=1000");
+        let (request, holder) = (&*request, &holder);
+        let again = pools.all().iter().zip(&mut lists).map(|(pool, list)| async move {
+            if list.as_ref().is_some_and(|(list, _)| list["has_more"] == true) {
+                *list = list_in_time(context, pool, request, holder).await.or(list.take());
+            }
+        });
+        join_all(again).await;
+    }
     let (mut whole, mut models, mut seen) = (None, Vec::new(), HashSet::new());
     for (pool, list) in pools.all().iter().zip(lists) {
-        let Ok(Some((mut list, listed))) = list else { continue };
+        let Some((mut list, listed)) = list else { continue };
         let mut is_on_sale =
             |id: &str| prices.sells(id) && pools.sends(id, pool) && seen.insert(id.to_owned());
         models
@@ -105,6 +119,15 @@ pub async fn answer(context: &Context, request: &mut Outgoing, caller: &mut impl
             body.as_bytes(),
         )
         .await;
+}
+
+async fn list_in_time(
+    context: &Context,
+    pool: &Pool,
+    request: &Outgoing,
+    holder: &Holder,
+) -> Option<(Value, Vec<Value>)> {
+    timeout(limits::MODEL_LIST_TIME, list_of(context, pool, request, holder)).await.ok()?
 }
 
 /// One pool's reply, and the models taken out of it.

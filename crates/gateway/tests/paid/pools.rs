@@ -18,6 +18,7 @@ use crate::script::*;
 const PONG: &str = "HTTP/1.1 200 OK\r\ncontent-length: 4\r\n\r\npong";
 
 /// A backend whose key is its name, and whose answers say both. Its health is `status`.
+/// `big` refuses a query on its list of models, and `rest` has its own past the first page.
 async fn named(name: &'static str, status: watch::Receiver<u16>) -> Backend {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -25,9 +26,11 @@ async fn named(name: &'static str, status: watch::Receiver<u16>) -> Backend {
         let head = read_until(&mut socket, "\r\n\r\n").await;
         let status = if head.starts_with("GET /health") { status } else { 200 };
         let has_key = head.contains(&format!("Bearer {name}\r\n"));
+        let status = if name == "big" && head.contains("/v1/models?") { 400 } else { status };
+        let has_more = name == "rest" && !head.contains("limit=1000");
+        let data = &[json!({"id": "secret"}), json!({"id": name})][..if has_more { 1 } else { 2 }];
         let body =
-            json!({"by": name, "has_key": has_key, "data": [{"id": name}, {"id": "secret"}]})
-                .to_string();
+            json!({"by": name, "has_key": has_key, "data": data, "has_more": has_more}).to_string();
         let reply = format!(
             "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
             body.len()
@@ -81,6 +84,10 @@ async fn a_call_goes_to_the_pool_of_its_model_or_route_and_the_list_is_of_what_i
     let list = Call::get("/v1/models").to(&gateway).await.json();
     let ids: Vec<_> = list["data"].as_array().unwrap().iter().map(|it| &it["id"]).collect();
     assert_eq!(ids, ["big", "rest", "sim"]);
+    assert_eq!(
+        list["data"].as_array().unwrap()[..2],
+        [json!({"id": "big"}), json!({"id": "rest"})]
+    );
     assert_eq!(Call::get("/v1/models/big%2Fone").to(&gateway).await.json()["by"], "big");
     for (query, id, has_more) in [
         ("", "big", true),

@@ -153,6 +153,8 @@ fn counts_at_each_finish_are_added_up_where_they_cannot_be_the_whole_calls() {
     for (start, last, basis, output) in [
         (both(20) + &finish(0, 20) + &text(1).repeat(180), 200, Basis::Reported, 220),
         (both(20) + &finish(0, 20) + &text(1).repeat(100), 200, Basis::Reported, 220),
+        (text(0).repeat(20) + &finish(0, 20) + &text(1).repeat(200), 200, Basis::Reported, 220),
+        (text(0).repeat(20) + &finish(0, 20) + &text(1).repeat(200), 218, Basis::Reported, 218),
         (both(50) + &finish(0, 150), 200, Basis::Reported, 350),
         (both(50) + &finish(0, 200), 150, Basis::Reported, 350),
         (both(50) + &finish(0, 101), 102, Basis::Reported, 102),
