@@ -116,6 +116,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 One file for each bug, or for several with one cause: who found it, how it showed, its cause, the fix, its test and its cost.
 
 - [Private ports listened on every interface](bug-admin-on-public-address.md)
+- [A provider can alter the state in another copy's refund ticket](bug-altered-state-of-a-copys-spend.md). Not wholly fixed
 - [A restored wallet withdrew again, or printed another payout's voucher](bug-backup-withdraws-again.md)
 - [A mistyped port meant port 80](bug-bad-port-means-80.md)
 - [The shipped balancer dropped paid replies and listed headers](bug-balancer-drops-listed-header.md)
@@ -147,6 +148,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A provider could tag a wallet with a header](bug-header-tag.md)
 - [The wallet gave calls up by the clock](bug-hiccup-pays-for-nothing.md)
 - [Callers who paid nothing took a gateway past its memory](bug-http2-memory.md)
+- [A node whose disk hung counted as healthy](bug-hung-disk-is-never-benched.md)
 - [A provider got an app's user ids past the wallet](bug-identity-fields-by-other-path.md)
 - [`provision` took a PEM file with which the gateway could not start](bug-indented-pem.md)
 - [`--instead-of` forgot the first voucher, paid twice, or took the whole balance](bug-instead-of-pays-twice.md)
@@ -159,9 +161,11 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [One unpaid request cut everybody's running calls](bug-long-path-breaks-others.md)
 - [When a region lost power, refunds took over 10 s](bug-lost-region-delays-refund.md)
 - [A voucher or code that was pasted from mail was refused](bug-mail-wraps-voucher.md)
+- [With 4,096 shards on three nodes, the store spun and refused everything](bug-many-shards-stall-store.md)
 - [The day's cap let too much through, or nothing](bug-max-day-processes.md)
 - [A copy of the wallet spent a merge's target](bug-merge-lost.md). Not wholly fixed
 - [A server's own certificate was taken for an authority](bug-named-certificate-signs-others.md)
+- [A nearly full node never pruned](bug-nearly-full-node-never-prunes.md)
 - [The gateway and its backend read one request differently](bug-nested-repeated-key.md)
 - [A new model's prompts went to the default backend](bug-new-model-goes-to-wrong-backend.md)
 - [A wallet could go back one root and no more](bug-no-fallback-after-two-roots.md)
@@ -170,15 +174,22 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A wallet that had ever withdrawn could not cross a switch while the ledger was down](bug-old-payout-needs-ledger.md). Not wholly fixed
 - [One crash while a seat moved shut shards until that node returned](bug-one-crash-during-drain-shuts-shards.md)
 - [One cut link had a running call refunded](bug-one-cut-link-makes-calls-free.md)
+- [Another API's request was taken for a model's](bug-other-api-taken-for-model.md)
 - [In an outage, calls took minutes to fail](bug-outage-queues-calls.md)
+- [The fixes for slow readers and cut replies lost paused answers, and held streams back](bug-paused-app-loses-answer.md)
+- [The guard on redirects missed a kept POST, and stopped honest calls](bug-price-guard-by-kept-post.md)
+- [Prices counted as accepted that nobody had accepted](bug-price-guard-by-later-table.md)
 - [A provider got round the limit on price rises](bug-price-guard-by-other-path.md)
 - [A running proxy paid a thirtyfold rise unseen](bug-price-rise-paid-unseen.md)
 - [How the proxy's connections ended](bug-proxy-cut-reply-looks-whole.md)
 - [Across a rotation and a restore, a payout was neither paid nor returned](bug-redemption-lost.md). Not wholly fixed
 - [After a stall of the store, repeating `withdraw` took the money twice](bug-refused-payout-made-twice.md)
 - [Relayed calls used up a gateway's descriptors](bug-relayed-calls-use-up-descriptors.md)
+- [`renew` succeeded without renewing](bug-renew-succeeds-unrenewed.md)
 - [A relay that was set up or renewed by the manual reached no gateway](bug-renewal-strands-relay.md)
 - [`reopen` forgot calls from before the time that it printed](bug-reopen-window-too-short.md)
+- [A ledger that had lost roots left wallets dead](bug-repair-keeps-lost-tree.md)
+- [The worse of two copies of the state won](bug-repair-undoes-newer-state.md)
 - [The wallet guessed where a reply came from](bug-reply-without-ticket-dropped.md)
 - [A restore funded deposits that had been refused](bug-restore-funds-refused.md)
 - [A restore by the manual signed heads that contradicted earlier ones](bug-restore-misses-held-head.md)
@@ -186,10 +197,13 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A restore took skipped epochs for time that had passed](bug-restore-resets-daily-limit.md)
 - [A third restore within 71 minutes never ended](bug-restore-version-falls.md)
 - [`revoke` succeeded while the revoked gateway went on selling](bug-revoked-gateway-goes-on.md)
+- [A private root with no basicConstraints was refused](bug-root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](bug-rotate-now-reuses-seed.md)
 - [A route that became free ran again and again](bug-route-made-free-runs-again.md)
 - [JSON-RPC answers reached the app under other calls' ids](bug-rpc-wrong-ids.md)
+- [An interrupt to a whole job reached the command twice](bug-run-doubles-group-interrupt.md)
 - [Any user of the machine could spend through `wallet run`](bug-run-open-to-other-users.md)
+- [A spend that ran was called `not_spent`](bug-run-spend-called-unspent.md)
 - [A cut reply had SDKs pay twice](bug-sdk-pays-twice-for-cut-reply.md)
 - [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md)
 - [The secret alone lost a young deposit that was merged into an old lane](bug-secret-misses-young-deposit.md)
@@ -197,14 +211,20 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A cut of 3.5 s cost a gateway its running calls' charges](bug-short-cut-makes-calls-free.md)
 - [When open links fell silent, a deposit took 9 to 21 s](bug-silent-links-hide-deposits.md)
 - [A leader that was slow, or whose clock had stopped, kept the lead](bug-slow-leader-stops-ledger.md)
+- [`balance` called a wrong figure current](bug-snapshot-balance.md)
 - [A request that had run was sent again, or the app was told to send it again](bug-spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](bug-spent-ticket-called-unspent.md)
 - [`status` and `node` went by the topology where the ledger knows better](bug-status-dead-member.md)
 - [`status` was healthy while calls were refused, or an audit had failed](bug-status-healthy-on-full-disks.md)
 - [A restore's pause of payouts did not show](bug-status-hidden-pause.md)
+- [One store node's certificate can mint credit](bug-stolen-store-certificate.md). Not wholly fixed
 - [A stopped call was charged too little or too much](bug-stop-behind-backlog-underpays.md)
 - [A stopped or broken call cost more than the finished one, or far less than its work](bug-stop-costs-more.md)
+- [The documented way back to 0.2.0 failed](bug-store-cannot-go-back.md)
+- [A store node exited on a passing disk fault](bug-store-exits-when-volume-drops-out.md)
 - [One message from a store node expired all credit, or spoilt every later restore](bug-store-sets-epoch.md)
+- [Stored amounts pair one wallet's calls](bug-stored-amounts-pair-calls.md). Not wholly fixed
+- [A replaced store process came back and ousted its replacement](bug-superseded-store-fights-back.md)
 - [Two store nodes on outdated disks let spends run twice](bug-two-old-disks-run-twice.md)
 - [An unread answer kept its lane](bug-unread-answer-blocks-wallet.md)
 - [An upload silently lost its type](bug-upload-loses-type.md)

@@ -20,8 +20,11 @@ for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
 
 
 def alive(node):
+    """The first thread can be a zombie while others still hold the node's files."""
     try:
-        return pathlib.Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
+        home = pathlib.Path(f"/proc/{node['pid']}")
+        is_zombie = (home / "stat").read_text().rsplit(")", 1)[1].split()[0] == "Z"
+        return not is_zombie or len(list((home / "task").iterdir())) > 1
     except OSError:
         return False
 

@@ -14,8 +14,11 @@ use quietmeter_ledger_client::Peer;
 
 use super::{MemberId, Snapshot, Types, Vote};
 use crate::disk::Applied;
-use crate::limits::{PEER_CALL, RETRY, SNAPSHOT_CALL};
+use crate::limits::{COPY_CALL, PEER_CALL, RETRY, SNAPSHOT_CALL};
 use crate::peers::{PeerAnswer, PeerRequest, Peers};
+
+/// Entries of more than this are timed like a page of a copy.
+const SHORT_APPEND_BYTES: usize = 16 << 10;
 
 pub struct Network(pub Arc<Peers>);
 
@@ -65,7 +68,11 @@ impl RaftNetworkV2<Types> for Connection {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(match self.call(PeerRequest::Append(request), PEER_CALL).await? {
+        // On a narrow link a large message would be given up, and sent again behind itself, for ever.
+        let bytes =
+            postcard::experimental::serialized_size(&request.entries).map_err(unreachable)?;
+        let limit = if bytes > SHORT_APPEND_BYTES { COPY_CALL } else { PEER_CALL };
+        Ok(match self.call(PeerRequest::Append(request), limit).await? {
             PeerAnswer::Appended(last) => Ok(last),
             PeerAnswer::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
             PeerAnswer::Conflict { log_id, hint } => {

@@ -90,6 +90,24 @@ async fn an_empty_node_copies_the_deposits_over_a_narrow_link() {
     cluster.ready(2).await;
 }
 
+/// The leader sends what the node has not confirmed, whether or not it has copied that meanwhile.
+#[tokio::test]
+async fn large_entries_reach_a_node_over_a_narrow_link() {
+    let catch_up = async |is_wiped| {
+        let mut cluster = Cluster::founded(3).await;
+        cluster.stop(2).await;
+        cluster.fund(0..3000).await;
+        if is_wiped {
+            cluster.wipe(2);
+        }
+        let byte = Duration::from_micros(40);
+        line_of(&cluster, 2).await.set(Quality { byte, ..Default::default() });
+        cluster.start(2);
+        cluster.ready(2).await;
+    };
+    join_all([false, true].map(catch_up)).await;
+}
+
 #[tokio::test]
 async fn many_single_deposits_at_once_find_room() {
     let cluster = Cluster::founded(3).await;
