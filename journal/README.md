@@ -121,6 +121,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A mistyped port meant port 80](bug-bad-port-means-80.md)
 - [The shipped balancer dropped paid replies and listed headers](bug-balancer-drops-listed-header.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](bug-busy-http2-backend.md)
+- [A backend that said it was busy was paid for the prompt](bug-busy-notice-charged-for-prompt.md)
 - [Reported tokens were billed twice](bug-cache-billed-twice.md)
 - [After a restore, a cache served the lost tree](bug-cache-keeps-lost-tiles.md)
 - [A full refund was read as "did not run"](bug-call-run-again.md)
@@ -135,6 +136,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`deposit` said "nothing changed" of what it had just done](bug-deposit-says-nothing-changed.md)
 - [A draining relay cut the end off a paid answer](bug-drain-cuts-slow-reader.md)
 - [Exact reserves linked a wallet's calls](bug-exact-reserve-links-calls.md)
+- [A failed job, or one that reported 3 units, cost the whole reserve](bug-failed-job-costs-max-units.md)
 - [One unsigned `paid_out` emptied the balance and linked the next calls](bug-false-paid-out.md)
 - [False proofs from a relay's users got its other users refused](bug-false-proofs-crowd-relay.md)
 - [Fixed waits that a slow link always missed](bug-far-gateway-never-sees-roots.md). Not wholly fixed
@@ -153,6 +155,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`provision` took a PEM file with which the gateway could not start](bug-indented-pem.md)
 - [`--instead-of` forgot the first voucher, paid twice, or took the whole balance](bug-instead-of-pays-twice.md)
 - [A caller could read the backend's key](bug-key-shows-in-pieces.md)
+- [A ledger node on a narrow link never got a large entry](bug-large-request-strands-ledger-node.md)
 - [A relay that was 2 s behind threw away paid answers](bug-late-relay-loses-calls.md)
 - [A ledger node with a new address never rejoined](bug-ledger-address-change.md)
 - [Nodes exited over a passing shortage](bug-ledger-exits-on-failing-sync.md)
@@ -164,6 +167,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [With 4,096 shards on three nodes, the store spun and refused everything](bug-many-shards-stall-store.md)
 - [The day's cap let too much through, or nothing](bug-max-day-processes.md)
 - [A copy of the wallet spent a merge's target](bug-merge-lost.md). Not wholly fixed
+- [A strict backend lost its place in the list of models](bug-model-list-lost-to-added-query.md)
 - [A server's own certificate was taken for an authority](bug-named-certificate-signs-others.md)
 - [A nearly full node never pruned](bug-nearly-full-node-never-prunes.md)
 - [The gateway and its backend read one request differently](bug-nested-repeated-key.md)
@@ -206,6 +210,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A spend that ran was called `not_spent`](bug-run-spend-called-unspent.md)
 - [A cut reply had SDKs pay twice](bug-sdk-pays-twice-for-cut-reply.md)
 - [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md)
+- [Only one of several choices was billed](bug-second-choice-is-free.md). Not wholly fixed
 - [The secret alone lost a young deposit that was merged into an old lane](bug-secret-misses-young-deposit.md)
 - [`serve` exited if it started offline after a change of key](bug-serve-exits-after-rotation.md)
 - [A cut of 3.5 s cost a gateway its running calls' charges](bug-short-cut-makes-calls-free.md)
