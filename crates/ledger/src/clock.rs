@@ -4,7 +4,7 @@
 //! only when a majority have counted that far. A clock that jumps or races is outvoted, and time for
 //! which the ledger was down does not count.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quietmeter_shardmap::majority;
 
@@ -28,11 +28,22 @@ impl Clock {
     /// Keeping the anchor while it is nearly right stops each tick's latency from adding up. Dropping
     /// it when it is not stops a jump from being paid out as a run of quick ticks.
     pub fn observe(&mut self, time: u64, tick_ms: u64, now: Instant) {
-        if time != self.tick && self.read(now).abs_diff(time) > tick_ms / 4 {
+        if time != self.tick && self.read(now).abs_diff(time) > slack(tick_ms) {
             self.anchor = (time, now);
         }
         self.tick = time;
     }
+}
+
+/// How far a clock may be from a tick and keep its anchor.
+fn slack(tick_ms: u64) -> u64 {
+    tick_ms / 4
+}
+
+/// The longest that a sound clock can need to reach the next tick, however far others have counted.
+/// A node that restarts begins the count again.
+pub fn longest_count(tick_ms: u64) -> Duration {
+    Duration::from_millis(tick_ms + slack(tick_ms))
 }
 
 /// The latest time that a majority of `members` have reached, if that many gave a reading.
@@ -43,8 +54,6 @@ pub fn agreed(mut readings: Vec<u64>, members: usize) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     const EPOCH_MS: u64 = 1000;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use quietmeter_shardmap::majority;
 use tokio::time::{sleep, timeout};
 
+use crate::clock::longest_count;
 use crate::limits::{DEPOSE_PAUSE, PEER_CALL, SHUN_FOR, SUSPECT_AFTER, TOUCH_EVERY, TRIAL_WRITE};
 use crate::node::Node;
 use crate::peers::{PeerAnswer, PeerRequest};
@@ -53,14 +54,16 @@ impl Replica {
         Some(self.raft.server_metrics().borrow_watched().vote.leader_id.term)
     }
 
-    /// By this node's own lights.
+    /// By this node's own lights. With a slow disk it cannot tell whose the delay is, and would do no
+    /// better itself.
     async fn finds_leader_failing(&self, term: u64) -> bool {
         // No tick is ever 0, so this changes nothing.
         let trial = async || timeout(TRIAL_WRITE, self.propose(Change::Tick(0))).await;
-        self.followed_term() == Some(term)
+        let can_judge = || self.followed_term() == Some(term) && !self.disk.is_slow();
+        can_judge()
             && (self.doubts.is_overdue.load(Ordering::Relaxed)
                 || !matches!(trial().await, Ok(Ok(_))))
-            && self.followed_term() == Some(term)
+            && can_judge()
     }
 
     /// Answers a follower that suspects the leader of `term`.
@@ -99,6 +102,8 @@ pub async fn watch_progress(node: &Node, replica: &Replica) {
             state.frontier.size() > state.head().size && !replica.agreement.is_disputed();
         let tick = tick.waited(term, needs_tick.then_some(state.time));
         let root = root.waited(term, needs_root.then_some(state.head().height));
+        // The leader goes by its own clock, which may be behind this one.
+        let tick = tick.saturating_sub(longest_count(state.tick_ms()));
         let is_overdue = tick.max(root.saturating_sub(node.config.root_interval)) >= SUSPECT_AFTER;
         replica.doubts.is_overdue.store(is_overdue, Ordering::Relaxed);
     }

@@ -70,7 +70,11 @@ pub const READY_LASTS: Duration = Duration::from_secs(5);
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(5);
 /// A leader that takes longer than this over an empty write is too slow for a deposit.
 pub const TRIAL_WRITE: Duration = Duration::from_secs(2);
-/// Followers ignore such a leader for this long, which is time for an election.
+/// A write waits for up to four syncs, so syncs this slow would fail the trial under any leader. A
+/// follower that has had one judges no leader for a while.
+pub const SLOW_SYNC: Duration = Duration::from_millis(500);
+pub const SLOW_SYNC_LASTS: Duration = Duration::from_secs(10);
+/// Followers ignore a failing leader for this long, which is time for an election.
 pub const SHUN_FOR: Duration = Duration::from_secs(6);
 /// Between two attempts to replace the leader. It doubles while they do not help.
 pub const DEPOSE_PAUSE: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(160);

@@ -16,8 +16,10 @@ mod trouble;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, bail};
+use parking_lot::Mutex;
 use quietmeter_files::Draft;
 use quietmeter_ledger_client::message::{FIRST_FORMAT, FORMAT, Format};
 use redb::{
@@ -30,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use self::checked::{Checked, Device};
 use self::trouble::Alarm;
 pub use self::trouble::Trouble;
-use crate::limits::CACHE_BYTES;
+use crate::limits::{CACHE_BYTES, SLOW_SYNC, SLOW_SYNC_LASTS};
 use crate::raft::{LogId, StoredMembership, Vote};
 use crate::state::State;
 
@@ -96,6 +98,7 @@ pub struct Disk {
     database: Arc<Database>,
     device: Checked,
     pub alarm: Alarm,
+    last_slow_sync: Arc<Mutex<Option<Instant>>>,
 }
 
 pub struct Reading(ReadTransaction);
@@ -148,7 +151,8 @@ impl Disk {
             let mut builder = Database::builder();
             builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
             let database = builder.create_with_backend(device.clone())?.into();
-            let disk = Self { database, device, alarm: alarm.clone() };
+            let disk =
+                Self { database, device, alarm: alarm.clone(), last_slow_sync: Arc::default() };
             let format = disk.write_now(true, |disk| disk.prepare(purpose))?;
             if format > FORMAT {
                 bail!("it is in format {format}, and this version reads up to format {FORMAT}");
@@ -156,6 +160,11 @@ impl Disk {
             Ok(disk)
         };
         open().map_err(|error| alarm.trouble().map_or(error, Into::into))
+    }
+
+    /// Whether a sync has been slow lately.
+    pub fn is_slow(&self) -> bool {
+        self.last_slow_sync.lock().is_some_and(|it| it.elapsed() < SLOW_SYNC_LASTS)
     }
 
     /// Checks a stretch of the file against what was written, and returns where the next one begins.
@@ -205,7 +214,11 @@ impl Disk {
                 writing.0.set_durability(Durability::None).map_err(fault)?;
             }
             let value = write(&writing)?;
+            let began = Instant::now();
             writing.0.commit().map_err(fault)?;
+            if sync && began.elapsed() >= SLOW_SYNC {
+                *self.last_slow_sync.lock() = Some(Instant::now());
+            }
             Ok(value)
         })
     }

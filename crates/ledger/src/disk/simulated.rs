@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::{Deployment, HeadKey, Money};
@@ -29,6 +30,7 @@ pub struct Medium {
     /// This many more writes and syncs succeed, and the next fails in this way.
     pub fails_after: Option<(usize, ErrorKind)>,
     pub failing_reads: usize,
+    pub sync_takes: Duration,
 }
 
 impl Simulated {
@@ -130,6 +132,7 @@ impl StorageBackend for Simulated {
     /// One that fails leaves its sectors in the cache, where they now count as written.
     fn sync_data(&self) -> Result<(), BackendError> {
         let mut medium = self.0.lock();
+        std::thread::sleep(medium.sync_takes);
         let dirty = std::mem::take(&mut medium.dirty);
         medium.step()?;
         for sector in dirty {

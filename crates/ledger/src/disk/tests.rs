@@ -112,7 +112,12 @@ async fn a_bit_that_flips_under_an_open_file_is_never_read_and_a_scrub_finds_it(
         let raw = Device { storage: Box::new(device.clone()), uncache: Box::new(drop) };
         let checked = Checked::new(raw, alarm.clone());
         let database = Database::builder().set_cache_size(0).create_with_backend(checked.clone());
-        let disk = Disk { database: database.unwrap().into(), device: checked, alarm };
+        let disk = Disk {
+            database: database.unwrap().into(),
+            device: checked,
+            alarm,
+            last_slow_sync: Default::default(),
+        };
         let at = device.flip_a_used_bit(random);
         match disk.read_now(entries_held) {
             Ok(held) => assert_eq!(held, logged),
@@ -181,4 +186,15 @@ fn a_flipped_bit_is_harmless_or_empties_the_node() {
     }
     println!("{emptied} of 520 flips emptied the node");
     assert!(emptied > 0);
+}
+
+#[test]
+fn a_slow_sync_is_noticed() {
+    let device = Simulated::default();
+    let disk = Disk { last_slow_sync: Default::default(), ..device.open().unwrap() };
+    device.0.lock().sync_takes = SLOW_SYNC;
+    disk.write_now(false, |disk| disk.append(&[entry(0)])).unwrap();
+    assert!(!disk.is_slow());
+    disk.write_now(true, |disk| disk.append(&[entry(1)])).unwrap();
+    assert!(disk.is_slow());
 }
