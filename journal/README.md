@@ -114,6 +114,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 ## Bugs
 
 One file for each bug, or for several with one cause: who found it, how it showed, its cause, the fix, its test and its cost.
+[What they cost a call](cost-of-fixes.md) was timed for all together.
 
 - [Private ports listened on every interface](bug-admin-on-public-address.md)
 - [A provider can alter the state in another copy's refund ticket](bug-altered-state-of-a-copys-spend.md). Not wholly fixed
@@ -148,6 +149,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A GET with a body made one caller get another's answer](bug-get-body-swaps-answers.md)
 - [A sound compressed reply was lost, and charged in full](bug-gzip-piece-breaks-reply.md)
 - [A provider could tag a wallet with a header](bug-header-tag.md)
+- [Followers deposed a healthy leader that had once restarted](bug-healthy-leader-deposed.md)
 - [The wallet gave calls up by the clock](bug-hiccup-pays-for-nothing.md)
 - [Callers who paid nothing took a gateway past its memory](bug-http2-memory.md)
 - [A node whose disk hung counted as healthy](bug-hung-disk-is-never-benched.md)
@@ -216,6 +218,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A cut of 3.5 s cost a gateway its running calls' charges](bug-short-cut-makes-calls-free.md)
 - [When open links fell silent, a deposit took 9 to 21 s](bug-silent-links-hide-deposits.md)
 - [A leader that was slow, or whose clock had stopped, kept the lead](bug-slow-leader-stops-ledger.md)
+- [Deposits fail when every ledger node's disk is slow](bug-slow-ledger-disks-stop-deposits.md). Not wholly fixed
 - [`balance` called a wrong figure current](bug-snapshot-balance.md)
 - [A request that had run was sent again, or the app was told to send it again](bug-spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](bug-spent-ticket-called-unspent.md)
@@ -232,6 +235,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A replaced store process came back and ousted its replacement](bug-superseded-store-fights-back.md)
 - [Two store nodes on outdated disks let spends run twice](bug-two-old-disks-run-twice.md)
 - [An unread answer kept its lane](bug-unread-answer-blocks-wallet.md)
+- [The app was told that a call ran which no backend saw](bug-unrun-call-reported-as-run.md)
 - [An upload silently lost its type](bug-upload-loses-type.md)
 - [Large uploads made a gateway close a relay's shared connection](bug-uploads-drop-relay-link.md)
 - [The money in a voucher that was never redeemed could not come back](bug-voucher-lost.md)

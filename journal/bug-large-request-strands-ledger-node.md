@@ -10,6 +10,7 @@ had not yet confirmed the deposits when it was stopped, since the leader then se
 
 **Fix.** An append of over 16 KiB has the 60 s of a page of a copy.
 
-**Test.** `large_entries_reach_a_node_over_a_narrow_link` stops the node first, so it always takes that path.
+**Test.** `large_entries_reach_a_node_over_a_narrow_link` stops the node first, so it always takes that path. On an idle machine the old code passes it too,
+in 8 to 21 s, since a repeat gets through by luck. With 14 copies of both tests on one core, the old code hung in 3 and the new in none. The script failed before, and holds.
 
 **Cost.** A large append to a frozen follower waits until the link's heartbeats end it, and not 3 s. The other followers are not held up.

@@ -1,7 +1,7 @@
 """Runs the scripts of tests/bugs against target/release, from the project's root.
 
 A script in open.txt is expected to fail, and its result is only reported, since some depend on timing.
-Any other script must hold. Each one's output is kept in target/bugs.
+So is that of one in on-trial.txt. Any other script must hold. Each one's output is kept in target/bugs.
 """
 
 import argparse
@@ -28,8 +28,8 @@ def all_scripts() -> set[str]:
     return {it.name for it in SCRIPTS.iterdir() if it.is_file() and not it.suffix} - NOT_BUGS
 
 
-def open_bugs() -> list[str]:
-    lines = (SCRIPTS / "open.txt").read_text().splitlines()
+def names_in(file: str) -> list[str]:
+    lines = (SCRIPTS / file).read_text().splitlines()
     return [line for line in lines if line and not line.startswith("#")]
 
 
@@ -38,7 +38,6 @@ def mismatches(scripts: set[str], listed: set[str]) -> list[str]:
     section = pathlib.Path("README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
     known = set(re.findall(r"`([a-z0-9-]+)`", section))
     return [
-        *(f"{name} is in open.txt, and has no script" for name in sorted(listed - scripts)),
         *(f"{name} is in open.txt, and is no known issue" for name in sorted(listed - known)),
         *(f"{name} is a known issue, and is not in open.txt" for name in sorted(known & scripts - listed)),
     ]
@@ -69,11 +68,12 @@ def run_required(name: str) -> str:
     return verdict
 
 
-def run_open(name: str, deadline: float) -> str:
+def run_reported(name: str, is_open: bool, deadline: float) -> str:
     verdict, line = "NOT RUN", name
     if time.monotonic() < deadline:
         status, line = execute(name)
-        verdict = {HOLDS: "HELD THIS TIME", SET_UP_BROKE: "SET-UP BROKE"}.get(status, "fails as expected")
+        held, failed = ("HELD THIS TIME", "fails as expected") if is_open else ("holds", "FAILED ON TRIAL")
+        verdict = {HOLDS: held, SET_UP_BROKE: "SET-UP BROKE"}.get(status, failed)
     print(f"{verdict}  {line}", flush=True)
     return verdict
 
@@ -83,19 +83,23 @@ def main() -> None:
     parser.add_argument("-j", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="at once")
     parser.add_argument("names", nargs="*")
     options = parser.parse_args()
-    scripts, listed = all_scripts(), open_bugs()
+    scripts, listed = all_scripts(), names_in("open.txt")
+    reported = names_in("on-trial.txt") + listed
     chosen = set(options.names) or scripts
-    problems = mismatches(scripts, set(listed)) + [f"{name} is no script" for name in chosen - scripts]
+    problems = mismatches(scripts, set(listed)) + [
+        f"{name} is no script" for name in {*chosen, *reported} - scripts
+    ]
     if problems:
         sys.exit("\n".join(problems))
 
     LOGS.mkdir(parents=True, exist_ok=True)
     # Those that must hold go first, and with more room.
     with concurrent.futures.ThreadPoolExecutor(max(1, options.j // 2)) as pool:
-        verdicts = collections.Counter(pool.map(run_required, sorted(chosen - set(listed))))
+        verdicts = collections.Counter(pool.map(run_required, sorted(chosen - set(reported))))
     deadline = time.monotonic() + OPEN_BUGS_SECONDS
     with concurrent.futures.ThreadPoolExecutor(options.j) as pool:
-        verdicts.update(pool.map(lambda it: run_open(it, deadline), [it for it in listed if it in chosen]))
+        names = [it for it in reported if it in chosen]
+        verdicts.update(pool.map(lambda it: run_reported(it, it in listed, deadline), names))
     print("; ".join(f"{verdict}: {count}" for verdict, count in sorted(verdicts.items())))
     sys.exit(1 if verdicts["FAILED"] else 0)
 
