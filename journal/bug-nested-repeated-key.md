@@ -8,8 +8,11 @@ Scripts: `nested-repeated-key`, `old-reserve-rule`, `old-reserve-rule-searches`,
 
 **Fix.** Attachments are read strictly, and one with two readings reserves the context. The older rule reserves no less than the present one for what bytes do not bound. An answer to a cap of 0 is withheld if it has output. A priced field must be plain text, and a variant's number has one spelling. `dev --backend` sells one choice. The price file refuses padded names, though a published table may still have them. `%2F` is judged as the slash that it stands for.
 
-**Tests.** The meter's `readings.rs`, `an_answer_that_cannot_be_paid_for_is_withheld` in the gateway, and `a_real_server_sells_one_choice_under_any_name`.
+**Tests.** The meter's `readings.rs`, `an_answer_that_cannot_be_paid_for_is_withheld` in the gateway, and `llama_cpp_sells_one_choice_under_any_name`.
 
 **Cost.** An attachment is parsed once more. A wallet of 0.2.0 can get 402 for a link, a search or a vendor's tool. A backend that reads 0 as no limit still does the work, for the base fee, though nobody gets it.
 
 **What was set aside.** Sending a cap of 1 for 0 adds a token to the answer of a caller who scores a prompt, and wallets of 0.3.0 reserve nothing for it.
+
+**What failed.** `dev --backend` first stopped selling several choices of `sim` at every real server, which refused requests that 0.3.0 served. It now does so only for llama.cpp.
+One that `dev` cannot recognise, as over https, needs `max_choices` taken out of the price file by hand.

@@ -74,8 +74,11 @@ impl Server {
             "\n[models.\"*\"]\ninput = \"$1\"\noutput = \"$4\"\ncontext_tokens = {context}\n{counts}"
         );
         match any_model {
-            // A real server may answer to the name `sim` too, and count only one choice of several.
-            true => SAMPLE_PRICES.replace("max_choices = 128\n", "") + &counts + &others,
+            // llama.cpp answers to the name `sim` too, and counts only one choice of several.
+            true if stream_usage == "timings" => {
+                SAMPLE_PRICES.replace("max_choices = 128\n", "") + &counts + &others
+            }
+            true => [SAMPLE_PRICES, &counts, &others].concat(),
             // The simulated backend reports the seconds of every transcription.
             false => SAMPLE_PRICES.replace("# allow = ", "allow = ") + &counts,
         }
@@ -98,12 +101,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_real_server_sells_one_choice_under_any_name() {
-        let sells_two = |any_model| {
-            let prices = PriceTable::from_toml(&Server::Other.price_file(any_model)).unwrap();
+    fn llama_cpp_sells_one_choice_under_any_name() {
+        let sells_two = |server: Server| {
+            let prices = PriceTable::from_toml(&server.price_file(true)).unwrap();
             prices.quote("POST", crate::local::CHAT, br#"{"model":"sim","n":2}"#).is_ok()
         };
-        assert!(sells_two(false) && !sells_two(true));
+        let llama = Server::Counting { stream_usage: "timings", context_tokens: None };
+        assert!(sells_two(Server::Other) && !sells_two(llama));
     }
 
     #[test]
