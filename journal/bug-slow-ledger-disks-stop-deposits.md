@@ -1,13 +1,15 @@
-# Deposits fail when every ledger node's disk is slow
+# Deposits failed when every ledger node's disk was slow
 
 Script: `slow-ledger-disks-stop-deposits`, found by a model that tested the ledger's fixes. 0.3.0 passes it.
 
 **How it showed.** With syncs of 0.9 s on all ledger nodes and paid calls going on, 14 of 15 deposits got 503, and followers turned on one leader after another.
 
-**Cause.** There are two. The empty write by which [followers try a leader](bug-slow-leader-stops-ledger.md) took over 2 s under any leader. And the store's disk marks (S18) keep the log busy, so a deposit waits for other entries' syncs as well as its own.
+**Cause.** There were two. The empty write by which [followers try a leader](bug-slow-leader-stops-ledger.md) took over 2 s under any leader. And the store's disk marks (S18) keep the log busy, so a deposit waits for other entries' syncs as well as its own, which outlasted the 3 s that a write was allowed.
 
-**Fix, of the first.** A follower whose own disk took 0.5 s over a sync in the last 10 s neither suspects nor seconds. `disk::tests::a_slow_sync_is_noticed` covers the measuring, and the script counts no leader shunned.
+**Fix.** A node whose own disk took 0.5 s over a sync in the last 10 s neither suspects the leader nor seconds, and allows a write 10 s. Fewer marks would have lengthened the time in which an old copy of a store's disk passes for the true one.
 
-**Cost.** Of three nodes, a failing leader is kept for as long as a follower's disk is slow too.
+**A wrong guess** was that the elections alone failed the deposits. Without them, 5 of 9 still failed.
 
-**Still open.** The guess that the elections alone failed the deposits was wrong: without them, 5 of 9 still failed. The likely reason is that a write behind the marks outlasts the 3 s that it is allowed. Fewer marks would help, but would lengthen the time in which an old copy of a store's disk passes for the true one, so that was not done.
+**Tests.** `disk::tests::a_slow_sync_is_noticed` covers the measuring, and only the script shows the rest. In four runs no leader was shunned, and 0, 0, 1 and 1 of 7 or 8 deposits failed. The script allows one. That one was not traced: it may be the write that begins before any slow sync has ended.
+
+**Cost.** Of three nodes, a failing leader is kept for as long as a follower's disk is slow too. Deposits on such disks are still slower than the 4 s of 0.3.0.

@@ -10,6 +10,8 @@ pub const HEARTBEAT_MS: u64 = 250;
 pub const ELECTION_MS: Range<u64> = 750..1500;
 /// One call to another ledger node.
 pub const PEER_CALL: Duration = Duration::from_secs(3);
+/// A write, while this node's disk is slow. It waits for the syncs of entries before it too.
+pub const SLOW_WRITE: Duration = Duration::from_secs(10);
 /// For questions whose answers can be done without.
 pub const PEER_POLL: Duration = Duration::from_secs(1);
 /// The receiver of a snapshot fetches the deposits that it lacks before it answers.

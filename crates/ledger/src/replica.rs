@@ -15,7 +15,9 @@ use crate::agree::{Agreement, DISPUTED};
 use crate::clock::Clock;
 use crate::depose::Doubts;
 use crate::disk::{Applied, Disk};
-use crate::limits::{LEAST_DEPOSITS, PEER_CALL, READY_LASTS, WAITING_CHANGES, WAITING_DEPOSITS};
+use crate::limits::{
+    LEAST_DEPOSITS, PEER_CALL, READY_LASTS, SLOW_WRITE, WAITING_CHANGES, WAITING_DEPOSITS,
+};
 use crate::node::Node;
 use crate::payouts::Entry;
 use crate::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
@@ -110,10 +112,16 @@ impl Replica {
         }
     }
 
+    /// Short as a rule, so that a caller soon turns from a leader that has failed.
+    fn write_limit(&self) -> Duration {
+        if self.disk.is_slow() { SLOW_WRITE } else { PEER_CALL }
+    }
+
     /// Commits `change`, by way of the leader.
     pub async fn propose(&self, change: Change) -> Result<Outcome, Failure> {
         let Some(leader) = self.leader()? else { return self.commit(change).await };
-        let answer = self.peers.call(&leader, PeerRequest::Propose(change), PEER_CALL).await;
+        let answer =
+            self.peers.call(&leader, PeerRequest::Propose(change), self.write_limit()).await;
         match answer.inspect_err(|_| self.doubts.note_failed_write())? {
             PeerAnswer::Outcome(outcome) => Ok(outcome),
             _ => Err(mismatch()),
@@ -145,7 +153,7 @@ impl Replica {
             false => self.waiting_changes.try_acquire(),
         };
         let _place = place.map_err(|_| unavailable("too many writes are waiting"))?;
-        match timeout(PEER_CALL, self.raft.client_write(change)).await {
+        match timeout(self.write_limit(), self.raft.client_write(change)).await {
             // The receipts are this node's own work, until a majority has done the same.
             Ok(Ok(written)) if moves_money => {
                 self.agree(written.log_id.index).await.map(|()| written.data)
