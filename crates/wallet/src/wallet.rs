@@ -422,9 +422,9 @@ impl Wallet {
     /// It fails unless that is done. Returns the number of base fees paid, which is about one a lane.
     pub async fn renew(&self) -> Result<usize> {
         self.ledger.find_deposits().await?;
-        let began @ (_, epoch) = (now(), self.home.state.snapshot().await?.deposits.epoch());
+        let began = (now(), self.home.state.snapshot().await?.deposits.epoch());
         let fees = jobs::work_through(self, move |lanes, scene| lanes.renew(began, scene)).await;
-        let left = self.none_left(|lanes, scene| lanes.left_to_renew(epoch, scene));
+        let left = self.none_left(|lanes, scene| lanes.left_to_renew(began, scene));
         match fees {
             Ok(fees) => left.await.map(|()| fees.len()),
             Err(Error::InProgress) => left.await.and(Err(Error::InProgress)),

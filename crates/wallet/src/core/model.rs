@@ -550,7 +550,9 @@ impl World {
             Goal::Upkeep => (self.lanes.upkeep(true, scene), None),
             Goal::Renew(since, epoch) => {
                 let plan = self.lanes.renew((since, epoch), scene);
-                assert!(plan != Plan::Nothing || self.lanes.left_to_renew(epoch, scene) == 0);
+                assert!(
+                    plan != Plan::Nothing || self.lanes.left_to_renew((since, epoch), scene) == 0
+                );
                 (plan, None)
             }
             Goal::Check(since) => {

@@ -157,11 +157,16 @@ impl Lanes {
         let with_status = current.map(|lane| (lane, self.status(lane, scene)));
         let (resting, mut lanes): (Vec<_>, Vec<_>) = with_status
             .partition(|(lane, _)| lane.is_resting(scene) && !scene.busy.contains_key(&lane.id()));
-        match among(lanes.clone()) {
+        let plan = match among(lanes.clone()) {
             Plan::Nothing if !resting.is_empty() => {
                 lanes.extend(resting);
                 among(lanes)
             }
+            plan => plan,
+        };
+        match plan {
+            // No upkeep follows a call that fails, and an old payout may be all the money there is.
+            Plan::Nothing => self.reclaim_now(demand.since, scene).map_or(plan, Plan::from),
             plan => plan,
         }
     }
@@ -419,7 +424,7 @@ impl<'a> Planner<'a> {
     /// Frees money that no running call holds.
     fn free_more(&self) -> Option<Plan> {
         let asked = |lane: &Lane| {
-            lane.look.is_some_and(|look| match look.in_progress {
+            lane.look.is_some_and(|look| match look.in_progress && !lane.payout.is_rumoured {
                 true => elapsed(look.at, self.scene.now) < limits::LOOK_AGAIN,
                 false => look.at >= self.demand.since,
             })
@@ -435,8 +440,10 @@ impl<'a> Planner<'a> {
 
     /// Whether waiting could yield a lane of `need`.
     fn will_have(&self, need: u64) -> bool {
-        let coming = [Status::Returning, Status::Paying, Status::Open];
-        let at_most = self.with(&[Status::Idle, Status::Held]).chain(self.with(&coming));
-        self.with(&coming).next().is_some() && at_most.map(Lane::value).sum::<u64>() >= need
+        // A payout that gateways cannot prove stays open for months, unlike a call.
+        let open = || self.with(&[Status::Open]).filter(|lane| !lane.payout.is_rumoured);
+        let coming = || self.with(&[Status::Returning, Status::Paying]).chain(open());
+        let at_most = self.with(&[Status::Idle, Status::Held]).chain(coming());
+        coming().next().is_some() && at_most.map(Lane::value).sum::<u64>() >= need
     }
 }

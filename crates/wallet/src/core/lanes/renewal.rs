@@ -37,39 +37,51 @@ impl Lanes {
         if let plan @ Plan::Run(_) = self.upkeep(false, scene) {
             return plan;
         }
-        let mut due: Vec<_> = self.unrenewed(epoch, scene).collect();
+        let mut due: Vec<_> = self.unrenewed((since, epoch), scene).collect();
         // One whose shard is down must not keep the others from their turn.
         due.sort_by_key(|lane| (lane.failed_at, lane.born));
         let job = due.iter().find_map(|lane| match self.status(lane, scene) {
             Status::Idle => Some(Job::Turn { lane: lane.id(), purpose: Purpose::Renew }),
-            Status::Open if lane.is_due_a_look(scene) => Some(Job::Look { lane: lane.id() }),
+            Status::Open if lane.is_due_a_look(scene) || !lane.was_asked_about(since, scene) => {
+                Some(Job::Look { lane: lane.id() })
+            }
             Status::Held => (self.release(self.lanes.values(), scene))
                 .or_else(|| self.trace_for([*lane].into_iter(), scene)),
             _ => None,
         });
+        let job = job.or_else(|| self.reclaim_now(since, scene));
         let waiting = || crossing.or((!due.is_empty()).then_some(Plan::Wait));
         job.map(Plan::from).or_else(waiting).unwrap_or(Plan::Nothing)
     }
 
-    /// The money that a renewal which began in `epoch` has yet to renew or to move to the current key.
-    pub fn left_to_renew(&self, epoch: Epoch, scene: &Scene) -> u64 {
-        let current = self.unrenewed(epoch, scene).filter(|lane| lane.is_current(scene));
+    /// The money that a renewal which `began` then has yet to renew or to move to the current key.
+    pub fn left_to_renew(&self, began: (Millis, Epoch), scene: &Scene) -> u64 {
+        let current = self.unrenewed(began, scene).filter(|lane| lane.is_current(scene));
         current.chain(self.to_cross(scene)).map(Lane::value).sum()
     }
 
-    /// The money that upkeep would renew or move to the current key, if its lanes were not resting.
+    /// The money that upkeep would renew, reclaim or move to the current key, if its lanes were not resting.
     pub fn passed_over(&self, scene: &Scene) -> u64 {
-        let ageing = self.unrenewed(scene.epoch, scene).filter(|lane| lane.is_ageing(scene));
+        let ageing = self.unrenewed((0, scene.epoch), scene).filter(|lane| lane.is_ageing(scene));
         let due = ageing.filter(|lane| lane.is_current(scene)).chain(self.to_cross(scene));
         let rests = |lane: &&Lane| lane.is_resting(scene) && !scene.busy.contains_key(&lane.id());
-        due.filter(rests).map(Lane::value).sum()
+        let payouts = self.lanes.values().filter(|lane| self.is_to_reclaim(lane, false, scene));
+        due.filter(rests).map(Lane::value).chain(payouts.filter(rests).map(Lane::funds)).sum()
     }
 
-    /// A lane that is paying for a call is an epoch old at most, and that call renews it.
-    fn unrenewed<'a>(&'a self, epoch: Epoch, scene: &'a Scene) -> impl Iterator<Item = &'a Lane> {
+    /// A lane that is paying for a call is an epoch old at most, and that call renews it. But the call
+    /// may have ended long ago, unless a look-up from `since` on says otherwise and none has failed after it.
+    fn unrenewed<'a>(
+        &'a self,
+        (since, epoch): (Millis, Epoch),
+        scene: &'a Scene,
+    ) -> impl Iterator<Item = &'a Lane> {
+        let is_seen_running = move |lane: &Lane| {
+            lane.look.is_some_and(|look| look.at >= since && lane.failed_at <= Some(look.at))
+        };
         let is_due = move |lane: &&Lane| match self.status(lane, scene) {
             Status::Expired | Status::PaidOut | Status::Paying | Status::Promised => false,
-            Status::Open if lane.look.is_some() && lane.pending() > scene.fee.nanos() => false,
+            Status::Open if is_seen_running(lane) && lane.pending() > scene.fee.nanos() => false,
             _ => lane.is_older_than(epoch, scene),
         };
         self.lanes.values().filter(is_due)
@@ -104,6 +116,30 @@ mod tests {
     }
 
     #[test]
+    fn a_call_that_was_once_seen_running_does_not_excuse_its_lane() {
+        // The second look is too recent for upkeep to repeat it.
+        for (seen_after, rests) in [(1000, true), (1_000_000, false)] {
+            let mut world = funded(DOLLAR);
+            world.call(CENT, CENT, false, Purpose::Call);
+            rounds_until_running(&mut world, 1);
+            let (ticket, ..) = world.store.running()[0];
+            world.kill();
+            world.now += seen_after;
+            world.lanes.in_progress(ticket, world.now);
+            world.store.settle(ticket, CENT);
+            (world.epoch, world.now) = (300, world.now + 60_000);
+            if rests {
+                world.lanes.unreachable(ticket, world.now);
+            }
+            let passed_over = world.lanes.passed_over(&world.scene());
+            renew(&mut world);
+            world.finish();
+            assert_eq!((world.totals().last_epoch, world.totals().pending), (Some(665), 0));
+            assert_eq!(passed_over > 0, rests);
+        }
+    }
+
+    #[test]
     fn a_renewal_waits_for_the_call_that_holds_up_a_crossing() {
         let mut world = funded(DOLLAR);
         world.call(CENT, CENT, true, Purpose::Call);
@@ -112,7 +148,9 @@ mod tests {
         renew(&mut world);
         (0..50).for_each(|_| world.round(false));
         assert_eq!(world.tasks(), 2);
-        assert!(world.lanes.left_to_renew(world.epoch, &world.scene()) > DOLLAR - CENT);
+        assert!(
+            world.lanes.left_to_renew((world.now, world.epoch), &world.scene()) > DOLLAR - CENT
+        );
         world.finish();
         assert_eq!(world.lanes.remainder(&world.scene()), None);
     }

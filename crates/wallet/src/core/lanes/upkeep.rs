@@ -78,7 +78,7 @@ impl Lanes {
         };
         self.catch_up(scene).unwrap_or_else(|| match self.lanes.values().find(worth_asking) {
             Some(lane) => Job::Look { lane: lane.id() }.into(),
-            None => Plan::Nothing,
+            None => self.reclaim_now(since, scene).map_or(Plan::Nothing, Plan::from),
         })
     }
 

@@ -154,6 +154,26 @@ impl Lanes {
     /// expire (W6). Such a look-up names the customer. So a wallet that `may_wait` makes it in an epoch of
     /// chance and away from its calls, until half of the time for it has gone.
     pub(in crate::core::lanes) fn reclaim(&self, may_wait: bool, scene: &Scene) -> Option<Job> {
+        let is_due =
+            |lane: &&Lane| self.is_to_reclaim(lane, may_wait, scene) && !lane.is_resting(scene);
+        self.lanes.values().find(is_due).map(|lane| Job::Look { lane: lane.id() })
+    }
+
+    /// The same for a command that began at `since`, and may be the last before the money expires.
+    /// It asks once, and lets no lane rest.
+    pub(in crate::core::lanes) fn reclaim_now(&self, since: Millis, scene: &Scene) -> Option<Job> {
+        let is_due = |lane: &&Lane| {
+            self.is_to_reclaim(lane, false, scene) && !lane.was_asked_about(since, scene)
+        };
+        self.lanes.values().find(is_due).map(|lane| Job::Look { lane: lane.id() })
+    }
+
+    pub(in crate::core::lanes) fn is_to_reclaim(
+        &self,
+        lane: &Lane,
+        may_wait: bool,
+        scene: &Scene,
+    ) -> bool {
         let (first, slack) = (void_ages(scene.lifetime).start, scene.lifetime / 4);
         let is_unused = |lane: &Lane| elapsed(lane.used_at, scene.now) >= limits::IDLE;
         let start = |lane: &Lane| match may_wait {
@@ -163,17 +183,13 @@ impl Lanes {
             }
             true => first + slack,
         };
-        let is_due = |lane: &&Lane| {
-            lane.paid_out
+        lane.paid_out
                 && self.status(lane, scene) == Status::PaidOut
                 && lane.is_current(scene)
                 // Once more after its lifetime, when the last answer may have been lost.
                 && lane.payout.asked_in < scene.epoch
                 && lane.payout.asked_in <= lane.paid_in().saturating_add(scene.lifetime)
-                && !lane.is_resting(scene)
                 && scene.epoch >= lane.paid_in().saturating_add(start(lane))
-        };
-        self.lanes.values().find(is_due).map(|lane| Job::Look { lane: lane.id() })
     }
 }
 

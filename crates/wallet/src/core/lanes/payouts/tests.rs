@@ -103,6 +103,45 @@ fn a_payout_ends_as_a_payment_or_as_credit_for_a_wallet_that_keeps_running() {
 }
 
 #[test]
+fn every_command_brings_an_unredeemed_payout_back_to_an_emptied_wallet() {
+    let commands: [fn(&mut World); 5] = [
+        |world| world.call(CENT, CENT, false, Purpose::Call),
+        |world| world.call(CENT, CENT, true, Purpose::Signed),
+        |world| world.start(Goal::Check(world.now)),
+        |world| world.start(Goal::Cancel(world.now)),
+        |world| world.start(Goal::Renew(world.now, world.epoch)),
+    ];
+    for (number, command) in commands.into_iter().enumerate() {
+        for (age, has_just_failed) in [(5, false), (6, false), (6, true), (11, true)] {
+            let (mut world, _) = with_a_payout(12, DOLLAR, false);
+            (world.epoch, world.now) = (world.epoch + age, world.now + 10_000_000);
+            if has_just_failed {
+                let ticket = *world.store.payouts.keys().next().unwrap();
+                world.lanes.unreachable(ticket, world.now - 1);
+            }
+            let passed_over = world.lanes.passed_over(&world.scene());
+            command(&mut world);
+            world.finish();
+            let expected = if age < 6 { (DOLLAR, false) } else { (0, true) };
+            let found = (world.lanes.withdrawn(), world.looks > 0);
+            assert_eq!(found, expected, "command {number} at age {age}");
+            assert_eq!(passed_over > 0, has_just_failed);
+        }
+    }
+}
+
+#[test]
+fn a_call_does_not_wait_for_a_payout_that_an_old_gateway_cannot_prove() {
+    let (mut world, backup) = with_a_payout(365, DOLLAR, false);
+    world.gateways = Gateways::Old;
+    world.restore(&backup);
+    world.lanes.fall_behind();
+    world.call(CENT, CENT, false, Purpose::Call);
+    world.finish();
+    assert_eq!((world.short, world.totals().pending), (1, DOLLAR));
+}
+
+#[test]
 fn a_backup_counts_the_payout_that_it_missed_and_does_not_spend_it() {
     for (gateways, is_redeemed) in
         [(Gateways::Honest, false), (Gateways::Honest, true), (Gateways::Old, false)]
