@@ -136,12 +136,13 @@ async fn a_restored_wallet_books_a_redeemed_payout_as_withdrawn() -> Result<()> 
 
 #[tokio::test]
 async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket() -> Result<()> {
-    let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
-    fund(&testbed, &wallet, "2").await?;
-    cli.call("first").await?;
-    let before = figures(&cli, &[]).await?;
     let is_a_look = |request: &http::Request<Bytes>| request.uri().path().starts_with(REFUNDS_PATH);
     for in_a_look_up in [false, true] {
+        // A wallet for each, since `balance` also asks about a ticket whose spend was refused, for any reason.
+        let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
+        fund(&testbed, &wallet, "2").await?;
+        cli.call("first").await?;
+        let before = figures(&cli, &[]).await?;
         let mut lie = Some(Act::Reply(409, refusal("paid_out", false)));
         stand_in.take();
         stand_in.rule(move |request| {
