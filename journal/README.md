@@ -136,6 +136,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Cheap calls starved a dear one](bug-dear-call-starves.md)
 - [`deposit` said "nothing changed" of what it had just done](bug-deposit-says-nothing-changed.md)
 - [A draining relay cut the end off a paid answer](bug-drain-cuts-slow-reader.md)
+- [An emptied wallet never asked about its unredeemed voucher](bug-emptied-wallet-loses-voucher.md)
 - [Exact reserves linked a wallet's calls](bug-exact-reserve-links-calls.md)
 - [A failed job, or one that reported 3 units, cost the whole reserve](bug-failed-job-costs-max-units.md)
 - [One unsigned `paid_out` emptied the balance and linked the next calls](bug-false-paid-out.md)
@@ -177,6 +178,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A wallet could go back one root and no more](bug-no-fallback-after-two-roots.md)
 - [A crossing used up a gate that other money needed](bug-old-backup-burns-gate.md). Not wholly fixed
 - [An old `wallet` file changed or erased the owner's relay or proxy](bug-old-file-drops-chosen-relay.md)
+- [A call waited for a payout as if it were a running call](bug-old-gateway-payout-hangs-call.md)
 - [A wallet that had ever withdrawn could not cross a switch while the ledger was down](bug-old-payout-needs-ledger.md). Not wholly fixed
 - [One crash while a seat moved shut shards until that node returned](bug-one-crash-during-drain-shuts-shards.md)
 - [One cut link had a running call refunded](bug-one-cut-link-makes-calls-free.md)
@@ -213,12 +215,13 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A cut reply had SDKs pay twice](bug-sdk-pays-twice-for-cut-reply.md)
 - [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md)
 - [Only one of several choices was billed](bug-second-choice-is-free.md). Not wholly fixed
+- [A repeated `renew` passed over a lane whose call had long ended](bug-second-renew-skips-lane.md)
 - [The secret alone lost a young deposit that was merged into an old lane](bug-secret-misses-young-deposit.md)
 - [`serve` exited if it started offline after a change of key](bug-serve-exits-after-rotation.md)
 - [A cut of 3.5 s cost a gateway its running calls' charges](bug-short-cut-makes-calls-free.md)
 - [When open links fell silent, a deposit took 9 to 21 s](bug-silent-links-hide-deposits.md)
 - [A leader that was slow, or whose clock had stopped, kept the lead](bug-slow-leader-stops-ledger.md)
-- [Deposits fail when every ledger node's disk is slow](bug-slow-ledger-disks-stop-deposits.md). Not wholly fixed
+- [Deposits failed when every ledger node's disk was slow](bug-slow-ledger-disks-stop-deposits.md)
 - [`balance` called a wrong figure current](bug-snapshot-balance.md)
 - [A request that had run was sent again, or the app was told to send it again](bug-spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](bug-spent-ticket-called-unspent.md)
