@@ -213,7 +213,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Any user of the machine could spend through `wallet run`](bug-run-open-to-other-users.md)
 - [A spend that ran was called `not_spent`](bug-run-spend-called-unspent.md)
 - [A cut reply had SDKs pay twice](bug-sdk-pays-twice-for-cut-reply.md)
-- [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md)
+- [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md). Not wholly fixed
 - [Only one of several choices was billed](bug-second-choice-is-free.md). Not wholly fixed
 - [A repeated `renew` passed over a lane whose call had long ended](bug-second-renew-skips-lane.md)
 - [The secret alone lost a young deposit that was merged into an old lane](bug-secret-misses-young-deposit.md)

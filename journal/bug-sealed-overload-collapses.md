@@ -16,3 +16,5 @@ A request leaves the queues for opening, for large bodies and for proofs when it
 **Tests.** `a_queue_that_is_long_and_late_sheds_requests_and_still_serves_some`, `a_request_leaves_the_queue_with_its_caller_or_once_it_is_late` and `a_caller_that_has_left_before_the_claim_keeps_its_ticket`.
 
 **Cost.** An allocation and a few looks at the caller's connection for each call.
+
+**Still open.** The script is marginal. It held once and failed once on a nearly idle machine (p99 5.6 s against 5). Beside fifteen other scripts, 2,205 calls were spent without an answer.
