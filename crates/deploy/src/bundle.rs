@@ -1,5 +1,8 @@
 //! A bundle: all that one node needs to start, and no secret that its role can do without.
 
+mod draft;
+
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -8,14 +11,17 @@ use quietmeter_credit::RefundKey;
 use quietmeter_ledger_client::Peer;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::{
-    Deployment, DeploymentId, HeadKey, Notices, RelayList, Statement, store_key,
+    Deployment, DeploymentId, HeadKey, Money, Notices, RelayList, Statement, store_key,
 };
 use quietmeter_transport::{Credentials, Role};
+use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use self::draft::Draft;
 use crate::cluster::with_spare;
 use crate::custody::{Estate, Survey};
 use crate::generations::{self, NOTICES, ProvingKeys, SEEDS};
@@ -31,6 +37,8 @@ const SETTINGS: &str = "node.toml";
 const LABEL: &str = "# A node of Quietmeter deployment ";
 const COPY_AGAIN: &str = "run `quietmeter provision`, and copy the bundle again";
 const PRICES: &str = "prices.toml";
+/// What follows from the base fee is kept out of the settings, where 0.2.0 would refuse it.
+const DEPOSITS: &str = "deposits.toml";
 const BACKEND_KEY: &str = "backend.key";
 const BACKEND_CA: &str = "backend.pem";
 const GATEWAYS_CA: &str = "gateways.pem";
@@ -40,7 +48,8 @@ const TLS_KEY: &str = "tls.key";
 /// Every file that some bundle holds, but for its settings.
 fn contents() -> impl Iterator<Item = &'static str> {
     let keys = [Secret::Refund.file(), Secret::Head.file(), BACKEND_KEY, TLS_KEY];
-    let public = [DEPLOYMENT, PROVING_KEY, PRICES, RELAYS, BACKEND_CA, GATEWAYS_CA, TLS_CHAIN];
+    let public =
+        [DEPLOYMENT, PROVING_KEY, PRICES, DEPOSITS, RELAYS, BACKEND_CA, GATEWAYS_CA, TLS_CHAIN];
     keys.into_iter().chain(CredentialFiles::NAMES).chain(public)
 }
 
@@ -49,7 +58,7 @@ fn pool_files(pool: &str) -> [String; 2] {
     ["key", "pem"].map(|ending| format!("pool-{pool}.{ending}"))
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSettings {
     #[serde(deserialize_with = "field::version")]
@@ -68,9 +77,9 @@ pub struct NodeSettings {
     /// Gateways only: those of their region.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pools: Vec<Pool>,
-    /// Ledger nodes only.
+    /// Ledger nodes only, and only what the topology sets.
     #[serde(default, skip_serializing_if = "Deposits::is_default")]
-    pub deposits: Deposits,
+    deposits: Deposits,
     /// Relays only.
     pub upstream: Option<Upstream>,
     pub node: Node,
@@ -85,7 +94,7 @@ impl NodeSettings {
 }
 
 /// Where a relay sends its calls.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Upstream {
     pub gateways: Vec<String>,
@@ -123,11 +132,11 @@ impl Bundle {
     ) -> Result<()> {
         let mut written = Vec::new();
         if certified(node.role).is_some() {
-            written.extend(CredentialFiles::NAMES);
+            written.extend(CredentialFiles::NAMES.map(String::from));
         }
-        let mut put = |bytes: &[u8], name: &'static str| {
-            written.push(name);
-            files::write(&directory.join(name), bytes).map(|()| PathBuf::from(name))
+        let mut put = |bytes: &[u8], name: &str| {
+            written.push(name.to_owned());
+            files::write(&directory.join(name), bytes)
         };
         // A store node only ever sees keyed hashes, so it gets no key that could test a nullifier.
         let keys: &[&str] = match node.role {
@@ -152,60 +161,24 @@ impl Bundle {
         if node.role == NodeRole::Gateway {
             put(relays, RELAYS)?;
         }
-        let mut upstream = None;
-        if node.role == NodeRole::Relay {
-            let mut chains = String::new();
-            for tls in topology.with_role(NodeRole::Gateway).filter_map(|it| it.tls.as_ref()) {
-                chains += &certificates_in(&files::read_text(&tls.chain)?);
-            }
-            let ca =
-                (!chains.is_empty()).then(|| put(chains.as_bytes(), GATEWAYS_CA)).transpose()?;
-            let (usual, spares) = topology.gateways_of(node);
-            let [gateways, spares] =
-                [usual, spares].map(|it| it.into_iter().map(Node::url).collect());
-            upstream = Some(Upstream { gateways, spares, ca });
+        let Draft { settings, copies } = Draft::of(topology, node)?;
+        let earlier = Self::open(directory).map(|old| old.pool_files()).unwrap_or_default();
+        for (name, bytes) in &copies {
+            put(bytes, name)?;
         }
-        let mut copy = |from: &Path, name| put(&files::read(from)?, name);
-
-        let (mut node, backend) = (node.clone(), &topology.backend);
-        if node.role == NodeRole::Gateway {
-            node.backend_url.get_or_insert_with(|| backend.url.clone());
-        }
-        if let Some(tls) = &mut node.tls {
-            *tls = Tls { chain: copy(&tls.chain, TLS_CHAIN)?, key: copy(&tls.key, TLS_KEY)? };
-        }
-        let meets_backend = matches!(node.role, NodeRole::Gateway | NodeRole::Backend);
-        let key_file = backend.key_file.as_ref().filter(|_| meets_backend);
-        let ca_file = backend.ca_file.as_ref().filter(|_| meets_backend);
-        let pools = Self::write_pools(directory, topology, &node)?;
-        let settings = NodeSettings {
-            version: 1,
-            root_interval: topology.credit.root_interval,
-            replace_after: topology.store.replace_after,
-            scrub_interval: topology.store.scrub_interval,
-            backend_key_header: backend.key_header.clone().filter(|_| meets_backend),
-            backend_ca: ca_file.map(|file| copy(file, BACKEND_CA)).transpose()?,
-            simulate: backend.simulate.clone().filter(|_| node.role == NodeRole::Backend),
-            backend_key: key_file.map(|file| copy(file, BACKEND_KEY)).transpose()?,
-            backend_health: backend.health.clone().filter(|_| node.role == NodeRole::Gateway),
-            pools,
-            deposits: match node.role {
-                NodeRole::Ledger => {
-                    topology.deposits.covering(read_prices(&topology.prices)?.base_fee())?
-                }
-                _ => Deposits::default(),
-            },
-            upstream,
-            node,
-            ledger: topology.ledger_peers(),
-        };
         settings.write(directory, &estate.deployment)?;
-        // After the settings, where a running gateway looks for the pools that these prices may need.
-        if settings.node.role == NodeRole::Gateway {
-            copy(&topology.prices, PRICES)?;
+        match node.role {
+            // After the settings, where a running gateway looks for the pools that these prices may need.
+            NodeRole::Gateway => put(&files::read(&topology.prices)?, PRICES)?,
+            NodeRole::Ledger => {
+                let base_fee = read_prices(&topology.prices)?.base_fee();
+                put(topology.deposits.covering(base_fee)?.to_file().as_bytes(), DEPOSITS)?
+            }
+            _ => {}
         }
         // The name may have had another role before, or other settings.
-        files::remove(directory, contents().filter(|name| !written.contains(name)))
+        let possible = earlier.iter().map(String::as_str).chain(contents().map(|it| it as &str));
+        files::remove(directory, possible.filter(|name| !written.iter().any(|it| it == name)))
     }
 
     /// Gives the gateways' bundles under `nodes` the topology's prices, and the ledger's the smallest
@@ -221,7 +194,7 @@ impl Bundle {
             let typed = typed.unwrap_or(&topology.backend.url);
             let is_listed = topology.node(&node.name).is_ok();
             ensure!(
-                Pool::route_alike(pools, &Self::pools_of(topology, node))
+                Pool::route_alike(pools, &Draft::pools_of(topology, node))
                     && node.backend_url.as_ref().is_none_or(|url| url == typed || !is_listed),
                 "the backends or pools of {} have changed, and new prices may need them: bring secrets/ back",
                 node.name
@@ -235,8 +208,9 @@ impl Bundle {
                 {
                     files::write(&bundle.prices_path(), &prices)?
                 }
-                NodeRole::Ledger if bundle.settings.deposits.range() != deposits.range() => {
-                    bundle.settings.deposits = deposits;
+                NodeRole::Ledger if bundle.deposits().ok() != Some(deposits.range()) => {
+                    files::write(&directory.join(DEPOSITS), deposits.to_file())?;
+                    bundle.settings.deposits = topology.deposits;
                     bundle.settings.write(&directory, &bundle.deployment()?)?
                 }
                 _ => continue,
@@ -246,32 +220,25 @@ impl Bundle {
         Ok(changed)
     }
 
-    fn pools_of(topology: &Topology, node: &Node) -> Vec<Pool> {
-        let mut pools = topology.pools.clone();
-        pools.retain(|it| it.regions.is_empty() || it.regions.contains(&node.region));
-        pools.retain(|_| node.role == NodeRole::Gateway);
-        pools
-    }
-
-    /// Copies the files of the pools that `node` uses, and deletes those of any that it used before.
-    fn write_pools(directory: &Path, topology: &Topology, node: &Node) -> Result<Vec<Pool>> {
-        let mut pools = Self::pools_of(topology, node);
-        let mut stale = Self::open(directory).map(|old| old.pool_files()).unwrap_or_default();
-        for pool in &mut pools {
-            for (file, name) in
-                [&mut pool.key_file, &mut pool.ca_file].into_iter().zip(pool_files(&pool.name))
-            {
-                if let Some(file) = file {
-                    files::write(&directory.join(&name), files::read(file)?)?;
-                    stale.retain(|old| *old != name);
-                    *file = name.into();
-                }
+    /// Whether the bundles under `nodes` are those of `topology`, apart from what [`Self::reprice`] writes.
+    pub(crate) fn are_current(nodes: &Path, topology: &Topology) -> Result<bool> {
+        let bundles =
+            files::subdirectories(nodes)?.into_iter().filter_map(|it| Self::open(&it).ok());
+        if bundles.into_iter().any(|it| topology.node(&it.settings.node.name).is_err()) {
+            return Ok(false);
+        }
+        for node in &topology.nodes {
+            let Ok(bundle) = Self::open(&nodes.join(&*node.name)) else { return Ok(false) };
+            let Draft { settings, copies } = Draft::of(topology, node)?;
+            let is_held = |(name, bytes): &(String, Vec<u8>)| {
+                files::read(&bundle.directory.join(name)).is_ok_and(|held| held == *bytes)
+            };
+            let settings = NodeSettings { deposits: bundle.settings.deposits, ..settings };
+            if settings != bundle.settings || !copies.iter().all(is_held) {
+                return Ok(false);
             }
         }
-        if !stale.is_empty() {
-            files::remove(directory, stale.iter().map(String::as_str))?;
-        }
-        Ok(pools)
+        Ok(true)
     }
 
     fn pool_files(&self) -> Vec<String> {
@@ -378,6 +345,13 @@ impl Bundle {
         read_prices(&self.prices_path())
     }
 
+    /// The amounts that a ledger node takes. The settings of a bundle from 0.3.0 have them all.
+    pub fn deposits(&self) -> Result<RangeInclusive<Money>> {
+        let (typed, path) = (self.settings.deposits, self.directory.join(DEPOSITS));
+        let derived = path.exists().then(|| Deposits::read_file(&path)).transpose()?;
+        Ok(Deposits { min: typed.min.or(derived.and_then(|it| it.min)), ..typed }.range())
+    }
+
     pub fn relays_path(&self) -> PathBuf {
         self.directory.join(RELAYS)
     }
@@ -479,6 +453,7 @@ pub(crate) fn check_inputs(topology: &Topology, nodes: &Path) -> Result<()> {
     for (node, tls) in topology.nodes.iter().filter_map(|node| Some((node, node.tls.as_ref()?))) {
         check_pem::<CertificateDer>(&tls.chain, "certificate").map_err(spare(node, TLS_CHAIN))?;
         check_pem::<PrivateKeyDer>(&tls.key, "private key").map_err(spare(node, TLS_KEY))?;
+        check_pair(tls)?;
     }
     Ok(())
 }
@@ -499,14 +474,6 @@ fn check_prices(topology: &Topology, nodes: &Path) -> Result<PriceTable> {
     Ok(prices)
 }
 
-/// Some tools keep the private key in the chain's file, and a relay must not get that.
-fn certificates_in(pem: &str) -> String {
-    const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
-    const END: &str = "-----END CERTIFICATE-----";
-    let bodies = pem.split(BEGIN).skip(1).filter_map(|rest| Some(rest.split_once(END)?.0));
-    bodies.map(|body| format!("{BEGIN}{body}{END}\n")).collect()
-}
-
 /// With the parser that the node will use.
 fn check_pem<T: PemObject>(path: &Path, what: &str) -> Result<()> {
     let text = Zeroizing::new(files::read_filled(path)?);
@@ -515,6 +482,16 @@ fn check_pem<T: PemObject>(path: &Path, what: &str) -> Result<()> {
     ensure!(!text.lines().any(is_indented), "{} is indented: take the spaces out", path.display());
     ensure!(found.is_ok_and(|it| !it.is_empty()), "{} holds no {what} in PEM form", path.display());
     Ok(())
+}
+
+/// After a renewal with a new key, it is easy to bring only one of the two files.
+fn check_pair(Tls { chain, key }: &Tls) -> Result<()> {
+    let first = CertificateDer::from_pem_slice(files::read_text(chain)?.as_bytes())?;
+    let private = PrivateKeyDer::from_pem_slice(Zeroizing::new(files::read_text(key)?).as_bytes())?;
+    let pair = CertifiedKey::from_der(vec![first], private, &aws_lc_rs::default_provider());
+    pair.map(drop).with_context(|| {
+        format!("{} is not the key of the first certificate in {}", key.display(), chain.display())
+    })
 }
 
 /// Anything around the key would go to the backend with it, and every call would be a charged 502.

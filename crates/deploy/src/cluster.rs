@@ -77,15 +77,24 @@ impl Cluster {
     }
 
     /// While `secrets/` is offline, brings the bundles' prices up to date, which takes no key. Returns
-    /// the bundles that changed: none if `secrets/` is here, since [`Self::provision`] then does it all.
-    pub fn reprice_without_secrets(directory: &Path) -> Result<Vec<PathBuf>> {
+    /// the bundles that changed, or `None` where it is for [`Self::provision`] to act: `secrets/` is
+    /// here, or no price has changed and something else has.
+    pub fn reprice_without_secrets(directory: &Path) -> Result<Option<Vec<PathBuf>>> {
         let is_here =
             std::fs::read_dir(directory.join(SECRETS)).is_ok_and(|mut it| it.next().is_some());
         let Some(cluster) = Self::open(directory).ok().filter(|_| !is_here) else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         let _lock = Self::lock(directory)?;
-        Bundle::reprice(&directory.join(NODES), &cluster.topology)
+        let changed = Bundle::reprice(&directory.join(NODES), &cluster.topology)?;
+        Ok((!changed.is_empty() || cluster.is_provisioned()?).then_some(changed))
+    }
+
+    /// Whether nothing waits for `secrets/`.
+    fn is_provisioned(&self) -> Result<bool> {
+        Ok(Bundle::are_current(&self.directory.join(NODES), &self.topology)?
+            && relays::is_current(&self.directory, &self.topology, &self.deployment)
+            && !self.needs_a_certificate()?)
     }
 
     /// Two first runs at once would each keep some of the other's keys.

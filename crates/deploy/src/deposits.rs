@@ -1,10 +1,13 @@
 //! The amounts that a deposit may have. A deposit cannot be undone, and a code is funded only once.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::{field, files};
 
 /// $0.000001. An amount under this was meant as dollars, whatever the prices are.
 const MIN: Money = Money::from_nanos(1000).expect("it is in range");
@@ -23,6 +26,14 @@ pub struct Deposits {
     pub max: Option<Money>,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(deserialize_with = "field::version")]
+    version: u8,
+    deposits: Deposits,
+}
+
 impl Deposits {
     /// The amounts that the ledger takes.
     pub fn range(&self) -> RangeInclusive<Money> {
@@ -38,6 +49,15 @@ impl Deposits {
             "`deposits.max` is {max}, which is less than the smallest deposit, {min}"
         );
         Ok(self)
+    }
+
+    /// The text of a bundle's file.
+    pub(crate) fn to_file(self) -> String {
+        toml::to_string(&File { version: 1, deposits: self }).expect("it is plain data")
+    }
+
+    pub(crate) fn read_file(path: &Path) -> Result<Self> {
+        Ok(files::parse_toml::<File>(&files::read_text(path)?, path)?.deposits)
     }
 
     pub(crate) fn is_default(&self) -> bool {

@@ -76,6 +76,7 @@ impl Address {
             (None, Some(ip)) if ip.is_loopback() => ip,
             (None, Some(IpAddr::V6(_))) => [0; 16].into(),
             (None, None) if self.host == "localhost" => [127, 0, 0, 1].into(),
+            (None, None) if serves_both_families() => [0; 16].into(),
             (None, _) => [0; 4].into(),
         };
         std::net::SocketAddr::new(ip, self.port).to_string()
@@ -90,6 +91,13 @@ impl Address {
             self.to_string()
         }
     }
+}
+
+/// Whether a socket on `::` takes IPv4 too. A name may stand for an address of either family, and the
+/// node's own resolver need not know it.
+fn serves_both_families() -> bool {
+    let socket = socket2::Socket::new(socket2::Domain::IPV6, socket2::Type::STREAM, None);
+    socket.and_then(|it| it.only_v6()).is_ok_and(|only| !only)
 }
 
 impl TryFrom<String> for Address {
@@ -182,9 +190,13 @@ pub(crate) fn http_url<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::
     let rule = r#"several URLs are a list: ["http://a:8000", "http://b:8000"]"#;
     let url = require(url, |url| !url.trim().contains([',', ' ']), rule)?;
     let authority = url.trim().split(['/', '?', '#']).nth(2).unwrap_or_default();
+    let rule = "the backend's URL is a host and perhaps a path, with no user name or query";
+    let is_plain =
+        |uri: http::Uri| uri.host().is_some_and(|it| !it.is_empty()) && uri.query().is_none();
     port_in(authority)
         .map_err(|cause| de::Error::custom(format!("the backend's URL is wrong: {cause}")))?;
-    Ok(url)
+    let has_user = authority.contains('@');
+    require(url, |url| !has_user && url.trim().parse().is_ok_and(is_plain), rule)
 }
 
 /// Wallets refuse a path or a user name, which could single one of them out.

@@ -17,18 +17,32 @@ pub(crate) fn sign(
     deployment: &Deployment,
     key: &HeadKey,
 ) -> Result<Vec<u8>> {
-    let (path, id, relays) = (directory.join(RELAYS), deployment.id(), topology.listed_relays());
-    let provider =
-        Provider { name: topology.provider.clone(), checkout: topology.checkout.clone() };
-    let last = std::fs::read(&path).unwrap_or_default();
-    let last = RelayList::verify(&last, &id, &deployment.head_key).ok();
+    let (relays, provider) = (topology.listed_relays(), provider(topology));
     // A count alone would begin again in a directory from a backup, and give two lists one number.
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    let number = match last {
-        Some(last) if last.relays == relays && last.provider == provider => last.number,
+    let number = match last(directory, deployment) {
+        Some(last) if says(&last, topology) => last.number,
         Some(last) => now.max(last.number + 1),
         None => now,
     };
-    let signed = RelayList { number, relays, provider }.sign(key, &id);
-    files::write(&path, &signed).map(|()| signed)
+    let signed = RelayList { number, relays, provider }.sign(key, &deployment.id());
+    files::write(&directory.join(RELAYS), &signed).map(|()| signed)
+}
+
+/// Whether the list that was last signed is the topology's.
+pub(crate) fn is_current(directory: &Path, topology: &Topology, deployment: &Deployment) -> bool {
+    last(directory, deployment).is_some_and(|last| says(&last, topology))
+}
+
+fn last(directory: &Path, deployment: &Deployment) -> Option<RelayList> {
+    let signed = std::fs::read(directory.join(RELAYS)).ok()?;
+    RelayList::verify(&signed, &deployment.id(), &deployment.head_key).ok()
+}
+
+fn says(list: &RelayList, topology: &Topology) -> bool {
+    list.relays == topology.listed_relays() && list.provider == provider(topology)
+}
+
+fn provider(topology: &Topology) -> Provider {
+    Provider { name: topology.provider.clone(), checkout: topology.checkout.clone() }
 }

@@ -390,6 +390,10 @@ impl Topology {
             format!("the relay {} is listed twice", twice.url)
         } else if relays.len() > RelayList::MOST {
             format!("a cluster names at most {} relays", RelayList::MOST)
+        } else if let Some(url) = self.uncertified_url() {
+            format!(
+                "{url} has no certificate for `ca_file` to vouch for: write https://, or drop the setting"
+            )
         } else if count(NodeRole::Gateway) == 0 {
             "a cluster needs a gateway".into()
         // One more is a node that is about to replace another.
@@ -401,5 +405,14 @@ impl Topology {
             return Ok(());
         };
         Err(Conflict::Whole(cause))
+    }
+
+    /// A backend without TLS in a pool that names an authority. No gateway would start with it.
+    fn uncertified_url(&self) -> Option<&String> {
+        let gateways = self.with_role(NodeRole::Gateway);
+        let usual = gateways.map(|it| it.backend_url.as_ref().unwrap_or(&self.backend.url));
+        let usual = usual.filter(|_| self.backend.ca_file.is_some());
+        let pooled = self.pools.iter().filter(|it| it.ca_file.is_some()).map(|it| &it.url);
+        usual.chain(pooled).flat_map(|urls| &urls.0).find(|url| !url.starts_with("https://"))
     }
 }

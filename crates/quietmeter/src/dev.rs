@@ -72,7 +72,7 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
     // Keys without a topology are a cluster that has lost it, and a new one would orphan its nodes.
     if topology.exists() || Cluster::is_begun(&directory)? {
         note(format_args!("resuming the cluster in {}", directory.display()));
-        args.amend(&directory)?;
+        args.amend(&directory).await?;
     } else {
         note(format_args!("making keys in {}", directory.display()));
         let mut shape = args.shape()?;
@@ -140,7 +140,7 @@ impl Args {
     }
 
     /// Applies the flags that may change between runs, and refuses a change to any other.
-    fn amend(&self, directory: &Path) -> Result<()> {
+    async fn amend(&self, directory: &Path) -> Result<()> {
         let path = &Cluster::topology_path(directory);
         let before = Cluster::read_topology(directory)?;
         let count = |role| before.with_role(role).count() as u16;
@@ -178,6 +178,15 @@ impl Args {
         if after != before {
             after.write(path)?;
             Topology::read(path).inspect_err(|_| drop(before.write(path)))?;
+        }
+        if !self.backend.is_empty()
+            && !local::reprice(&after).await?
+            && after.backend.url != before.backend.url
+        {
+            note(format_args!(
+                "{} was kept, and may not suit this backend: edit it, or delete it and run this again",
+                after.prices.display()
+            ));
         }
         Ok(())
     }

@@ -50,9 +50,9 @@ impl Drop for Running {
 }
 
 /// Returns once `dev` is ready, with the nodes of its `cluster.json`.
-fn dev(directory: &Path) -> (Running, Vec<Value>) {
+fn dev(directory: &Path, flags: &[&str]) -> (Running, Vec<Value>) {
     let mut dev = command(directory, &["dev", "--dir", "c", "--root-interval", "100ms"]);
-    let mut dev = Running(dev.stdout(Stdio::piped()).spawn().unwrap());
+    let mut dev = Running(dev.args(flags).stdout(Stdio::piped()).spawn().unwrap());
     let mut line = String::new();
     BufReader::new(dev.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
     assert!(line.starts_with("ready"), "{line}");
@@ -102,7 +102,7 @@ async fn a_cluster_keeps_its_books_through_bad_input_a_wiped_node_and_a_resume()
     let here = scratch.path();
     fail(here, "status --cluster c", "holds no cluster");
     fail(here, "dev --dir c --lifetime 0", "lifetime");
-    let (mut first, nodes) = dev(here);
+    let (mut first, nodes) = dev(here, &[]);
     fail(here, "dev --dir c", "another `dev` is running");
 
     let url = |index: usize| nodes[index]["url"].as_str().unwrap();
@@ -143,7 +143,7 @@ async fn a_cluster_keeps_its_books_through_bad_input_a_wiped_node_and_a_resume()
     revived.0.wait().unwrap();
 
     fail(here, "dev --dir c --stores 4", "another --stores");
-    let _second = dev(here);
+    let _second = dev(here, &[]);
     call();
     let (audit, wallet) =
         (json(here, "audit --cluster c --json"), json(here, "wallet --dir w balance --json"));
@@ -151,4 +151,26 @@ async fn a_cluster_keeps_its_books_through_bad_input_a_wiped_node_and_a_resume()
     let charged = audit["charged"].as_u64().unwrap();
     assert!(charged > 0 && wallet["pending"] == 0);
     assert_eq!(wallet["balance"], 1_000_000_000 - charged);
+}
+
+#[test]
+fn a_real_backend_replaces_the_simulated_ones_prices_unless_they_were_edited() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (directory, file) = (scratch.path(), scratch.path().join("c/prices.toml"));
+    let prices_after = |flags: &[&str]| {
+        let (mut dev, nodes) = dev(directory, flags);
+        let gateway = nodes.iter().find(|it| it["role"] == "gateway").unwrap();
+        let bundle = directory.join("c/nodes").join(gateway["name"].as_str().unwrap());
+        kill_process(Pid::from_child(&dev.0), Signal::TERM).unwrap();
+        assert!(dev.0.wait().unwrap().success());
+        std::fs::read_to_string(bundle.join("prices.toml")).unwrap()
+    };
+    let sells_any = |prices: &str| prices.contains("\n[models.\"*\"]");
+    let backend = format!("http://{}", quietmeter_testkit::free_address());
+    let simulated = prices_after(&[]);
+    assert!(!sells_any(&simulated) && sells_any(&prices_after(&["--backend", &backend])));
+
+    let edited = format!("# Ours\n{simulated}");
+    std::fs::write(file, &edited).unwrap();
+    assert_eq!(prices_after(&["--backend", &format!("{backend}/v1")]), edited);
 }

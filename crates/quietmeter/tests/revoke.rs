@@ -293,3 +293,29 @@ async fn a_revocation_is_not_done_while_a_majority_of_a_shard_may_not_know_it() 
     assert!(said.contains("store-0 may still accept"), "{said}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_revocation_with_a_date_far_ahead_spoils_no_later_certificate_or_revocation() -> Result<()>
+{
+    let testbed = common::start(Shape::default()).await;
+    let (directory, operator) = (testbed.directory(), &testbed.operator.credentials);
+    operator.revoked().keep_in(&directory.join("operator"));
+    operator.revoke("billing", operator.certificate().issued + 30 * 86_400)?;
+    operator.revoked().save()?;
+    let files = ["issued.toml", "secrets/issued.toml", "billing/identity.pem"];
+    let unaware = files.map(|file| fs::read(directory.join(file)));
+    quietmeter(&testbed, &["provision"])?;
+    let billing = copy_of(&testbed, "billing")?;
+    for ledger in LEDGER {
+        dial(&testbed, operator, ledger).await?;
+    }
+    let (cluster, body) = (&testbed.operator.cluster, Billing::body(&[deposit(&testbed)?]));
+    assert_eq!(Billing::at(cluster, "ledger-0")?.post("/v1/deposits", body).await?.0, 200);
+
+    // As from a copy of the directory that has no record of that certificate.
+    for (file, bytes) in files.into_iter().zip(unaware) {
+        fs::write(directory.join(file), bytes?)?;
+    }
+    quietmeter(&testbed, &["revoke", "billing"])?;
+    is_refused(&testbed, billing(), "ledger-0").await
+}

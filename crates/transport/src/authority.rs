@@ -8,7 +8,7 @@ use rcgen::{
 };
 
 use crate::credentials::without_bom;
-use crate::identity::DOMAIN;
+use crate::identity::{DOMAIN, ISSUED_OID};
 use crate::limits::{AUTHORITY_LIFETIME, CERTIFICATE_LIFETIME, CLOCK_SLACK};
 use crate::{Certificate, CertificateError, Credentials, Identity, Role};
 
@@ -91,7 +91,15 @@ impl Authority {
     ) -> Result<Issued, CertificateError> {
         let dns_name = Identity { name: name.to_owned(), role }.dns_name()?;
         let key = new_key()?;
-        let mut params = params(name, vec![dns_name], time, lifetime.min(AUTHORITY_LIFETIME))?;
+        // A revocation may name a time that is far ahead, if the clock was wrong. A certificate that
+        // began then would be of no use yet, so it begins now and states its place in the order.
+        let now = SystemTime::now();
+        let start = if time < now + CLOCK_SLACK / 2 { time } else { now };
+        let mut params = params(name, vec![dns_name], start, lifetime.min(AUTHORITY_LIFETIME))?;
+        if start < time {
+            let seconds = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+            params.distinguished_name.push(DnType::from_oid(&ISSUED_OID), seconds.to_string());
+        }
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.use_authority_key_identifier_extension = true;
         params.extended_key_usages =

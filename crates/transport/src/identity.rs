@@ -7,6 +7,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
+use x509_parser::asn1_rs::Oid;
 use x509_parser::extensions::GeneralName;
 
 use crate::CertificateError;
@@ -14,6 +15,8 @@ use crate::credentials::without_bom;
 use crate::limits::CLOCK_SLACK;
 
 pub(crate) const DOMAIN: &str = "quietmeter.internal";
+/// The subject's `generationQualifier`. Where it is present, it gives [`Certificate::issued`].
+pub(crate) const ISSUED_OID: [u64; 4] = [2, 5, 4, 44];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -71,7 +74,7 @@ impl Identity {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certificate {
     pub identity: Identity,
-    /// By the clock of the machine that made it.
+    /// By the clock of the machine that made it, or else just past a revocation of its name.
     pub issued: u64,
     pub expires: u64,
 }
@@ -85,9 +88,13 @@ impl Certificate {
         let (name, role) = dns_name.strip_suffix(DOMAIN)?.strip_suffix('.')?.split_once('.')?;
         let role = Role::ALL.into_iter().find(|known| known.as_str() == role)?;
         let validity = parsed.validity();
+        let dated = u64::try_from(validity.not_before.timestamp()).ok()? + CLOCK_SLACK.as_secs();
+        let oid = Oid::from(&ISSUED_OID).ok()?;
+        let stated =
+            parsed.subject().iter_by_oid(&oid).find_map(|it| it.as_str().ok()?.parse().ok());
         Some(Self {
             identity: Identity { name: name.to_owned(), role },
-            issued: u64::try_from(validity.not_before.timestamp()).ok()? + CLOCK_SLACK.as_secs(),
+            issued: stated.unwrap_or(dated),
             expires: validity.not_after.timestamp().try_into().ok()?,
         })
     }

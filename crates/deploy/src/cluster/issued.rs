@@ -4,7 +4,7 @@
 //! down, and outlasts its bundle.
 
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use quietmeter_transport::{Authority, Certificate, Identity, Revocation, Revoked, Role};
@@ -74,6 +74,9 @@ pub(crate) fn revocations(directory: &Path, authority: &Authority) -> Result<Vec
 }
 
 impl Cluster {
+    /// How long before its end a certificate needs the operator.
+    pub const EXPIRY_WARNING: Duration = Duration::from_hours(30 * 24);
+
     /// The newest certificate of every holder that this directory has ever provisioned.
     pub fn certificates(&self) -> Result<Vec<Certificate>> {
         let stated = |Entry { name, role, issued, expires }| Certificate {
@@ -89,6 +92,14 @@ impl Cluster {
     pub fn employs(&self, Identity { name, role }: &Identity) -> bool {
         matches!(role, Role::Operator | Role::Billing)
             || self.topology.node(name).is_ok_and(|node| node.role.to_string() == role.as_str())
+    }
+
+    /// Whether one that is in use is revoked, or near enough to its end for `status` to say so.
+    pub(super) fn needs_a_certificate(&self) -> Result<bool> {
+        let Ok(operator) = self.credentials(Role::Operator) else { return Ok(true) };
+        let soon = (SystemTime::now() + Self::EXPIRY_WARNING).duration_since(UNIX_EPOCH)?.as_secs();
+        let is_due = |it: &Certificate| it.expires < soon || operator.revoked().refuses(it);
+        Ok(self.certificates()?.iter().any(|it| self.employs(&it.identity) && is_due(it)))
     }
 
     /// The certificates that nodes still accept, though their holders have left the topology.

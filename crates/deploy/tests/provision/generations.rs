@@ -85,7 +85,7 @@ fn prices_change_nothing_but_the_price_files_whether_or_not_the_secrets_are_at_h
 
     let before = bundles(root);
     edit("# one");
-    assert!(Cluster::reprice_without_secrets(root).unwrap().is_empty());
+    assert!(Cluster::reprice_without_secrets(root).unwrap().is_none());
     Cluster::provision(root, None).unwrap();
     assert_eq!(changed(&before, root), expected);
 
@@ -95,7 +95,7 @@ fn prices_change_nothing_but_the_price_files_whether_or_not_the_secrets_are_at_h
     assert!(cause(Cluster::reprice_without_secrets(root)).contains("wrong setting"));
     assert!(changed(&before, root).is_empty());
     edit("# two");
-    assert_eq!(Cluster::reprice_without_secrets(root).unwrap().len(), 2);
+    assert_eq!(Cluster::reprice_without_secrets(root).unwrap().unwrap().len(), 2);
     assert_eq!(changed(&before, root), expected);
     assert!(!root.join("secrets").exists());
 

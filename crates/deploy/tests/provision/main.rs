@@ -2,8 +2,10 @@
 
 mod generations;
 mod mishaps;
+mod offline;
 
 use std::fs;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -49,7 +51,7 @@ fn bundles_hold_only_their_roles_secrets_and_keys_are_made_once() {
     assert_eq!(listing(&cluster.bundle_path("store-east")), format!("authority.pem {common}"));
     assert_eq!(
         listing(&cluster.bundle_path("ledger-east")),
-        "authority.pem deployment.json head.key identity.pem node.toml"
+        "authority.pem deployment.json deposits.toml head.key identity.pem node.toml"
     );
     let gateway = cluster.bundle_path("gateway-east");
     assert_eq!(
@@ -61,7 +63,6 @@ fn bundles_hold_only_their_roles_secrets_and_keys_are_made_once() {
     );
     let bundle = Bundle::open(&gateway).unwrap();
     assert_eq!(bundle.backend_key().unwrap().as_deref(), Some("sk-secret"));
-    assert_eq!(bundle.settings.node.address.listen(None), "0.0.0.0:8080");
     assert_eq!(bundle.settings.node.admin.listen_privately(None), "gateway-east.internal:9100");
 
     let certificate = fs::read(gateway.join("identity.pem")).unwrap();
@@ -179,11 +180,12 @@ fn a_relays_bundle_has_its_nearest_gateways_and_no_secret_of_theirs() {
     let directory = directory(
         &(sample().replace("east.internal:8080\"", tls) + &relay("east") + &relay("west")),
     );
-    let pem = |kind: &str| format!("-----BEGIN {kind}-----\nAAAA\n-----END {kind}-----\n");
-    fs::write(directory.path().join("both.pem"), pem("PRIVATE KEY") + &pem("CERTIFICATE")).unwrap();
+    let pair = rcgen::generate_simple_self_signed(["a".into()]).unwrap();
+    let both = pair.signing_key.serialize_pem() + &pair.cert.pem();
+    fs::write(directory.path().join("both.pem"), both).unwrap();
     let path = Cluster::provision(directory.path(), None).unwrap().bundle_path("relay-west");
     assert_eq!(listing(&path), "deployment.json gateways.pem node.toml");
-    assert_eq!(fs::read_to_string(path.join("gateways.pem")).unwrap(), pem("CERTIFICATE"));
+    assert_eq!(fs::read_to_string(path.join("gateways.pem")).unwrap(), pair.cert.pem());
     let upstream = Bundle::open(&path).unwrap().settings.upstream.unwrap();
     assert_eq!(upstream.gateways, ["http://gateway-west.internal:8080"]);
     assert_eq!(upstream.spares, ["https://gateway-east.internal:8080"]);
@@ -244,6 +246,9 @@ fn a_wrong_setting_is_refused_with_its_line() {
         ("internal:8000", "internal:80000", 6, "port is not a number"),
         ("internal:8000", "internal:8O00", 6, "port is not a number"),
         ("internal:8000", "internal:", 6, "port is not a number"),
+        ("internal:8000", "internal:8000/v1?key=1", 6, "no user name or query"),
+        ("http://models", "http://me@models", 6, "no user name or query"),
+        ("models.internal:8000", "", 6, "a host"),
         ("key_file", "keyfile", 7, "unknown field"),
         ("\"gateway-east\"", "\"../etc\"", 10, "lower-case letters"),
         ("role = \"gateway\"", "role = \"proxy\"", 11, "unknown variant"),
@@ -302,7 +307,10 @@ fn a_pool_reaches_only_its_gateways_and_leaves_no_key_behind() {
 
 #[test]
 fn a_pem_file_that_a_gateway_could_not_read_is_refused() {
-    let directory = directory(&sample().replacen("key_file", "ca_file = 'ca.pem'\nkey_file", 1));
+    let topology = sample().replacen("key_file", "ca_file = 'ca.pem'\nkey_file", 1);
+    let plain = Cluster::provision(directory(&topology).path(), None);
+    assert!(cause(plain).contains("write https://"));
+    let directory = directory(&topology.replacen("http://models", "https://models", 1));
     let pem = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n";
     let indented: String = pem.lines().map(|line| format!("    {line}\n")).collect();
     for (text, why) in [
@@ -313,5 +321,30 @@ fn a_pem_file_that_a_gateway_could_not_read_is_refused() {
     ] {
         fs::write(directory.path().join("ca.pem"), &text).unwrap();
         assert!(cause(Cluster::provision(directory.path(), None)).contains(why), "{text}");
+    }
+}
+
+#[test]
+fn a_tls_key_of_another_certificate_is_refused() {
+    let tls = "role = \"gateway\"\ntls = { chain = 'tls.pem', key = 'tls.key' }";
+    let directory = directory(&sample().replacen("role = \"gateway\"", tls, 1));
+    let [old, new] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["a".into()]).unwrap());
+    fs::write(directory.path().join("tls.pem"), new.cert.pem()).unwrap();
+    fs::write(directory.path().join("tls.key"), old.signing_key.serialize_pem()).unwrap();
+    assert!(cause(Cluster::provision(directory.path(), None)).contains("is not the key of"));
+    fs::write(directory.path().join("tls.key"), new.signing_key.serialize_pem()).unwrap();
+    Cluster::provision(directory.path(), None).unwrap();
+}
+
+#[test]
+fn a_node_with_a_name_is_reached_by_every_family_that_the_machine_has() {
+    let address = quietmeter_deploy::Address::try_from("store.example:1".to_owned()).unwrap();
+    let mut listen: SocketAddr = address.listen(None).parse().unwrap();
+    assert!(listen.ip().is_unspecified() && listen.port() == 1);
+    listen.set_port(0);
+    let listener = TcpListener::bind(listen).unwrap();
+    for host in ["127.0.0.1", "::1"] {
+        let is_reached = TcpStream::connect((host, listener.local_addr().unwrap().port())).is_ok();
+        assert_eq!(is_reached, TcpListener::bind((host, 0)).is_ok(), "{host}");
     }
 }

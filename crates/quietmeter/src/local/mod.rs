@@ -17,7 +17,7 @@ use serde_json::json;
 use crate::operator::Operator;
 pub use child::{NodeProcess, Program};
 pub use ports::reserve as reserve_ports;
-pub use prices::Server;
+pub use prices::{Server, reprice};
 pub use shape::Shape;
 pub(crate) use shape::grow;
 pub use trial::{CHAT, chat, eventually};

@@ -1,11 +1,14 @@
 //! The price file that a local cluster starts with.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures_util::future::join_all;
 use http::Request;
 use http::header::{AUTHORIZATION, SERVER};
+use quietmeter_deploy::{Topology, files};
 use quietmeter_meter::SAMPLE_PRICES;
 use serde_json::Value;
 
@@ -34,8 +37,18 @@ impl Server {
         list.ok().and_then(Result::ok).map(|list| Self::of(&list)).unwrap_or_default()
     }
 
+    /// Asks each of a pool's servers. `None` if there is none.
+    pub async fn of_pool(
+        urls: impl IntoIterator<Item = &String>,
+        key_file: Option<&Path>,
+    ) -> Option<Self> {
+        let key = key_file.and_then(|file| files::read_text(file).ok());
+        let all = join_all(urls.into_iter().map(|url| Self::at(url, key.as_deref()))).await;
+        all.into_iter().reduce(Self::beside)
+    }
+
     /// What holds for a pool of both.
-    pub fn beside(self, other: Self) -> Self {
+    fn beside(self, other: Self) -> Self {
         match (self, other) {
             (
                 Self::Counting { stream_usage, context_tokens },
@@ -83,6 +96,17 @@ impl Server {
             false => SAMPLE_PRICES.replace("# allow = ", "allow = ") + &counts,
         }
     }
+}
+
+/// Prices a real backend that has taken another's place. Returns false, and changes nothing, unless the
+/// price file is gone or still the simulated backend's.
+pub async fn reprice(topology: &Topology) -> Result<bool> {
+    let (path, backend) = (&topology.prices, &topology.backend);
+    if path.exists() && files::read_text(path)? != Server::SIMULATED.price_file(false) {
+        return Ok(false);
+    }
+    let server = Server::of_pool(&backend.url.0, backend.key_file.as_deref()).await;
+    files::write(path, server.unwrap_or_default().price_file(true)).map(|()| true)
 }
 
 async fn list_models(url: &str, key: Option<&str>) -> Result<http::Response<Bytes>> {

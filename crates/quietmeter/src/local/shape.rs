@@ -78,14 +78,10 @@ impl Default for Shape {
 impl Shape {
     /// Asks a real backend what it is, unless `directory` already has a price file.
     pub async fn meet_backend(&mut self, directory: &Path) {
-        let Some(url) = self.backend_url.as_ref().filter(|_| !directory.join(PRICES).exists())
-        else {
-            return;
-        };
-        let key = self.backend_key_file.as_deref().and_then(|file| files::read_text(file).ok());
-        self.server = Server::at(url, key.as_deref()).await;
-        for url in &self.more_backend_urls {
-            self.server = self.server.beside(Server::at(url, key.as_deref()).await);
+        if !directory.join(PRICES).exists() {
+            let urls = self.backend_url.iter().chain(&self.more_backend_urls);
+            let met = Server::of_pool(urls, self.backend_key_file.as_deref()).await;
+            self.server = met.unwrap_or(self.server);
         }
     }
 

@@ -166,7 +166,7 @@ pub(super) fn ledger(bundle: &Bundle, data_dir: PathBuf) -> Result<quietmeter_le
         head_key: bundle.head_key()?,
         root_interval: settings.root_interval,
         replace_after: settings.replace_after,
-        deposits: settings.deposits.range(),
+        deposits: bundle.deposits()?,
         scrub_interval: settings.scrub_interval,
         threads: threads(bundle, LEDGER_THREADS),
     })

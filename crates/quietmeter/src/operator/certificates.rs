@@ -3,6 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
+use quietmeter_deploy::Cluster;
 use quietmeter_shardmap::Concern;
 use quietmeter_transport::{Certificate, Role};
 
@@ -11,12 +12,13 @@ use super::page::Page;
 use super::status::{degraded, note, some_of};
 
 const DAY: f64 = 86_400.0;
+const WARNING_DAYS: f64 = Cluster::EXPIRY_WARNING.as_secs() as f64 / DAY;
 const PROVISION: &str = "Run `quietmeter provision`, and copy the new files. No restart is needed.";
 
 /// A gauge of expiry, whose certificate that is, the days of warning, and what to do. Public
 /// authorities' tools renew with 30 days left, so an earlier warning would always be on.
 const EXPIRIES: [(&str, &str, f64, &str); 2] = [
-    ("quietmeter_certificate_expiry_timestamp_seconds", "the certificate", 30.0, PROVISION),
+    ("quietmeter_certificate_expiry_timestamp_seconds", "the certificate", WARNING_DAYS, PROVISION),
     (
         "quietmeter_public_certificate_expiry_timestamp_seconds",
         "the public certificate",

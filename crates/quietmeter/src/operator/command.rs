@@ -174,11 +174,13 @@ impl Command {
             Self::Provision { at, renew } => {
                 let cluster = if renew {
                     Cluster::renew(&at.cluster)?
-                } else if let repriced @ 1.. = Cluster::reprice_without_secrets(&at.cluster)?.len()
-                {
+                } else if let Some(repriced) = Cluster::reprice_without_secrets(&at.cluster)? {
+                    let done = match repriced.len() {
+                        0 => "the bundles already have these prices".to_owned(),
+                        count => format!("wrote the prices into {count} bundles"),
+                    };
                     note(format_args!(
-                        "wrote the prices into {repriced} bundles. Nothing else was provisioned, since \
-                         secrets/ is not here"
+                        "{done}. Nothing else was provisioned, since secrets/ is not here"
                     ));
                     return print(format!(
                         "deployment {}",

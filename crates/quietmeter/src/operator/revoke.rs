@@ -80,7 +80,10 @@ impl Operator {
         let theirs =
             issued.iter().filter(|it| it.identity.name == name || !is_own(it.identity.role));
         self.credentials.revoked().keep_in(&self.cluster.directory.join(Role::Operator.as_str()));
-        self.credentials.revoke(name, theirs.map(|it| it.issued).fold(now, u64::max))?;
+        // Another copy of the directory may have issued one just past an earlier revocation.
+        let earlier = self.credentials.revoked().list().into_iter().find(|it| it.name == name);
+        let dates = theirs.map(|it| it.issued).chain(earlier.map(|it| it.through + 1));
+        self.credentials.revoke(name, dates.fold(now, u64::max))?;
         self.credentials.revoked().save().context("cannot write the revocation into operator/")?;
 
         let (ledger_members, map) = match reported {
