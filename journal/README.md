@@ -172,6 +172,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A copy of the wallet spent a merge's target](bug-merge-lost.md). Not wholly fixed
 - [A strict backend lost its place in the list of models](bug-model-list-lost-to-added-query.md)
 - [A server's own certificate was taken for an authority](bug-named-certificate-signs-others.md)
+- [A node with a DNS name listened on IPv4 alone](bug-named-node-not-on-ipv6.md)
 - [A nearly full node never pruned](bug-nearly-full-node-never-prunes.md)
 - [The gateway and its backend read one request differently](bug-nested-repeated-key.md)
 - [A new model's prompts went to the default backend](bug-new-model-goes-to-wrong-backend.md)
@@ -189,6 +190,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Prices counted as accepted that nobody had accepted](bug-price-guard-by-later-table.md)
 - [A provider got round the limit on price rises](bug-price-guard-by-other-path.md)
 - [A running proxy paid a thirtyfold rise unseen](bug-price-rise-paid-unseen.md)
+- [Two commands took the wrong branch when run a second time](bug-prices-differ-needs-secrets.md)
+- [`provision` took settings on which no gateway starts](bug-provision-takes-unusable-settings.md)
 - [How the proxy's connections ended](bug-proxy-cut-reply-looks-whole.md)
 - [Across a rotation and a restore, a payout was neither paid nor returned](bug-redemption-lost.md). Not wholly fixed
 - [After a stall of the store, repeating `withdraw` took the money twice](bug-refused-payout-made-twice.md)
@@ -204,6 +207,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [After a restore, a relay served the lost tree](bug-restore-relay-old-tiles.md)
 - [A restore took skipped epochs for time that had passed](bug-restore-resets-daily-limit.md)
 - [A third restore within 71 minutes never ended](bug-restore-version-falls.md)
+- [One `revoke` with a wrong date spoiled the name's next certificates](bug-revoke-with-fast-clock.md)
 - [`revoke` succeeded while the revoked gateway went on selling](bug-revoked-gateway-goes-on.md)
 - [A private root with no basicConstraints was refused](bug-root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](bug-rotate-now-reuses-seed.md)
@@ -239,6 +243,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Two store nodes on outdated disks let spends run twice](bug-two-old-disks-run-twice.md)
 - [An unread answer kept its lane](bug-unread-answer-blocks-wallet.md)
 - [The app was told that a call ran which no backend saw](bug-unrun-call-reported-as-run.md)
+- [`provision` wrote a setting on which 0.2.0 could not start](bug-upgrade-bundle-stops-old-ledger.md)
 - [An upload silently lost its type](bug-upload-loses-type.md)
 - [Large uploads made a gateway close a relay's shared connection](bug-uploads-drop-relay-link.md)
 - [The money in a voucher that was never redeemed could not come back](bug-voucher-lost.md)
