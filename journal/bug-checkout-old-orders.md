@@ -22,6 +22,12 @@ to send, for an order being over, and for which payments exist.
 - Each payment carries its order's code and `payment`, masked under a key in `orders.db`. So any backup can rebuild a later order, and Stripe still sees no code.
 - `reconcile` reads Stripe's list of payments, goes on past a failure, and exits 1 if anything is left.
 
+**A case that this fix caused:** `checkout-refunds-after-restores`, found by a later tester of the operator's tools. With `orders.db` and the ledger both restored, later deposits
+come from the tiles and name no payment. Each looked funded by hand, so `reconcile` refunded every payment since the backups. Neither store could tell the two apart,
+so the third one now does: the amount is noted on the payment at Stripe before it is sent, and taken off if the ledger refuses it. Such a deposit belongs to the first order
+that sent as much. Matching on the amount alone would keep a customer's money for a code that the operator had funded as a gift. It costs one more request to Stripe for each order.
+Two tests cover it, and both failed on the code before.
+
 **What lost.** Refunding a payment whose order is unknown pays twice if it had been funded. Reading the status of the new refund misses one that fails days later,
 and Stripe repeats its first answer for a day. Whether `amount_refunded` falls again after a failed refund is not in the SDK's text, so the list of refunds is read.
 Keeping `kept_cents` from ever rising, which guarded against slow requests, was wrong for a dispute that is won.

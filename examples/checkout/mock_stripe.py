@@ -38,6 +38,7 @@ class MockStripe:
         self.app.post("/v1/checkout/sessions")(self.create_session)
         self.app.get("/v1/checkout/sessions/<key>")(self.retrieve)
         self.app.get("/v1/payment_intents/<key>")(self.retrieve)
+        self.app.post("/v1/payment_intents/<key>")(self.update_metadata)
         self.app.get("/v1/payment_intents")(self.list_payments)
         self.app.get("/v1/<any(dispute, refund):kind>s")(self.list_of_payment)
         self.app.post("/v1/refunds")(self.create_refund)
@@ -55,6 +56,13 @@ class MockStripe:
     def retrieve(self, key: str) -> Object:
         found = self.objects[key]
         return found | {field: self.objects[found[field]] for field in request.args.values()}
+
+    def update_metadata(self, key: str) -> Object:
+        """An empty value takes its name out."""
+        changes = {name[len("metadata[") : -1]: value for name, value in request.form.items()}
+        merged = self.objects[key]["metadata"] | changes
+        self.objects[key]["metadata"] = {name: value for name, value in merged.items() if value}
+        return self.objects[key]
 
     def all_of(self, kind: str) -> list[Object]:
         """Newest first."""

@@ -103,6 +103,15 @@ class Orders:
         statement = "UPDATE orders SET state = 'funded', cents = ?, position = ? WHERE id = ? RETURNING *"
         return self.run(statement, cents, position, order.id)[0]
 
+    def claim(self, order: Order, cents: int, position: int) -> Order | None:
+        """As `fund`, for a deposit that names no payment. `None` if another order has it."""
+        rivals = "SELECT 1 FROM orders WHERE state = 'funded' AND id != ?3 AND code = ?4 COLLATE NOCASE"
+        statement = (
+            "UPDATE orders SET state = 'funded', cents = ?1, position = ?2"
+            f" WHERE id = ?3 AND NOT EXISTS ({rivals}) RETURNING *"
+        )
+        return next(iter(self.run(statement, cents, position, order.id, order.code)), None)
+
     def note_kept(self, order: Order, cents: int) -> None:
         """A slow request can leave an old figure, which `reconcile` mends before it reports any."""
         self.run("UPDATE orders SET kept_cents = ? WHERE id = ?", cents, order.id)

@@ -17,6 +17,8 @@ from stripe import Charge, InvalidRequestError, StripeClient
 log = logging.getLogger("checkout")
 
 TAKEN = "this code has been funded already"
+# On a payment: the cents of each deposit that may have reached the ledger. No restore of ours loses it.
+SENT = "quietmeter_sent"
 # The ends of a dispute that leave the money with the shop.
 DISPUTE_IS_VOID = ("won", "warning_closed")
 REFUND_IS_VOID = ("failed", "canceled")
@@ -104,13 +106,14 @@ class Shop:
             return order
         kept = self.note_kept(order, intent_id, charge)
 
+        sent = {int(cents) for cents in metadata.get(SENT, "").split()}
         is_less = order.state == "sending" and kept < order.cents
         # A deposit that was sent and not answered may arrive after all.
         may_be_wrong = order.state == "returned" and (kept or order.cents)
         if order.state == "open" or is_less or may_be_wrong:
-            order = self.decide(order, kept)
+            order = self.decide(order, kept, sent)
         if order.state == "sending":
-            order = self.send(order)
+            order = self.send(order, intent_id, sent | {order.cents})
         if order.state == "returning":
             if kept:
                 self.give_back(order, intent_id)
@@ -134,38 +137,42 @@ class Shop:
         self.orders.note_kept(order, kept)
         return kept
 
-    def decide(self, order: Order, kept: int) -> Order:
+    def decide(self, order: Order, kept: int, sent: set[int]) -> Order:
         checked = self.ledger.check(order.code)
-        if funded := self.adopt(order, checked):
+        if funded := self.adopt(order, checked, sent):
             return funded
         obstacle = obstacle_in(checked) if kept else order.reason or "the payment was refunded or disputed"
         if obstacle:
             return self.orders.change(order, state="returning", reason=obstacle)
         return self.orders.change(order, state="sending", cents=kept)
 
-    def adopt(self, order: Order, checked: Any) -> Order | None:
+    def adopt(self, order: Order, checked: Any, sent: set[int]) -> Order | None:
         """The order as funded, if its own payment funded the code. A deposit to such a code changes nothing.
 
-        A code that the operator funded by hand takes any payment for a repeat, hence the made-up one.
+        A deposit names no payment if it was made by hand, or if a restore has lost the name. It then takes
+        any payment for a repeat, hence the made-up one, and belongs to the first order that `sent` as much.
         """
         if checked["status"] != "already_funded":
             return None
-        repeat = order.deposit() | {"nano_dollars": checked["nano_dollars"]}
-        own, other = repeat, repeat | {"payment": secrets.token_hex(16)}
-        if (
-            self.ledger.deposit(own)["status"] == "refused"
-            or self.ledger.deposit(other)["status"] != "refused"
-        ):
+        own = order.deposit() | {"nano_dollars": checked["nano_dollars"]}
+        if self.ledger.deposit(own)["status"] == "refused":
             return None
-        return self.orders.fund(order, checked["nano_dollars"] // NANO_DOLLARS_PER_CENT, checked["index"])
+        cents, index = checked["nano_dollars"] // NANO_DOLLARS_PER_CENT, checked["index"]
+        if self.ledger.deposit(own | {"payment": secrets.token_hex(16)})["status"] == "refused":
+            return self.orders.fund(order, cents, index)
+        return self.orders.claim(order, cents, index) if cents in sent else None
 
-    def send(self, order: Order) -> Order:
+    def send(self, order: Order, intent_id: str, sent: set[int]) -> Order:
+        self.stripe.v1.payment_intents.update(intent_id, {"metadata": {SENT: " ".join(map(str, sent))}})
         result = self.ledger.deposit(order.deposit())
-        if result["status"] != "refused":
+        if result["status"] == "funded":
             return self.orders.fund(order, order.cents, result["index"])
-        # An earlier try, for more than is left now, may have arrived first.
-        funded = self.adopt(order, self.ledger.check(order.code))
-        return funded or self.orders.change(order, state="returning", reason=result["message"])
+        # An earlier try may have arrived first, perhaps for more than is left now.
+        checked = self.ledger.check(order.code) if result["status"] == "refused" else order.deposit() | result
+        if funded := self.adopt(order, checked, sent):
+            return funded
+        self.stripe.v1.payment_intents.update(intent_id, {"metadata": {SENT: ""}})
+        return self.orders.change(order, state="returning", reason=result.get("message", TAKEN))
 
     def give_back(self, order: Order, intent_id: str) -> None:
         """Stripe forgets the key after a day or more, and a refund that has failed is then tried again."""

@@ -189,6 +189,27 @@ class Payments(Shop):
             self.assertEqual(self.refunded(intent), refunded_since)
             self.assertEqual(f"order {funded.id} got 500 cents" in report, refunded_since > 0)
 
+    def test_of_the_orders_that_sent_a_deposit_whose_payment_is_forgotten_one_keeps_its_money(self):
+        for payments in (1, 2):
+            code = self.code()
+            paid = [self.pay(self.session(code)) for _ in range(payments)]
+            for intent, _ in paid:
+                self.stripe.objects[intent]["metadata"]["quietmeter_sent"] = "500"
+            # As a restored ledger has it.
+            self.ledger.deposit({"code": code, "nano_dollars": 5 * DOLLAR})
+            Orders(self.database).run("DELETE FROM orders WHERE code = ?", code)
+            self.tool("reconcile")
+            self.assertEqual(sorted(self.refunded(intent) for intent, _ in paid), [0, 500][:payments])
+
+    def test_stripe_keeps_what_was_sent_unless_the_ledger_refused_it(self):
+        code = self.code()
+        (one, first), (other, second) = map(self.pay, [self.session(code), self.session(code)])
+        self.stripe.objects[other]["metadata"]["quietmeter_sent"] = "500"
+        Orders(self.database).run("UPDATE orders SET state = 'sending', cents = 500 WHERE code = ?", code)
+        self.assertEqual([self.deliver(first), self.deliver(second)], [204, 204])
+        sent = [self.stripe.objects[it]["metadata"].get("quietmeter_sent") for it in (one, other)]
+        self.assertEqual(sent, ["500", None])
+
     def test_a_refund_while_a_deposit_waits_lowers_it_or_is_reported(self):
         for has_arrived in (False, True):
             for refund in (200, 500):
