@@ -21,7 +21,7 @@ and offers `--instead-of` or `--new`.
 **Tests.** `a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not` and `a_restored_wallet_books_a_redeemed_payout_as_withdrawn`. The model now demands the exact `withdrawn` on
 the seeds that put backups back, which it had excused.
 
-**Limits.** Payouts that a wallet of 0.3.0 made have random salts. An open one is still taken if it is the only one that fits, and a redeemed one still reads as another copy's spending.
-A redeemed payout is not known by a reference that `--instead-of` gave it, unless that option is repeated.
+**Limits.** Payouts that a wallet of 0.3.0 made have random salts. An open one is still taken if it is the only one that fits.
+Redeemed ones, and references from `--instead-of`, took [a later fix](bug-second-reference-withdraws-again.md).
 
 **Cost.** A payout never uses a proof that was prepared ahead. Two optional fields in the wallet's state.

@@ -14,4 +14,4 @@ has just failed, and the library's `upkeep` fails if it passed over such a lane.
 
 **Cost.** The look-up names the customer, and may now be close to the other look-ups of `balance`.
 
-**What remains.** A wallet that does not run at all in the second half of the lifetime still loses the money, and `balance` prints no date for that.
+**What remains.** A wallet that does not run at all in the second half of the lifetime still loses the money. [`balance` now gives those dates](bug-early-wallet-loses-voucher.md).

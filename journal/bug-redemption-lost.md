@@ -22,5 +22,4 @@ It also brings back a forgotten void whose wallet has had the money.
 
 **Cost.** A second question to the ledger for each closed payout, and up to 20 MB in a gateway. Beside a ledger of 0.3.0, such a look-up takes 2 s longer.
 
-**Still open.** Gateways keep these in memory alone. Suppose that billing's request never arrives, and that before its retry the key is rotated, the wallet is refunded, that gateway restarts and the ledger is restored. The replay then has
-the customer paid too, which `replayed-voucher-paid-twice` shows. Billing's check of what the customer paid in bounds the loss.
+**What remained.** Gateways keep these in memory alone, so a restart lost them. That took [a third fix](bug-replayed-voucher-paid-twice.md).

@@ -155,8 +155,9 @@ impl Public {
                     || Refusal::new(Code::NotSpent, "no such spend is filed in those epochs");
                 let found =
                     gateway.refunds.find(generation, nullifier, epochs, caller.holder()).await?;
-                ticket = Some(found.ok_or_else(not_spent)?);
-                (FRESH_JSON, serde_json::json!({"refund_ticket": ticket}).to_string().into())
+                let found = found.ok_or_else(not_spent)?;
+                ticket = Some(found.refund_ticket);
+                (FRESH_JSON, serde_json::to_vec(&found).expect("it is plain data").into())
             }
         };
         caller.reply(ReplyHead { status: 200, headers, ticket }, &body).await;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use quietmeter_protocol::{Epoch, Generation, Money, Voucher, VoucherId};
+use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::BATCH;
@@ -28,8 +28,9 @@ pub enum PayoutQuestion {
     ReplayVoids(Vec<Voucher>),
     Voids,
     Remind(Vec<SignedFate>),
-    /// The ids that were redeemed last before this position.
+    /// The page of redemptions that ends before this position.
     RedeemedBefore(u64),
+    Recall(SignedRecap),
 }
 
 impl PayoutQuestion {
@@ -47,6 +48,7 @@ impl PayoutQuestion {
             | Self::Close(_)
             | Self::Remind(_)
             | Self::RedeemedBefore(_)
+            | Self::Recall(_)
             | Self::ReplayVoids(_)
             | Self::Voids => 3,
         }
@@ -60,9 +62,11 @@ pub enum PayoutAnswer {
     Fate(Fate),
     Vouchers(Vec<Verdict>),
     Voids(Voids),
-    Closed(Option<(Fate, SignedFate)>),
+    Closed(Option<Closure>),
     /// With the position before which there may be more.
-    Redeemed(Vec<VoucherId>, u64),
+    Redeemed(Vec<VoucherId>, SignedRecap, u64),
+    /// Whether the ledger lacks no older page.
+    Recalled(bool),
 }
 
 /// What an operator may say of payouts.
@@ -122,6 +126,20 @@ pub struct Unpaid {
 /// The ledger's word of how it closed a payout, which a restored ledger takes back from anyone (W7).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SignedFate(pub Bytes);
+
+/// How a payout has ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Closure {
+    pub fate: Fate,
+    /// If it was redeemed.
+    pub paid_to: Option<PaidTo>,
+    pub signed: SignedFate,
+}
+
+/// The ledger's word of some redemptions, and of how much the ended generations have redeemed in all.
+/// A restored ledger takes it back from anyone (W7).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedRecap(pub Bytes);
 
 /// The payouts that the ledger has recorded as closed unpaid.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,26 +233,43 @@ impl LedgerClient {
     }
 
     /// Voids the payout if it is open and the ledger allows that. `None` if it stays open. Gateways only.
-    pub async fn close(&self, payout: Unpaid) -> Result<Option<(Fate, SignedFate)>, Error> {
+    pub async fn close(&self, payout: Unpaid) -> Result<Option<Closure>, Error> {
         match self.ask_payouts(PayoutQuestion::Close(payout)).await? {
             PayoutAnswer::Closed(closed) => Ok(closed),
             _ => Err(Error::Mismatch),
         }
     }
 
-    /// The ids of about the `most` newest redemptions, or of all if there are fewer. Gateways only.
-    pub async fn last_redeemed(&self, most: usize) -> Result<Vec<VoucherId>, Error> {
-        let (mut ids, mut before) = (Vec::new(), u64::MAX);
+    /// The ids of about the `most` newest redemptions, or of all if there are fewer, and their pages from
+    /// the newest on. A restored ledger refuses until payouts are resumed. Gateways only.
+    pub async fn last_redeemed(
+        &self,
+        most: usize,
+    ) -> Result<(Vec<VoucherId>, Vec<SignedRecap>), Error> {
+        let (mut ids, mut pages, mut before) = (Vec::new(), Vec::new(), u64::MAX);
         while before > 0 && ids.len() < most {
             match self.ask_payouts(PayoutQuestion::RedeemedBefore(before)).await? {
-                PayoutAnswer::Redeemed(more, rest) if rest < before => {
+                PayoutAnswer::Redeemed(more, page, rest) if rest < before => {
                     ids.extend(more);
+                    pages.push(page);
                     before = rest;
                 }
                 _ => return Err(Error::Mismatch),
             }
         }
-        Ok(ids)
+        Ok((ids, pages))
+    }
+
+    /// Gives a restored ledger back as many of those pages as it needs. Gateways only.
+    pub async fn recall(&self, pages: &[SignedRecap]) -> Result<(), Error> {
+        for page in pages {
+            match self.ask_payouts(PayoutQuestion::Recall(page.clone())).await? {
+                PayoutAnswer::Recalled(true) => break,
+                PayoutAnswer::Recalled(false) => {}
+                _ => return Err(Error::Mismatch),
+            }
+        }
+        Ok(())
     }
 
     /// Gives a restored ledger back what [`close`](Self::close) said. Gateways only.

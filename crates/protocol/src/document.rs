@@ -19,6 +19,7 @@ pub enum Document {
     Switch,
     Voucher,
     Fate,
+    Recap,
 }
 
 impl Document {
@@ -66,6 +67,7 @@ impl Document {
             Self::Switch => b"quietmeter switch",
             Self::Voucher => b"quietmeter voucher",
             Self::Fate => b"quietmeter fate",
+            Self::Recap => b"quietmeter recap",
         };
         [tag, &deployment.0, &[VERSION], content].concat()
     }

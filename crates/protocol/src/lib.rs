@@ -39,8 +39,8 @@ pub use sector::Sector;
 pub use spend::{Claim, PROOF_BYTES, Spend};
 pub use typed::{BadPort, port_in};
 pub use voucher::{
-    PAYOUT_UNIT, Payee, PayeeError, PayoutClaim, PayoutOffer, PayoutReply, PayoutRequest, Voucher,
-    VoucherId, VoucherKey, void_ages,
+    PAYOUT_UNIT, PaidTo, Payee, PayeeError, PayoutClaim, PayoutOffer, PayoutReply, PayoutRequest,
+    RefundReply, Voucher, VoucherId, VoucherKey, void_ages,
 };
 pub use wire::DecodeError;
 

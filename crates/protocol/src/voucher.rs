@@ -11,7 +11,7 @@ use crate::typed::{is_blank, without_blanks};
 use crate::wire::{Reader, from_base64, to_base64};
 use crate::{
     DecodeError, DeploymentId, Document, Element, Epoch, Generation, HeadKey, Money, Nullifier,
-    Salt,
+    RefundTicket, Salt,
 };
 
 /// Every payout is a whole number of cents, so its amount does not show a wallet's exact charges.
@@ -106,6 +106,45 @@ pub struct PayoutClaim {
     pub salt: Salt,
     pub state: Element,
     pub epoch: Epoch,
+}
+
+/// The answer to a look-up that has found a refund ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RefundReply {
+    pub refund_ticket: RefundTicket,
+    /// Of a payout that was redeemed, if the ledger has said. It is not signed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paid_to: Option<PaidTo>,
+}
+
+impl From<RefundTicket> for RefundReply {
+    fn from(refund_ticket: RefundTicket) -> Self {
+        Self { refund_ticket, paid_to: None }
+    }
+}
+
+/// Whom a payout has paid, in a form that tells nothing to anyone who lacks the reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaidTo {
+    #[serde(with = "hex")]
+    pub id: [u8; 32],
+    /// The id is in it, so that two payouts to one payee leave no link.
+    #[serde(with = "hex")]
+    pub payee_hash: [u8; 16],
+}
+
+impl PaidTo {
+    /// The ledger stores this hash, so it must never change.
+    pub fn new(VoucherId(id): VoucherId, payee: &Payee) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("quietmeter ledger payee 1");
+        let hash = hasher.update(&id).update(payee.0.as_bytes()).finalize();
+        Self { id, payee_hash: std::array::from_fn(|at| hash.as_bytes()[at]) }
+    }
+
+    /// Whether it is `payee`.
+    pub fn is(&self, payee: &Payee) -> bool {
+        *self == Self::new(VoucherId(self.id), payee)
+    }
 }
 
 /// Names one payout, and hides its nullifier from whoever lacks the voucher key.

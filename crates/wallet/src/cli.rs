@@ -276,7 +276,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Command::Cancel => {
             print(format_args!("spends taken back: {}", open(options)?.cancel().await?))
         }
-        Command::Renew => print(format_args!("base fees paid: {}", open(options)?.renew().await?)),
+        Command::Renew => {
+            let wallet = open(options)?;
+            print(format_args!("base fees paid: {}", wallet.renew().await?))?;
+            wallet.reclaim().await?.into_iter().for_each(|it| say(&show::deadline(it)));
+            Ok(())
+        }
         Command::History { json } => {
             let entries = open(options)?.history().await?;
             match json {

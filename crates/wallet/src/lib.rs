@@ -63,7 +63,7 @@ pub use pay::answer::{Answer, Receipt};
 pub use pay::withdraw::WhichPayout;
 pub use request::Request;
 pub use serve::{Access, Proxy};
-pub use wallet::{Balance, Options, Quote, Wallet};
+pub use wallet::{Balance, Options, Quote, Reclaim, Wallet};
 
 #[cfg(test)]
 fn seeded() -> proptest::test_runner::Config {

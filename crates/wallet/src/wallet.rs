@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::fmt;
-use std::ops::Deref;
+use std::ops::{Deref, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -78,15 +78,26 @@ pub struct Balance {
     /// Credit that cannot be spent because a restored ledger lacks its deposit.
     pub unfunded: u64,
     pub lanes: usize,
-    /// The last epoch in which all of the balance can be spent, unless it is renewed.
+    /// The last epoch in which all of the balance can be spent, unless it is renewed, or if that is
+    /// earlier the last in which a payout that nobody has redeemed can come back.
     pub last_epoch: Option<Epoch>,
     /// When that epoch begins, at the earliest, in seconds of Unix time.
     pub expires_at: Option<u64>,
+    /// The time for taking back the oldest payout that is not known to have been redeemed.
+    pub reclaim: Option<Reclaim>,
     /// False if a gateway could not be asked, or another copy of the wallet is in mid-call.
     pub current: bool,
     /// False if another copy of the wallet could have spent or been paid unnoticed.
     /// [`Wallet::assume_copied`] rules that out.
     pub exhaustive: bool,
+}
+
+/// When the wallet must run, or lose a payout that nobody redeems. Times are seconds of Unix time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Reclaim {
+    /// An earlier renewal does nothing for it.
+    pub from: u64,
+    pub until: u64,
 }
 
 /// What a request could cost. Both amounts are zero on a free route.
@@ -118,6 +129,12 @@ impl Deref for Wallet {
 
     fn deref(&self) -> &Inner {
         &self.0
+    }
+}
+
+impl Reclaim {
+    fn of(epochs: RangeInclusive<Epoch>, date: impl Fn(Epoch) -> u64) -> Self {
+        Self { from: date(*epochs.start()), until: date(*epochs.end()) }
     }
 }
 
@@ -346,10 +363,10 @@ impl Wallet {
                 Dollars(waiting.into())
             ));
         }
-        let expires_at = totals.last_epoch.map(|last| {
-            let epochs = u64::from(last.saturating_sub(epoch));
-            wall().saturating_add(epochs.saturating_mul(deployment.epoch_ms)) / 1000
-        });
+        let reclaim = state.lanes.time_to_reclaim(epoch, deployment.lifetime());
+        let last_epoch =
+            totals.last_epoch.into_iter().chain(reclaim.as_ref().map(|it| *it.end())).min();
+        let date = self.dates(epoch);
         Ok(Balance {
             balance: totals.balance,
             pending: totals.pending,
@@ -359,14 +376,24 @@ impl Wallet {
             out_of_reach: totals.out_of_reach,
             unfunded: state.lanes.unfunded(),
             lanes: totals.lanes,
-            last_epoch: totals.last_epoch,
-            expires_at,
+            last_epoch,
+            expires_at: last_epoch.map(&date),
+            reclaim: reclaim.map(|it| Reclaim::of(it, &date)),
             current,
             exhaustive: current
                 && totals.out_of_reach == 0
                 && state.lanes.unconfirmed(since) == 0
                 && state.deposits.has_searched_all(),
         })
+    }
+
+    /// Counts on from now, in `epoch`, to the same point of another.
+    fn dates(&self, epoch: Epoch) -> impl Fn(Epoch) -> u64 {
+        let (wall, epoch_ms) = (wall(), self.home.identity.deployment.epoch_ms);
+        move |other| {
+            let epochs = u64::from(other.saturating_sub(epoch));
+            wall.saturating_add(epochs.saturating_mul(epoch_ms)) / 1000
+        }
     }
 
     async fn collect(&self) -> Result<()> {
@@ -430,6 +457,16 @@ impl Wallet {
             Err(Error::InProgress) => left.await.and(Err(Error::InProgress)),
             Err(cause) => Err(cause),
         }
+    }
+
+    /// The part of [`Self::balance`] that no early renewal changes. It sends nothing.
+    pub(crate) async fn reclaim(&self) -> Result<Option<Reclaim>> {
+        let state = self.home.state.snapshot().await?;
+        let (epoch, lifetime) = (state.deposits.epoch(), self.home.identity.deployment.lifetime());
+        Ok(state
+            .lanes
+            .time_to_reclaim(epoch, lifetime)
+            .map(|it| Reclaim::of(it, self.dates(epoch))))
     }
 
     /// Fails if there is any `unrenewed` money.

@@ -346,7 +346,7 @@ async fn pay(
                     let closed = gateway.refunds.close(admitted.generation, payout, holder);
                     return Err(Box::pin(closed)
                         .await
-                        .map_or_else(|it| it, Refusal::already_spent));
+                        .map_or_else(|it| it, |it| Refusal::already_spent(it.refund_ticket)));
                 }
                 Ok(ClaimOutcome::Settled(refund)) => {
                     drop(paying);

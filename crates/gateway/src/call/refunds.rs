@@ -13,7 +13,7 @@ use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
     Claim, Deployment, DeploymentId, Epoch, Generation, Nullifier, PayoutClaim, Refund,
-    RefundTicket, void_ages,
+    RefundReply, RefundTicket, void_ages,
 };
 use quietmeter_store_client::{Claimed, LookUp, Payout, Urgency, wide};
 use tokio::sync::watch;
@@ -112,7 +112,7 @@ impl Refunds {
         nullifier: Nullifier,
         epochs: RangeInclusive<Epoch>,
         holder: &Holder,
-    ) -> Result<Option<RefundTicket>, Refusal> {
+    ) -> Result<Option<RefundReply>, Refusal> {
         let is_seen = *epochs.end() <= self.window.borrow().newest().epoch;
         let generation = generation.unwrap_or_else(|| self.generation_of(*epochs.start()));
         match self.search(generation, nullifier, epochs, holder).await? {
@@ -120,7 +120,7 @@ impl Refunds {
             // A switch may lie ahead, and this would then be said of the wrong generation (K4).
             LookUp::NotFound => Err(Unfit::Unseen("epoch").into()),
             LookUp::InProgress => Err(Refusal::in_progress()),
-            LookUp::Settled(refund) => self.sign(generation, &refund).map(Some),
+            LookUp::Settled(refund) => Ok(Some(self.sign(generation, &refund)?.into())),
             LookUp::PaidOut(payout) => {
                 Box::pin(self.close(generation, payout, holder)).await.map(Some)
             }
@@ -134,7 +134,7 @@ impl Refunds {
         generation: Generation,
         payout: Payout,
         holder: &Holder,
-    ) -> Result<RefundTicket, Refusal> {
+    ) -> Result<RefundReply, Refusal> {
         let (id, _room) =
             (self.era(generation)?.voucher_key.id(payout.nullifier()), self.room(holder)?);
         let Refund { salt, state, epoch, .. } = payout.lapsed();
@@ -143,18 +143,19 @@ impl Refunds {
             (window.newest().epoch, window.generation())
         };
         let is_old = self.void_ages.contains(&today.saturating_sub(epoch));
-        let fate =
+        let (fate, paid_to) =
             match self.fates.of(Unpaid { id, generation, amount: payout.amount() }, is_old).await {
                 Ok(fate) => fate,
                 // It is true whatever the ledger knows, and no crossing waits for more than that.
-                Err(_) if generation == current => Fate::Open,
+                Err(_) if generation == current => (Fate::Open, None),
                 Err(_) => return Err(Refusal::no_ledger()),
             };
-        match fate {
-            Fate::Open => Err(Refusal::paid_out(PayoutClaim { salt, state, epoch })),
-            Fate::Redeemed => self.sign(generation, &payout.redeemed()),
-            Fate::Lapsed => self.sign(generation, &payout.lapsed()),
-        }
+        let refund = match fate {
+            Fate::Open => return Err(Refusal::paid_out(PayoutClaim { salt, state, epoch })),
+            Fate::Redeemed => payout.redeemed(),
+            Fate::Lapsed => payout.lapsed(),
+        };
+        Ok(RefundReply { refund_ticket: self.sign(generation, &refund)?, paid_to })
     }
 
     /// What `generation`'s part of the store has in `epochs`, within the limits on look-ups.
@@ -209,7 +210,7 @@ impl Refunds {
         };
         match found {
             Ok(None) => refusal,
-            Ok(Some(ticket)) => Refusal::already_spent(ticket),
+            Ok(Some(found)) => Refusal::already_spent(found.refund_ticket),
             Err(unknown) => unknown,
         }
     }

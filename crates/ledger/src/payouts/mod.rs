@@ -4,6 +4,7 @@
 //! anything of it enters the log.
 
 pub mod copy;
+mod reminders;
 pub mod serve;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,7 @@ use quietmeter_ledger_client::message::Format;
 use quietmeter_ledger_client::{
     Fate, Pause, PayoutSetting, Redemption, Unpaid, Verdict, Voids, VoucherRefusal,
 };
-use quietmeter_protocol::{Generation, Money, Voucher, VoucherId};
+use quietmeter_protocol::{Generation, Money, PaidTo, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -31,8 +32,7 @@ pub struct Stub {
     pub id: VoucherId,
     generation: Generation,
     amount: Money,
-    /// A hash, with the id in it, so that two payouts to one payee leave no link. A void has its
-    /// [`Voider::mark`] here.
+    /// The hash of [`PaidTo`]. A void has its [`Voider::mark`] here.
     payee: [u8; 16],
 }
 
@@ -65,10 +65,16 @@ impl Stub {
 impl From<&Voucher> for Stub {
     fn from(voucher: &Voucher) -> Self {
         let (id, generation, amount) = (voucher.id(), voucher.generation(), voucher.amount());
-        let mut hasher = blake3::Hasher::new_derive_key("quietmeter ledger payee 1");
-        let hash = hasher.update(&id.0).update(voucher.payee().as_str().as_bytes()).finalize();
-        Self { id, generation, amount, payee: std::array::from_fn(|at| hash.as_bytes()[at]) }
+        Self { id, generation, amount, payee: PaidTo::new(id, voucher.payee()).payee_hash }
     }
+}
+
+/// What all generations before `next` have redeemed. Once they have ended, that is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ended {
+    next: Generation,
+    /// Nano-dollars.
+    redeemed: u128,
 }
 
 /// The number and the hash of the first so many redemptions and voids. A copy is checked against it.
@@ -111,6 +117,8 @@ pub enum Entry {
     ReplayVoids(Vec<Unpaid>),
     /// Fates that an earlier history signed.
     Remind(Vec<Stub>),
+    /// A total that an earlier history signed.
+    Recall(Ended),
 }
 
 impl Entry {
@@ -118,7 +126,7 @@ impl Entry {
     pub fn format(&self) -> Format {
         match self {
             Self::Redeem(_) | Self::Replay(_) | Self::Set(_) => 2,
-            Self::Void(..) | Self::ReplayVoids(_) | Self::Remind(_) => 3,
+            Self::Void(..) | Self::ReplayVoids(_) | Self::Remind(_) | Self::Recall(_) => 3,
         }
     }
 }
@@ -153,6 +161,9 @@ pub struct Payouts {
     pub voids: Voids,
     /// The number of gateways' voids, by the hour of the ledger's time.
     recent_voids: BTreeMap<u64, u128>,
+    /// During a restore's pause: no redemption of an earlier generation than this has been forgotten.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    whole_before: Option<Generation>,
 }
 
 impl Payouts {
@@ -161,6 +172,24 @@ impl Payouts {
         if self.pause != Some(Pause::Restored) {
             self.pause = Some(cause);
         }
+    }
+
+    /// For a restore, before it applies entries that the lost ledger may never have committed.
+    pub fn note_whole_generations(&mut self, now: Now) {
+        self.whole_before = Some(self.first_unended(now));
+    }
+
+    /// The first generation whose redemptions the ledger may not have in full. Any other voucher of an
+    /// earlier one has lapsed, and its wallet may have had the money back.
+    fn first_unended(&self, now: Now) -> Generation {
+        match self.pause {
+            Some(Pause::Restored) => self.whole_before.unwrap_or(0),
+            _ => now.generation,
+        }
+    }
+
+    fn ended_before(&self, next: Generation) -> Ended {
+        Ended { next, redeemed: self.redeemed.range(..next).map(|(_, sum)| sum).sum() }
     }
 
     /// What counts against the daily limit.
@@ -196,8 +225,7 @@ impl Payouts {
         Ok(match stubs.stub(id, self.tally.count)? {
             Some(stub) if stub.voider().is_some() => Fate::Lapsed,
             Some(_) => Fate::Redeemed,
-            None if self.pause == Some(Pause::Restored) => Fate::Open,
-            None if generation < now.generation => Fate::Lapsed,
+            None if generation < self.first_unended(now) => Fate::Lapsed,
             None => Fate::Open,
         })
     }
@@ -221,6 +249,7 @@ impl Payouts {
     /// so those count against its voids.
     pub fn has_forgotten(&self, stub: &Stub, now: Now, stubs: &impl Stubs) -> io::Result<bool> {
         Ok(self.pause == Some(Pause::Restored)
+            && (stub.voider().is_some() || stub.generation >= self.first_unended(now))
             && (stub.amount > Money::ZERO || last_day(&self.recent_voids, now) < OLD_VOIDS_A_DAY)
             && stubs.stub(&stub.id, self.tally.count)?.is_none())
     }
@@ -233,8 +262,8 @@ impl Payouts {
         }
         let total = self.recent(now) + u128::from(stub.amount.nanos());
         Ok(Err(match self.daily_limit {
+            _ if stub.generation < self.first_unended(now) => VoucherRefusal::Lapsed,
             _ if self.pause == Some(Pause::Restored) => VoucherRefusal::Paused,
-            _ if stub.generation < now.generation => VoucherRefusal::Lapsed,
             _ if stub.generation > now.generation => VoucherRefusal::InvalidVoucher,
             None => VoucherRefusal::Off,
             Some(_) if self.pause.is_some() => VoucherRefusal::Paused,
@@ -255,14 +284,14 @@ impl Payouts {
                 Ok(Redemption::Redeemable) => self.record(stub, now, stubs)?,
                 other => other,
             }],
-            // These were paid already, so neither the limit nor a later switch can refuse them.
             Entry::Replay(all) => {
-                let replay = |stub| match self.repeat(stub, stubs)? {
-                    Some(repeat) => Ok(repeat),
-                    None if self.pause == Some(Pause::Restored) => self.record(stub, now, stubs),
-                    None => Ok(Err(VoucherRefusal::NotReplaying)),
-                };
-                all.iter().map(replay).collect::<io::Result<_>>()?
+                all.iter().map(|stub| self.replay(stub, now, stubs)).collect::<io::Result<_>>()?
+            }
+            Entry::Recall(ended) => {
+                if self.pause == Some(Pause::Restored) && self.ended_before(ended.next) == *ended {
+                    self.whole_before = self.whole_before.max(Some(ended.next));
+                }
+                Vec::new()
             }
             Entry::Set(setting) => return Ok(self.set(*setting, now).map(|()| Vec::new())),
             Entry::Void(voider, unpaid) => vec![self.void(*voider, unpaid, now, stubs)?],
@@ -292,6 +321,17 @@ impl Payouts {
             }
         };
         Ok(Ok(verdicts))
+    }
+
+    /// It may have been paid already, so only knowing that it was not can refuse it: not the limit, nor
+    /// a switch that came after the backup.
+    fn replay(&mut self, stub: &Stub, now: Now, to: &mut impl AppendStubs) -> io::Result<Verdict> {
+        Ok(match self.repeat(stub, to)? {
+            Some(repeat) => repeat,
+            None if self.pause != Some(Pause::Restored) => Err(VoucherRefusal::NotReplaying),
+            None if stub.generation < self.first_unended(now) => Err(VoucherRefusal::Lapsed),
+            None => self.record(stub, now, to)?,
+        })
     }
 
     fn repeat(&self, stub: &Stub, stubs: &impl Stubs) -> io::Result<Option<Verdict>> {

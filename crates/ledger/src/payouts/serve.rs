@@ -3,16 +3,16 @@
 use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_ledger_client::{
-    Fate, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, SignedFate, Unpaid,
-    Verdict, VoucherRefusal,
+    Fate, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Unpaid, Verdict,
+    VoucherRefusal,
 };
-use quietmeter_protocol::{Document, Generation, Voucher, VoucherId};
+use quietmeter_protocol::{Generation, Voucher, VoucherId};
 use quietmeter_transport::Role;
 
+use super::reminders::{close_for_gateway, recall, redeemed_before, remind};
 use super::{Entry, Stub, UNFINISHED_RESTORE, Voider};
 use crate::copy::{Part, serve_part};
 use crate::disk::Reading;
-use crate::limits::LEAVES_PER_MESSAGE;
 use crate::node::Node;
 use crate::peers::{mismatch, refused, unavailable};
 use crate::state::{Change, Outcome};
@@ -22,7 +22,7 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     use PayoutQuestion::*;
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
-        Fate(..) | Close(_) | Remind(_) | RedeemedBefore(_) => role == Role::Gateway,
+        Fate(..) | Close(_) | Remind(_) | RedeemedBefore(_) | Recall(_) => role == Role::Gateway,
         Check(_) | Redeem(_) | Replay(_) | Void(_) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
         }
@@ -41,6 +41,7 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
         }
         PayoutQuestion::Remind(fates) => PayoutAnswer::Vouchers(remind(node, fates).await?),
         PayoutQuestion::RedeemedBefore(position) => redeemed_before(node, position).await?,
+        PayoutQuestion::Recall(page) => PayoutAnswer::Recalled(recall(node, page).await?),
         PayoutQuestion::Void(voucher) => PayoutAnswer::Vouchers(vec![void(node, &voucher).await?]),
         PayoutQuestion::ReplayVoids(vouchers) => {
             PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Voided).await?)
@@ -68,68 +69,16 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
 }
 
 /// A stale state could call an id lapsed that was redeemed just before the switch.
-async fn fate(node: &Node, generation: Generation, id: VoucherId) -> Result<Fate, Failure> {
+pub(super) async fn fate(
+    node: &Node,
+    generation: Generation,
+    id: VoucherId,
+) -> Result<Fate, Failure> {
     let agreed = node.replica()?.agreed().await?;
     let read = move |disk: &Reading| {
         agreed.state.added.payouts.fate(generation, &id, agreed.state.now(), disk)
     };
     node.disk.read(read).await.map_err(unavailable)
-}
-
-/// Anyone who knows a payout's nullifier can bring this about, so what would fail stays out of the log.
-async fn close_for_gateway(
-    node: &Node,
-    payout: Unpaid,
-) -> Result<Option<(Fate, SignedFate)>, Failure> {
-    let (state, entry) =
-        (&node.replica()?.current().await?.state, Entry::Void(Voider::Gateway, payout));
-    if state.format >= entry.format()
-        && state.added.payouts.takes_old_voids(state.now())
-        && fate(node, payout.generation, payout.id).await? == Fate::Open
-    {
-        propose(node, entry).await?;
-    }
-    let agreed = node.replica()?.agreed().await?;
-    let read =
-        move |disk: &Reading| agreed.state.added.payouts.closed(payout, agreed.state.now(), disk);
-    Ok(node.disk.read(read).await.map_err(unavailable)?.map(|(fate, stub)| {
-        let content = postcard::to_stdvec(&stub).expect("a stub always encodes");
-        let signed = Document::Fate.sign(&node.config.head_key, &state.deployment, &content);
-        (fate, SignedFate(signed.into()))
-    }))
-}
-
-/// Takes back the fates that this ledger signed before a restore. A stolen gateway can leave one out,
-/// as a restart does, and cannot make one up.
-async fn remind(node: &Node, fates: Vec<SignedFate>) -> Result<Vec<Verdict>, Failure> {
-    if fates.len() > BATCH {
-        return Err(refused(format!("one message holds at most {BATCH} fates")));
-    }
-    let (current, key) = (node.replica()?.current().await?, node.config.deployment.head_key);
-    let sift = move |disk: &Reading| {
-        let (state, mut forgotten) = (&current.state, Vec::new());
-        for SignedFate(signed) in &fates {
-            if let Ok(content) = Document::Fate.verify(signed, &state.deployment, &key)
-                && let Ok(stub) = postcard::from_bytes(content)
-                && state.added.payouts.has_forgotten(&stub, state.now(), disk)?
-            {
-                forgotten.push(stub);
-            }
-        }
-        Ok(forgotten)
-    };
-    match node.disk.read(sift).await.map_err(unavailable)? {
-        forgotten if forgotten.is_empty() => Ok(Vec::new()),
-        forgotten => propose(node, Entry::Remind(forgotten)).await,
-    }
-}
-
-async fn redeemed_before(node: &Node, position: u64) -> Result<PayoutAnswer, Failure> {
-    let end = position.min(node.replica()?.agreed().await?.state.added.payouts.tally.count);
-    let start = end.saturating_sub(LEAVES_PER_MESSAGE);
-    let stubs = node.disk.read(move |disk| disk.stubs(start..end)).await.map_err(unavailable)?;
-    let redeemed = stubs.into_iter().filter(|stub| stub.voider().is_none());
-    Ok(PayoutAnswer::Redeemed(redeemed.map(|stub| stub.id).collect(), start))
 }
 
 /// The entry for `Resume` is older than voids, and must keep its effect. So their rule is applied here.
@@ -239,7 +188,7 @@ async fn genuine(node: &Node, vouchers: &[Voucher]) -> Result<Vec<Option<Stub>>,
     vouchers.iter().map(stub).collect()
 }
 
-async fn propose(node: &Node, entry: Entry) -> Result<Vec<Verdict>, Failure> {
+pub(super) async fn propose(node: &Node, entry: Entry) -> Result<Vec<Verdict>, Failure> {
     match node.replica()?.propose(Change::Payouts(entry)).await? {
         Outcome::Payouts(outcome) => outcome.map_err(refused),
         _ => Err(mismatch()),

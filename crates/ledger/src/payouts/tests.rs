@@ -195,3 +195,36 @@ fn a_restored_ledger_that_is_reminded_of_a_fate_keeps_to_it() {
     }
     assert_eq!((restored.0.redemptions(), restored.0.voids.by_billing), (1, 1));
 }
+
+#[test]
+fn a_restored_ledger_that_has_all_of_an_ended_generation_replays_no_more_of_it() {
+    let [early, late, unsent] = [1, 2, 3].map(|number| stub(0, number, "1", "a"));
+    let mut lost = Rig::open();
+    lost.redeem(early).unwrap();
+    let mut restored = lost.clone();
+    lost.redeem(late).unwrap();
+    lost.2.generation = 1;
+    let mut from_a_late_backup = lost.clone();
+    for rig in [&mut restored, &mut from_a_late_backup] {
+        // The second restore is from a backup that was made during the pause.
+        for _ in 0..2 {
+            rig.0.note_whole_generations(rig.2);
+            rig.0.pause(Pause::Restored);
+            rig.2.generation = 1;
+        }
+    }
+    let recall = Entry::Recall(lost.0.ended_before(1));
+    for (entry, fate) in [
+        (recall.clone(), Fate::Open),
+        (Entry::Remind(vec![late]), Fate::Open),
+        (recall, Fate::Lapsed),
+    ] {
+        restored.apply(entry).unwrap();
+        assert_eq!(restored.fate(unsent), fate);
+    }
+    for mut rig in [restored, from_a_late_backup] {
+        assert_eq!(rig.replay(unsent), Err(VoucherRefusal::Lapsed));
+        assert_eq!(rig.replay(late), Ok(Redemption::AlreadyRedeemed));
+        assert_eq!(rig.replay(stub(1, 4, "1", "b")), Ok(Redemption::Redeemed));
+    }
+}

@@ -85,7 +85,8 @@ pub async fn restore<F: Future<Output = Option<Bytes>>>(
             let draft = Draft::of(&target)?;
             io::copy(&mut fs::File::open(file)?, &mut draft.file())?;
             let disk = Disk::open(draft.path(), Purpose::Backup)?;
-            let (state, log) = read(config, &disk).await?;
+            let (mut state, log) = read(config, &disk).await?;
+            state.added.payouts.note_whole_generations(state.now());
             let switched = joined_notices(config, &state, &since.notices)?.schedule().newest();
             let Safe { changes, lacks_ticks } = safe_to_apply(log, switched);
             let has_log = !changes.is_empty();

@@ -38,7 +38,7 @@ pub enum PayoutsCommand {
         #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
         daily_limit: Money,
     },
-    /// Stop new payouts and redemptions. Vouchers stay good
+    /// Stop new payouts and redemptions. Vouchers can be redeemed later, unless they lapse meanwhile
     Off(At),
     /// Close a voucher unpaid, so that its wallet gets the money back
     Void {
@@ -73,12 +73,33 @@ pub enum PayoutsCommand {
 impl Redeem {
     pub async fn run(self) -> Result<()> {
         let (Self { report, voucher, check }, ledger) = (&self, self.report.at.operator()?.ledger);
-        let verdict = match check {
-            true => ledger.check_voucher(voucher.clone()).await?,
-            false => ledger.redeem(voucher.clone()).await?,
-        };
-        show(report, voucher, verdict)
+        let before = ledger.check_voucher(voucher.clone()).await?;
+        if *check {
+            return show(report, voucher, before);
+        }
+        let (verdict, has_retried) = ledger.noting_retries(ledger.redeem(voucher.clone())).await;
+        match verdict? {
+            repeat @ Ok(Redemption::AlreadyRedeemed) if has_retried && before != repeat => {
+                show_lost_answer(report, voucher)
+            }
+            verdict => show(report, voucher, verdict),
+        }
     }
+}
+
+/// For a voucher that a try of this very command has redeemed, as far as can be known.
+fn show_lost_answer(report: &Report, voucher: &Voucher) -> Result<()> {
+    if report.json {
+        let mut json = verdict_as_json(voucher, Ok(Redemption::AlreadyRedeemed));
+        json["answer_lost"] = true.into();
+        return print(json);
+    }
+    print(format!(
+        "redeemed: pay {} to {}, unless someone else redeemed this voucher in the same moment: the \
+         ledger's first answer was lost",
+        voucher.amount(),
+        voucher.payee()
+    ))
 }
 
 fn show(report: &Report, voucher: &Voucher, verdict: Verdict) -> Result<()> {

@@ -21,6 +21,7 @@ mod nginx;
 mod old_copies;
 mod old_routes;
 mod payout_accidents;
+mod payout_copies;
 mod payouts;
 mod prices;
 mod privacy;

@@ -8,7 +8,10 @@ use quietmeter_ledger_client::VoucherRefusal;
 use quietmeter_protocol::api::{PAYOUT_PATH, REFUNDS_PATH};
 use serde_json::json;
 
-use super::payouts::{CENT, add_up, fails, operator, paying, redeem, restore_ledger, withdraw};
+use super::payouts::{
+    CENT, add_up, fails, operator, paying, redeem, restore_ledger, restore_ledger_restarting,
+    withdraw,
+};
 use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
@@ -25,17 +28,17 @@ async fn behind_a_stand_in() -> Result<(Testbed, StandIn, Wallet, Cli)> {
     Ok((testbed, stand_in, wallet, cli))
 }
 
-async fn figures(cli: &Cli, options: &[&str]) -> Result<[u64; 2]> {
+pub async fn figures(cli: &Cli, options: &[&str]) -> Result<[u64; 2]> {
     let shown: Value =
         serde_json::from_str(&cli.run(&[&["balance", "--json"], options].concat()).await?)?;
     Ok(["balance", "withdrawn"].map(|name| shown[name].as_u64().unwrap()))
 }
 
-async fn instead_of(cli: &Cli, amount: &str, new: &str, old: &str) -> Result<String> {
+pub async fn instead_of(cli: &Cli, amount: &str, new: &str, old: &str) -> Result<String> {
     cli.run(&["withdraw", amount, "--payee", new, "--instead-of", old]).await
 }
 
-fn backup_of(testbed: &Testbed, cli: &Cli, name: &str) -> Result<Cli> {
+pub fn backup_of(testbed: &Testbed, cli: &Cli, name: &str) -> Result<Cli> {
     copy(&cli.0, &testbed.scratch(name)).map(|()| Cli(testbed.scratch(name)))
 }
 
@@ -50,6 +53,16 @@ async fn restart_gateways(testbed: &mut Testbed) -> Result<()> {
     until_gateways_are_current(testbed).await
 }
 
+async fn until_gateways_have_copied_one(testbed: &Testbed) -> Result<()> {
+    for gateway in testbed.operator.cluster.topology.with_role(NodeRole::Gateway) {
+        let copied =
+            async || testbed.metric(&gateway.name, "quietmeter_gateway_copied_redemptions").await;
+        eventually("the copy", async || Ok((copied().await.ok() == Some(1.0)).then_some(())))
+            .await?;
+    }
+    Ok(())
+}
+
 fn kill_the_ledger(testbed: &mut Testbed) {
     let topology = testbed.operator.cluster.topology.clone();
     for node in topology.with_role(NodeRole::Ledger) {
@@ -57,8 +70,8 @@ fn kill_the_ledger(testbed: &mut Testbed) {
     }
 }
 
-async fn with_a_short_lifetime() -> Result<Testbed> {
-    let credit = Credit { epoch: Duration::from_secs(4), lifetime: 12, ..Credit::default() };
+async fn with_a_lifetime_of(lifetime: u32) -> Result<Testbed> {
+    let credit = Credit { epoch: Duration::from_secs(4), lifetime, ..Credit::default() };
     let testbed = common::start(Shape { credit, ..Shape::default() }).await;
     testbed.operator.open_payouts().await?;
     Ok(testbed)
@@ -253,7 +266,7 @@ async fn a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_r
 #[tokio::test]
 async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_paid() -> Result<()>
 {
-    let mut testbed = with_a_short_lifetime().await?;
+    let mut testbed = with_a_lifetime_of(12).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let backup = testbed.scratch("ledger.backup").to_str().unwrap().to_owned();
     operator(&testbed, &["backup", &backup]).await?;
@@ -280,9 +293,40 @@ async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_p
     Ok(())
 }
 
+#[tokio::test]
+async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout() -> Result<()> {
+    let testbed = with_a_lifetime_of(1000).await?;
+    let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    // An epoch may turn under any command.
+    eventually("a payout", async || Ok(withdraw(&cli, "0.90", "r-1").await.ok())).await?;
+    let made = testbed.head().await?.epoch;
+    eventually("a later epoch", async || Ok((testbed.head().await?.epoch > made).then_some(())))
+        .await?;
+    until_gateways_are_current(&testbed).await?;
+    let renewed =
+        async || Ok(Some(cli.command(&["renew"]).output().await?).filter(|it| it.status.success()));
+    let said = String::from_utf8(eventually("a renewal", renewed).await?.stderr)?;
+    assert!(wallet.balance().await?.last_epoch < Some(made + 1000));
+    for text in [said, cli.run(&["balance"]).await?] {
+        assert!(text.contains("unless it is redeemed, or `renew` runs from"), "{text}");
+    }
+    Ok(())
+}
+
+/// When the gateways lose what they hold in memory.
+#[derive(Clone, Copy, PartialEq)]
+enum Restart {
+    Never,
+    WhileTheLedgerRuns,
+    WithTheLedger,
+}
+
 /// Billing sends two redemptions and hears no answer. Only the first arrives. The key is then rotated, the
-/// wallet takes both refund tickets, and the ledger is restored from before all that.
-async fn with_two_redemptions_in_doubt(restart: bool) -> Result<(Testbed, Wallet, [String; 2])> {
+/// wallet takes both refund tickets, and the ledger is restored from before all that, or from a late backup.
+async fn with_two_redemptions_in_doubt(
+    restart: Restart,
+    has_a_late_backup: bool,
+) -> Result<(Testbed, Wallet, [String; 2])> {
     let mut testbed = paying().await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let backup = testbed.scratch("ledger.backup").to_str().unwrap().to_owned();
@@ -291,17 +335,38 @@ async fn with_two_redemptions_in_doubt(restart: bool) -> Result<(Testbed, Wallet
     redeem(&testbed, &vouchers[0]).await?;
     operator(&testbed, &["rotate", "--now"]).await?;
     until_gateways_are_current(&testbed).await?;
-    cli.call("under the new key").await?;
-    if restart {
-        restart_gateways(&mut testbed).await?;
+    if has_a_late_backup {
+        operator(&testbed, &["backup", &backup]).await?;
     }
-    restore_ledger(&mut testbed, &backup).await?;
+    cli.call("under the new key").await?;
+    if restart == Restart::WhileTheLedgerRuns {
+        restart_gateways(&mut testbed).await?;
+        until_gateways_have_copied_one(&testbed).await?;
+    }
+    let mut roles = vec![NodeRole::Store];
+    roles.extend((restart == Restart::WithTheLedger).then_some(NodeRole::Gateway));
+    restore_ledger_restarting(&mut testbed, &backup, &roles).await?;
+    until_gateways_are_current(&testbed).await?;
     Ok((testbed, wallet, vouchers))
+}
+
+/// Billing replays both vouchers, as it must. Only the one that had arrived may be paid.
+async fn replay_both(testbed: &Testbed, wallet: &Wallet, vouchers: &[String; 2]) -> Result<()> {
+    let sent = testbed.scratch("sent.txt");
+    std::fs::write(&sent, vouchers.concat())?;
+    let replayed = operator(testbed, &["payouts", "replay", sent.to_str().unwrap()]).await;
+    fails(replayed, "was not taken: this voucher has lapsed");
+    operator(testbed, &["payouts", "resume", "--redemptions", "1"]).await?;
+    assert_eq!(redeem(testbed, &vouchers[0]).await?["status"], "already_redeemed");
+    fails(redeem(testbed, &vouchers[1]).await, "lapsed");
+    assert_eq!(add_up(testbed, wallet).await?, 40 * CENT);
+    Ok(())
 }
 
 #[tokio::test]
 async fn gateways_remind_a_restored_ledger_of_the_fates_that_wallets_have_had() -> Result<()> {
-    let (testbed, wallet, [arrived, lost]) = with_two_redemptions_in_doubt(false).await?;
+    let (testbed, wallet, [arrived, lost]) =
+        with_two_redemptions_in_doubt(Restart::Never, false).await?;
     let ledger = &testbed.operator.ledger;
     eventually("both reminders", async || {
         Ok((ledger.payouts().await?.redemptions + ledger.voids().await?.by_age == 2).then_some(()))
@@ -315,9 +380,31 @@ async fn gateways_remind_a_restored_ledger_of_the_fates_that_wallets_have_had() 
 }
 
 #[tokio::test]
+async fn a_gateway_that_started_after_a_switch_keeps_a_refunded_voucher_from_being_replayed()
+-> Result<()> {
+    let (testbed, wallet, vouchers) =
+        with_two_redemptions_in_doubt(Restart::WhileTheLedgerRuns, false).await?;
+    let (ledger, lost) = (&testbed.operator.ledger, &vouchers[1]);
+    eventually("the restored ledger is told that it has lapsed", async || {
+        let verdict = ledger.check_voucher(lost.parse()?).await?;
+        Ok((verdict == Err(VoucherRefusal::Lapsed)).then_some(()))
+    })
+    .await?;
+    replay_both(&testbed, &wallet, &vouchers).await
+}
+
+#[tokio::test]
+async fn a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replayed() -> Result<()> {
+    let (testbed, wallet, vouchers) =
+        with_two_redemptions_in_doubt(Restart::WithTheLedger, true).await?;
+    replay_both(&testbed, &wallet, &vouchers).await
+}
+
+#[tokio::test]
 async fn billing_replays_a_redemption_whose_answer_was_lost_if_gateways_have_forgotten()
 -> Result<()> {
-    let (testbed, wallet, [arrived, _]) = with_two_redemptions_in_doubt(true).await?;
+    let (testbed, wallet, [arrived, _]) =
+        with_two_redemptions_in_doubt(Restart::WithTheLedger, false).await?;
     let sent = testbed.scratch("sent.txt");
     std::fs::write(&sent, &arrived)?;
     let replayed = operator(&testbed, &["payouts", "replay", sent.to_str().unwrap()]).await?;
@@ -350,12 +437,7 @@ async fn a_wallet_whose_payout_was_redeemed_crosses_while_the_ledger_is_down() -
     redeem(&testbed, &withdraw(&cli, "0.40", "r-1").await?).await?;
     operator(&testbed, &["rotate", "--now"]).await?;
     until_gateways_are_current(&testbed).await?;
-    for gateway in testbed.operator.cluster.topology.with_role(NodeRole::Gateway) {
-        let copied =
-            async || testbed.metric(&gateway.name, "quietmeter_gateway_copied_redemptions").await;
-        eventually("the copy", async || Ok((copied().await.ok() == Some(1.0)).then_some(())))
-            .await?;
-    }
+    until_gateways_have_copied_one(&testbed).await?;
     kill_the_ledger(&mut testbed);
     cli.call("under the new key, and without the ledger").await?;
     assert_eq!(figures(&cli, &[]).await?[1], 40 * CENT);

@@ -57,12 +57,20 @@ pub async fn add_up(testbed: &Testbed, wallet: &Wallet) -> Result<u64> {
 
 /// Loses every disk of the ledger, and restores it from `backup`.
 pub async fn restore_ledger(testbed: &mut Testbed, backup: &str) -> Result<()> {
-    let names = |role| {
-        Vec::from_iter(
-            testbed.operator.cluster.topology.with_role(role).map(|it| it.name.to_string()),
-        )
-    };
-    let (ledgers, stores) = (names(NodeRole::Ledger), names(NodeRole::Store));
+    restore_ledger_restarting(testbed, backup, &[NodeRole::Store]).await
+}
+
+/// The same, where the nodes of `roles` restart before the restored ledger runs.
+pub async fn restore_ledger_restarting(
+    testbed: &mut Testbed,
+    backup: &str,
+    roles: &[NodeRole],
+) -> Result<()> {
+    let topology = testbed.operator.cluster.topology.clone();
+    let names =
+        |role: &NodeRole| Vec::from_iter(topology.with_role(*role).map(|it| it.name.to_string()));
+    let (ledgers, others) =
+        (names(&NodeRole::Ledger), Vec::from_iter(roles.iter().flat_map(names)));
     for name in &ledgers {
         testbed.process(name).kill();
         std::fs::remove_dir_all(&testbed.process(name).data_dir)?;
@@ -75,7 +83,7 @@ pub async fn restore_ledger(testbed: &mut Testbed, backup: &str) -> Result<()> {
     let restored =
         restore.arg("--data").arg(&testbed.process(&ledgers[0]).data_dir).output().await?;
     assert!(restored.status.success(), "{restored:?}");
-    for name in ledgers.iter().chain(&stores) {
+    for name in others.iter().chain(&ledgers) {
         testbed.process(name).kill();
         testbed.process(name).start()?;
     }
@@ -176,7 +184,9 @@ async fn through_a_rotation_and_a_restore_each_payout_is_either_paid_or_returned
     operator(&testbed, &["rotate", "--now"]).await?;
     fails(redeem(&testbed, &held).await, "lapsed");
 
-    restore_ledger(&mut testbed, backup).await?;
+    // Gateways that kept running would tell the ledger of both.
+    restore_ledger_restarting(&mut testbed, backup, &[NodeRole::Store, NodeRole::Gateway]).await?;
+    until_gateways_are_current(&testbed).await?;
     assert!(testbed.operator.status().await.to_string().contains("payouts are paused"));
     fails(redeem(&testbed, &paid).await, "paused");
     let waiting = wallet.balance().await?;

@@ -6,7 +6,7 @@ use quietmeter_protocol::{Deployment, Dollars, Payee, Provider};
 
 use super::{print, say};
 use crate::error::explain_expiry;
-use crate::{Balance, Entry, Event, Price, Status, Wallet};
+use crate::{Balance, Entry, Event, Price, Reclaim, Status, Wallet};
 
 const SPOT_CHECK: &str = "a spot check found no other copy of this wallet at work. If you restored \
     a disk snapshot or used a copy, only `balance --catch-up` is sure to be right";
@@ -55,7 +55,10 @@ fn print_balance(balance: Balance, deployment: &Deployment, json: bool) -> anyho
     if balance.unresolved > 0 {
         print(format_args!("charged or expired {}", Dollars(balance.unresolved.into())))?;
     }
-    balance.expires_at.map_or(Ok(()), |at| {
+    balance.reclaim.into_iter().try_for_each(|it| print(deadline(it)))?;
+    // A renewal at the payout's time serves all that expires later.
+    let is_sooner = |at: &u64| balance.reclaim.is_none_or(|it| *at < it.until);
+    balance.expires_at.filter(is_sooner).map_or(Ok(()), |at| {
         // Calls renew a lane from half of its lifetime on.
         let second_half = u64::from(deployment.lifetime() / 2).saturating_mul(deployment.epoch_ms);
         print(format_args!(
@@ -64,6 +67,11 @@ fn print_balance(balance: Balance, deployment: &Deployment, json: bool) -> anyho
             time(at.saturating_sub(second_half / 1000))
         ))
     })
+}
+
+pub(super) fn deadline(Reclaim { from, until }: Reclaim) -> String {
+    let (from, until) = (time(from), time(until));
+    format!("a payout expires {until}, unless it is redeemed, or `renew` runs from {from} on")
 }
 
 pub(super) fn show_status(status: &Status, json: bool) -> anyhow::Result<()> {

@@ -145,6 +145,12 @@ impl Deposits {
         self.searched.frontier.size() == self.tracker.frontier().size()
     }
 
+    /// Makes a backlog of the leaves that have not been, so that reading them holds up no call.
+    pub fn reopen_search(&mut self) {
+        self.unread = Some(self.searched.clone());
+        self.others_codes_until = self.others_codes_until.max(self.searched.epoch);
+    }
+
     /// Whether a code made this epoch or the last is still unfunded.
     pub fn expects_one(&self) -> bool {
         self.offered.iter().any(|(opened, _)| opened + 1 >= self.epoch())

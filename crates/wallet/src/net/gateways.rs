@@ -13,7 +13,8 @@ use quietmeter_protocol::api::{
     Code, ErrorBody, ErrorDetail, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH,
 };
 use quietmeter_protocol::{
-    Deployment, DeploymentId, Epoch, Generation, Nullifier, PayoutClaim, RefundTicket, Sector,
+    Deployment, DeploymentId, Epoch, Generation, Nullifier, PaidTo, PayoutClaim, RefundReply,
+    RefundTicket, Sector,
 };
 use quietmeter_seal::{SealingKey, key_period};
 use tokio::time::{sleep, timeout};
@@ -112,7 +113,8 @@ pub(crate) struct Sought {
 pub(crate) enum Found {
     NotSpent,
     InProgress,
-    Settled(RefundTicket),
+    /// With whom it has paid, if it is a payout that was redeemed and the gateway says so.
+    Settled(RefundTicket, Option<PaidTo>),
     /// As a payout, which has no refund ticket yet.
     PaidOut(Option<PayoutClaim>),
 }
@@ -396,7 +398,8 @@ impl Gateways {
         let ask = |gateway| async move {
             let reply = self.exchange(&gateway, get(target)?, limits::REFUSAL_BYTES).await?;
             if let Some(ticket) = ticket_in(reply.headers()) {
-                return Ok(Found::Settled(ticket));
+                let body = serde_json::from_slice::<RefundReply>(reply.body());
+                return Ok(Found::Settled(ticket, body.ok().and_then(|it| it.paid_to)));
             }
             let refusal = refusal_in(reply.body()).ok_or_else(|| stranger(reply.status()))?;
             let pause = match refusal.code {

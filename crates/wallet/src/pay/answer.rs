@@ -249,7 +249,7 @@ impl Answer {
         if let Payment::Open(sent) = self.payment {
             self.lease.iter().for_each(|lease| lease.set_awaited(true));
             let deadline = after(now(), limits::SETTLE_TIME);
-            if let Found::Settled(ticket) =
+            if let Found::Settled(ticket, _) =
                 settlement::await_decision(&self.wallet.home.gateways, &sent, deadline).await?
             {
                 self.absorb(ticket).await?;

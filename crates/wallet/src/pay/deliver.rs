@@ -258,7 +258,7 @@ impl Courier<'_> {
                 match settlement::await_decision(gateways, &sent, self.delivery().deadline())
                     .await?
                 {
-                    Found::Settled(ticket) => ticket,
+                    Found::Settled(ticket, _) => ticket,
                     _ => return Ok(Err(Miss::Refused(detail, None))),
                 }
             }
@@ -409,6 +409,6 @@ impl Courier<'_> {
         let (Signed { wallet, sent, .. }, epoch) = (&self.signed, self.signed.draft.epoch);
         let found = wallet.home.gateways.look_up_besides(Some(hop), sent.sought(), (epoch, epoch));
         !self.delivery().is_unanswered()
-            && matches!(found.await, Ok(Found::InProgress | Found::Settled(_)))
+            && matches!(found.await, Ok(Found::InProgress | Found::Settled(..)))
     }
 }

@@ -239,7 +239,7 @@ async fn trace(wallet: &Wallet, target: LaneId, fee: Money) -> Result<()> {
     let sought = Sought { nullifier, generation: scene.name_of(generation) };
     let found = async {
         Ok(match home.gateways.look_up(sought, epochs_of(wallet, search, &scene)).await? {
-            Found::Settled(ticket) => {
+            Found::Settled(ticket, _) => {
                 let key = home.refund_key(generation).await?;
                 Traced::Settled(ticket, home.identity.open(source, &ticket, &key)?)
             }
@@ -283,14 +283,17 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
             && epochs.1 - epochs.0 > 1
             && state.lanes.was_just_found(lane, scene.now)
             && let near = (born, (born + 1).min(scene.epoch).max(born))
-            && let found @ Found::Settled(_) = wallet.home.gateways.look_up(sought, near).await?
+            && let found @ Found::Settled(..) = wallet.home.gateways.look_up(sought, near).await?
         {
             return Ok(found);
         }
         wallet.home.gateways.look_up(sought, epochs).await
     };
     match found.await {
-        Ok(Found::Settled(refund)) => {
+        Ok(Found::Settled(refund, paid_to)) => {
+            if let Some(paid_to) = paid_to {
+                wallet.home.state.note(move |lanes| lanes.was_paid_to(ticket, paid_to)).await?;
+            }
             absorb(wallet, (ticket, generation), refund, None, Remarks::default()).await.map(drop)
         }
         Ok(Found::PaidOut(claim)) => {

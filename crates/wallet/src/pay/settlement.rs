@@ -56,9 +56,9 @@ pub(crate) async fn absorb(
     let Refund { salt, state, epoch, amount, .. } = ticket.refund;
     let claim =
         || empty_claim(&wallet.home.identity.secret, spent, &PayoutClaim { salt, state, epoch });
-    let redeemed = (amount == Money::ZERO).then(claim).flatten().filter(|claim| claim.is_marked);
+    let emptied = (amount == Money::ZERO).then(claim).flatten();
     let settle = move |state: &mut State| {
-        redeemed.into_iter().for_each(|claim| state.lanes.was_redeemed(spent, claim));
+        emptied.into_iter().for_each(|claim| state.lanes.was_redeemed(spent, claim));
         let settled = state.lanes.settle((spent, ticket, opened), sent, now());
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
         // A spend that was just sent is reported by its own call.

@@ -18,6 +18,7 @@ use super::jobs::{self, Next};
 use super::{free, settlement};
 use crate::clock::now;
 use crate::core::lanes::{FoundPayout, Lanes, Plan, Scene, Step};
+use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::limits;
 use crate::net::gateways::{refusal_in, stranger};
@@ -66,7 +67,8 @@ impl Wallet {
     /// Each round chooses afresh, since a switch or another copy's spends can change what is meant.
     async fn fulfil(&self, order: &Order) -> Result<Voucher> {
         self.look_for_deposits().await?;
-        let mut fell_short = None;
+        self.look_for_other_copies_deposits(order).await?;
+        let (mut fell_short, mut witness) = (None, None);
         for _ in 0..2 * limits::SPENDS_PER_CALL {
             self.prepare_payout(order).await?;
             let fee = self.up_to_date().await?.base_fee();
@@ -74,17 +76,24 @@ impl Wallet {
             if let Some(voucher) = order.saved(&state.lanes)? {
                 return Ok(voucher);
             }
-            let sum = match order.choose(&state.lanes, &jobs::scene(self, &state, fee))? {
+            let scene = jobs::scene(self, &state, fee);
+            let sum = match order.choose(&state.lanes, &scene)? {
                 Choice::Begun(sum) => sum,
                 Choice::Existing(ticket, sum) => {
                     self.name_payout(order, ticket, sum).await?;
                     continue;
                 }
-                Choice::New(sum) => self.check_new(sum, order, fee).await?,
+                Choice::New(sum) => {
+                    witness = witness.or(state.lanes.witness(&scene));
+                    self.check_new(sum, order, fee).await?
+                }
             };
             let (own, grounds) = (order.clone(), order.grounds(&state.lanes));
             let plan = move |lanes: &Lanes, scene: &Scene| match own.grounds(lanes) == grounds {
-                true => lanes.plan_payout(&own.payee, sum, own.since, scene),
+                true => {
+                    let plan = lanes.plan_payout(&own.payee, sum, own.since, scene);
+                    lanes.witnessed(plan, witness, scene)
+                }
                 false => Plan::Nothing,
             };
             match jobs::work_through(self, plan.clone()).await {
@@ -110,6 +119,20 @@ impl Wallet {
         saved.ok_or(Error::NoVoucher("the lanes kept changing".into()))
     }
 
+    /// A snapshot that held no money has no witness to a payout that it missed. It has missed a deposit, though.
+    async fn look_for_other_copies_deposits(&self, order: &Order) -> Result<()> {
+        let state = self.home.state.snapshot().await?;
+        if order.may_be_new(&state.lanes) && !state.deposits.has_searched_all() {
+            let reopen = |state: &mut State| {
+                state.deposits.reopen_search();
+                Ok(())
+            };
+            self.home.state.change(reopen).await?;
+            self.ledger.find_deposits().await?;
+        }
+        Ok(())
+    }
+
     /// Brings the lanes up to what [`Order::choose`] needs. It asks about no unspent ticket, whose later
     /// spend the provider could tie to this customer.
     async fn prepare_payout(&self, order: &Order) -> Result<()> {
@@ -123,6 +146,14 @@ impl Wallet {
             plan => plan,
         };
         jobs::work_through(self, catch_up).await?;
+        self.recognise_payouts(order).await?;
+        // One that has been redeemed since then says whom it paid.
+        let own = order.clone();
+        let check = move |lanes: &Lanes, scene: &Scene| {
+            let mut tickets = own.candidates(lanes).into_iter().map(|it| it.ticket);
+            tickets.find_map(|it| lanes.check_ticket(it, own.since, scene)).unwrap_or(Plan::Nothing)
+        };
+        jobs::work_through(self, check).await?;
         self.recognise_payouts(order).await?;
         if order.amount.is_none() && order.may_be_new(&self.home.state.snapshot().await?.lanes) {
             let since = now();
@@ -142,8 +173,8 @@ impl Wallet {
         for payee in order.payees() {
             let digest = payout_request(payee)?.digest(&identity.id);
             let is_it = |it: &FoundPayout| {
-                it.marked
-                    .is_some_and(|claim| salts::is_for(&identity.secret, it.ticket, &claim, digest))
+                let is_first = |claim| salts::is_for(&identity.secret, it.ticket, &claim, digest);
+                it.marked.is_some_and(is_first) || it.paid_to.is_some_and(|paid| paid.is(payee))
             };
             let found = state.lanes.found_payouts().find(is_it);
             if let Some(FoundPayout { ticket, amount, .. }) = found {

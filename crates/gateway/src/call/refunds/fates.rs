@@ -2,6 +2,7 @@
 //!
 //! A refund ticket cannot be taken back, so the fate that it was signed by must outlive the ledger.
 //! And a wallet cannot cross a switch without its payouts' fates, so redemptions are copied at each one.
+//! That copy is made again at each start, and also tells a restored ledger which vouchers were not redeemed.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
@@ -9,13 +10,16 @@ use std::time::Duration;
 
 use metrics::gauge;
 use parking_lot::Mutex;
-use quietmeter_ledger_client::{Error, Fate, LedgerClient, Pause, SignedFate, Unpaid, Window};
+use quietmeter_ledger_client::{
+    Error, Fate, LedgerClient, Pause, SignedFate, SignedRecap, Unpaid, Window,
+};
+use quietmeter_protocol::PaidTo;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 /// The newest so many are kept, in about 20 MB.
 const KEPT: usize = 65_536;
-/// The newest so many redemptions are copied, in about as much.
+/// The newest so many redemptions are copied, in about 45 MB.
 const COPIED: usize = 400_000;
 const BETWEEN_COPIES: Duration = Duration::from_secs(1);
 /// The map changes many times in one restore.
@@ -27,6 +31,7 @@ pub struct Fates {
     kept: Mutex<Kept>,
     /// For when the ledger is down. An id that is not here may be anything.
     redeemed: Mutex<HashSet<[u8; 32]>>,
+    recap: Mutex<Vec<SignedRecap>>,
 }
 
 /// Each once, or repeating one look-up would push all the others out.
@@ -49,22 +54,24 @@ impl Kept {
 
 impl Fates {
     pub fn new(ledger: LedgerClient) -> Self {
-        Self { ledger, kept: Mutex::default(), redeemed: Mutex::default() }
+        Self { ledger, kept: Mutex::default(), redeemed: Mutex::default(), recap: Mutex::default() }
     }
 
     /// With `is_old`, a payout that is still open is voided if the ledger allows that.
-    pub async fn of(&self, payout: Unpaid, is_old: bool) -> Result<Fate, Error> {
+    pub async fn of(&self, payout: Unpaid, is_old: bool) -> Result<(Fate, Option<PaidTo>), Error> {
         let fate = match self.ledger.fate(payout.generation, payout.id).await {
-            Err(_) if self.redeemed.lock().contains(&payout.id.0) => return Ok(Fate::Redeemed),
+            Err(_) if self.redeemed.lock().contains(&payout.id.0) => {
+                return Ok((Fate::Redeemed, None));
+            }
             answer => answer?,
         };
         if fate == Fate::Open && !is_old {
-            return Ok(fate);
+            return Ok((fate, None));
         }
         // A ledger of 0.3.0 neither voids nor signs, and its first answer stands.
-        let Ok(Some((closed, signed))) = self.ledger.close(payout).await else { return Ok(fate) };
-        self.kept.lock().add(signed);
-        Ok(closed)
+        let Ok(Some(closed)) = self.ledger.close(payout).await else { return Ok((fate, None)) };
+        self.kept.lock().add(closed.signed);
+        Ok((closed.fate, closed.paid_to))
     }
 
     /// Does its part at each switch and each restore, until it is dropped.
@@ -82,9 +89,10 @@ impl Fates {
             window.wait_for(|it| it.generation() > copied_in).await.map(|it| it.generation())
         {
             match self.ledger.last_redeemed(COPIED).await {
-                Ok(ids) => {
+                Ok((ids, recap)) => {
                     let (count, ids) = (ids.len(), ids.into_iter().map(|id| id.0).collect());
                     *self.redeemed.lock() = ids;
+                    *self.recap.lock() = recap;
                     gauge!("quietmeter_gateway_copied_redemptions").set(count as f64);
                     copied_in = generation;
                 }
@@ -103,10 +111,12 @@ impl Fates {
     }
 
     async fn remind(&self) -> Result<(), Error> {
-        let is_empty = self.kept.lock().all.is_empty();
+        let recap = self.recap.lock().clone();
+        let is_empty = self.kept.lock().all.is_empty() && recap.is_empty();
         if !is_empty && self.ledger.payouts().await?.pause == Some(Pause::Restored) {
             let kept = Vec::from(self.kept.lock().oldest_first.clone());
             self.ledger.remind(&kept).await?;
+            self.ledger.recall(&recap).await?;
             sleep(BETWEEN_REMINDERS).await;
         }
         Ok(())

@@ -11,13 +11,13 @@ mod tests;
 use std::cmp::Reverse;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Money, PAYOUT_UNIT, Payee, Voucher};
+use quietmeter_protocol::{Money, PAYOUT_UNIT, PaidTo, Payee, Voucher};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::fate::{EmptyClaim, PayoutNews};
 pub(super) use self::fate::{PayoutNotes, RedeemedElsewhere};
 use super::crossing::Urgency;
-use super::{Job, Lane, LaneId, Lanes, Millis, Plan, Scene, Status, lane_of};
+use super::{Job, Lane, LaneId, Lanes, Millis, Plan, Purpose, Scene, Status, lane_of};
 
 /// What the owner has asked for. It is saved before its spend leaves, and forgotten if its ticket
 /// turns out not to have been paid out, so that one payee never has two. One ticket has several if its
@@ -30,7 +30,7 @@ pub(crate) struct Withdrawal {
     pub voucher: Option<Voucher>,
 }
 
-/// A payout that another copy made, for a payee that this one has yet to be told.
+/// A payout to which another copy may have given a reference that this one has yet to be told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct FoundPayout {
     pub ticket: TicketId,
@@ -39,6 +39,15 @@ pub(crate) struct FoundPayout {
     pub marked: Option<EmptyClaim>,
     /// As far as the wallet knows, it has not been redeemed.
     pub is_open: bool,
+    pub paid_to: Option<PaidTo>,
+}
+
+impl FoundPayout {
+    /// Whether nothing rules out that a withdrawal of `amount`, or of all, repeats it. Its salt names only
+    /// its first reference, so that takes knowing whom it has paid.
+    pub fn may_be_meant_by(&self, amount: Option<Money>) -> bool {
+        self.paid_to.is_none() && amount.is_none_or(|asked| asked == self.amount)
+    }
 }
 
 impl Lanes {
@@ -62,13 +71,16 @@ impl Lanes {
         let open = self.lanes.values().filter(|lane| lane.may_be_paid_out()).filter_map(|lane| {
             let marked = lane.payout.claim.filter(|claim| claim.is_marked);
             let amount = Money::from_nanos(lane.funds()).filter(|it| *it > Money::ZERO)?;
-            Some(FoundPayout { ticket: lane.ticket, amount, marked, is_open: true })
+            let ticket = lane.ticket;
+            (self.payee_of(ticket).is_none() || marked.is_some() && lane.payout.is_anothers)
+                .then_some(FoundPayout { ticket, amount, marked, is_open: true, paid_to: None })
         });
         let redeemed = self.redeemed_elsewhere.iter().map(|it| {
-            let RedeemedElsewhere { ticket, amount, claim } = *it;
-            FoundPayout { ticket, amount, marked: Some(claim), is_open: false }
+            let RedeemedElsewhere { ticket, amount, claim, paid_to } = *it;
+            let marked = claim.is_marked.then_some(claim);
+            FoundPayout { ticket, amount, marked, is_open: false, paid_to }
         });
-        open.chain(redeemed).filter(|found| self.payee_of(found.ticket).is_none())
+        open.chain(redeemed)
     }
 
     /// Every payout that has not lapsed, in nano-dollars.
@@ -86,7 +98,12 @@ impl Lanes {
 
     /// Asks once, from `since` on, whether the payout for `payee` has ended. Its voucher may be void.
     pub fn check_payout(&self, payee: &Payee, since: Millis, scene: &Scene) -> Option<Plan> {
-        let lane = self.holding(self.withdrawal(payee)?.ticket)?;
+        self.check_ticket(self.withdrawal(payee)?.ticket, since, scene)
+    }
+
+    /// The same for the payout of `ticket`.
+    pub fn check_ticket(&self, ticket: TicketId, since: Millis, scene: &Scene) -> Option<Plan> {
+        let lane = self.holding(ticket)?;
         let look = match scene.busy.contains_key(&lane.id()) {
             true => Plan::Wait,
             false => Job::Look { lane: lane.id() }.into(),
@@ -154,6 +171,30 @@ impl Lanes {
             false => lanes.get(1).and_then(|next| lanes[0].merge_from(next)),
         };
         job.map_or(Plan::Nothing, Plan::from)
+    }
+
+    /// The ticket that must be spent before a new payout: that of the lane which has gone unused the
+    /// longest. Another lane takes its place only once it is spent. So if this state is a snapshot from
+    /// before a payout, that payout has spent this ticket, and the gateway will say so.
+    pub fn witness(&self, scene: &Scene) -> Option<TicketId> {
+        let lanes = self.payable(scene).into_iter().filter(|lane| lane.is_worth_moving(scene));
+        lanes.min_by_key(|lane| (lane.used_at, lane.id())).map(|lane| lane.ticket)
+    }
+
+    /// Puts a spend of `witness` before the payout in `plan`, unless gathering it has spent that.
+    pub fn witnessed(&self, plan: Plan, witness: Option<TicketId>, scene: &Scene) -> Plan {
+        let (Plan::Pay { lane: payer, .. }, Some(lane)) =
+            (&plan, witness.and_then(|it| self.holding(it)))
+        else {
+            return plan;
+        };
+        match self.status(lane, scene) {
+            _ if lane.id() == *payer => plan,
+            Status::Idle => Job::Turn { lane: lane.id(), purpose: Purpose::Renew }.into(),
+            Status::Returning => Plan::Wait,
+            // A call has taken it meanwhile.
+            _ => plan,
+        }
     }
 
     /// Notes that `lane` is to be paid out to `payee`, and returns its ticket. `None` if either of the

@@ -14,6 +14,8 @@ pub enum Gateways {
     Honest,
     /// As those of 0.3.0, they show no claim and void nothing.
     Old,
+    /// Honest, about payouts that a wallet of 0.3.0 has made, whose salts have no mark.
+    OfAnOldWallet,
     /// Now and then they say `paid_out` of any ticket, with the best claim that they could forge.
     Lying,
 }
@@ -56,7 +58,8 @@ impl World {
                 store.lapses += 1;
             }
             Some(signed) if signed.refund.amount == Money::ZERO => {
-                self.lanes.was_redeemed(ticket, empty(claim));
+                let is_marked = self.gateways != Gateways::OfAnOldWallet;
+                self.lanes.was_redeemed(ticket, EmptyClaim { is_marked, ..empty(claim) });
             }
             _ => {}
         }

@@ -82,13 +82,7 @@ impl Order {
             })?;
             return provable(it).map(|()| Choice::Existing(it.ticket, it.amount));
         }
-        // Even one that was made for another payee may have been given this one since.
-        let fits = |it: &FoundPayout| {
-            self.which == WhichPayout::Any
-                && it.is_open
-                && self.amount.is_none_or(|asked| asked == it.amount)
-        };
-        match lanes.found_payouts().filter(fits).collect::<Vec<_>>()[..] {
+        match self.candidates(lanes)[..] {
             [] => {}
             [FoundPayout { ticket, amount, marked: None, .. }] => {
                 return Ok(Choice::Existing(ticket, amount));
@@ -99,6 +93,12 @@ impl Order {
             None if lanes.tied_up(scene) > 0 => Err(self.held_up(lanes, scene)),
             asked => Ok(Choice::New(asked.unwrap_or(lanes.most_payable(scene)))),
         }
+    }
+
+    /// The payouts of other copies that this order may be a repeat of.
+    pub fn candidates(&self, lanes: &Lanes) -> Vec<FoundPayout> {
+        let is_in_doubt = self.which == WhichPayout::Any && self.may_be_new(lanes);
+        lanes.found_payouts().filter(|it| is_in_doubt && it.may_be_meant_by(self.amount)).collect()
     }
 
     /// Why money that the wallet has cannot be withdrawn just now.

@@ -1,7 +1,9 @@
 //! What becomes of a payout: whether to believe in one, when to ask about it, and how it ends.
 
+use std::ops::RangeInclusive;
+
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Epoch, Money, Payee, Salt, void_ages};
+use quietmeter_protocol::{Epoch, Money, PaidTo, Payee, Salt, void_ages};
 use serde::{Deserialize, Serialize};
 
 use crate::core::lanes::{
@@ -33,6 +35,9 @@ pub(in crate::core::lanes) struct PayoutNotes {
     /// A gateway has said that it was paid out, and has not shown that. All of it counts as pending.
     pub is_rumoured: bool,
     pub(super) claim: Option<EmptyClaim>,
+    /// Another copy made it, and may have given it references that this one has not heard of.
+    pub(super) is_anothers: bool,
+    paid_to: Option<PaidTo>,
     /// The epoch in which a gateway last answered about it.
     asked_in: Epoch,
 }
@@ -43,12 +48,14 @@ impl PayoutNotes {
     }
 }
 
-/// A payout that another copy made, and that has been redeemed.
+/// A payout that has been redeemed, perhaps for a reference that only another copy has given it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(in crate::core::lanes) struct RedeemedElsewhere {
     pub(super) ticket: TicketId,
     pub(super) amount: Money,
     pub(super) claim: EmptyClaim,
+    #[serde(default)]
+    pub(super) paid_to: Option<PaidTo>,
 }
 
 impl Lanes {
@@ -73,9 +80,10 @@ impl Lanes {
             return None;
         }
         let is_news = !std::mem::replace(&mut lane.paid_out, true);
-        let claim = lane.payout.claim.or(shown);
-        lane.payout = PayoutNotes { is_rumoured: false, claim, asked_in: epoch };
         let (amount, by_a_copy) = (lane.funds(), is_news && !is_own);
+        let (claim, is_anothers) =
+            (lane.payout.claim.or(shown), lane.payout.is_anothers || by_a_copy);
+        lane.payout = PayoutNotes { claim, is_anothers, asked_in: epoch, ..PayoutNotes::default() };
         let fell_behind = by_a_copy && !lane.unchecked;
         self.news_in_pass |= by_a_copy;
         if fell_behind {
@@ -91,10 +99,19 @@ impl Lanes {
         Some(Settled { payout, fell_behind, ..Settled::default() })
     }
 
-    /// Call before `settle`, for a refund ticket of nothing whose claim is a marked one. Nothing else
+    /// Saves a gateway's word of whom `ticket` has paid. It is not signed, and moves no money: a lie can
+    /// only call another copy's spend a payout, or have one reference refused.
+    pub fn was_paid_to(&mut self, ticket: TicketId, paid_to: PaidTo) {
+        if let Some(lane) = self.at(ticket) {
+            lane.payout.paid_to = Some(paid_to);
+        }
+    }
+
+    /// Call before `settle`, for a refund ticket of nothing. Only the claim's mark or a gateway's word
     /// tells another copy's redeemed payout from a call that used up its whole lane.
     pub fn was_redeemed(&mut self, ticket: TicketId, claim: EmptyClaim) {
-        if let Some(lane) = self.at(ticket) {
+        let is_a_payout = |lane: &&mut Lane| claim.is_marked || lane.payout.paid_to.is_some();
+        if let Some(lane) = self.at(ticket).filter(is_a_payout) {
             lane.payout.claim = Some(claim);
         }
     }
@@ -130,7 +147,8 @@ impl Lanes {
         left: Money,
     ) -> Option<PayoutNews> {
         let (lane, payee) = (self.holding(spent)?, self.payee_of(spent));
-        let (claim, taken) = (lane.payout.claim, lane.funds().saturating_sub(left.nanos()));
+        let PayoutNotes { claim, is_anothers, paid_to, .. } = lane.payout;
+        let taken = lane.funds().saturating_sub(left.nanos());
         let redeemed = match own {
             _ if lane.paid_out => taken,
             Some((attempt, charge)) if attempt.purpose == Purpose::Payout => charge.nanos(),
@@ -143,11 +161,30 @@ impl Lanes {
         };
         self.closed_payouts += redeemed;
         self.withdrawals.retain(|it| it.ticket != spent || redeemed > 0);
-        let amount = Money::from_nanos(redeemed).filter(|_| redeemed > 0 && payee.is_none());
-        if let Some((amount, claim)) = amount.zip(claim.filter(|claim| claim.is_marked)) {
-            self.redeemed_elsewhere.push(RedeemedElsewhere { ticket: spent, amount, claim });
+        let is_to_keep = |claim: &EmptyClaim| match paid_to {
+            Some(paid_to) => !self.withdrawals.iter().any(|it| paid_to.is(&it.payee)),
+            None => claim.is_marked && (payee.is_none() || is_anothers),
+        };
+        let amount = Money::from_nanos(redeemed).filter(|_| redeemed > 0);
+        if let Some((amount, claim)) = amount.zip(claim.filter(is_to_keep)) {
+            self.redeemed_elsewhere.push(RedeemedElsewhere {
+                ticket: spent,
+                amount,
+                claim,
+                paid_to,
+            });
         }
         news
+    }
+
+    /// The next epochs in which the wallet must run, or lose a payout that nobody has redeemed. Before
+    /// them a void would take a voucher out of billing's hold, and afterwards the store forgets it.
+    pub fn time_to_reclaim(&self, epoch: Epoch, lifetime: Epoch) -> Option<RangeInclusive<Epoch>> {
+        let ages = void_ages(lifetime);
+        let made = self.lanes.values().filter(|lane| lane.paid_out).map(Lane::paid_in);
+        let spans =
+            made.map(|made| made.saturating_add(ages.start)..=made.saturating_add(ages.end) - 1);
+        spans.filter(|span| !span.is_empty() && *span.end() >= epoch).min_by_key(|span| *span.end())
     }
 
     /// Asks about a payout that is old enough to be voided, so that its money is back before it would

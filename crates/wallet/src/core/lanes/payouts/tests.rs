@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use quietmeter_credit::TicketId;
+use quietmeter_protocol::{PaidTo, VoucherId};
 
 use crate::core::lanes::tests::{CENT, DOLLAR, funded, run_with_faults_in};
 use crate::core::lanes::{Lanes, Purpose, Totals};
@@ -100,6 +101,37 @@ fn a_payout_ends_as_a_payment_or_as_credit_for_a_wallet_that_keeps_running() {
         assert_eq!((kept + world.store.charged, withdrawn), (DOLLAR - paid, paid), "{lifetime}");
         assert_eq!(world.looks, 1, "each look-up names the customer");
     }
+}
+
+#[test]
+fn a_wallet_that_keeps_to_its_deadlines_gets_an_unredeemed_payout_back() {
+    for (lifetime, first_run) in (2..14).flat_map(|it| (0..it).map(move |age| (it, age))) {
+        let (mut world, _) = with_a_payout(lifetime, 40 * CENT, false);
+        world.epoch += first_run;
+        for _ in 0..3 {
+            world.now += 10_000_000;
+            world.store.forget_before(world.epoch.saturating_sub(lifetime + 2));
+            let renew = Goal::Renew(world.now, world.epoch);
+            run(&mut world, renew);
+            let reclaim = world.lanes.time_to_reclaim(world.epoch, lifetime).map(|it| *it.end());
+            world.epoch = reclaim.into_iter().chain(world.totals().last_epoch).min().unwrap();
+        }
+        assert_eq!(world.totals().balance + world.store.charged, DOLLAR, "{lifetime}, {first_run}");
+    }
+}
+
+#[test]
+fn a_redeemed_payout_with_a_random_salt_is_known_by_whom_it_paid() {
+    let (mut world, backup) = with_a_payout(365, DOLLAR, true);
+    let ticket = *world.store.payouts.keys().next().unwrap();
+    let paid_to = PaidTo::new(VoucherId([1; 32]), &payee(1));
+    world.restore(&backup);
+    world.gateways = Gateways::OfAnOldWallet;
+    world.lanes.was_paid_to(ticket, paid_to);
+    let check = Goal::Check(world.now);
+    run(&mut world, check);
+    let found = Vec::from_iter(world.lanes.found_payouts().map(|it| (it.marked, it.paid_to)));
+    assert_eq!((world.lanes.withdrawn(), found), (DOLLAR, vec![(None, Some(paid_to))]));
 }
 
 #[test]

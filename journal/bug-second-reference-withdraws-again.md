@@ -1,0 +1,21 @@
+# A restored wallet withdrew again for a reference from `--instead-of`
+
+`second-reference-withdraws-again` was found by a model that tested [the first fix](bug-backup-withdraws-again.md).
+
+**How it showed.** A payout got a second reference, and billing redeemed that voucher. A backup from before the payout then took another $8 for the used reference.
+Reading the code gave three more cases: a backup from between the two references, one that had first fetched the voucher of the old reference, and any redeemed payout that a wallet of 0.3.0 had made.
+
+**Cause.** All that a backup learnt of a payout was its salt, which is fixed when the payout is made and so names the first reference alone.
+
+**Fix.** The ledger has always stored a hash of the payee whom it paid. A gateway now passes that on with a redeemed payout's refund ticket, and the wallet compares it with the reference in hand. It also tells a redeemed payout of 0.3.0 from
+a call that used up its lane. The hash is not signed: a lie can only mislabel another copy's spend or get one reference refused, and the provider can refuse any payout anyway.
+
+Where the payee is not known, `withdraw` stops and offers `--new` if the amount fits. That now holds for another copy's payout even after one of its references is known. The wallet first looks such a payout up, since it may have been redeemed meanwhile.
+
+**What lost.** Asking about every redeemed payout of a fitting amount needs no change to the protocol. But `withdraw all` fits them all, so a wallet that was once restored would ask for ever.
+
+**Tests.** `a_restored_wallet_knows_a_payout_by_its_second_reference`, which was seen to fail without the fix, and in the model `a_redeemed_payout_with_a_random_salt_is_known_by_whom_it_paid`.
+
+**Cost.** An optional field in the look-up's reply, and optional fields in the wallet's state. A wallet that met a redeemed payout without that field, as behind gateways of 0.3.0, needs `--new` for `all` or for that amount.
+
+**Limit.** A backup from between the two references takes the payout for its own, and makes a new one for the second reference if that voucher is not yet redeemed.
