@@ -324,7 +324,11 @@ impl LedgerClient {
     }
 }
 
-async fn attempt(node: &Connection, request: &Request, limit: Duration) -> Result<Success, Error> {
+pub(crate) async fn attempt(
+    node: &Connection,
+    request: &Request,
+    limit: Duration,
+) -> Result<Success, Error> {
     let name = &node.endpoint().name;
     match node.call_since(request.format(), request, limit).await {
         Ok(Some(Ok(answer))) => Ok(answer),

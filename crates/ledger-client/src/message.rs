@@ -75,6 +75,11 @@ pub enum Request {
     /// Gives a ledger that has lost its sealing keys a gateway's copy, with its age. With none, it asks
     /// whether they are wanted.
     ReturnSealingKeys(Option<(WrappedRing, Duration)>),
+    /// Shows the newest signed head that the caller holds, and the history that its heads are part of.
+    Witness {
+        history: Option<u64>,
+        head: Bytes,
+    },
 }
 
 impl Request {
@@ -82,7 +87,7 @@ impl Request {
     pub fn format(&self) -> Format {
         match self {
             Self::Change(command) => command.format(),
-            Self::DiskMark(_) => 3,
+            Self::DiskMark(_) | Self::Witness { .. } => 3,
             Self::Phase
             | Self::Found(_)
             | Self::Deposit(_)
@@ -133,6 +138,8 @@ pub enum Success {
     DiskMark(Option<DiskMark>),
     /// What to seal the lost keys to.
     KeysWanted(RingRequest),
+    /// The head that was shown is part of this history.
+    History(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

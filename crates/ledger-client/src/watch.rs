@@ -6,13 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use quietmeter_protocol::{
     Deployment, Generation, Head, Height, Notices, ROOT_WINDOW, Root, SignedHead,
 };
 use quietmeter_shardmap::ShardMap;
 use tokio::sync::watch;
 
-use crate::limits::{ATTEMPT, LAST_RETRY};
+use crate::client::attempt;
+use crate::limits::{ATTEMPT, LAST_RETRY, WITNESS_POLL};
 use crate::message::{Request, Success};
 use crate::{Error, LedgerClient, notices};
 
@@ -118,15 +120,37 @@ impl LedgerClient {
         let mut parts = Parts { heads: self.follow(ask, update).await, notices };
         parts.heads.mark_changed();
         let (sender, receiver) = watch::channel(parts.next().await);
+        let (client, heads) = (self.clone(), parts.heads.clone());
         tokio::spawn(async move {
-            loop {
-                tokio::select! {
-                    window = parts.next() => sender.send_replace(window),
-                    () = sender.closed() => return,
-                };
+            let follow = async {
+                loop {
+                    sender.send_replace(parts.next().await);
+                }
+            };
+            tokio::select! {
+                () = follow => {}
+                () = client.bear_witness(heads) => {}
+                () = sender.closed() => {}
             }
         });
         receiver
+    }
+
+    /// A ledger whose disks have all gone back to an earlier state can learn of that only from outside.
+    async fn bear_witness(&self, heads: watch::Receiver<Arc<Heads>>) {
+        let mut history = None;
+        loop {
+            let head = heads.borrow().newest().to_bytes().to_vec().into();
+            let request = Request::Witness { history, head };
+            let nodes = self.members.connections();
+            let ask = |node| attempt(node, &request, ATTEMPT);
+            for answer in join_all(nodes.iter().map(ask)).await {
+                if let Ok(Success::History(theirs)) = answer {
+                    history = Some(theirs);
+                }
+            }
+            tokio::time::sleep(WITNESS_POLL).await;
+        }
     }
 
     /// It begins empty, since a ledger of an older release has no notices to give.

@@ -30,6 +30,8 @@ pub struct Node {
     pub joining: tokio::sync::Mutex<()>,
     pub tile_reads: tokio::sync::Semaphore,
     pub replica: OnceLock<Replica>,
+    /// Says what shows that the whole ledger has lost part of its history.
+    pub rolled_back: tokio::sync::SetOnce<String>,
     phase: Mutex<Phase>,
     copier: Copier,
 }
@@ -47,6 +49,7 @@ impl Node {
             joining: Default::default(),
             tile_reads: tokio::sync::Semaphore::new(TILE_READS),
             replica: OnceLock::new(),
+            rolled_back: Default::default(),
             phase: Phase::Rejoining("asking the other ledger nodes".into()).into(),
             copier: Copier::default(),
         }

@@ -20,12 +20,18 @@ pub enum Setback {
     Trouble(Trouble),
     /// The trouble that ended its last life has not passed yet.
     CannotReopen(String),
+    /// The ledger has lost what it once confirmed. Only a restore mends that.
+    RolledBack(String),
 }
 
 /// Returns when the node can start again. The file must have been closed.
 pub async fn recover(config: &Config, setback: &Setback) -> anyhow::Result<()> {
     let trouble = match setback {
         Setback::Trouble(trouble) => trouble,
+        Setback::RolledBack(cause) => {
+            gauge!("quietmeter_ledger_leader").set(0);
+            return halt(config, cause.clone(), std::future::pending()).await;
+        }
         Setback::CannotReopen(cause) => {
             let advice = "the node keeps trying: repair the disk, or start it on a new one";
             return halt(config, format!("{cause}; {advice}"), sleep(REOPEN_AGAIN_AFTER)).await;

@@ -96,6 +96,7 @@ async fn live(
     let node = Arc::new(Node::new(config, me, disk));
     tokio::select! {
         trouble = alarm.raised() => Ok(Some(Setback::Trouble(trouble))),
+        cause = node.rolled_back.wait() => Ok(Some(Setback::RolledBack(cause.clone()))),
         trouble = gone => Ok(Some(Setback::Trouble(trouble))),
         ended = work(&node, listener, billing, ready, stop) => match ended {
             Ok(()) => Ok(None),

@@ -343,6 +343,12 @@ impl State {
         self.heads.iter().copied().filter(move |head| behind && head.height >= from)
     }
 
+    /// Whether `head` can be this state's or an earlier one's, as far as the window shows.
+    pub fn has_passed(&self, head: &Head) -> bool {
+        let is_rival = |own: &Head| own.height == head.height && own.root != head.root;
+        self.head().may_follow(head) && !self.heads.iter().any(is_rival)
+    }
+
     pub fn totals(&self) -> Totals {
         Totals { deposits: self.frontier.size(), deposited: self.deposited }
     }

@@ -17,6 +17,7 @@ use quietmeter_protocol::api::HEADS_PATH;
 use quietmeter_protocol::{
     Commitment, DepositCode, Element, ROOT_WINDOW, RefundTicket, SignedHead, Spend,
 };
+use quietmeter_testkit::copy_dir;
 use quietmeter_wallet::{Error, Request, Setup, Wallet};
 use serde_json::{Value, json};
 
@@ -385,5 +386,42 @@ async fn restore_writes_nothing_into_a_store_nodes_directory() -> Result<()> {
     let said = said.unwrap_err().to_string();
     assert!(said.contains("belongs to the store node store-0"), "{said}");
     assert!(!data.join("ledger.redb").exists());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_ledger_whose_disks_all_go_back_halts_and_is_restored_from_one_of_them() -> Result<()> {
+    let mut testbed = common::start(quick()).await;
+    let copy_disks = |testbed: &mut Testbed, goes_back: bool| {
+        LEDGERS.iter().for_each(|name| testbed.process(name).kill());
+        for name in LEDGERS {
+            let (disk, copy) = (testbed.process(name).data_dir.clone(), testbed.scratch(name));
+            if goes_back {
+                copy_dir(&copy, &disk)?
+            } else {
+                copy_dir(&disk, &copy)?
+            }
+            testbed.process(name).start()?;
+        }
+        anyhow::Ok(())
+    };
+    copy_disks(&mut testbed, false)?;
+    let lost = deposit(&testbed, 1);
+    testbed.operator.ledger.deposit(lost).await?;
+    save_heads(&testbed).await?;
+    copy_disks(&mut testbed, true)?;
+    until_status_says(&testbed, "put back to an earlier state").await?;
+    let refuses = async || {
+        let ledger = testbed.operator.ledger.clone().with_patience(Duration::from_secs(2));
+        Ok(ledger.head().await.err())
+    };
+    eventually("no majority serves", refuses).await?;
+
+    lose_ledger(&mut testbed)?;
+    let (file, gateway) = (testbed.scratch("ledger-0/ledger.redb"), testbed.gateways()[0].clone());
+    restore(&mut testbed, &file, &[&"--gateway", &gateway], &[])?;
+    let asks = async || Ok(testbed.operator.ledger.check_code(lost.code).await.ok());
+    let state = eventually("the restored ledger answers", asks).await?;
+    assert!(matches!(state, CodeState::Funded { .. }), "{state:?}");
     Ok(())
 }

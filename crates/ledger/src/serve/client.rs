@@ -17,7 +17,7 @@ use quietmeter_shardmap::{Command, Version};
 use quietmeter_transport::{Identity, Role};
 
 use super::deposit::{check_code, deposit};
-use super::{notices, showing};
+use super::{notices, showing, witness};
 use crate::controller::liveness;
 use crate::copy::{Part, serve_part};
 use crate::disk::{Applied, Reading};
@@ -32,7 +32,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
         Request::SealingKeys(_) | Request::ReturnSealingKeys(_) => role == Role::Gateway,
-        Request::WatchNotices(_) => true,
+        Request::WatchNotices(_) | Request::Witness { .. } => true,
         Request::DiskMark(_) => role == Role::Store,
         Request::Payouts(question) => payouts::serve::is_allowed(role, question),
         Request::WatchMap(_) | Request::OfferNotices(_) => role != Role::Billing,
@@ -90,6 +90,7 @@ pub async fn answer(
         Request::Status => status(&node).await.map(|status| Success::Status(status.into())),
         Request::Change(command) => change_map(&node, &caller, command).await.map(Success::Changed),
         Request::WatchHeads(known) => watch_heads(&node, format, known).await,
+        Request::Witness { history, head } => witness::answer(&node, &caller, history, &head).await,
         Request::WatchNotices(known) => watch_notices(&node, known).await,
         Request::OfferNotices(chain) => notices::offer(&node, &chain).await.map(Success::Notices),
         Request::Switch { generation, at_once } => {

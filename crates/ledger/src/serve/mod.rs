@@ -6,6 +6,7 @@ mod marks;
 pub mod notices;
 mod peer;
 mod showing;
+mod witness;
 
 use std::future::ready;
 use std::sync::Arc;

@@ -1,0 +1,25 @@
+# A ledger that was put back from snapshots forked in silence
+
+Script: `ledger-snapshots-lose-deposits`. Found by a tester of the operator's tools.
+
+**How it showed.** All ledger machines went back to their disk snapshots while the gateways ran on. `status` was healthy, a confirmed deposit was gone,
+the next one got its index, and two roots were signed for one height.
+
+**Cause.** A starting node judges its disk only by its peers'. The gateways held the proof, a later signed head, and sent its contents with every watch,
+but a watcher that is ahead was simply told that there was no news.
+
+**Fix.** Twice a second, each gateway shows each ledger node its newest signed head. If a majority's state has not passed that head, the node halts until it is restarted, and says to restore.
+The gateways then still have the heads and tiles that the restore needs.
+
+- The head must be signed, or any stolen gateway could halt the ledger with a number.
+- After `--forget-later-heads` a gateway rightly holds heads that the ledger lacks. So the ledger answers a head that it has passed with the name of its history,
+  the gateway repeats that name, and only a head of the same history counts. A grace period after a restore was the first idea, but a gateway can be cut off for longer than any.
+- The halt is not written to the log. A wrong one would then need a restore to undo it.
+
+**Test.** `a_ledger_whose_disks_all_go_back_halts_and_is_restored_from_one_of_them`, seen to fail without the halt. The tests of `--forget-later-heads` show that a restore halts nothing.
+The script cannot pass as written, since it expects a halted node to answer on its billing port.
+
+**What is left.** If every gateway has restarted too, or no root, checkpoint or epoch came after the snapshot, no process holds anything that could show it.
+With a `root_interval` under half a second, a deposit can be published before a gateway is heard. The halt then comes after that one root.
+
+**Cost.** One more request in the ledger's format 3, and six small messages a second for each gateway with three ledger nodes. It is not on a call's path.
