@@ -11,8 +11,7 @@ itself a request, each later caller got the answer of the one before.
 whose handler ignores its body. So a DELETE with a body, and any body that begins with a word in capitals, is sent with `Connection: close` and its connection is not kept.
 Merely not keeping it would still let the backend run the second request unpaid. `close` goes on a line of its own, before `te`, since `http.server` compares the first such header whole.
 
-**What remains.** A JSON body that a POST handler leaves unread cannot be run, but still fails the next call. The gateway cannot see that, and the manual tells operators.
-`unread-post-fails-next-call` shows it, and is expected to fail.
+**What it left.** A JSON body that a POST handler left unread could not be run, but [still failed the next call](bug-unread-post-fails-next-call.md).
 
 **Tests.** `a_get_with_a_body_is_refused_unspent` and `a_body_that_may_be_left_unread_is_the_last_thing_on_its_connection`, in the gateway's `paid` tests.
 

@@ -24,6 +24,22 @@ pub(super) fn move_here(socket: &mut Socket) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether the peer has acknowledged every byte that was written, if the kernel will say.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no safe library asks this")]
+pub(super) fn is_all_acknowledged(socket: &TcpStream) -> Option<bool> {
+    use std::os::fd::AsRawFd;
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the descriptor is borrowed, and this request writes one `int` and nothing else (tcp(7)).
+    let result = unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    (result == 0).then_some(bytes == 0)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn is_all_acknowledged(_: &TcpStream) -> Option<bool> {
+    None
+}
+
 /// A socket that follows the task which reads it, so that its packets wake no other thread.
 pub struct Following {
     socket: Socket,

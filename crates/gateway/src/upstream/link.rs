@@ -82,8 +82,27 @@ enum Way {
 pub(crate) struct Sent {
     pub(super) server: Running,
     pub(super) line: Line,
-    /// No other request may follow it on its connection.
-    is_last: bool,
+    reuse: Reuse,
+}
+
+/// When another request may follow one in HTTP/1.1. Nothing on the wire shows whether a backend has
+/// read a body, and one that has not takes it for the start of the next caller's request.
+#[derive(Clone, Copy)]
+enum Reuse {
+    Always,
+    /// The body says what to do, so a backend that has done it has read it.
+    AfterSuccess,
+    Never,
+}
+
+impl Reuse {
+    fn after(body: &[u8], is_json: bool) -> Self {
+        match body {
+            [] => Self::Always,
+            _ if is_json => Self::AfterSuccess,
+            _ => Self::Never,
+        }
+    }
 }
 
 /// What has already failed for one call.
@@ -158,18 +177,21 @@ impl Kept {
             .find_map(|(mut wire, ..)| wire.is_quiet().then_some(Way::Own(wire)))
     }
 
-    /// Keeps the connection if its reply has arrived to the end.
+    /// Keeps the connection if both its request and its reply have been read to the end.
     pub fn put(&self, answer: BackendReply) -> BackendHead {
-        let (head, Sent { server, line, is_last }) = answer.into_parts();
-        if let (Line::Own(wire), false) = (line, is_last) {
-            let idle = &mut self.servers[server.0.number].lock().idle;
-            if head.keep_alive
-                && head.body.is_done()
-                && idle.len() < limits::POOLED_CONNECTIONS
-                && let Ok(descriptor) = self.descriptors.clone().try_acquire_owned()
-            {
-                idle.push_back((wire, Instant::now() + limits::POOLED_TIME, descriptor));
-            }
+        let (head, Sent { server, line, reuse }) = answer.into_parts();
+        let (Line::Own(wire), true) = (line, head.keep_alive && head.body.is_done()) else {
+            return head;
+        };
+        if let (Reuse::Never, _) | (Reuse::AfterSuccess, false) = (reuse, head.is_success()) {
+            wire.retire();
+            return head;
+        }
+        let idle = &mut self.servers[server.0.number].lock().idle;
+        if idle.len() < limits::POOLED_CONNECTIONS
+            && let Ok(descriptor) = self.descriptors.clone().try_acquire_owned()
+        {
+            idle.push_back((wire, Instant::now() + limits::POOLED_TIME, descriptor));
         }
         head
     }
@@ -214,18 +236,22 @@ impl Link {
             Way::Own(wire) => {
                 let is_last = may_pass_for_a_request(&head.method, body);
                 let head = backend.head(head, is_json, body.len(), is_last);
-                let written = write(wire, head, body).await;
-                written.map(|it| it.map(|(wire, is_whole)| (Line::Own(wire), is_last || !is_whole)))
+                let written = write(wire, head, body, &mut tried.is_sent).await;
+                let reuse = |is_whole: bool| match is_whole && !is_last {
+                    true => Reuse::after(body, is_json),
+                    false => Reuse::Never,
+                };
+                written.map(|it| it.map(|(wire, is_whole)| (Line::Own(wire), reuse(is_whole))))
             }
             Way::Shared(client) => {
                 let head = backend.fields(head, is_json, body.len());
                 Shared::ask(&client, &head, body, &mut tried.is_sent)
                     .await
-                    .map(|it| it.map(|it| (Line::Shared(it), false)))
+                    .map(|it| it.map(|it| (Line::Shared(it), Reuse::Always)))
             }
         };
         match line.inspect_err(|_| server.0.replied(None))? {
-            Some((line, is_last)) => return Ok(Some(Sent { server, line, is_last })),
+            Some((line, reuse)) => return Ok(Some(Sent { server, line, reuse })),
             None if was_kept => tried.kept_connection = true,
             None => {
                 server.0.replied(None);
@@ -245,12 +271,13 @@ fn may_pass_for_a_request(method: &str, body: &[u8]) -> bool {
     begins_with_a_method || (!body.is_empty() && matches!(method, "GET" | "DELETE"))
 }
 
-/// Writes a request, and says whether all of it left. `None` means that the backend closed before that,
-/// and said nothing. Once all has left, no close or reset shows that it has not run.
+/// Writes a request, and says whether all of it left. `None` means that the backend closed before it had
+/// all, and gave no answer. `is_sent` is set for the wait that shows this.
 async fn write(
     mut wire: Wire,
     mut start: Vec<u8>,
     body: &[u8],
+    is_sent: &mut bool,
 ) -> Result<Option<(Wire, bool)>, Fault> {
     let (early, rest) = body.split_at(body.len().min(limits::SMALL_BODY_BYTES));
     start.extend_from_slice(early);
@@ -260,7 +287,11 @@ async fn write(
         written = wire.write_request(rest, is_refusal).await;
     }
     match written {
-        Ok(is_whole) => Ok(Some((wire, is_whole))),
+        Ok(true) => {
+            *is_sent = true;
+            Ok((!has_crossed_a_close(&mut wire).await).then_some((wire, true)))
+        }
+        Ok(false) => Ok(Some((wire, false))),
         Err(Fault::TimedOut) => Err(Fault::TimedOut),
         // A backend that refuses a long body and closes has still sent a reply that is worth reading.
         Err(_) => {
@@ -268,6 +299,14 @@ async fn write(
             Ok((wire.unread() > 0).then_some((wire, false)))
         }
     }
+}
+
+/// A close that crosses a request comes within a round trip, so that need not be kept for longer.
+async fn has_crossed_a_close(wire: &mut Wire) -> bool {
+    let deadline = || Instant::now() + limits::CROSSING_TIME;
+    // Some servers send a 408 before they close an idle connection.
+    let closes = wire.fill(deadline()).await == Err(Fault::Closed) || wire.has_status(b"408");
+    closes && Box::pin(wire.was_written_too_late(deadline())).await
 }
 
 impl Sent {
@@ -292,7 +331,7 @@ impl Sent {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncReadExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
@@ -302,15 +341,22 @@ mod tests {
 
     /// Sends a body that is longer than the sockets hold, to a backend that does this.
     async fn send_to(backend: impl AsyncFnOnce(TcpStream)) -> Result<Option<Sent>, Fault> {
+        let ((link, socket), body) = (connected().await, vec![0; BYTES]);
+        tokio::join!(send(link, &body), backend(socket)).0
+    }
+
+    async fn send(link: Link, body: &[u8]) -> Result<Option<Sent>, Fault> {
+        let head = RequestHead::new("POST", "/", &[]).unwrap();
+        link.send_parts(None, &head, false, body, &mut Tried::default()).await
+    }
+
+    async fn connected() -> (Link, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = Backend::new(&format!("http://{}", listener.local_addr().unwrap()), None);
         let pools = Pools::new(vec![BackendPool::new("a", vec![server.unwrap()])]).unwrap();
         let server = pools.servers().next().unwrap();
         let link = Link::new(server.run(), server.backend.connect().await.unwrap());
-        let socket = listener.accept().await.unwrap().0;
-        let (head, body) = (RequestHead::new("POST", "/", &[]).unwrap(), vec![0; BYTES]);
-        let mut tried = Tried::default();
-        tokio::join!(link.send_parts(None, &head, false, &body, &mut tried), backend(socket)).0
+        (link, listener.accept().await.unwrap().0)
     }
 
     async fn read_all(mut socket: TcpStream) {
@@ -328,6 +374,30 @@ mod tests {
     async fn only_a_request_that_the_backend_cannot_have_read_is_missed() {
         assert!(matches!(send_to(async |socket| drop(socket)).await, Ok(None)));
         assert!(matches!(send_to(read_all).await, Ok(Some(_))));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_request_that_crosses_a_close_is_missed() {
+        for last_words in ["", "HTTP/1.1 408 Request Timeout\r\n\r\n"] {
+            let (link, mut socket) = connected().await;
+            socket.write_all(last_words.as_bytes()).await.unwrap();
+            drop(socket);
+            assert!(matches!(send(link, b"job").await, Ok(None)), "{last_words}");
+        }
+    }
+
+    /// Node.js runs a request that comes after `socket.end()`.
+    #[tokio::test]
+    async fn a_request_that_is_read_after_half_a_close_is_not_missed() {
+        let (link, mut socket) = connected().await;
+        socket.shutdown().await.unwrap();
+        let (sent, read) =
+            tokio::join!(
+                send(link, b"job"),
+                async move { socket.read(&mut [0; 999]).await.unwrap() }
+            );
+        assert!(matches!(sent, Ok(Some(_))) && read > 0);
     }
 
     #[tokio::test]

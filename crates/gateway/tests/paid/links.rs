@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
-use crate::client::{Call, raw, read_until, send_raw};
+use crate::client::{CHAT, Call, raw, read_until, send_raw};
 use crate::rig::*;
 use crate::script::*;
 
@@ -82,13 +82,50 @@ async fn a_body_that_may_be_left_unread_is_the_last_thing_on_its_connection() {
 }
 
 #[tokio::test]
+async fn a_connection_is_used_again_only_if_its_reply_shows_that_the_body_was_read() {
+    let stage = stage("http").await;
+    let chat = Call::post(CHAT, r#"{"model":"sim"}"#);
+    for (call, status, is_kept) in [
+        (Call::post("/echo", r#"{"job": 1}"#), "200", false),
+        (chat.clone(), "429", false),
+        (chat, "200", true),
+        (Call::post("/echo", ""), "429", true),
+    ] {
+        // A slow machine may take longer between two calls than a connection is kept.
+        let has_followed = async || {
+            let [first, next] = [call.clone(), Call::get("/jobs/1")].map(|it| stage.rig.pay(it));
+            let (_, mut socket) = tokio::join!(first.to(&stage.gateway), async {
+                let (mut socket, _) = stage.request().await;
+                socket.write_all(PONG.replace("200", status).as_bytes()).await.unwrap();
+                socket
+            });
+            let (reply, has_followed) = tokio::join!(next.to(&stage.gateway), async {
+                let has_followed = soon(socket.peek(&mut [0])).await.expect("no bare reset") > 0;
+                if has_followed {
+                    read_request(&mut socket).await;
+                } else {
+                    socket = stage.request().await.0;
+                }
+                socket.write_all(ok("text/plain", "").as_bytes()).await.unwrap();
+                drop(socket);
+                has_followed
+            });
+            assert_eq!(reply.status, 200);
+            has_followed
+        };
+        let has_followed = has_followed().await || has_followed().await || has_followed().await;
+        assert_eq!(has_followed, is_kept, "{status} {}", call.bytes());
+    }
+}
+
+#[tokio::test]
 async fn a_request_that_was_written_whole_is_neither_sent_nor_advised_again() {
     let Stage { rig, gateway, listener } = stage("http").await;
     let (runs, mut seen) = mpsc::unbounded_channel();
     tokio::spawn(async move {
         while let Ok((mut socket, _)) = listener.accept().await {
             let mut body = read_request(&mut socket).await;
-            if body == "warm" {
+            if body.is_empty() {
                 socket.write_all(PONG.as_bytes()).await.unwrap();
                 body = read_request(&mut socket).await;
             }
@@ -98,7 +135,7 @@ async fn a_request_that_was_written_whole_is_neither_sent_nor_advised_again() {
             abort(socket);
         }
     });
-    let calls = ["warm", "job"].map(|body| rig.pay(Call::post("/echo", body)));
+    let calls = ["", "job"].map(|body| rig.pay(Call::post("/echo", body)));
     assert_eq!(calls[0].to(&gateway).await.status, 200);
     let reply = calls[1].to(&gateway).await;
     assert_eq!((seen.try_recv().unwrap(), seen.try_recv().ok()), ("job".into(), None));

@@ -222,8 +222,9 @@ async fn a_request_that_crosses_a_close_runs_at_most_once_and_is_not_advised_aga
         }
     });
     let (mut caller, mut served) = (send_raw(&gateway, "").await, 0);
-    for _ in 0..200 {
-        caller.write_all(rig.pay(Call::post("/echo", "ping")).bytes().as_bytes()).await.unwrap();
+    // Only the connection of a call without a body is kept.
+    for body in [["ping"; 200], [""; 200]].concat() {
+        caller.write_all(rig.pay(Call::post("/echo", body)).bytes().as_bytes()).await.unwrap();
         let head = read_until(&mut caller, "\r\n\r\n").await;
         let is_served = head.starts_with("HTTP/1.1 200");
         assert!(is_served || head.contains("x-should-retry: false"), "{head}");

@@ -11,7 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::client::{CHAT, Call, Reply, connect_with_tls, raw, read_until, send_raw};
 use crate::rig::*;
-use crate::script::scripted;
+use crate::script::{read_request, scripted};
 
 #[tokio::test]
 async fn the_backend_learns_nothing_of_the_caller_nor_the_caller_of_the_key() {
@@ -62,13 +62,13 @@ async fn a_backend_connection_is_used_again_until_the_backend_closes_it() {
     let mut caller = TcpStream::connect(&gateway.address).await.unwrap();
     let mut kept = None;
     for round in 0..4 {
-        caller.write_all(rig.pay(Call::post("/echo", "ping")).bytes().as_bytes()).await.unwrap();
+        caller.write_all(rig.pay(Call::post("/echo", "")).bytes().as_bytes()).await.unwrap();
         // The pool lets go of a connection after a few seconds, which a loaded machine can take.
         let mut socket = match kept.take() {
             Some(old) if soon(TcpStream::peek(&old, &mut [0])).await.unwrap() == 1 => old,
             _ => soon(listener.accept()).await.unwrap().0,
         };
-        read_until(&mut socket, "ping").await;
+        read_request(&mut socket).await;
         // In round 2 the backend sends more than it declares, which no later caller may be given.
         let extra =
             if round == 2 { "HTTP/1.1 200 OK\r\ncontent-length: 4\r\n\r\nevil" } else { "" };

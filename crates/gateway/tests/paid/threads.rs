@@ -45,10 +45,8 @@ async fn calls_gather_on_one_thread(
         round += 1;
         for (number, caller) in callers.iter_mut().enumerate() {
             let text = format!("<{round}, {number}>");
-            caller
-                .write_all(rig.pay(Call::post("/echo", &*text)).bytes().as_bytes())
-                .await
-                .unwrap();
+            let call = Call::post("/rpc", serde_json::json!({"id": text, "method": "sim_ping"}));
+            caller.write_all(rig.pay(call).bytes().as_bytes()).await.unwrap();
             assert!(read_until(caller, &text).await.starts_with("HTTP/1.1 200"));
         }
         open.load(Relaxed) == 1
