@@ -1,6 +1,6 @@
 # A caller could read the backend's key
 
-Scripts: `key-shows-in-pieces` and `key-escapes-mask`. The first was found by the first independent check of 0.3.0, and the second by a later tester. Both were models.
+Scripts: `key-shows-in-pieces`, `key-escapes-mask` and `key-shows-in-html`. The first was found by the first independent check of 0.3.0, and the others by later testers. All were models.
 
 **How it showed.** On a route that repeats a caller's text, the end of a piece was held back only if it spelled the start of the key, which gave the key away a letter at a time.
 And an error that quoted a base64 key passed unmasked when a JSON writer had escaped its `/`, `+` or `=`.
@@ -10,6 +10,9 @@ And an error that quoted a base64 key passed unmasked when a JSON writer had esc
 **Fix.** The last word of a piece is held back whatever it spells, up to a length that is rounded so as not to show the key's. A word is a run of a bearer token's characters and of those that begin an
 escape, or of any visible ones if the key has others. So lines and JSON documents still pass at once. The search starts from the key's first letters and digits, and takes each mark of punctuation
 as it is or as JSON, a URL or HTML's numbers write it.
+
+**The first version listed spellings,** and so missed `&amp;`, `&#039;` and `%252F`: an HTML error page gave away a key with an `&`. The search now undoes escapes in place of listing them, up to three layers of any kind,
+and lets an entity's name stand for any mark. It follows every reading, since a key may itself hold `%25`. The test's new spellings were seen to fail before.
 
 **Considered and dropped.** Releasing the word after a pause would let out the start of a key that a slow backend splits. Comparing only the key's first letters would give those away.
 

@@ -2,14 +2,14 @@
 
 use memchr::memmem::Finder;
 
+use super::spelling::spelled_length;
+
 /// A shorter key, such as `none`, also turns up in honest answers, which must arrive intact.
 const UNMISTAKABLE_BYTES: usize = 12;
 /// The most that is held back is a multiple of this, and so does not give away the key's length.
 const HELD_BYTES: usize = 1024;
-/// JSON that quotes JSON doubles each backslash.
-const BACKSLASHES: usize = 4;
-/// The longest way to write one character.
-const SPELLING_BYTES: usize = BACKSLASHES + "u002b".len();
+/// The most that a character of an escaped key takes, on average. Letters and digits take one.
+const SPELLING_BYTES: usize = 9;
 
 pub struct Mask(Option<Key>);
 
@@ -75,38 +75,12 @@ fn is_in_tokens(byte: &u8) -> bool {
 /// Overwrites each `start` that some spelling of `rest` follows.
 fn overwrite(mut bytes: &mut [u8], start: &Finder, rest: &[u8]) {
     while let Some(at) = start.find(bytes) {
-        let left = after_spelling(&bytes[at + start.needle().len()..], rest).map(<[u8]>::len);
-        let end = left.map_or(at + 1, |left| bytes.len() - left);
-        if left.is_some() {
+        let middle = at + start.needle().len();
+        let end = spelled_length(&bytes[middle..], rest).map(|length| middle + length);
+        if let Some(end) = end {
             bytes[at..end].fill(b'*');
         }
-        bytes = &mut bytes[end..];
-    }
-}
-
-/// What follows `wanted`, if `text` begins with it, either as it is or with escapes.
-fn after_spelling<'a>(text: &'a [u8], wanted: &[u8]) -> Option<&'a [u8]> {
-    let escaped = wanted.iter().try_fold(text, |text, &byte| {
-        after_escape(text, byte).or_else(|| text.strip_prefix(&[byte]))
-    });
-    escaped.or_else(|| text.strip_prefix(wanted))
-}
-
-/// What follows an escape of `byte`, if `text` begins with one.
-fn after_escape(text: &[u8], byte: u8) -> Option<&[u8]> {
-    let after = |skipped: usize, escape: &str| {
-        let (found, rest) = text[skipped..].split_at_checked(escape.len())?;
-        found.eq_ignore_ascii_case(escape.as_bytes()).then_some(rest)
-    };
-    match text.first().filter(|_| !byte.is_ascii_alphanumeric())? {
-        b'\\' => {
-            let count = text.iter().take(BACKSLASHES).take_while(|it| **it == b'\\').count();
-            let skipped = if byte == b'\\' { 1 } else { count };
-            after(count, &format!("u{byte:04x}")).or_else(|| text[skipped..].strip_prefix(&[byte]))
-        }
-        b'%' => after(0, &format!("%{byte:02x}")),
-        b'&' => after(0, &format!("&#{byte};")).or_else(|| after(0, &format!("&#x{byte:02x};"))),
-        _ => None,
+        bytes = &mut bytes[end.unwrap_or(at + 1)..];
     }
 }
 
@@ -140,7 +114,7 @@ mod tests {
 
     #[test]
     fn so_is_a_key_whose_punctuation_is_escaped() {
-        for key in ["q8Zr/Tn4+Wm1xKd0=", "/8Zr/Tn4+Wm1xKd0="] {
+        for key in ["q8Zr/Tn4+Wm1xKd0=", "/8Zr/Tn4+Wm1xKd0=", r"q8Zr/&lt;+%25\\'&="] {
             for (plain, escape) in [
                 ("/", r"\/"),
                 ("/", r"\\\/"),
@@ -149,6 +123,15 @@ mod tests {
                 ("+", "%2b"),
                 ("/", "&#x2F;"),
                 ("=", "&#61;"),
+                ("&", "&amp;"),
+                ("&", r"\u0026amp;"),
+                ("'", "&#039;"),
+                ("'", r"\x27"),
+                ("+", "&plus;"),
+                ("+", r"\\\\u002b"),
+                ("/", "%252F"),
+                ("/", "%5C%2F"),
+                ("=", "&amp;#x003D;"),
             ] {
                 let text = format!("a {} z\n", key.replace(plain, escape));
                 for step in 1..text.len() {

@@ -7,6 +7,7 @@ mod mask;
 mod pool;
 mod reply;
 mod server;
+mod spelling;
 mod unpack;
 
 pub use backend::Backend;

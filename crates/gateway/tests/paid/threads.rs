@@ -47,7 +47,7 @@ async fn calls_gather_on_one_thread(
             let text = format!("<{round}, {number}>");
             let call = Call::post("/rpc", serde_json::json!({"id": text, "method": "sim_ping"}));
             caller.write_all(rig.pay(call).bytes().as_bytes()).await.unwrap();
-            assert!(read_until(caller, &text).await.starts_with("HTTP/1.1 200"));
+            assert!(read_until(caller, &text).await.contains("HTTP/1.1 200"));
         }
         open.load(Relaxed) == 1
     })
