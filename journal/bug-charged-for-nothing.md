@@ -10,7 +10,6 @@ Scripts: `charged-for-nothing`, `rpc-long-reply-charges-all`, `rpc-stream-skips-
 
 **Tests.** In the gateway, `each_call_that_is_turned_away_is_taken_off_however_the_reply_comes`, `only_the_backends_own_error_makes_a_job_free` and `json_that_an_orderly_close_cuts_is_the_backends_failure`.
 
-**Cost.** Long JSON-RPC replies are walked, and a wallet's lane is busy until such a reply, or any JSON document, has ended. A caller that takes no trailers still gets its ticket ahead of an event stream or of more than 16 MiB, and pays in full.
-`rpc-stream-without-trailers-charged` shows that, and is expected to fail.
+**Cost.** Long JSON-RPC replies are walked, and a wallet's lane is busy until such a reply, or any JSON document, has ended. At first a caller that takes no trailers [still paid in full](bug-chunked-estimate-not-marked.md) for an event stream.
 
 **What was set aside.** Searching only replies labelled as JSON would lose the reports of servers that label theirs as text, as Go's does by default. Taking any late error for failure would let a caller put one bad item last in a list.

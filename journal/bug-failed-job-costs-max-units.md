@@ -12,4 +12,4 @@ Scripts: `failed-job-costs-max-units`, `reported-units-cost-max`. Found by a tes
 
 **Cost.** Where a backend reports nothing and the request fixes nothing, more jobs go for the base fee. `units_missing` counts them.
 
-**What is left.** A stream that fails in words that the meter does not know and then sends `[DONE]` costs the reserve. So does a film with no report that an orderly close cuts short.
+**What it left.** [Failures in unknown words](bug-unknown-failure-costs-max-units.md), and [errors and work that its list of names mistook](bug-work-after-error-is-free.md).

@@ -14,5 +14,4 @@ Scripts: `free-transcription`, `units-left-out`, `invalid-report-is-free`, `list
 
 **What was set aside.** Charging the reserve every time would bill five seconds of speech as an hour. Refusing a request without the field would break backends that report in a header, and refusing `[600]` would break a list of one id.
 
-**What is left.** An event stream with neither a report nor a sign of its end still costs the base fee, since a backend that died behind a proxy looks the same. A guess is not marked on a reply that is neither JSON nor events and comes in chunks or over HTTP/2, which needs a second trailer.
-`unmarked-stream-is-free` and `chunked-estimate-not-marked` show these, and are expected to fail.
+**What is left.** An event stream with neither a report nor a sign of its end still costs the base fee, since a backend that died behind a proxy looks the same. [No rule can mend that](bug-unknown-failure-costs-max-units.md). A guess on a chunked reply [was marked later](bug-chunked-estimate-not-marked.md).

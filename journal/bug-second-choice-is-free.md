@@ -10,4 +10,13 @@ Script: `second-choice-is-free`. Found by a tester of the meter's fixes, a model
 
 **Tests.** In the meter, `counts_at_each_finish_are_added_up_where_they_cannot_be_the_whole_calls`, and `running_counts_are_kept_for_each_choice` with its old input beside the new.
 
-**Still open.** 100 events and then 200 tokens at each of two finishes are the same bytes from a server that repeats the call's total, at two tokens an event, and from one that counts each choice, at four. Adding them would bill the first server's callers twice, so they are billed once and marked as an estimate. The script's first case expects the sum, and still fails. An operator with the second kind of server sets `max_choices = 1`.
+**The harder half.** 100 events and then 200 tokens at each of two finishes are the same bytes from a server that repeats the call's total, at two tokens an event, and from one that counts each choice, at four. No rule that reads one stream can bill both rightly. Two things tell more.
+
+- A choice that stopped for its length, with a count of just its cap, has that count to itself. This is the easiest way for a caller to get equal counts.
+- A server counts one way. The gateway notes for an hour that a server's counts for a model have fallen or lagged, which a total cannot do, and then adds up unclear ones too. Counts that match the events as a total wipe the note. It holds no more than a model's name and a time, in memory.
+
+`equal_counts_are_added_up_while_their_model_is_known_to_count_each_choice` shows both, and was seen to fail without them.
+
+**Set aside.** Weighing the text: a caller can choose text that weighs little, and padding that weighs much would bill an honest caller twice.
+
+**Cost.** Until a gateway has seen one telling call, unclear counts are billed once and marked as an estimate. A server that changes its way of counting can overbill such calls for up to an hour.

@@ -2,11 +2,11 @@
 
 use std::ops::ControlFlow;
 
-use crate::choices::Choices;
+use crate::choices::{Choices, Counting};
 use crate::dialect::{End, Meaning, chat};
 use crate::events::{Event, Splitter, without_mark};
 use crate::guess::Span;
-use crate::notice::{is_only_a_notice, is_page};
+use crate::notice::{is_only_a_notice, is_page, may_be_a_notice};
 use crate::tariff::{Terms, is_one_object};
 use crate::usage::{Carrier, Report};
 use crate::{Basis, Charge, HangUp, Tariff, limits, scan};
@@ -180,6 +180,17 @@ impl StreamMeter {
         }
     }
 
+    /// What a whole stream has shown of its counts, if those beside its choices were all that it had.
+    pub fn counting(&self) -> Option<Counting> {
+        self.tally.choices.counting.filter(|_| self.has_ended() && !self.tally.is_final)
+    }
+
+    /// Takes counts that are [`Counting::Unclear`] for each choice's own.
+    pub fn add_up_choices(&mut self) {
+        self.tally.report.output = self.tally.report.output.max(Some(self.tally.choices.sum()));
+        self.tally.choices.may_be_apart = true;
+    }
+
     /// Whether the backend's report covers all its output, and leaves no rate in doubt.
     fn is_counted(&self) -> bool {
         let Tally { report, events, uncounted, is_final, .. } = self.tally;
@@ -268,7 +279,9 @@ impl Tally {
         let body = if event.data.is_empty() { event.bytes } else { &event.data };
         // Text that goes on and on is an answer.
         let goes_on = self.all_events > self.own_events && !body.starts_with(b"{");
-        self.ends_in_notice = !goes_on && meaning.end.is_none() && is_only_a_notice(body);
+        let is_among_first = meaning.is_foreign && self.all_events - self.own_events < 2;
+        let is_notice = if is_among_first { may_be_a_notice } else { is_only_a_notice };
+        self.ends_in_notice = !goes_on && meaning.end.is_none() && is_notice(body);
         self.has_foreign_answer |= meaning.is_foreign && !self.ends_in_notice;
     }
 
@@ -324,7 +337,8 @@ impl Tally {
         if let (Some(choice), Some(output)) = (carrier.choice, report.output)
             && terms.choices > 1
         {
-            report.output = Some(self.choices.total(choice, output, meaning, self.events));
+            let cap = terms.output_bound / terms.choices;
+            report.output = Some(self.choices.total(choice, output, meaning, self.events, cap));
         }
         let asks_to_run = terms.added.running_usage || terms.added.running_timings;
         self.looks_final = self.report == Report::default()

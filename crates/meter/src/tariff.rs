@@ -4,7 +4,7 @@ use quietmeter_protocol::Money;
 
 use crate::dialect::Dialect;
 use crate::events::without_mark;
-use crate::notice::is_only_a_notice;
+use crate::notice::may_be_a_notice;
 use crate::rates::Schedule;
 use crate::table::{OnHangUp, Unreported};
 use crate::units::{self, UnitTerms};
@@ -340,7 +340,7 @@ impl Tariff {
         match self.reported(reply.report).filter(|_| !is_blank) {
             Some(charge) => charge,
             None if reply.report.output > Some(0) => self.unreported(reply.report, 0),
-            None if is_only_a_notice(json) && output() == 0 => self.failed(),
+            None if may_be_a_notice(json) && output() == 0 => self.failed(),
             None => self.unreported(reply.report, output()),
         }
     }

@@ -3,7 +3,7 @@
 use quietmeter_protocol::Money;
 
 use crate::dialect::media::Media;
-use crate::notice::{NOTICE_BYTES, is_of_an_error, is_page};
+use crate::notice::{NOTICE_BYTES, is_of_an_error, is_only_a_notice, is_page};
 use crate::outcome::Outcome;
 use crate::reply::Label;
 use crate::settings::Settings;
@@ -332,9 +332,26 @@ impl UnitMeter {
         let items = found.items.map(|items| Report::Of(Units::whole(items)));
         let report = [Report::read(trailer)].into_iter().chain(in_json).chain(items);
         match report.fold(self.header, Report::or) {
-            Report::Missing if found.outcome.ends_in_error() => self.tariff.failed(),
+            Report::Missing if found.outcome.ends_in_error() || self.is_notice() => {
+                self.tariff.failed()
+            }
             report => self.terms.charge(self.tariff.fixed, report),
         }
+    }
+
+    /// Whether a notice or a web page has come in place of images or speech. Any other job may
+    /// truly answer with either.
+    fn is_notice(&self) -> bool {
+        let Media { counts_items, is_counted_by_request, .. } = *self.terms.media();
+        let is_notice = || self.start.len() <= NOTICE_BYTES && is_only_a_notice(&self.start);
+        (counts_items || is_counted_by_request)
+            && self.label != Label::Media
+            && match self.start.first() {
+                None => false,
+                Some(b'<') => is_page(&self.start),
+                Some(b'{') => is_notice(),
+                Some(_) => counts_items && !self.found.outcome.has_documents() && is_notice(),
+            }
     }
 
     /// Whether this `charge` leaves the work unpaid, in a way that a caller can bring about.
@@ -361,7 +378,7 @@ impl UnitMeter {
             Label::Other if !has_documents && !outcome.has_events => {
                 self.start.len() > NOTICE_BYTES
             }
-            Label::Other | Label::Stream => outcome.has_ended,
+            Label::Other | Label::Stream => outcome.has_ended_well(),
         };
         match self.falls_short(charge) {
             true if outcome.is_in_doubt || (self.label != Label::Media && is_page(&self.start)) => {

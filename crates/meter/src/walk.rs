@@ -6,10 +6,10 @@
 use memchr::{memchr, memchr3};
 
 /// A longer key, number or string is cut, and then equals nothing that is looked for.
-const TOKEN_BYTES: usize = 128;
+pub(crate) const TOKEN_BYTES: usize = 128;
 /// Values that lie deeper are not reported.
 pub(crate) const DEPTH: usize = 16;
-/// In place of a pointer, for the start of a line that holds no JSON.
+/// In place of a pointer, for the start of a line that holds no JSON. An empty one ends an event.
 pub(crate) const LINE: &[u8] = b"line";
 /// How the lines of an event stream begin.
 const FIELDS: [&[u8]; 5] = [b":", b"data:", b"event:", b"id:", b"retry:"];
@@ -34,6 +34,8 @@ pub(crate) struct Walker {
     place: Place,
     /// How many documents have begun.
     documents: u64,
+    /// A line has ended, and nothing has come since.
+    is_after_line: bool,
     /// Something has come that is neither a document nor a line of an event stream.
     pub has_other_text: bool,
 }
@@ -69,7 +71,7 @@ impl Walker {
                 (Place::Skipping, b'\n') => {
                     found(self.documents, LINE, Value::Scalar(&self.token));
                     self.token.clear();
-                    self.place = Place::Between;
+                    (self.place, self.is_after_line) = (Place::Between, true);
                 }
                 (Place::Skipping, _) => {
                     let line = memchr(b'\n', bytes).unwrap_or(bytes.len());
@@ -103,6 +105,10 @@ impl Walker {
 
     /// Before a document there may be white space, a byte order mark and an event's `data:`.
     fn outside(&mut self, byte: u8, found: &mut impl FnMut(u64, &[u8], Value)) {
+        if byte == b'\n' && self.is_after_line {
+            found(self.documents, LINE, Value::Scalar(b""));
+        }
+        self.is_after_line = byte == b'\n' || (byte == b'\r' && self.is_after_line);
         match byte {
             b'{' | b'[' if matches!(&*self.token, b"" | b"data:") => {
                 self.token.clear();

@@ -220,6 +220,21 @@ async fn each_report_is_charged_and_counted_and_a_hang_up_reads_on_to_it() -> Re
 }
 
 #[tokio::test]
+async fn a_guess_is_marked_though_its_reply_has_no_length() -> Result<()> {
+    let rig = Rig::start().await?;
+    for app in rig.apps(Default::default()).await? {
+        let (reply, rest) = begun(&[("content-type", "video/mp4")]);
+        let (_, mut reply) = rig.exchange(app.to("/work"), "", reply).await?;
+        assert_eq!(first_piece(&mut reply).await?, "first");
+        drop(rest);
+        reply.collect().await?;
+        assert_eq!(app.charges(1).await?, [FEE + 100 * UNIT]);
+        assert!(app.0.history().await?.iter().any(|entry| entry.estimated));
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn speech_with_a_length_reaches_the_app_before_the_backend_has_sent_it_all() -> Result<()> {
     let rig = Rig::start().await?;
     for app in rig.apps(Default::default()).await? {

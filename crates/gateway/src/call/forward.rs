@@ -14,7 +14,7 @@ use quietmeter_protocol::api::{
 use tokio::time::{sleep_until, timeout_at};
 
 use super::refunds::Payment;
-use crate::front::{Caller, Ending, ReplyHead};
+use crate::front::{Caller, Ending, ReplyHead, Trailers};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
 use crate::refusal::{JSON, Refusal, WHOLE_ANSWER};
@@ -37,6 +37,7 @@ pub struct Forward<'a, C> {
 /// What the quote says about the reply.
 pub struct Expected {
     pub kind: Kind,
+    pub model: Option<Box<str>>,
     pub added_cap: Option<u64>,
     pub calls: Option<Box<Calls>>,
     pub unlisted_calls: Option<Box<UnlistedCalls>>,
@@ -76,7 +77,9 @@ impl<C: Caller> Forward<'_, C> {
             && head.status != 204
             && payment.tariff.is_stream(head.header("content-type").unwrap_or_default());
         match StreamMeter::new(payment.tariff) {
-            Some(meter) if is_stream => self.metered_stream(answer, meter, payment).await,
+            Some(meter) if is_stream => {
+                self.metered_stream(answer, meter, expected.model, payment).await
+            }
             _ => Box::pin(self.plain(answer, is_stream, expected, payment)).await,
         }
     }
@@ -217,7 +220,7 @@ impl<C: Caller> Forward<'_, C> {
         let ticket = payment.settle(charge);
         self.caller.begin(ReplyHead { status, headers, ticket: None }, Ending::Ticket);
         if self.caller.send(body).await.is_ok() {
-            self.caller.end(&[], ticket.await).await;
+            self.caller.end(&[], Trailers { ticket: ticket.await, is_estimate: false }).await;
         }
     }
 
@@ -235,7 +238,7 @@ impl<C: Caller> Forward<'_, C> {
             let unsure = answer.mask().answer(&mut held);
             if answer.is_done() {
                 self.kept.put(answer);
-                return self.caller.end(&held, None).await;
+                return self.caller.end(&held, Trailers::default()).await;
             }
             let rest = held.split_off(held.len() - unsure);
             if self.caller.send(&std::mem::replace(&mut held, rest)).await.is_err() {
@@ -248,7 +251,9 @@ impl<C: Caller> Forward<'_, C> {
             };
             match next {
                 Some(data) => self.append(&mut held, data).await,
-                None if deadline.is_some() => return self.caller.end(&held, None).await,
+                None if deadline.is_some() => {
+                    return self.caller.end(&held, Trailers::default()).await;
+                }
                 None => return,
             }
         }

@@ -210,7 +210,7 @@ async fn clear<'a>(
     }
     let till = gateway.stats.takings.of(model.as_deref());
     let (calls, unlisted_calls) = (calls.map(Box::new), unlisted_calls.map(Box::new));
-    let expected = Expected { kind, added_cap, calls, unlisted_calls, units_at };
+    let expected = Expected { kind, model, added_cap, calls, unlisted_calls, units_at };
     Ok(Some(Cleared { request, pool, descriptor, expected, tariff, till, claimed }))
 }
 

@@ -8,7 +8,7 @@ use quietmeter_protocol::api::{CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED,
 
 use super::forward::{Expected, Forward, Stop};
 use super::refunds::Payment;
-use crate::front::{Caller, Ending};
+use crate::front::{Caller, Ending, Trailers};
 use crate::http::header;
 use crate::limits;
 use crate::refusal::Refusal;
@@ -69,10 +69,11 @@ impl<C: Caller> Forward<'_, C> {
             is_short,
             is_json: label == Label::Json || (is_rpc && label != Label::Stream),
             is_events: is_stream,
-            // This caller looks for its ticket in the head.
-            known: meter.known().or((is_rpc && !takes_trailers).then(|| tariff.abandoned())),
+            known: meter.known(),
         });
-        let has_no_trailer = length.is_some() && !answer.has_trailers_to_come();
+        // A film that ends with its connection looks whole wherever it is cut.
+        let has_no_trailer = (length.is_some() && !answer.has_trailers_to_come())
+            || (label == Label::Media && answer.ends_with_its_connection());
         let enough = match shape {
             None => usize::MAX,
             _ if is_rpc && is_short => usize::MAX,
@@ -206,9 +207,10 @@ impl<C: Caller> Forward<'_, C> {
         };
         let ticket = payment.settle(charge);
         if is_whole && self.reads_on_until.is_none() {
-            let is_marked = shape.is_events && last_byte == Some(b'\n') && charge.is_estimate();
+            let is_estimate = charge.is_estimate();
+            let is_marked = shape.is_events && last_byte == Some(b'\n') && is_estimate;
             let mark = if is_marked { format!("{ESTIMATE_COMMENT}\n") } else { String::new() };
-            self.caller.end(mark.as_bytes(), ticket.await).await;
+            self.caller.end(mark.as_bytes(), Trailers { ticket: ticket.await, is_estimate }).await;
         }
     }
 

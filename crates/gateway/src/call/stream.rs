@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use super::forward::{Forward, Stop};
 use super::gather::{self, Gather};
 use super::refunds::Payment;
-use crate::front::{Caller, Ending};
+use crate::front::{Caller, Ending, Trailers};
 use crate::http::header;
 use crate::limits;
 use crate::refusal::Refusal;
@@ -72,6 +72,7 @@ impl<C: Caller> Forward<'_, C> {
         &mut self,
         mut answer: BackendReply,
         mut meter: StreamMeter,
+        model: Option<Box<str>>,
         payment: Payment<'_>,
     ) {
         // Under any other label, a wallet would not look for the ticket and the app would get it.
@@ -93,6 +94,9 @@ impl<C: Caller> Forward<'_, C> {
         if matches!(end, End::Broken(_)) {
             meter.broken();
             self.gateway.stats.refused(Code::BackendFailed);
+        }
+        if let Some(model) = model {
+            answer.habits().compare(model, &mut meter);
         }
         let (charge, events) = (meter.charge(), meter.all_events());
         let ticket = payment.settle(charge);
@@ -120,7 +124,9 @@ impl<C: Caller> Forward<'_, C> {
         ending.append(&mut last);
         let mut memory = self.holder.memory();
         memory.set(ending.capacity().saturating_sub(limits::UNCOUNTED_BYTES));
-        let Some(mut answer) = answer else { return self.caller.end(&ending, None).await };
+        let Some(mut answer) = answer else {
+            return self.caller.end(&ending, Trailers::default()).await;
+        };
         // By now the end of the body has usually arrived, and the connection can be used again.
         ending.extend(answer.reached().unwrap_or_default());
         let deadline = Instant::now() + limits::AFTER_LAST_EVENT_TIME;

@@ -2,11 +2,10 @@
 
 use std::io::Write;
 
-use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::time::Instant;
 
-use super::{Caller, Ending, ReplyHead, Upload};
+use super::{Caller, Ending, ReplyHead, Trailers, Upload};
 use crate::call::Context;
 use crate::http::{Body, Fault, RequestHead, Wire, push_header};
 use crate::limits;
@@ -256,14 +255,14 @@ impl Caller for Connection {
         self.flush().await
     }
 
-    async fn end(&mut self, piece: &[u8], trailer: Option<RefundTicket>) {
+    async fn end(&mut self, piece: &[u8], trailers: Trailers) {
         if self.queue_piece(piece).await.is_err() {
             return;
         }
         if self.takes_chunks && self.takes_body {
             self.queued.extend_from_slice(b"0\r\n");
-            if let Some(ticket) = trailer {
-                push_header(&mut self.queued, REFUND_HEADER, ticket.to_string());
+            for (name, value) in trailers.fields() {
+                push_header(&mut self.queued, &name, value);
             }
             self.queued.extend_from_slice(b"\r\n");
         }

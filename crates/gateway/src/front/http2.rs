@@ -2,11 +2,10 @@
 
 use futures_util::FutureExt;
 use quietmeter_mux::{Fields, Room, Stream};
-use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Caller, Ending, ReplyHead, Upload};
+use super::{Caller, Ending, ReplyHead, Trailers, Upload};
 use crate::call::Context;
 use crate::http::{Fault, RequestHead, Wire, as_headers, takes_trailers};
 use crate::limits;
@@ -123,7 +122,7 @@ impl Caller for Exchange {
 
     async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {
         self.begin(head, Ending::Plain);
-        self.end(body, None).await;
+        self.end(body, Trailers::default()).await;
     }
 
     fn begin(&mut self, head: ReplyHead<'_>, _: Ending) {
@@ -142,9 +141,10 @@ impl Caller for Exchange {
         self.write(piece, false).await
     }
 
-    async fn end(&mut self, piece: &[u8], trailer: Option<RefundTicket>) {
-        if let (Ok(()), Some(ticket)) = (self.write(piece, trailer.is_none()).await, trailer) {
-            _ = self.stream.send_fields([(REFUND_HEADER, ticket.to_string().as_bytes())], true);
+    async fn end(&mut self, piece: &[u8], trailers: Trailers) {
+        let fields = trailers.fields();
+        if self.write(piece, fields.is_empty()).await.is_ok() && !fields.is_empty() {
+            _ = self.stream.send_fields(fields.iter().map(|(name, it)| (&**name, &**it)), true);
         }
     }
 }

@@ -13,7 +13,7 @@ mod tls;
 mod workers;
 
 use quietmeter_protocol::RefundTicket;
-use quietmeter_protocol::api::SEALED_PATH;
+use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED, REFUND_HEADER, SEALED_PATH};
 use quietmeter_seal::sealed_limit;
 use tokio::time::Instant;
 
@@ -22,7 +22,7 @@ pub use opener::Opener;
 pub use tls::PublicTls;
 
 use crate::call::{self, Context};
-use crate::http::{Fault, Header, RequestHead};
+use crate::http::{Fault, Header, RequestHead, header};
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
 use crate::load::unjudged::InLine;
@@ -55,6 +55,23 @@ pub enum Ending {
     Ticket,
 }
 
+/// What a reply says after its body.
+#[derive(Clone, Copy, Default)]
+pub struct Trailers {
+    pub ticket: Option<RefundTicket>,
+    /// The charge is an estimate, which the head was too early to say.
+    pub is_estimate: bool,
+}
+
+impl Trailers {
+    fn fields(self) -> Vec<Header> {
+        let mark = self.is_estimate.then_some(header(CHARGE_HEADER, ESTIMATED));
+        let ticket =
+            self.ticket.map(|it| (REFUND_HEADER.into(), it.to_string().into_bytes().into()));
+        mark.into_iter().chain(ticket).collect()
+    }
+}
+
 /// Where one request's reply goes: either [`Caller::reply`], or [`Caller::begin`], any number of
 /// [`Caller::send`] and then [`Caller::end`]. A reply that is begun and not ended reaches the caller
 /// as a broken one.
@@ -78,11 +95,7 @@ pub trait Caller: Send {
     fn send(&mut self, piece: &[u8]) -> impl Future<Output = Result<(), Fault>> + Send;
 
     /// Sends the last piece.
-    fn end(
-        &mut self,
-        piece: &[u8],
-        trailer: Option<RefundTicket>,
-    ) -> impl Future<Output = ()> + Send;
+    fn end(&mut self, piece: &[u8], trailers: Trailers) -> impl Future<Output = ()> + Send;
 }
 
 /// A caller whose request has a body still to be read.

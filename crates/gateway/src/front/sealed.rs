@@ -2,12 +2,11 @@
 //!
 //! The outer request may have come by any front. Nothing of it but its body is looked at.
 
-use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{Code, REFUND_HEADER, SEALED_REPLY_TYPE};
 use quietmeter_seal::{Error, ReplyWriter, key_id};
 
 use super::opener::Unsealed;
-use super::{Caller, Ending, ReplyHead, Request, TOO_LARGE};
+use super::{Caller, Ending, ReplyHead, Request, TOO_LARGE, Trailers};
 use crate::call::{self, Context};
 use crate::http::{Fault, Header, RequestHead, header, takes_trailers};
 use crate::limits;
@@ -138,9 +137,9 @@ impl<C: Caller> Sealed<'_, C> {
         self.writer().head(head.status, headers.chain(ticket.as_deref().map(ticket_field)));
     }
 
-    fn last_bytes(&mut self, piece: &[u8], trailer: Option<RefundTicket>) -> Vec<u8> {
+    fn last_bytes(&mut self, piece: &[u8], trailers: Trailers) -> Vec<u8> {
         let writer = self.writer.take().expect("a request has one reply");
-        writer.end(piece, trailer.map(|ticket| ticket.to_string()).as_deref().map(ticket_field))
+        writer.end(piece, trailers.fields().iter().map(|(name, value)| (&**name, &**value)))
     }
 }
 
@@ -167,7 +166,7 @@ impl<C: Caller> Caller for Sealed<'_, C> {
         let (early, last) = body.split_at(body.len().saturating_sub(limits::SEALED_PIECE_BYTES));
         self.begin(head, Ending::Plain);
         if early.is_empty() || self.send(early).await.is_ok() {
-            self.end(last, None).await;
+            self.end(last, Trailers::default()).await;
         }
     }
 
@@ -192,9 +191,9 @@ impl<C: Caller> Caller for Sealed<'_, C> {
         }
     }
 
-    async fn end(&mut self, piece: &[u8], trailer: Option<RefundTicket>) {
-        let sealed = self.last_bytes(if self.takes_body { piece } else { &[] }, trailer);
+    async fn end(&mut self, piece: &[u8], trailers: Trailers) {
+        let sealed = self.last_bytes(if self.takes_body { piece } else { &[] }, trailers);
         let _waiting = self.count(&sealed);
-        self.outer.end(&sealed, None).await;
+        self.outer.end(&sealed, Trailers::default()).await;
     }
 }

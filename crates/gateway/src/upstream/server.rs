@@ -11,6 +11,7 @@ use rustix::io::Errno;
 use tokio::time::{sleep, timeout};
 
 use super::backend::Connection;
+use super::habits::Habits;
 use super::link::{Link, Tried};
 use super::{Backend, BackendPool};
 use crate::call::models;
@@ -21,6 +22,7 @@ pub struct Server {
     pub backend: Backend,
     /// Its place among the servers of all pools.
     pub number: usize,
+    pub(super) habits: Habits,
     health: Option<String>,
     check_period: Duration,
     running: AtomicUsize,
@@ -52,6 +54,7 @@ impl Server {
             is_multiplexed: backend.is_h2c.into(),
             backend,
             number,
+            habits: Habits::default(),
             health: pool.health.clone(),
             check_period: pool.check_period,
             running: 0.into(),

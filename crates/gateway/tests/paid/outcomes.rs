@@ -33,6 +33,12 @@ fn failing(id: impl Into<Value>, code: i32) -> Value {
     json!({"id": id.into(), "error": {"code": code}})
 }
 
+/// It is too long to have arrived when its head leaves.
+fn chunked_film() -> String {
+    let head = "HTTP/1.1 200 OK\r\ncontent-type: video/mp4\r\ntransfer-encoding: chunked";
+    format!("{head}\r\n\r\n200000\r\n{}\r\n0\r\n\r\n", "a".repeat(0x200000))
+}
+
 impl Stage {
     /// The backend sends `rest` once the caller has seen `first`. Returns what the caller got after
     /// that, framing included, and the charge.
@@ -127,6 +133,7 @@ async fn an_answer_that_cannot_be_paid_for_is_withheld() {
     let uncapped = post("/v1/completions", json!({"model": "sim", "max_tokens": 0}));
     for (call, reply) in [
         (post("/work", json!({})), film.to_owned()),
+        (post("/work", json!({})), ok("video/mp4", "a".repeat(2 << 20))),
         (post("/work", json!({})), ok(JSON, json!({"text": "a"}))),
         (post("/work", json!({})), ok(JSON, json!({"used": "60.0s"}))),
         (post("/work", json!({"n": [60]})), ok(JSON, json!({"used": 60}))),
@@ -142,9 +149,8 @@ async fn an_answer_that_cannot_be_paid_for_is_withheld() {
 #[tokio::test]
 async fn a_finished_reply_that_has_passed_unreported_costs_its_reserve() {
     let stage = Stage::start(ROUTES).await;
-    for (label, rest, units) in
-        [("video/mp4", "", 100), (EVENTS, "data: [DONE]\n\n", 100), (EVENTS, "", 0)]
-    {
+    assert_eq!(stage.charge(post("/work", json!({})), chunked_film()).await, BASE_FEE + 100 * UNIT);
+    for (label, rest, units) in [(EVENTS, "data: [DONE]\n\n", 100), (EVENTS, "", 0)] {
         let (_, charge) = stage.in_two(post("/work", json!({})), label, &event("{}"), rest).await;
         assert_eq!(charge, BASE_FEE + units * UNIT, "{label} {rest}");
     }
@@ -159,6 +165,11 @@ async fn units_that_were_not_reported_are_marked_as_an_estimate() {
         let (got, _) = stage.exchange(call.clone(), reply).await;
         assert!(got.headers.contains_key("quietmeter-charge"));
     }
+    let (got, _) = stage.exchange(call.clone(), chunked_film()).await;
+    assert_eq!(got.trailers["quietmeter-charge"], "estimated");
+    let reported = chunked_film().replace("\r\n0\r\n", "\r\n0\r\nquietmeter-units: 2\r\n");
+    let (got, _) = stage.exchange(call.clone(), reported).await;
+    assert!(![got.headers, got.trailers].iter().any(|it| it.contains_key("quietmeter-charge")));
     let (seen, _) = stage.in_two(call, EVENTS, &event("{}"), "").await;
     assert!(seen.contains(": quietmeter-charge estimated\n"));
 }
@@ -212,4 +223,44 @@ async fn each_call_that_is_turned_away_is_taken_off_however_the_reply_comes() {
     let (reply, _) = stage.exchange(batch, ok(EVENTS, event(served(1)))).await;
     assert!(reply.body.contains("-32601") && reply.body.contains("result"), "{}", reply.body);
     assert_eq!(stage.rig.charge(&reply), BASE_FEE + UNIT);
+}
+
+#[tokio::test]
+async fn a_caller_that_asks_for_no_trailers_pays_for_no_call_that_is_turned_away() {
+    let (stage, log) = (Stage::start("").await, event(json!({"method": "log"})));
+    for (answer, cost) in [(failing(1, -32602), 0), (json!({"id": 1, "result": 1}), UNIT)] {
+        let call = Call::post("/rpc", rpc(1, "sim_work"));
+        let (seen, charge) = stage.in_two(call, EVENTS, &log, &event(answer)).await;
+        assert_eq!((charge, seen.contains("quietmeter-refund: ")), (BASE_FEE + cost, true));
+    }
+}
+
+#[tokio::test]
+async fn equal_counts_are_added_up_while_their_model_is_known_to_count_each_choice() {
+    let stage = Stage::start(
+        "[models.other]\ninput = '$1'\noutput = '$4'\ncontext_tokens = 9000\nmax_choices = 2",
+    )
+    .await;
+    let choice = |index: u64, reason: Option<&str>, tokens: Option<u64>| {
+        let usage = tokens.map(|it| json!({"prompt_tokens": 10, "completion_tokens": it}));
+        let delta = json!({"content": tokens.is_none().then_some("word")});
+        let choice = json!({"index": index, "delta": delta, "finish_reason": reason});
+        event(json!({"choices": [choice], "usage": usage}))
+    };
+    for (model, events_each, reason, tokens, due) in [
+        ("sim", 50, "stop", 200, 200),
+        // Each has used all of its cap.
+        ("sim", 50, "length", 300, 600),
+        ("sim", 200, "stop", 200, 400),
+        ("sim", 50, "stop", 200, 400),
+        ("other", 50, "stop", 200, 200),
+        ("sim", 100, "stop", 200, 200),
+        ("sim", 50, "stop", 200, 200),
+    ] {
+        let text = (choice(0, None, None) + &choice(1, None, None)).repeat(events_each);
+        let finishes = [0, 1].map(|index| choice(index, Some(reason), Some(tokens))).concat();
+        let call = post(CHAT, json!({"model": model, "n": 2, "stream": true, "max_tokens": 300}));
+        let charge = stage.charge(call, ok(EVENTS, text + &finishes + &event("[DONE]"))).await;
+        assert_eq!(charge, BASE_FEE + 10 * 1000 + due * 4000, "{model} {events_each} {reason}");
+    }
 }

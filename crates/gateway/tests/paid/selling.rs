@@ -67,6 +67,13 @@ async fn units_are_charged_from_a_header_a_trailer_or_the_json() {
             }
         }
     }
+    // With no valid report and no fixed units, whether it is withheld or has begun to pass.
+    let unreported = [header("-1"), trailer("-1"), json("-1"), event("-1"), ok("text/plain", "a")];
+    for (reply, te) in unreported.iter().flat_map(|it| [(it, "trailers"), (it, "none")]) {
+        let (got, _) = stage.exchange(work(None).with("te", te), reply).await;
+        assert_eq!(stage.rig.charge(&got), BASE_FEE, "{reply}");
+        assert!(!got.headers.contains_key(api::UNITS_HEADER));
+    }
     assert_eq!(stage.charge(work(Some(5)), ok("text/plain", "a")).await, BASE_FEE + 5 * UNIT);
     assert_eq!(stage.charge(work(Some(5)), header("5").replace("200", "500")).await, BASE_FEE);
 }

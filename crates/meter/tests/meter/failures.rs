@@ -28,12 +28,47 @@ fn a_job_that_fails_in_its_stream_costs_no_units() {
         data(json!({"object": "error", "message": "oom", "code": 500})),
         data(json!({"error": "oom", "job_id": "7"})),
         data(json!({"error": "oom"})) + &data(json!({"type": "job.done"})),
+        format!("event: error\n{}\n", "data: a line of a long trace\n".repeat(9)),
+        "event: error\n".to_owned() + &data(json!({"message": "oom", "retryable": true})),
+        "event: job.failed\n".to_owned() + &data(json!({"job": {"id": 7, "error": "oom"}})),
+        data(json!({"type": "error", "event_id": "e1", "error": "oom"})) + &data("bye"),
     ] {
         for (request, label) in [("{}", EVENTS), ("{}", "text/plain"), (r#"{"n":5}"#, EVENTS)] {
             let reply = format!("{STEP}{failure}{DONE}");
             assert_eq!(units(request, label, &reply), 0, "{request} {label} {reply}");
         }
     }
+}
+
+#[test]
+fn an_error_in_one_part_does_not_make_the_rest_of_the_work_free() {
+    let (text, error) = ("The text of one page.", "event: error\r\ndata: unreadable\r\n\r\n");
+    let last = data(json!({"type": "page.failed", "page": 99}));
+    for page in [
+        data(text),
+        data(json!({"message": text})),
+        data(json!({"message": {"content": text}})),
+        data(json!({"words": text})),
+    ] {
+        let pages = page.repeat(99);
+        assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{error}{pages}{DONE}")), 5, "{page}");
+        assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{pages}{last}{DONE}")), 5, "{page}");
+    }
+    assert_eq!(units(r#"{"n":5}"#, EVENTS, &(error.to_owned() + &data(text.repeat(99)))), 5);
+}
+
+#[test]
+fn a_notice_in_place_of_images_or_speech_costs_the_base_fee() {
+    for (path, request) in
+        [("/v1/images/generations", r#"{"n":2}"#), ("/v1/audio/speech", r#"{"input":"a"}"#)]
+    {
+        let tariff = tariff(path, request);
+        for notice in [r#"{"detail":"busy"}"#, r#"{"data":null}"#, "<html>Bad gateway</html>"] {
+            assert_eq!(tariff.whole(notice.as_bytes()), tariff.failed(), "{path} {notice}");
+        }
+        assert!(tariff.whole(br#"{"files":["https://a.example/1"]}"#).amount.nanos() > BASE_FEE);
+    }
+    assert_eq!(units(r#"{"n":5}"#, "application/json", r#"{"id":7,"status":"queued"}"#), 5);
 }
 
 #[test]
@@ -65,6 +100,30 @@ fn only_a_reply_with_no_sign_of_failure_costs_its_reserve() {
 }
 
 #[test]
+fn a_stream_that_closes_with_unknown_words_costs_no_units() {
+    let (running, word) = (data(json!({"phase": "running"})), |it| data(json!({"word": it})));
+    for (events, due) in [
+        (data(json!({"outcome": "gave up"})), 0),
+        (running.clone() + &data(json!({"phase": "dead", "job_id": "7a", "progress": 2})), 0),
+        (data(json!({"problem": {"why": "The GPU fell off the bus."}})), 0),
+        (data(json!({"status": "could not complete"})), 0),
+        (data(json!({"finished": false})), 0),
+        (data("gave up"), 0),
+        (data(json!({"status": "Completed"})), 100),
+        (data(json!({"done": true})), 100),
+        (data(json!({"note": "here it is", "film": "https://a.example/1.mp4"})), 100),
+        (data(json!({"text": "I gave up"})), 100),
+        (data(json!({"used": "60.0s"})), 100),
+        (word("gave") + &word("up"), 100),
+        (running.repeat(2), 100),
+    ] {
+        assert_eq!(units("{}", EVENTS, &format!("{STEP}{events}{DONE}")), due, "{events}");
+    }
+    let closing = format!("{STEP}{}{DONE}", data(json!({"outcome": "fine"})));
+    assert_eq!(units(r#"{"n":5}"#, EVENTS, &closing), 5);
+}
+
+#[test]
 fn a_report_counts_in_events_that_are_labelled_as_text() {
     let after = |first: &str| format!("{first}{STEP}{}{DONE}", data(json!({"used": 3})));
     for first in [": ping\n\n", "event: step\n", "id: 1\r\n", "retry: 9\n\n", "data: hello\n\n"] {
@@ -87,6 +146,9 @@ fn a_models_notice_costs_the_base_fee_in_any_shape() {
         json!({"id": "", "choices": null, "created": 0, "model": "sim", "base_resp": limited})
             .to_string(),
         json!([{"error": {"code": 429}}]).to_string(),
+        json!({"error_code": 18, "error_msg": "limit reached"}).to_string(),
+        json!({"errcode": 45009, "errmsg": "quota"}).to_string(),
+        json!({"fault": {"faultstring": "Spike arrest"}, "ret": 1}).to_string(),
         "Too many requests".to_owned(),
         "<!-- x --><html>busy</html>".to_owned(),
     ] {
@@ -97,6 +159,9 @@ fn a_models_notice_costs_the_base_fee_in_any_shape() {
     }
     let late = chunk(json!({"role": "assistant"}), json!({})) + &data(json!({"detail": "busy"}));
     assert_eq!(played(tariff, &(late + DONE)).1, tariff.failed());
+    assert_eq!(tariff.whole(br#"{"generated_text":"Yes"}"#).basis, Basis::Estimated);
+    let pieces = data(json!({"piece": "a"})).repeat(9);
+    assert_eq!(played(tariff, &(pieces + DONE)).1.basis, Basis::Estimated);
     let answer = data(json!({"words": ["a"]})) + &data(json!({"status": "done"}));
     assert_eq!(played(tariff, &(answer + DONE)).1.basis, Basis::Estimated);
 }

@@ -92,6 +92,10 @@ fn is_json(headers: &HeaderMap) -> bool {
     name == b"application/json" || name.ends_with(b"+json") && name != b"application/stream+json"
 }
 
+fn says_estimated(fields: &HeaderMap) -> bool {
+    fields.get(CHARGE_HEADER).is_some_and(|value| value == ESTIMATED)
+}
+
 pub(crate) fn is_event_stream(headers: &HeaderMap) -> bool {
     has_media_type(headers, "text/event-stream")
 }
@@ -101,7 +105,7 @@ impl Answer {
         let said = |name| reply.head.headers.get(name).map(|value| value.as_bytes());
         let mut answer = Self {
             remarks: Remarks {
-                estimated: said(CHARGE_HEADER) == Some(ESTIMATED.as_bytes()),
+                estimated: says_estimated(&reply.head.headers),
                 tokens: said(TOKENS_HEADER).and_then(Tokens::parse),
             },
             is_whole: said(ANSWER_HEADER) == Some(WHOLE.as_bytes()),
@@ -185,7 +189,10 @@ impl Answer {
                         self.start = data;
                         None
                     }
-                    (Err(frame), _) => frame.trailers_ref().and_then(ticket_in),
+                    (Err(frame), _) => {
+                        self.remarks.estimated |= frame.trailers_ref().is_some_and(says_estimated);
+                        frame.trailers_ref().and_then(ticket_in)
+                    }
                 },
             };
             // Saved before the end of the answer is passed on, so the next call finds the lane free.

@@ -1,0 +1,14 @@
+# Lists of names mistook work for errors, and errors for work
+
+Scripts: `work-after-error-is-free`, `failed-job-costs-full-price`, `notice-costs-the-prompt`. Found by a tester of the clients, a model. The first came from the fix of [failed-job-costs-max-units](bug-failed-job-costs-max-units.md), and the last from that of [free-embeddings](bug-free-embeddings.md).
+
+**How it showed.** One `event: error` made 99 later pages free, if they were plain text or stood in `message`. A job that ended in `event: error` cost its full price if that event had a member such as `retryable`, and so did `{"detail": "busy"}` in place of images. A model's `{"errcode": 45009, "errmsg": "..."}` cost the whole prompt.
+
+**Cause.** One list of an error's member names decided all three, and the meter did not know where an event ends.
+
+**Fix.** Amounts decide where names did. The walker reports blank lines, so a trace of many lines is one event. After an error, a third event or a long one is work, whatever it holds. An event that calls itself an error is one, whatever else it has, unless over 1 KiB of text or lists came before: then it may be about the last page, which a caller can spoil.
+Images and speech know a notice. For a model, the list is turned round: short JSON in no API's shape is a notice unless it shows an answer, and a stream of such events is an answer from its third.
+
+**Tests.** In the meter, `an_error_in_one_part_does_not_make_the_rest_of_the_work_free`, `a_notice_in_place_of_images_or_speech_costs_the_base_fee`, and new cases of `a_job_that_fails_in_its_stream_costs_no_units` and `a_models_notice_costs_the_base_fee_in_any_shape`. All were seen to fail without the fix.
+
+**Cost.** A model's true answer of up to 1 KiB, with no counts and under an unknown name, goes for the base fee, as in 0.3.0. A job that logs over 1 KiB and then fails with unusual members still costs its price.
