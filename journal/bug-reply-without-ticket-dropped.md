@@ -19,4 +19,4 @@ Tests: `a_backends_error_without_a_ticket_reaches_the_app_with_its_receipt`, `a_
 `speech_flows_though_a_balancer_hides_how_it_is_sent`.
 
 Cost: one header. A slow free request runs twice. Until its gateways are upgraded, a wallet gives no `quietmeter-cost` for a short reply that is not JSON.
-`slow-free-call-runs-twice` shows the second run, and is expected to fail.
+[A later fix](bug-slow-free-call-runs-twice.md) removed the second run.

@@ -13,4 +13,4 @@ Test: `an_sdk_does_not_pay_again_for_a_reply_that_was_cut`, with JSON and with s
 
 Cost: a JSON reply's first byte waits for its last, and an SDK's request is hashed once more. A client that repeats by itself without numbering its
 tries cannot be told from one that means to call again.
-`unnumbered-retry-pays-twice` shows that it pays twice, and is expected to fail.
+[A later fix](bug-unnumbered-retry-pays-twice.md) covers it.

@@ -88,8 +88,8 @@ fn nginx_http(region: &str, gateways: &[&Node]) -> String {
          # The 25th character of a spend is its sector. A caller asks for a detour when that\n\
          # sector's gateway has let it down, which nginx cannot see if the gateway is frozen.\n\
          map \"$http_quietmeter_detour:$http_authorization\" $quietmeter_upstream {{\n\
-         {choices}    default quietmeter_any;\n}}\n\n\
-         # A relay names the sector of a sealed call.\n\
+         {choices}    default $quietmeter_sealed;\n}}\n\n\
+         # A relay names the sector of a sealed call, and a wallet that of a free one.\n\
          map $http_quietmeter_sector $quietmeter_sealed {{\n{sealed}    default quietmeter_any;\n}}\n\n\
          # The spends that nginx would otherwise send a second time.\n\
          map \"$request_method:$http_authorization\" $quietmeter_once {{\n    \

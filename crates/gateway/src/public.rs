@@ -125,6 +125,7 @@ impl Public {
                 source.unjudged.catch_up().await;
                 (FRESH_BYTES, Bytes::new())
             }
+            api::PING_PATH => (FRESH_BYTES, Bytes::new()),
             api::RELAYS_PATH => (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(unknown)?),
             api::SIGNED_PRICES_PATH => {
                 (FRESH_BYTES, self.signed(gateway.keys.current()?, prices()))

@@ -34,6 +34,8 @@ pub const PAYOUT_PATH: &str = "/quietmeter/v1/payout";
 pub const SEALED_PATH: &str = "/quietmeter/v1/sealed";
 /// `GET`: answered once the gateway has judged the sealed requests that this address sent before.
 pub const CAUGHT_UP_PATH: &str = "/quietmeter/v1/caught-up";
+/// `GET`: nothing. A balancer takes it to the gateway of its [`SECTOR_HEADER`], and waits for that one.
+pub const PING_PATH: &str = "/quietmeter/v1/ping";
 /// `GET`: the signed key that requests are sealed to in this period.
 pub const SEALING_KEYS_PATH: &str = "/quietmeter/v1/sealing-keys";
 /// `GET`: the same key, unsigned, in the format of RFC 9458.
@@ -106,6 +108,8 @@ pub const WHOLE: &str = "whole";
 pub const OPEN: &str = "open";
 /// How the line that gives them in an event stream begins, just before the refund ticket's.
 pub const TOKENS_COMMENT: &str = ": quietmeter-tokens ";
+/// Tells a balancer the sector of a request that shows no spend, as a number.
+pub const SECTOR_HEADER: &str = "quietmeter-sector";
 /// With the value 1, asks a balancer for any gateway but that of the spend's sector.
 pub const DETOUR_HEADER: &str = "quietmeter-detour";
 /// How the comment line that carries a refund ticket in an event stream begins.

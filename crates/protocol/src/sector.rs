@@ -20,6 +20,11 @@ impl Sector {
         self.0.into()
     }
 
+    /// The one that is farthest from it, and so another gateway's.
+    pub fn opposite(self) -> Self {
+        Self(self.0 ^ (Self::COUNT / 2) as u8)
+    }
+
     /// Which of `runs` nearly equal runs of sectors this one is in.
     pub fn run_among(self, runs: usize) -> usize {
         self.number() * runs / Self::COUNT

@@ -21,8 +21,6 @@ use crate::limits;
 
 /// Asks whatever is in between to pass a message on as it arrives.
 pub const INCREMENTAL: Header = ("incremental", b"?1");
-/// For a balancer that stands in front of gateways.
-const SECTOR_HEADER: &str = "quietmeter-sector";
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
@@ -199,7 +197,8 @@ impl Link {
     /// Begins a sealed call. Its head says nothing of the caller (R2). On an error nothing was sent.
     pub fn post(&self, sector: Sector) -> Result<Stream, Error> {
         let (kind, sector) = (api::SEALED_REQUEST_TYPE.as_bytes(), sector.number().to_string());
-        let headers = [("content-type", kind), INCREMENTAL, (SECTOR_HEADER, sector.as_bytes())];
+        let headers =
+            [("content-type", kind), INCREMENTAL, (api::SECTOR_HEADER, sector.as_bytes())];
         self.request("POST", api::SEALED_PATH, &headers)
     }
 

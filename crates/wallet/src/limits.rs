@@ -189,7 +189,7 @@ pub const CONNECTIONS: usize = 2048;
 pub const RECEIPTS: usize = 1024;
 /// How long it holds back the end of a reply that came without a refund ticket, to fetch that.
 pub const RECEIPT_TIME: Duration = Duration::from_secs(2);
-/// How long it expects an SDK to repeat a request whose reply was cut.
+/// How long it expects a client to repeat a request whose reply was cut.
 pub const CUT_MEMORY: Duration = Duration::from_secs(60);
 /// How long it reads on after its last reply on a connection.
 pub const LINGER_TIME: Duration = Duration::from_secs(10);

@@ -114,6 +114,20 @@ impl Request {
         }
     }
 
+    /// The same for each of a client's tries, though it may write a form with a new boundary each time.
+    /// A download that is resumed differs in its `Range`.
+    pub(crate) fn likeness(&self, table: &PriceTable, deployment: &DeploymentId) -> Element {
+        let mut request = self.with_listed_headers(table);
+        request.listed.retain(|(name, it)| !headers::tags_a_request(name.as_str(), it.as_bytes()));
+        match Form::is_one(&self.body).then(|| Form::parse(&self.body)) {
+            Some(Ok(Form { parts, .. })) => {
+                let (content_type, body) = form::respelled(parts);
+                request.with_body(content_type, body).digest(deployment)
+            }
+            _ => request.digest(deployment),
+        }
+    }
+
     /// The same headers in the same order, whoever sends it.
     pub(crate) fn to_http(&self, spend: Option<&Spend>) -> http::Request<Bytes> {
         let mut request = http::Request::builder().method(&self.method).uri(&self.target);
@@ -397,6 +411,28 @@ mod tests {
         let parts = Form::parse(&one.body).unwrap().parts;
         assert_eq!((parts[0].file_name, parts[0].content), (Some(&b"file.wav"[..]), &b"sound"[..]));
         assert!(matches!(scrub("b", &["mine\r\n\r\n7"]), Err(Error::UnknownFields(_))));
+    }
+
+    #[test]
+    fn a_try_is_like_the_last_under_a_new_boundary_and_not_with_another_range() {
+        let route = "[[routes]]\npath = '/x'\napi = 'per-call'\nprice = '$0.0001'\n\
+                     request_headers = ['range', 'x-request-id']";
+        let table = PriceTable::from_toml(&format!("{}\n{route}", quietmeter_meter::SAMPLE_PRICES));
+        let (table, id) = (table.unwrap(), "0".repeat(64).parse().unwrap());
+        let likeness = |boundary: &str, text: &str, range: &str| {
+            let part = format!("Content-Disposition: form-data; name=a\r\n\r\n{text}");
+            let body = format!("--{boundary}\r\n{part}\r\n--{boundary}--");
+            let kind = format!("multipart/form-data; boundary={boundary}");
+            let given = [("content-type", &*kind), ("x-request-id", boundary), ("range", range)];
+            let given = given.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+            let request =
+                Request::new(Method::POST, "/x", &HeaderMap::from_iter(given), body.into());
+            request.unwrap().likeness(&table, &id)
+        };
+        let first = likeness("one", "text", "");
+        assert_eq!(first, likeness("two", "text", ""));
+        assert_ne!(first, likeness("one", "other", ""));
+        assert_ne!(first, likeness("one", "text", "bytes=700-"));
     }
 
     #[test]

@@ -68,6 +68,33 @@ async fn an_sdk_does_not_pay_again_for_a_reply_that_was_cut() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_client_that_does_not_number_its_tries_does_not_pay_again() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (_, line) = behind_a_line(&testbed).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    let send = async |path: &str, body: String| {
+        fetch::send(http::Request::post(format!("{url}{path}")).body(body.into())?).await
+    };
+    assert_eq!(post(&url, &chat("warm"), &[]).await?.status(), 200);
+
+    *line.down.breaks_after.lock().unwrap() = Some(700_000);
+    assert!(send(SPEECH, speech("sound")).await.is_err());
+    assert_eq!(send(SPEECH, speech("other")).await?.status(), 200);
+    assert_eq!(send(SPEECH, speech("sound")).await?.status(), 410);
+    assert_eq!(testbed.runs("sound").await?, 1);
+    // The app has now been told, so it means to pay again.
+    assert_eq!(send(SPEECH, speech("sound")).await?.status(), 200);
+
+    // It has the start of a model's stream, and its user may ask anew at once.
+    let mut stream: Value = serde_json::from_str(&chat("[sim tokens=9000]"))?;
+    (stream["stream"], stream["max_tokens"]) = (true.into(), 9000.into());
+    *line.down.breaks_after.lock().unwrap() = Some(200_000);
+    assert!(send(CHAT, stream.to_string()).await.is_err());
+    assert_eq!(send(CHAT, stream.to_string()).await?.status(), 200);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_cut_reply_does_not_look_whole_in_http_1_0() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (_, line) = behind_a_line(&testbed).await?;

@@ -13,6 +13,7 @@ mod cut_replies;
 mod damage;
 mod false_relay;
 mod faults;
+mod free_calls;
 mod held_back;
 mod lag;
 mod library;

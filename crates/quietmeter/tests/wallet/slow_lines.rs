@@ -13,7 +13,7 @@ use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 /// Far more than the wallet's limits add up to, and far less than the ten minutes of a backend.
-const AT_LAST: Duration = Duration::from_secs(240);
+pub const AT_LAST: Duration = Duration::from_secs(240);
 
 /// A wallet that has made a call through a line to its only relay.
 pub async fn behind_a_line(testbed: &Testbed) -> Result<(Wallet, Line)> {

@@ -10,7 +10,8 @@ use http::header::RETRY_AFTER;
 use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_protocol::api::{
-    Code, ErrorBody, ErrorDetail, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH,
+    Code, ErrorBody, ErrorDetail, PING_PATH, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH,
+    SECTOR_HEADER,
 };
 use quietmeter_protocol::{
     Deployment, DeploymentId, Epoch, Generation, Nullifier, PaidTo, PayoutClaim, RefundReply,
@@ -80,6 +81,19 @@ impl Channel<'_> {
         let mut reply = self.carry(request, sector).await?;
         reply.extensions_mut().insert(line);
         Ok(reply)
+    }
+
+    /// The same for a request without a spend. Relays and balancers take all those of one `sector` to
+    /// one gateway.
+    pub async fn send_in(
+        self,
+        sector: Sector,
+        mut request: Request<Bytes>,
+    ) -> Result<Response<Body>, String> {
+        if self.key.is_none() {
+            request.headers_mut().insert(SECTOR_HEADER, sector.number().into());
+        }
+        self.send(request, Some(sector)).await
     }
 
     async fn carry(
@@ -233,6 +247,13 @@ impl Gateways {
         // A gateway that is being stopped refuses connections at once, and still finishes its calls.
         if ask.await.is_err() && began.elapsed() > limits::PONG_HEDGES * hop.hedge {
             std::future::pending().await
+        }
+    }
+
+    /// Ends unless the gateway that `hop` has for `sector` is silent. Any reply or refusal will do.
+    pub async fn ping(&self, hop: &Hop, sector: Sector) {
+        if let (Ok(channel), Ok(ping)) = (self.connect(hop, 0).await, get(PING_PATH)) {
+            let _ = channel.send_in(sector, ping).await;
         }
     }
 

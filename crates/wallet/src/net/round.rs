@@ -99,6 +99,11 @@ impl Round {
         self
     }
 
+    /// After all the others.
+    pub fn try_again(&mut self, hop: Hop) {
+        self.untried.push_back(hop);
+    }
+
     /// The next that is not to be left for later.
     pub fn next_unless(&mut self, must_wait: impl Fn(&Hop) -> bool) -> Option<Hop> {
         let at = self.untried.iter().position(|hop| !must_wait(hop))?;

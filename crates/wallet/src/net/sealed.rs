@@ -11,6 +11,7 @@ use quietmeter_protocol::api::{
     Code, DETOUR_HEADER, SEALED_PATH, SEALED_REPLY_TYPE, SEALED_REQUEST_TYPE,
 };
 use quietmeter_seal::{Field, Part, ReplyReader, SealingKey};
+use rand::seq::IteratorRandom;
 
 use crate::limits;
 use crate::net::Body;
@@ -33,6 +34,10 @@ impl From<String> for Unanswered {
     }
 }
 
+pub(crate) fn any_sector() -> Sector {
+    Sector::all().choose(&mut rand::rng()).expect("there are sectors")
+}
+
 /// The request for the relay, under a fresh context. One without a `sector` names a random one, so
 /// that a relay cannot tell look-ups from calls.
 pub(crate) fn seal(
@@ -48,7 +53,7 @@ pub(crate) fn seal(
     headers.sort();
     let (sealed, reader) = key.seal(head.method.as_str(), &head.uri.to_string(), headers, &body);
 
-    let sector = sector.map_or_else(|| rand::random_range(0..Sector::COUNT), Sector::number);
+    let sector = sector.unwrap_or_else(any_sector).number();
     let mut outer = Request::post(format!("{SEALED_PATH}/{sector:02}"))
         .header(CONTENT_TYPE, SEALED_REQUEST_TYPE)
         .header("incremental", "?1");

@@ -73,6 +73,7 @@ pub struct Answer {
     remarks: Remarks,
     /// The gateway had all of the reply before it sent any, so the refund ticket is close behind.
     is_whole: bool,
+    is_a_models: bool,
     /// Keeps the lane of a paid call until its refund is saved.
     lease: Option<WhileRead>,
 }
@@ -118,6 +119,7 @@ impl Answer {
             rest: reply.rest,
             line: reply.head.extensions.get().cloned(),
             restorer: None,
+            is_a_models: false,
             payment: sent.map_or(Payment::Free, Payment::Open),
             lease: None,
         };
@@ -125,8 +127,10 @@ impl Answer {
         answer
     }
 
-    pub(crate) fn holding(self, lease: Lease) -> Self {
+    /// For a paid call, on a route for models or another.
+    pub(crate) fn holding(self, lease: Lease, is_a_models: bool) -> Self {
         Self {
+            is_a_models,
             lease: matches!(self.payment, Payment::Open(_)).then(|| WhileRead::new(lease)),
             ..self
         }
@@ -219,6 +223,10 @@ impl Answer {
     /// Whether the route has no price, so that there will be no receipt.
     pub fn is_free(&self) -> bool {
         matches!(self.payment, Payment::Free)
+    }
+
+    pub(crate) fn is_a_models_stream(&self) -> bool {
+        self.is_a_models && is_event_stream(&self.headers)
     }
 
     /// How long a proxy should read on before it sends the head. That head can then give the cost, and

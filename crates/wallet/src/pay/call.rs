@@ -39,15 +39,17 @@ pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
 /// Makes the moves of a [`Call`] until it has an answer or a verdict.
 pub(crate) async fn pay(wallet: &Wallet, request: &Request, kind: Kind) -> Result<Answer> {
     let mut payer = Payer::new(wallet, request, Purpose::Call);
-    let may_repeat = matches!(kind, Kind::Paid(api) if api.is_for_models());
-    let (mut call, mut cause) = (Call::new(payer.digest, may_repeat), Error::NoProgress);
+    let is_a_models = matches!(kind, Kind::Paid(api) if api.is_for_models());
+    let (mut call, mut cause) = (Call::new(payer.digest, is_a_models), Error::NoProgress);
     Box::pin(clear_doubts(wallet, payer.digest)).await?;
     let mut held = payer.find_lane().await?;
     let mut outcome = payer.offer(&held).await;
     loop {
         let next = match outcome {
             Outcome::Answered(reply, sent) => {
-                return Ok(Answer::new(wallet, reply, Some(sent)).await.holding(held.lease));
+                return Ok(Answer::new(wallet, reply, Some(sent))
+                    .await
+                    .holding(held.lease, is_a_models));
             }
             Outcome::Settled(settled, delivery) => {
                 if settled.charge_for(payer.digest) == Some(Money::ZERO) {

@@ -1,60 +1,58 @@
 //! Requests that have no price.
 
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use http::Response;
 use http::header::CONTENT_TYPE;
 use quietmeter_meter::QuoteError;
+use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code};
 use serde::de::IgnoredAny;
-use tokio::time::sleep;
 
 use super::answer::{Answer, Reply, has_media_type};
-use super::watch::Watch;
+use super::watch::{FROZEN, Watch};
 use crate::error::Result;
 use crate::ledger::heads;
 use crate::limits;
 use crate::net::gateways::{Channel, refusal_in, stranger};
 use crate::net::round::Miss;
+use crate::net::sealed::any_sector;
 use crate::net::way::Hop;
 use crate::request::{JSON, Request};
 use crate::wallet::Wallet;
 
-/// No store can tell a slow backend from a frozen gateway here. But a free request is a `GET`, which is
-/// safe to repeat, so a slow one goes to a second hop as well, and the first answer counts.
+/// A slow request is waited for, and is sent again only once its gateway has failed.
 pub(crate) async fn call(wallet: &Wallet, request: &Request) -> Result<Answer> {
-    let (mut round, mut asked) = (wallet.home.gateways.shuffled()?, FuturesUnordered::new());
-    let start = |hop: Hop| async move { (ask(wallet, &hop, request).await, hop) };
-    asked.extend(round.next().map(start));
-    loop {
-        let ended = tokio::select! {
-            biased;
-            ended = asked.next() => ended,
-            () = sleep(limits::READ_TIME), if asked.len() == 1 => {
-                asked.extend(round.next().map(start));
-                continue;
+    let (mut round, mut sector) = (wallet.home.gateways.shuffled()?, any_sector());
+    let mut has_a_spare_try = true;
+    while let Some(hop) = round.next() {
+        match ask(wallet, &hop, request, sector).await {
+            Ok(reply) => return Ok(Answer::new(wallet, reply, None).await),
+            Err(miss) => {
+                // A balancer has other gateways behind the same address.
+                let is_frozen = matches!(&miss, Miss::Unreachable(cause) if cause == FROZEN);
+                if is_frozen && std::mem::take(&mut has_a_spare_try) {
+                    round.try_again(hop.clone());
+                }
+                round.missed(&hop, miss);
             }
-        };
-        match ended.ok_or_else(|| round.error())? {
-            (Ok(reply), _) => return Ok(Answer::new(wallet, reply, None).await),
-            (Err(miss), hop) => round.missed(&hop, miss),
         }
-        asked.extend(round.next().map(start));
+        sector = sector.opposite();
     }
+    Err(round.error())
 }
 
-async fn ask(wallet: &Wallet, hop: &Hop, request: &Request) -> Result<Reply, Miss> {
+async fn ask(wallet: &Wallet, hop: &Hop, request: &Request, sector: Sector) -> Result<Reply, Miss> {
     let gateways = &wallet.home.gateways;
     let channel = gateways.connect(hop, request.body.len()).await?;
     let line = channel.line.clone();
+    let watch = Watch { gateways, line: &line, sent: None };
     let reply = tokio::select! {
         biased;
-        reply = exchange(wallet, channel, request) => reply?,
+        reply = exchange(wallet, channel, request, sector) => reply?,
         () = line.pulse.lost(hop.hedge), if hop.is_hurried => {
             return Err("it has stopped answering".into());
         }
-        cause = Watch { gateways, line: &line, sent: None }.answer() => return Err(cause.into()),
+        cause = watch.free_call(sector) => return Err(cause.into()),
     };
     match refusal_in(&reply.start).filter(|_| !reply.head.headers.contains_key(ANSWER_HEADER)) {
         Some(refusal) if refusal.retryable => return Err(Miss::Refused(refusal, None)),
@@ -65,9 +63,14 @@ async fn ask(wallet: &Wallet, hop: &Hop, request: &Request) -> Result<Reply, Mis
     Ok(reply)
 }
 
-async fn exchange(wallet: &Wallet, channel: Channel<'_>, request: &Request) -> Result<Reply, Miss> {
+async fn exchange(
+    wallet: &Wallet,
+    channel: Channel<'_>,
+    request: &Request,
+    sector: Sector,
+) -> Result<Reply, Miss> {
     let (home, hop) = (&wallet.home, channel.line.hop.clone());
-    let (mut head, body) = channel.send(request.to_http(None), None).await?.into_parts();
+    let (mut head, body) = channel.send_in(sector, request.to_http(None)).await?.into_parts();
     // Half of a JSON document is of no use, and one that is read whole can be asked for again.
     let reply = if head.status.is_success() && !has_media_type(&head.headers, "application/json") {
         Reply { head, start: Bytes::new(), rest: Some(body) }

@@ -4,6 +4,7 @@
 //! for. So no wait ends by the clock while there is progress. It ends when its connection is dead, or
 //! when the store says that the call is over and nothing more is on its way.
 
+use quietmeter_protocol::Sector;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -11,6 +12,9 @@ use super::deliver::Sent;
 use crate::error::Result;
 use crate::limits;
 use crate::net::gateways::{Found, Gateways, Line};
+
+/// Why [`Watch::free_call`] ends if the gateway of its sector is silent.
+pub(crate) const FROZEN: &str = "its gateway has stopped answering";
 
 /// The wait for the next bytes of one request's reply.
 #[derive(Clone, Copy)]
@@ -45,6 +49,30 @@ impl Watch<'_> {
         tokio::select! {
             cause = self.until_dead() => cause,
             cause = async { sleep(limits::SILENCE).await; self.until_over(None).await } => cause,
+        }
+    }
+
+    /// For a free request that was sent in `sector`. No store knows of it, and a balancer or a relay
+    /// answers for a frozen gateway, so that very gateway is asked for signs of life.
+    pub async fn free_call(self, sector: Sector) -> &'static str {
+        let Line { hop, pulse } = self.line;
+        let is_frozen = async {
+            loop {
+                sleep(limits::SILENCE).await;
+                let is_overdue = async {
+                    sleep(limits::DEAD_TIME - limits::SILENCE * 3 / 2).await;
+                    pulse.is_drained(limits::SILENCE / 2).await
+                };
+                tokio::select! {
+                    biased;
+                    () = Box::pin(self.gateways.ping(hop, sector)) => {}
+                    () = is_overdue => return FROZEN,
+                }
+            }
+        };
+        tokio::select! {
+            cause = self.answer() => cause,
+            cause = is_frozen => cause,
         }
     }
 

@@ -1,13 +1,13 @@
 //! Paid replies that broke off after their head had left.
 //!
-//! The proxy can then only drop the connection. The vendors' SDKs take that for a network error and
-//! send the request again, which would pay again. They number their tries, so a repeat can be told
-//! from a new request and given the error that its first try could not get.
+//! The proxy can then only drop the connection. Many clients take that for a network error and send
+//! the request again, which would pay again. So the next request that is like it gets the error that
+//! the first could not get. The vendors' SDKs number their tries, which tells a repeat from a new call.
 
 use std::collections::VecDeque;
 
 use http::HeaderMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use quietmeter_protocol::Element;
 
 use crate::clock::now;
@@ -16,11 +16,12 @@ use crate::limits;
 
 const TRY_HEADER: &str = "x-stainless-retry-count";
 
-/// One of an SDK's tries at the request with this digest.
+/// One of a client's tries at a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Try {
-    pub digest: Element,
-    pub number: u64,
+    /// See [`crate::request::Request::likeness`].
+    pub likeness: Element,
+    pub number: Option<u64>,
 }
 
 impl Try {
@@ -35,16 +36,25 @@ pub(super) struct Cuts(Mutex<VecDeque<(Millis, Try)>>);
 
 impl Cuts {
     pub fn note(&self, cut: Try) {
-        let mut expected = self.0.lock();
+        let mut expected = self.expected();
         expected.truncate(limits::RECEIPTS - 1);
-        expected.push_front((now(), Try { number: cut.number.saturating_add(1), ..cut }));
+        let number = cut.number.map(|number| number.saturating_add(1));
+        expected.push_front((now(), Try { number, ..cut }));
     }
 
-    /// True once for each cut.
-    pub fn is_repeat(&self, this: Try) -> bool {
-        let mut expected = self.0.lock();
-        expected.retain(|(at, _)| elapsed(*at, now()) < limits::CUT_MEMORY);
+    /// True once for each cut. `this` hashes a request, so it is called only if a repeat is expected.
+    pub fn is_repeat(&self, this: impl FnOnce() -> Try) -> bool {
+        if self.expected().is_empty() {
+            return false;
+        }
+        let (this, mut expected) = (this(), self.expected());
         let found = expected.iter().position(|(_, next)| *next == this);
         found.and_then(|at| expected.remove(at)).is_some()
+    }
+
+    fn expected(&self) -> MutexGuard<'_, VecDeque<(Millis, Try)>> {
+        let mut expected = self.0.lock();
+        expected.retain(|(at, _)| elapsed(*at, now()) < limits::CUT_MEMORY);
+        expected
     }
 }

@@ -34,7 +34,7 @@ use self::refusal::Refusal;
 use crate::error::{Error, Result};
 use crate::home::blocking;
 use crate::limits;
-use crate::pay::answer::{Answer, is_event_stream};
+use crate::pay::answer::Answer;
 use crate::read_ahead::read_ahead;
 use crate::request::Request;
 use crate::wallet::Wallet;
@@ -175,22 +175,32 @@ impl Handler {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
         let number = Try::number_in(request.headers());
         let request = self.read(request).await.map_err(refuse)?;
-        let digest = || request.digest(&self.wallet.home.identity.id);
-        let this = number.map(|number| Try { digest: digest(), number });
-        if this.is_some_and(|this| self.cuts.is_repeat(this)) {
-            let cause = "this repeats a paid call that was cut off, and would pay again";
-            return Err(refuse(Error::Interrupted(cause.into())));
+        let prices = self.wallet.prices.get(Duration::MAX).await.map_err(refuse)?;
+        let (id, own) = (self.wallet.home.identity.id, request.clone());
+        let this = move || Try { likeness: own.likeness(&prices, &id), number };
+        if self.cuts.is_repeat(&this) {
+            return Err(Refusal::of_a_repeat(number.is_some()));
         }
         match self.wallet.call(&request).await {
-            Ok(answer) => self.pass_on(answer, this).await.map_err(refuse),
+            Ok(answer) => {
+                // The app has the start of a model's stream, and its user may well ask anew at once.
+                let is_guarded = !answer.is_free() && !answer.is_a_models_stream();
+                let cut = is_guarded.then(|| (self.cuts.clone(), this));
+                let note_cut = move || cut.iter().for_each(|(cuts, this)| cuts.note(this()));
+                self.pass_on(answer, note_cut).await.map_err(refuse)
+            }
             Err(cause) if is_json_rpc(&request) => Err(refuse(cause).for_json_rpc()),
             Err(cause) => Err(refuse(cause)),
         }
     }
 
     /// Passes each piece on as it arrives, unless the reply is [held](Answer::is_worth_holding). If the
-    /// app hangs up, dropping the answer hangs up too.
-    async fn pass_on(&self, mut answer: Answer, this: Option<Try>) -> Result<Response<Body>> {
+    /// app hangs up, dropping the answer hangs up too. `on_cut` is called as the app's connection is broken.
+    async fn pass_on(
+        &self,
+        mut answer: Answer,
+        on_cut: impl Fn() + Send + 'static,
+    ) -> Result<Response<Body>> {
         let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
         let until = answer.holding_time().map(|time| Instant::now() + time);
         while let Some(until) = until.filter(|_| bytes < limits::HELD_REPLY_BYTES && !has_ended) {
@@ -216,15 +226,11 @@ impl Handler {
             }
         };
         keep(&answer);
-        // No SDK repeats a request whose events it has begun to hand out.
-        let this = this.filter(|_| !answer.is_free() && !is_event_stream(&answer.headers));
         let rest = stream::try_unfold((answer, keep), move |(mut answer, mut keep)| async move {
             let chunk = if has_ended { None } else { next_chunk(&mut answer).await? };
             keep(&answer);
             Ok(chunk.map(|chunk| (chunk, (answer, keep))))
         });
-        let cuts = self.cuts.clone();
-        let rest = rest.inspect_err(move |_| this.into_iter().for_each(|this| cuts.note(this)));
         let (rest, work) = read_ahead(rest);
         // It goes with the body, so an app that leaves hangs the call up.
         let work = AbortOnDropHandle::new(tokio::spawn(work));
@@ -232,6 +238,7 @@ impl Handler {
             .inspect(move |_| {
                 let _running = &work;
             })
+            .inspect_err(move |_| on_cut())
             .map_ok(Frame::data);
         Ok(response
             .map(|()| BodyExt::boxed_unsync(StreamBody::new(stream::iter(held).chain(rest)))))

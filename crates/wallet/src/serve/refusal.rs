@@ -24,6 +24,15 @@ impl Refusal {
         Self { status, code: code.into(), message: message.to_owned(), retryable: false }
     }
 
+    /// For a request that repeats one whose reply was cut. A client that does not number its tries
+    /// knows no `x-should-retry` either, and would try once more after any 5xx.
+    pub fn of_a_repeat(is_numbered: bool) -> Self {
+        let status = if is_numbered { StatusCode::BAD_GATEWAY } else { StatusCode::GONE };
+        let message = "this repeats a paid call whose answer broke off, so it was not sent. \
+                       Sending it once more pays again";
+        Self::new(status, "answer_lost", message)
+    }
+
     /// The SDKs retry 409, 429 and 5xx unless they are told not to, and each retry is a new payment.
     pub fn into_response(self) -> Response<Bytes> {
         let Self { status, code, message, retryable } = self;
