@@ -12,7 +12,7 @@ for a version that the backend only echoes.
 
 **What is left.** An app can be written to copy a tag into another header or into the body, and a provider can list the two directions at different times. Refusing every
 value that a reply has held would stop the first of these and the last, but breaks paging, where `x-next-page: 2` rightly comes back as `x-page: 2`.
-`header-tag-in-two-steps` shows the last, and is expected to fail.
+[A later fix](bug-header-tag-in-two-steps.md) stops the last.
 
 **Test.** `a_header_that_the_wallet_would_send_back_is_kept_from_the_app` failed before the fix.
 

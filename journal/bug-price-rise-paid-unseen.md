@@ -12,4 +12,4 @@ owner's own limits would mark that wallet's calls.
 Test: `a_rate_that_has_more_than_doubled_is_not_paid_unseen`.
 
 Cost: a header of about 150 bytes, which older gateways ignore. An owner who is already paying an unaccepted rise can pay up to twice that for a minute after a second rise.
-`second-price-rise-paid-unseen` shows that, and is expected to fail.
+[A later fix](bug-second-price-rise-paid-unseen.md) replaced this rule.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use quietmeter_meter::{Kind, Quote, QuoteError};
 use quietmeter_protocol::api::{ANSWER_HEADER, Code, ErrorBody, ErrorDetail, WHOLE};
-use quietmeter_protocol::{DecodeError, Money, PayoutClaim, RefundTicket};
+use quietmeter_protocol::{DecodeError, Money, PayoutClaim, RefundTicket, quoted};
 use quietmeter_store_client::Unavailable;
 
 use crate::call::Unfit;
@@ -21,6 +21,7 @@ pub struct Refusal {
     pub code: Code,
     message: Cow<'static, str>,
     price: Option<Money>,
+    rates: Option<Box<str>>,
     payout: Option<Box<PayoutClaim>>,
     ticket: Option<Box<RefundTicket>>,
     is_worth_a_new_call: bool,
@@ -40,6 +41,7 @@ impl Refusal {
             code,
             message,
             price: None,
+            rates: None,
             payout: None,
             ticket: None,
             is_worth_a_new_call: false,
@@ -110,10 +112,18 @@ impl Refusal {
         }
     }
 
+    /// For a caller that has named a lower rate than one of `quote`.
+    pub fn dearer(quote: &Quote) -> Self {
+        let message = "this gateway's rates are above those in the Quietmeter-Rates header";
+        let (price, rates) = (Some(quote.price), Some(quoted::write(&quote.rates()).into()));
+        Self { price, rates, ..Self::new(Code::PaymentRequired, message) }
+    }
+
     fn body(&self) -> Vec<u8> {
         let (code, message) = (self.code, self.message.to_string());
-        let (price, payout) = (self.price, self.payout.clone());
-        let error = ErrorDetail { code, message, retryable: code.retryable(), price, payout };
+        let (price, rates, payout) = (self.price, self.rates.clone(), self.payout.clone());
+        let error =
+            ErrorDetail { code, message, retryable: code.retryable(), price, rates, payout };
         serde_json::to_vec(&ErrorBody { error }).expect("an error is valid JSON")
     }
 

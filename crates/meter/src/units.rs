@@ -51,7 +51,7 @@ pub(crate) struct UnitTerms {
     /// The most that is charged for.
     pub most: Units,
     /// The request asks for just so many.
-    is_fixed: bool,
+    pub is_fixed: bool,
     /// They are the items of a list that a backend could take for a number.
     is_doubtful: bool,
     /// They are the characters of a text, which the reply may repeat.

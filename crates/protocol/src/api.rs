@@ -197,6 +197,10 @@ pub struct ErrorDetail {
     /// With [`Code::PaymentRequired`]: the least reserve that this request needs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub price: Option<Money>,
+    /// With [`Code::PaymentRequired`]: the gateway's rates, if one is above those that the caller
+    /// [named](crate::quoted).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rates: Option<Box<str>>,
     /// With [`Code::PaidOut`], unless the gateway is of 0.3.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payout: Option<Box<PayoutClaim>>,

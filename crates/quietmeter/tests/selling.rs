@@ -120,9 +120,7 @@ impl Rig {
                 Ok(prices.iter().any(|price| price.name.contains("/jobs")).then_some(()))
             })
             .await?;
-            let proxy = Proxy::bind(wallet.clone(), "127.0.0.1:0", &[]).await?;
-            apps.push(App(wallet, format!("http://{}", proxy.address())));
-            tokio::spawn(proxy.run());
+            apps.push(App::serving(wallet).await?);
         }
         Ok(apps)
     }
@@ -151,6 +149,13 @@ impl Rig {
 }
 
 impl App {
+    async fn serving(wallet: Wallet) -> Result<Self> {
+        let proxy = Proxy::bind(wallet.clone(), "127.0.0.1:0", &[]).await?;
+        let url = format!("http://{}", proxy.address());
+        tokio::spawn(proxy.run());
+        Ok(Self(wallet, url))
+    }
+
     fn to(&self, path: &str) -> http::request::Builder {
         Request::builder()
             .method(if path == "/free" { "GET" } else { "POST" })
@@ -433,6 +438,52 @@ async fn a_header_that_the_wallet_would_send_back_is_kept_from_the_app() -> Resu
         let (_, reply) = rig.exchange(app.to("/shards"), "", reply).await?;
         let passed = names.into_iter().filter(|name| reply.headers().contains_key(*name));
         assert_eq!(Vec::from_iter(passed), names[withheld..]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_header_that_the_app_was_once_handed_is_not_sent_back() -> Result<()> {
+    let rig = Rig::start().await?;
+    let apps = rig.apps(Default::default()).await?;
+    for app in &apps {
+        let tagged = whole(200, &[("x-total", "4711")], "");
+        assert_eq!(
+            rig.exchange(app.to("/shards"), "", tagged).await?.1.headers()["x-total"],
+            "4711"
+        );
+    }
+    let prices = rig.testbed.directory().join("nodes/gateway-0/prices.toml");
+    let listed = std::fs::read_to_string(&prices)?.replace("\"x-seat\"", "\"x-total\"");
+    quietmeter_deploy::files::write(&prices, listed)?;
+    add_dear_routes(&rig, &apps, &[("POST", "/later")]).await?;
+    // Neither new consent nor a new process forgets it.
+    for (name, allowed) in [("direct", None), ("sealed", None), ("sealed", Some("x-total"))] {
+        let allow_headers = Vec::from_iter(allowed.map(String::from));
+        let options = Options { allow_headers, ..Options::default() };
+        let wallet = Wallet::open_with(&rig.testbed.scratch(name), options)?;
+        wallet.price_list(true).await?;
+        let echo = App::serving(wallet).await?.to("/jobs").header("x-total", 4711);
+        let (seen, _) = rig.exchange(echo.header("x-page", 2), "", whole(200, &[], "")).await?;
+        assert_eq!(seen.headers().contains_key("x-total"), allowed.is_some());
+        assert_eq!(seen.headers()["x-page"], "2");
+    }
+    Ok(())
+}
+
+/// Some clients send their body again after a 301 or a 302, and none does after a 303.
+#[tokio::test]
+async fn a_body_that_the_wallet_has_cleaned_is_not_asked_for_again() -> Result<()> {
+    let rig = Rig::start().await?;
+    let rpc = r#"{"jsonrpc":"2.0","id":4711,"method":"sim_ping"}"#;
+    let chat = r#"{"model":"m","messages":[],"user":"ann"}"#;
+    for app in rig.apps(Default::default()).await? {
+        for (path, body, shown) in
+            [("/rpc", rpc, 303), ("/chat/completions", chat, 303), ("/jobs", "{}", 302)]
+        {
+            let (_, reply) = rig.exchange(app.to(path), body, whole(302, &[], "")).await?;
+            assert_eq!(reply.status(), shown, "{path}");
+        }
     }
     Ok(())
 }

@@ -44,8 +44,14 @@ impl From<Refusal> for Page {
         let label = label.as_str().unwrap_or_default().to_owned();
         metrics::counter!("quietmeter_relay_refusals_total", "code" => label).increment(1);
         let retryable = code.retryable();
-        let error =
-            ErrorDetail { code, message: message.into(), retryable, price: None, payout: None };
+        let error = ErrorDetail {
+            code,
+            message: message.into(),
+            retryable,
+            price: None,
+            rates: None,
+            payout: None,
+        };
         let body = serde_json::to_vec(&ErrorBody { error }).expect("an error is plain data");
         Self { refused: Some(code), ..Self::new(body.into(), JSON, NO_STORE) }
     }

@@ -1,5 +1,6 @@
 //! The prices that the owner has accepted, and the refusal to pay much more than those.
 
+mod handed;
 mod sent_on;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -7,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quietmeter_meter::{Line, PriceTable, Quote};
-use quietmeter_protocol::Money;
+use quietmeter_protocol::{Money, quoted};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -27,6 +28,8 @@ pub(crate) struct Accepted {
     tables: Vec<PriceTable>,
     /// By a table's place, the only items of it that are accepted. The others are accepted whole.
     called: BTreeMap<usize, BTreeSet<String>>,
+    /// See [`handed`]. No consent to prices changes it.
+    handed: BTreeSet<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +38,8 @@ struct Stored {
     /// Formats 1 and 2 lack it.
     #[serde(default)]
     called: BTreeMap<usize, BTreeSet<String>>,
+    #[serde(default)]
+    handed: BTreeSet<String>,
 }
 
 /// Where these are among a call's rates.
@@ -64,12 +69,17 @@ pub(crate) fn compared(table: &PriceTable, accepted: Option<&Accepted>) -> Vec<P
 }
 
 fn is_too_dear(was: Money, now: Money) -> bool {
-    now.nanos() > limits::PRICE_RISE * was.nanos()
+    now > most_for(was)
+}
+
+/// The most that is paid where `accepted` was agreed to.
+fn most_for(accepted: Money) -> Money {
+    Money::from_nanos(limits::PRICE_RISE * accepted.nanos()).unwrap_or(Money::MAX)
 }
 
 impl Accepted {
     pub fn whole(table: &PriceTable) -> Self {
-        Self { tables: vec![table.clone()], called: BTreeMap::new() }
+        Self { tables: vec![table.clone()], called: BTreeMap::new(), handed: BTreeSet::new() }
     }
 
     fn covers(&self, place: usize, line: &Line) -> bool {
@@ -86,6 +96,16 @@ impl Accepted {
 
     /// Each rate that `table` can charge `request` at.
     fn rates(&self, table: &PriceTable, request: &Request, quote: &Quote) -> Vec<Rate> {
+        self.rates_or_gaps(table, request, quote).into_iter().flatten().collect()
+    }
+
+    /// The same, in the places that they have in [`PriceTable::rates_for`].
+    fn rates_or_gaps(
+        &self,
+        table: &PriceTable,
+        request: &Request,
+        quote: &Quote,
+    ) -> Vec<Option<Rate>> {
         let rates_in = |table: &PriceTable, target: &str| {
             table.rates_for(quote, request.method.as_str(), target, &request.body)
         };
@@ -115,7 +135,7 @@ impl Accepted {
                 (format!("the rate `{name}` of {}", request.path()), now?);
             Some(Rate { what, item, now: amount, was })
         };
-        now.into_iter().zip(accepted).filter_map(rate).collect()
+        now.into_iter().zip(accepted).map(rate).collect()
     }
 
     /// Accepts these items of `table` too, unless there is no room for it.
@@ -185,8 +205,12 @@ impl Consent {
     pub async fn review(&self, table: Arc<PriceTable>, accept: bool) -> Result<Vec<Price>> {
         let before = self.accepted(&table).await;
         let lines = compared(&table, before.as_deref().ok());
+        let replace = move |stored: Result<Option<Accepted>>| {
+            let handed = stored.ok().flatten().map(|it| it.handed).unwrap_or_default();
+            Ok(Some(Accepted { handed, ..Accepted::whole(&table) }))
+        };
         match accept {
-            true => self.update_accepted(move |_| Ok(Some(Accepted::whole(&table)))).await,
+            true => self.update_accepted(replace).await,
             false => before,
         }
         .map(|_| lines)
@@ -217,7 +241,8 @@ impl Consent {
             let json = |table: &PriceTable| serde_json::from_slice(&table.to_json_v2());
             let tables =
                 changed.tables.iter().map(json).collect::<Result<_, _>>().expect("it is JSON");
-            let json = serde_json::to_vec(&Stored { tables, called: changed.called.clone() })
+            let (called, handed) = (changed.called.clone(), changed.handed.clone());
+            let json = serde_json::to_vec(&Stored { tables, called, handed })
                 .expect("its keys are numbers");
             files.write(Name::Prices, |_| json).map(|_| changed)
         };
@@ -262,6 +287,19 @@ impl Consent {
             Ok(())
         })
         .await
+    }
+
+    /// Whether a call that has passed that check may be charged at the rates which a gateway has `asked`.
+    pub async fn allows(
+        &self,
+        table: &Arc<PriceTable>,
+        request: &Request,
+        asked: &quoted::Rates<'_>,
+    ) -> Result<bool> {
+        let (accepted, quote) = (self.accepted(table).await?, request.quote(table)?);
+        let rates = accepted.rates_or_gaps(table, request, &quote).into_iter();
+        let most = rates.map(|rate| most_for(rate.and_then(|it| it.was).unwrap_or_default()));
+        Ok(quoted::are_within(asked, &quote.rates_at(&request.body, most)))
     }
 
     /// A new route counts as accepted because the owner chose to call it, and a redirect is no choice.
@@ -356,8 +394,8 @@ fn stored(files: &Files) -> Result<Option<Accepted>> {
         None | Some(Err(Error::Foreign(_))) => return Ok(None),
         Some(contents) => contents?,
     };
-    let Stored { tables, called } = files.parse(name, &contents)?;
+    let Stored { tables, called, handed } = files.parse(name, &contents)?;
     let tables = tables.iter().map(|json| PriceTable::from_json(json.get().as_bytes()));
     let tables: Vec<_> = tables.collect::<Result<_, _>>().map_err(|it| files.damaged(name, it))?;
-    Ok((!tables.is_empty()).then_some(Accepted { tables, called }))
+    Ok((!tables.is_empty()).then_some(Accepted { tables, called, handed }))
 }

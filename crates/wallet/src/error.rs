@@ -131,8 +131,8 @@ pub enum Error {
     HeadAhead { held: String, shown: String, signed: String },
     #[error(
         "the sealing key has changed out of turn more than {} times in one period, which sorts \
-         users into small groups, so the wallet makes no paid call. If the provider can account for \
-         it, as by restarts of its ledger, start the wallet again",
+         users into small groups, so the wallet makes no paid call for up to a period. If the provider \
+         can account for it, as by restarts of its ledger, start the wallet again",
         limits::KEY_BREAKS
     )]
     KeyBreaks,
@@ -274,6 +274,7 @@ impl Error {
         match self {
             Self::Unreachable(_) | Self::QueueFull | Self::NoProgress => true,
             Self::Distrusted(_) | Self::HeadAhead { .. } | Self::NoNotice(_) => true,
+            Self::KeyBreaks => true,
             Self::Refused(detail) => detail.retryable || self.is_outdated(),
             _ => false,
         }
@@ -286,8 +287,8 @@ impl Error {
 
     /// A refusal as out of date is cured by fetching heads and prices again.
     pub(crate) fn is_worth_retrying(&self) -> bool {
-        let has_waited = matches!(self, Self::HeadAhead { .. });
-        self.is_transient() && !has_waited || self.code() == Some(Code::PaymentRequired)
+        let takes_long = matches!(self, Self::HeadAhead { .. } | Self::KeyBreaks);
+        self.is_transient() && !takes_long || self.code() == Some(Code::PaymentRequired)
     }
 
     pub(crate) fn code(&self) -> Option<Code> {

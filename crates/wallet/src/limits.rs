@@ -227,3 +227,5 @@ pub const NAMED_RISES: usize = 4;
 pub const LATER_TABLES: usize = 64;
 /// Places that replies have sent an app to, before any place may be one.
 pub const NAMED_PLACES: usize = 256;
+/// Names of reply headers that are remembered. A further one is withheld from the app.
+pub const HANDED_HEADERS: usize = 1024;

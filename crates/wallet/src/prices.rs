@@ -40,6 +40,11 @@ impl Prices {
         *self.known.lock() = None;
     }
 
+    /// The same, unless they have just been fetched. Gateways may differ for long.
+    pub fn doubt(&self) {
+        self.known.lock().take_if(|(at, _)| elapsed(*at, now()) > limits::HEAD_PERIOD);
+    }
+
     /// The lines of today's table, which is accepted from now on with `accept`.
     pub async fn list(&self, accept: bool) -> Result<Vec<Price>> {
         self.consent.review(self.get(Duration::ZERO).await?, accept).await

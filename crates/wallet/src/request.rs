@@ -11,11 +11,11 @@ use bytes::Bytes;
 use flate2::read::{MultiGzDecoder, ZlibDecoder};
 use http::header::{AUTHORIZATION, CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, TE};
 use http::uri::PathAndQuery;
-use http::{HeaderMap, HeaderName, HeaderValue, Method};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use quietmeter_meter::dialect::fields::{Field, asks_a_model};
 use quietmeter_meter::dialect::headers;
 use quietmeter_meter::form::Form;
-use quietmeter_meter::{Kind, PriceTable, Quote, QuoteError};
+use quietmeter_meter::{Api, Kind, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
 use quietmeter_protocol::{
     DeploymentId, Element, FORWARDED_HEADERS, Spend, quoted, request_digest_with,
@@ -149,10 +149,16 @@ impl Request {
         request.body(self.body.clone()).expect("its parts were checked when it was made")
     }
 
-    /// So that a gateway refuses it if its own rates are far above those of `quote`.
-    pub(crate) fn quoted_at(&self, quote: &Quote) -> Self {
-        let rates = quoted::write(&quote.rates()).try_into().expect("it is ASCII");
+    /// So that a gateway refuses it if one of its own rates is above these.
+    pub(crate) fn quoted_at(&self, rates: &quoted::Rates) -> Self {
+        let rates = quoted::write(rates).try_into().expect("its names are the meter's");
         Self { rates: Some(rates), ..self.clone() }
+    }
+
+    /// The same at a gateway's rates too, if it has been priced. The digest covers none of them.
+    pub(crate) fn quoted_also_at(&self, rates: &quoted::Rates) -> Option<Self> {
+        let own = quoted::read(self.rates.as_ref()?.as_bytes());
+        Some(self.quoted_at(&quoted::or_dearer(&own, rates)))
     }
 
     /// SDKs differ in whether a `GET` has a content type, and in how they write a list of betas.
@@ -165,6 +171,11 @@ impl Request {
             HeaderValue::from_bytes(&names.join(&b',')).expect("its parts were a header's")
         });
         Self { headers: [content_type, version, betas], digest: Arc::default(), ..self.clone() }
+    }
+
+    /// Returns whether it had this one among those that a route may list.
+    pub(crate) fn remove_header(&mut self, name: &str) -> bool {
+        self.others.contains_key(name) && Arc::make_mut(&mut self.others).remove(name).is_some()
     }
 
     /// With those of its other headers that its route lists, for a spend that its owner will send.
@@ -200,7 +211,7 @@ impl Request {
             stays
         });
         request.check_head()?;
-        if !matches!(kind, Kind::Paid(api) if api.is_for_models()) && !self.is_for_a_model() {
+        if !self.has_its_fields_checked(kind) {
             return Ok(request);
         }
         let is_sold = |field: &str| table.allows(self.method.as_str(), &self.target, field);
@@ -211,6 +222,20 @@ impl Request {
             ));
         }
         Ok(request)
+    }
+
+    fn has_its_fields_checked(&self, kind: Kind) -> bool {
+        matches!(kind, Kind::Paid(api) if api.is_for_models()) || self.is_for_a_model()
+    }
+
+    /// The status to show its app. Some clients send their body again after a 301 or a 302, and on
+    /// another route it would keep the fields or the ids that it has lost here. None does after a 303.
+    pub(crate) fn safe_status(&self, kind: Kind, status: StatusCode) -> StatusCode {
+        let is_cleaned = || kind == Kind::Paid(Api::JsonRpc) || self.has_its_fields_checked(kind);
+        match matches!(status.as_u16(), 301 | 302) && self.method == Method::POST && is_cleaned() {
+            true => StatusCode::SEE_OTHER,
+            false => status,
+        }
     }
 
     /// The model that its JSON or its form names, for the history.

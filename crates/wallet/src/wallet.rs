@@ -224,6 +224,7 @@ impl Wallet {
         };
         let quietmeter_meter::Quote { kind, price, .. } = quote;
         let (options, note) = (&self.home.options, |note| self.home.mention(note));
+        let request = self.prices.consent.without_handed(&prices, request).await;
         let (request, way) =
             (request.anonymous(&prices, kind, options, note)?, self.home.gateways.way()?);
         match kind {
@@ -245,6 +246,7 @@ impl Wallet {
                 paid => paid?,
             },
         };
+        answer.status = request.safe_status(kind, answer.status);
         let filter = ReplyFilter {
             listed: &quote.reply_headers,
             table: &prices,
@@ -255,6 +257,7 @@ impl Wallet {
             keeps_length: answer.is_free(),
         };
         answer.headers = filter.apply(&answer.headers, note);
+        self.prices.consent.hand_over(&prices, &quote.reply_headers, &mut answer.headers).await;
         self.prices.consent.sent_on.note(&request, answer.status, &answer.headers, price);
         Ok(answer)
     }

@@ -318,9 +318,11 @@ async fn pay(
     // A spend that cannot be served now may have been served before, under an older root or older
     // prices. Its owner needs the refund ticket then, and not the advice to pay again.
     let refusal = match (admitted, quote) {
-        (Ok(_), Ok(quote)) if quoted::have_doubled(as_quoted, &quote.rates()) => {
-            let message = "a rate has more than doubled; fetch the prices again";
-            Refusal::new(Code::PaymentRequired, message)
+        (Ok(_), Ok(quote))
+            if !as_quoted.is_empty()
+                && !quoted::are_within(&quote.rates(), &quoted::read(as_quoted)) =>
+        {
+            Refusal::dearer(&quote)
         }
         (Ok(admitted), Ok(quote)) if quote.kind != Kind::Free && quote.price <= claim.reserve => {
             let ration = admitted.is_ended.then_some(&source.ended_spends);

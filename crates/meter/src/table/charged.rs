@@ -1,6 +1,6 @@
 //! The rates that a table states and those that one request can be charged at, for a wallet to compare between two tables.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use quietmeter_protocol::Money;
 
@@ -8,6 +8,7 @@ use super::{ANY, PriceTable, Route, named_or_any, path_of};
 use crate::json::Object;
 use crate::rates::NAMES;
 use crate::settings::Settings;
+use crate::units::Units;
 use crate::{Api, Kind, Quote, Tariff, scan, units};
 
 /// One amount of a price table.
@@ -63,6 +64,7 @@ impl PriceTable {
     /// The first two are the base fee, which a free route lacks, and the route's price.
     /// `None` means that it does not know the route, model, variant or method. A route that it sells in
     /// another way has a rate of zero. A token rate is the highest that this prompt can meet.
+    /// `max_units` is the cost of all the units that the call can be charged for, as without a report.
     pub fn rates_for(
         &self,
         quote: &Quote,
@@ -86,11 +88,18 @@ impl PriceTable {
             };
             rates.extend(NAMES.into_iter().enumerate().map(|(at, name)| (name.into(), line(at))));
         }
-        if quote.tariff.unit_terms().is_some() {
-            rates.push(("unit_price".into(), route.and_then(|route| unit_line(route, body))));
+        if let Some(terms) = quote.tariff.unit_terms() {
+            let unit = route.and_then(|route| unit_line(route, body));
+            let own = self.quote(method, target, body).ok();
+            // An app that asks for more than this table allows has chosen the amount itself.
+            let most = (own.and_then(|own| Some(own.tariff.unit_terms()?.most)))
+                .or(terms.is_fixed.then_some(terms.most))
+                .unwrap_or(Units::whole(route.and_then(|it| it.max_units).unwrap_or_default()));
+            let all = unit.clone().map(|it| Line { amount: cost_of(most, it.amount), ..it });
+            rates.extend([("unit_price".into(), unit), ("max_units".into(), all)]);
         }
         if quote.kind == Kind::Paid(Api::JsonRpc) {
-            rates.extend(rpc_methods(body).iter().map(|name| {
+            rates.extend(rpc_methods(body).keys().map(|name| {
                 let line = route.and_then(|route| match route.api {
                     Api::JsonRpc => method_line(route, name),
                     _ => Some(nothing(route)),
@@ -108,11 +117,37 @@ impl Quote {
     pub fn rates(&self) -> Vec<(&'static str, Money)> {
         let Tariff { base_fee, fixed, .. } = self.tariff;
         let tokens = self.tariff.terms().map(|terms| terms.rates.highest(terms.input_bound));
-        let unit = self.tariff.unit_terms().map(|terms| ("unit_price", terms.unit_price));
+        let for_units = self.tariff.unit_terms().into_iter().flat_map(|it| {
+            [("unit_price", it.unit_price), ("max_units", cost_of(it.most, it.unit_price))]
+        });
         let for_tokens = tokens.into_iter().flat_map(|rates| NAMES.into_iter().zip(rates.0));
         let for_the_call = [("base_fee", base_fee), ("price", fixed.saturating_sub(base_fee))];
-        for_the_call.into_iter().chain(for_tokens).chain(unit).collect()
+        for_the_call.into_iter().chain(for_tokens).chain(for_units).collect()
     }
+
+    /// What [`Self::rates`] would be at other `amounts`, one for each of [`PriceTable::rates_for`].
+    pub fn rates_at(
+        &self,
+        body: &[u8],
+        mut amounts: impl Iterator<Item = Money>,
+    ) -> Vec<(&'static str, Money)> {
+        let names = self.rates().into_iter().map(|(name, _)| name);
+        let mut rates = Vec::from_iter(names.zip(amounts.by_ref()));
+        if self.kind == Kind::Paid(Api::JsonRpc)
+            && let [_base_fee, (_, price)] = &mut rates[..]
+        {
+            let add = |sum: u64, (calls, each): (u64, Money)| {
+                sum.saturating_add(calls.saturating_mul(each.nanos()))
+            };
+            let sum = rpc_methods(body).into_values().zip(amounts).fold(price.nanos(), add);
+            *price = Money::from_nanos(sum).unwrap_or(Money::MAX);
+        }
+        rates
+    }
+}
+
+fn cost_of(units: Units, unit_price: Money) -> Money {
+    units.cost(unit_price).unwrap_or(Money::MAX)
 }
 
 fn route_line(route: &Route, amount: Money) -> Line {
@@ -146,7 +181,12 @@ fn unit_line(route: &Route, body: &[u8]) -> Option<Line> {
     }
 }
 
-fn rpc_methods(body: &[u8]) -> BTreeSet<String> {
+/// With how often each is called.
+fn rpc_methods(body: &[u8]) -> BTreeMap<String, u64> {
     let method = |call| Some(Object::parse(call).ok()?.text("method").ok()??.to_string());
-    scan::items(body).chain([body]).filter_map(method).collect()
+    let mut methods = BTreeMap::new();
+    for name in scan::items(body).chain([body]).filter_map(method) {
+        *methods.entry(name).or_default() += 1;
+    }
+    methods
 }

@@ -6,6 +6,7 @@ use quietmeter::local::Shape;
 use quietmeter_deploy::{Bundle, NodeRole};
 use quietmeter_wallet::{Error, Options};
 
+use super::stand_in::StandIn;
 use super::*;
 
 /// Edits every gateway's price file, and waits until the wallet is shown a table with `amount`.
@@ -16,7 +17,7 @@ pub async fn reprice(testbed: &Testbed, (from, to): (&str, &str), amount: u64) -
         quietmeter_deploy::files::write(&path, std::fs::read_to_string(&path)?.replace(from, to))?;
     }
     for gateway in testbed.gateways() {
-        let url = format!("{gateway}{}", quietmeter_protocol::api::PRICES_PATH);
+        let url = format!("{gateway}{}", quietmeter_protocol::api::PRICES_V2_PATH);
         let shown =
             async || anyhow::Ok(String::from_utf8(fetch::get(&url).await?.into_body().into())?);
         let has_it = async || Ok(shown().await?.contains(&amount.to_string()).then_some(()));
@@ -198,6 +199,66 @@ async fn a_rate_that_has_more_than_doubled_is_not_paid_unseen() -> Result<()> {
     assert!(matches!(refused, Err(Error::PriceRise { .. })), "{refused:?}");
     assert_eq!(testbed.all_runs().await?, 0);
     assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn a_second_rise_is_measured_from_what_was_accepted_before_it_is_fetched() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, echo) = (testbed.wallet("w", "1").await?, Request::post("/echo", "")?);
+    reprice(&testbed, ("\"$0.001\"", "\"$0.00101\""), 1_010_000).await?;
+    wallet.price_list(true).await?;
+    reprice(&testbed, ("$0.00101", "$0.0019"), 1_900_000).await?;
+    assert_eq!(wallet.call(&echo).await?.receipt().await?.charge.nanos(), FEE + 1_900_000);
+    wallet.price_list(false).await?;
+    reprice(&testbed, ("$0.0019", "$0.0029"), 2_900_000).await?;
+    let refused = wallet.call(&echo).await.map(drop);
+    assert!(matches!(refused, Err(Error::PriceRise { .. })), "{refused:?}");
+    assert_eq!(testbed.all_runs().await?, 1);
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn a_gateway_that_lacks_a_cut_in_prices_is_paid_what_was_accepted() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    reprice(&testbed, ("\"$0.001\"", "\"$0.0029\""), 2_900_000).await?;
+    wallet.price_list(true).await?;
+    let path = quietmeter_protocol::api::PRICES_V2_PATH;
+    let table = fetch::get(&format!("{}{path}", stand_in.url)).await?.into_body();
+    stand_in.replace(path, str::from_utf8(&table)?.replace("2900000", "1010000").into());
+    assert!(wallet.price_list(false).await?.iter().any(|it| it.amount.nanos() == 1_010_000));
+
+    let work = |id| serde_json::json!({"jsonrpc": "2.0", "id": id, "method": "sim_work"});
+    let batch = Value::from_iter((0..10).map(work)).to_string();
+    for (request, calls) in [(Request::post("/echo", "")?, 1), (Request::post("/rpc", batch)?, 10)]
+    {
+        let mut answer = wallet.call(&request).await?;
+        answer.bytes().await?;
+        assert_eq!(answer.receipt().await?.charge.nanos(), FEE + calls * 2_900_000);
+    }
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn no_rise_hides_in_the_most_units_of_a_call() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "20").await?;
+    let sold = |price, most| format!("\"per-unit\"\nunit_price = \"${price}\"\nmax_units = {most}");
+    let (first, wider) = (sold("0.00011", 10), sold("0.00012", 9000));
+    reprice(&testbed, ("\"per-call\"\nprice = \"$0.001\"", &first), 110_000).await?;
+    wallet.price_list(true).await?;
+    reprice(&testbed, (&first, &wider), 120_000).await?;
+    wallet.price_list(false).await?;
+    assert_fails_with(wallet.call(&Request::post("/echo", "")?).await.map(drop), "`max_units`");
+
+    // An app that asks for more has chosen the amount itself.
+    let images = "\"$0.04\"            # an image\nmax_units = 10";
+    reprice(&testbed, (images, "\"$0.041\"\nmax_units = 100"), 41_000_000).await?;
+    wallet.price_list(false).await?;
+    let many = r#"{"model":"sim","prompt":"a","n":30}"#;
+    wallet.sign(&Request::post("/v1/images/generations", many)?).await?;
+    Ok(())
 }
 
 #[tokio::test]

@@ -181,7 +181,7 @@ impl<'a> Payer<'a> {
                     return Err(Error::FreeRoute);
                 }
                 self.wallet.prices.consent.check_call(&prices, &self.request, &quote).await?;
-                self.request = self.request.quoted_at(&quote);
+                self.request = self.request.quoted_at(&quote.rates());
                 Cost::of(&quote)
             }
         };

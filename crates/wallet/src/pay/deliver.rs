@@ -1,6 +1,7 @@
 //! Gets one spend to a gateway. [`Delivery`] keeps count of what may have become of it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use http::{HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail};
-use quietmeter_protocol::{Claim, Generation, Money, RefundTicket, Spend};
+use quietmeter_protocol::{Claim, Generation, Money, RefundTicket, Spend, quoted};
 use tokio::sync::{Notify, mpsc, watch};
 
 use super::answer::{Reply, is_event_stream};
@@ -106,7 +107,8 @@ pub(crate) async fn spend(
         Err(cause) => return Outcome::Failed(cause, None),
     };
     let delivery = Mutex::new(Delivery::new(signed.draft.ticket, signed.spend.claim.salt, now()));
-    let courier = Courier { signed, if_running, delivery, offered_to: Mutex::default() };
+    let (request, (offered_to, rises)) = (Mutex::new(request.clone()), Default::default());
+    let courier = Courier { signed, if_running, delivery, offered_to, request, rises };
     match Box::pin(courier.run()).await {
         Ok(outcome) => outcome,
         Err(cause) => courier.give_up(cause).await,
@@ -190,6 +192,10 @@ struct Courier<'a> {
     delivery: Mutex<Delivery>,
     /// The URL of each offer so far.
     offered_to: Mutex<Vec<String>>,
+    /// The request, under the highest rates that have been agreed to.
+    request: Mutex<Request>,
+    /// How many gateways have asked for higher ones.
+    rises: AtomicUsize,
 }
 
 impl Courier<'_> {
@@ -242,7 +248,13 @@ impl Courier<'_> {
         if !saved? {
             return Ok(Ok(Outcome::Overtaken));
         }
-        let said = async { self.offer(channel?, overdue).await }.await;
+        let mut said = async { self.offer(channel?, overdue).await }.await;
+        if let Ok(Said::Refusal(ErrorDetail { rates: Some(rates), .. }, _)) = &said
+            && Box::pin(self.agrees_to(rates)).await?
+        {
+            let channel = gateways.connect(hop, request.body.len());
+            said = Box::pin(async { self.offer(channel.await?, overdue).await }).await;
+        }
         if said.as_ref().is_ok_and(Said::is_of_another_offer) {
             overdue.ended().await;
         }
@@ -269,6 +281,12 @@ impl Courier<'_> {
                 self.delivery.lock().heard(Heard::Spent, now());
                 return Ok(Ok(Outcome::Settled(settled, Some(self.delivery()))));
             }
+            // While prices are being changed, the next gateway may have the wallet's.
+            Ok(Said::Refusal(detail, _))
+                if detail.rates.is_some() && self.rises.fetch_add(1, Relaxed) == 0 =>
+            {
+                return Ok(Err(Miss::Refused(detail, None)));
+            }
             Ok(Said::Refusal(detail, _)) if !detail.retryable => {
                 return Err(Error::Refused(detail));
             }
@@ -288,6 +306,19 @@ impl Courier<'_> {
             Remarks::default(),
         );
         Ok(Ok(Outcome::Settled(settled.await?.0, Some(self.delivery()))))
+    }
+
+    /// Whether the owner's consent covers a gateway's own `rates`, which later offers then name.
+    async fn agrees_to(&self, rates: &str) -> Result<bool> {
+        let (prices, rates) = (&self.signed.wallet.prices, quoted::read(rates.as_bytes()));
+        let Some(request) = self.request.lock().quoted_also_at(&rates) else { return Ok(false) };
+        let table = prices.get(Duration::MAX).await?;
+        if !prices.consent.allows(&table, &request, &rates).await? {
+            return Ok(false);
+        }
+        prices.doubt();
+        *self.request.lock() = request;
+        Ok(true)
     }
 
     async fn save(&self) -> Result<bool> {
@@ -345,9 +376,9 @@ impl Courier<'_> {
     }
 
     async fn exchange(&self, channel: Channel<'_>, overdue: Arc<Notify>) -> Result<Said, String> {
-        let (Signed { wallet, request, spend, sent, .. }, line) =
-            (&self.signed, channel.line.clone());
-        let (bytes, mut request) = (request.body.len(), request.to_http(Some(spend)));
+        let (Signed { wallet, spend, sent, .. }, line) = (&self.signed, channel.line.clone());
+        let mut request = self.request.lock().to_http(Some(spend));
+        let bytes = request.body().len();
         if self.is_due_a_detour(&line.hop) {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
         }

@@ -99,6 +99,7 @@ mod tests {
                 message,
                 retryable: false,
                 price: None,
+                rates: None,
                 payout: None,
             });
             assert_eq!(patience.endure(ended).await.is_ok(), switch < limits::SWITCHES_PER_CALL);

@@ -82,10 +82,10 @@ impl Refusal {
             | Error::InDoubt(_)
             | Error::Unsettled
             | Error::Interrupted(_) => (502, json!("answer_lost")),
+            Error::KeyBreaks => (503, json!("provider_inconsistent")),
             Error::Fork(..)
             | Error::RivalNotices(_)
             | Error::NoNotice(_)
-            | Error::KeyBreaks
             | Error::HeadAhead { .. }
             | Error::Tree(_)
             | Error::BadTicket(_) => (502, json!("provider_inconsistent")),
