@@ -10,7 +10,7 @@ And a route whose `max_units` went from 10 to 9,000 was paid, though a call with
 
 **Fix.** The gateway now decides nothing. It charges no rate above the one that is named, and its refusal has its own rates. The wallet holds those against what was accepted, and if they pass it offers the same spend again under them.
 That shows the provider only what paying shows anyway. If they do not pass, one other gateway is tried before the prices are fetched, which serves a wallet that first met the provider in the middle of a cut.
-A rate that the caller does not name counts as zero, so a route that begins to count units or tokens is caught too. The cost of a call's most units is a rate like the others, unless the app itself has asked for more.
+A rate that the caller does not name counts as zero, so a route that begins to count units or tokens is caught too, unless the call cannot cost more than the one price that was expected. The cost of a call's most units is a rate like the others, unless the app itself has asked for more.
 
 **Set aside.** Refusing every rise outright fails calls for as long as gateways differ. Fetching that gateway's table does not work through a relay, which has one copy for all.
 

@@ -297,6 +297,19 @@ async fn admit(
     check(&gateway.window.borrow())
 }
 
+/// Whether the call could be charged more than at the rates that its caller has named, if any.
+fn is_dearer(quote: &Quote, as_quoted: &[u8]) -> bool {
+    match quoted::read(as_quoted)[..] {
+        [] => false,
+        // A caller that expects one price is no worse off if it is counted in another way, up to that.
+        [fee @ ("base_fee", _), ("price", price)] => {
+            let rest = quote.price.saturating_sub(fee.1);
+            rest > price || !quoted::are_within(&quote.rates()[..1], &[fee])
+        }
+        ref named => !quoted::are_within(&quote.rates(), named),
+    }
+}
+
 /// Admits the spend, verifies it, and claims its nullifier on a majority (S1).
 async fn pay(
     gateway: &Gateway,
@@ -318,12 +331,7 @@ async fn pay(
     // A spend that cannot be served now may have been served before, under an older root or older
     // prices. Its owner needs the refund ticket then, and not the advice to pay again.
     let refusal = match (admitted, quote) {
-        (Ok(_), Ok(quote))
-            if !as_quoted.is_empty()
-                && !quoted::are_within(&quote.rates(), &quoted::read(as_quoted)) =>
-        {
-            Refusal::dearer(&quote)
-        }
+        (Ok(_), Ok(quote)) if is_dearer(&quote, as_quoted) => Refusal::dearer(&quote),
         (Ok(admitted), Ok(quote)) if quote.kind != Kind::Free && quote.price <= claim.reserve => {
             let ration = admitted.is_ended.then_some(&source.ended_spends);
             if ration.is_some_and(|it| !it.has_room(Instant::now().into_std())) {
