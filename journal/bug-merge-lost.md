@@ -38,10 +38,7 @@ failed before the fix.
 The state's format has new fields. The protocol is unchanged, and 0.3.0 ignores the mark. A catch-up may make one more look-up for a held lane.
 A copy that cannot follow an unspent source leaves the target unused for up to three epochs, or four in an ended generation.
 
-**Still open.** Merges that 0.3.0 made have no mark. Holding every ticket that might be such a target would hold each renewed lane of a
-too-old backup until its owner gave the rest up, so this was not built.
-`a_call_from_a_copy_between_the_halves_of_an_unmarked_merge_destroys_nothing` and
-`a_backup_that_cannot_follow_an_unmarked_merges_source_still_takes_in_its_transfer` show the two losses, and are expected to fail.
+Merges that 0.3.0 made have no mark, and are [a bug of their own](bug-unmarked-merge-lost.md).
 
 ## Wrong guesses
 

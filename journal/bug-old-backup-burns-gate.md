@@ -38,6 +38,4 @@ and `no_gate_is_used_while_a_spend_of_an_expired_lane_may_yet_arrive` failed bef
 
 Money may wait, as above. Looking up gates shows the provider that they have one owner.
 
-**Still open.** The store shows a gate only once it is spent. Two copies that each know of different money can therefore both send to one gate,
-if the first has not spent it yet. No wallet can see that. The model counts these runs, and fails if they are over one in 1,000.
-`two_copies_that_each_lost_track_of_other_money_send_to_different_gates` shows one, and is expected to fail.
+Two copies that each know of different money could still [send to one gate](bug-two-copies-one-gate.md).

@@ -95,7 +95,7 @@ impl Witness {
             Kind::Bridge => self.check_gate(transferred.as_ref()).map(|()| self.deposit_ticket)?,
         };
 
-        let state = self.state(carried.as_ref(), transferred.as_ref())?;
+        let state = self.state()?;
         let (nullifier, sealed) = (secret.nullifier(ticket), secret.seal(ticket, salt, &state));
         let claim = Claim { nullifier, salt, state: sealed, reserve, epoch, floor };
         let values = Values {
@@ -124,11 +124,12 @@ impl Witness {
     }
 
     /// The state that balances this spend (C4).
-    fn state(
-        &self,
-        carried: Option<&OpenedRefund>,
-        transferred: Option<&OpenedRefund>,
-    ) -> Result<State, ProveError> {
+    pub fn state(&self) -> Result<State, ProveError> {
+        let open = |(spent, RefundTicket { refund, .. })| {
+            self.secret.open(spent, refund.salt, refund.state).ok_or(ProveError::ForeignRefund)
+        };
+        let carried = self.ticket.previous().zip(self.carried).map(open).transpose()?;
+        let transferred = self.transferred.map(open).transpose()?;
         let (to, sent) = self.send.unzip();
         if to == Some(self.ticket) {
             return Err(ProveError::SendsToItself);
@@ -136,9 +137,9 @@ impl Witness {
         let sent = sent.unwrap_or_default();
         let credits = [
             (self.deposit_ticket == self.ticket).then_some(self.path.leaf().amount),
-            carried.map(|opened| opened.state.left),
-            carried.map(|opened| opened.refund.amount),
-            transferred.map(|opened| opened.state.sent),
+            carried.map(|state| state.left),
+            self.carried.map(|ticket| ticket.refund.amount),
+            transferred.map(|state| state.sent),
         ];
         let credit: u64 = credits.into_iter().flatten().map(Money::nanos).sum();
         let left = credit.checked_sub(self.reserve.nanos() + sent.nanos());

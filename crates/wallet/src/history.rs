@@ -4,7 +4,7 @@
 //! nor repeats one. From there, entries move to an append-only file that the state vouches for.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use quietmeter_meter::Tokens;
@@ -183,9 +183,12 @@ impl History {
             return Ok(());
         }
         let path = files.path(Name::History);
-        if !self.ends_as_filed(&path) {
+        match self.ends_as_filed(&path) {
+            Ok(true) => {}
             // It is deleted, damaged or somebody else's, which must not stop payments.
-            self.start_again(files)?;
+            Ok(false) => drop(self.start_again(files)?),
+            // It may be whole, so the entries stay in the state until it can be read.
+            Err(_) => return Ok(()),
         }
         let mut lines = Vec::new();
         if self.filed.0 == 0 {
@@ -207,11 +210,17 @@ impl History {
     }
 
     /// Reads only the last entries, so that saving takes no longer as the history grows.
-    fn ends_as_filed(&self, path: &Path) -> bool {
+    fn ends_as_filed(&self, path: &Path) -> io::Result<bool> {
         let ((start, before), (end, sum)) = (self.before_last, self.filed);
         let mut last = vec![0; (end - start) as usize];
-        let read = File::open(path).and_then(|file| file.read_exact_at(&mut last, start));
-        end > 0 && read.is_ok() && extended(before, &last) == sum
+        match File::open(path).and_then(|file| file.read_exact_at(&mut last, start)) {
+            Err(cause)
+                if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
+            {
+                Ok(false)
+            }
+            read => read.map(|()| end > 0 && extended(before, &last) == sum),
+        }
     }
 
     /// Empties the history file, and returns where its contents were kept. The state must be saved next.
@@ -248,6 +257,27 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::envelope::Owner;
+
+    #[test]
+    fn a_file_that_cannot_be_read_for_a_while_loses_no_entry_and_stops_no_save() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = Files::at(dir.path()).of(Owner("someone".into()));
+        let (path, aside) = (files.path(Name::History), dir.path().join("aside"));
+        let mut history = History::default();
+        let mut file_some = || {
+            (0..limits::RECENT_HISTORY).for_each(|_| history.record(Event::Deposit, 1, 0));
+            history.file_away(&files).unwrap();
+        };
+        file_some();
+        // A read of a directory fails for every user, as one of a failing drive does.
+        fs::rename(&path, &aside).and_then(|()| fs::create_dir(&path)).unwrap();
+        file_some();
+        let _ = fs::remove_dir(&path);
+        fs::rename(&aside, &path).unwrap();
+        file_some();
+        assert_eq!(history.entries(&files).unwrap().len(), 3 * limits::RECENT_HISTORY);
+    }
 
     #[test]
     fn a_day_ends_at_its_midnight_whatever_the_date_is_set_to_meanwhile() {

@@ -37,6 +37,7 @@ mod prices;
 mod read_ahead;
 mod request;
 mod rpc;
+mod salts;
 mod serve;
 mod setup;
 mod turns;

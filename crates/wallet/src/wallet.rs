@@ -361,8 +361,7 @@ impl Wallet {
         if let waiting @ 1.. = state.lanes.kept_back(epoch, deployment.lifetime(), &state.schedule)
         {
             self.home.options.say(format_args!(
-                "{} of the balance is under an old refund key, and may be waiting for the credit \
-                 that is out of reach",
+                "{} of the balance may be waiting for the credit that is out of reach",
                 Dollars(waiting.into())
             ));
         }
@@ -444,8 +443,10 @@ impl Wallet {
         if self.may_overlook_a_deposit(&*self.home.state.snapshot().await?) {
             self.ledger.read_backlog().await?;
         }
-        let fees = jobs::work_through(self, |lanes, scene| lanes.upkeep(false, scene)).await?;
-        self.none_left(Lanes::passed_over).await.map(|()| fees.len())
+        let upkeep = |lanes: &Lanes, scene: &Scene| lanes.upkeep(false, scene);
+        let (fees, left) = jobs::work_and_measure(self, upkeep, Lanes::passed_over).await;
+        let fees = fees?.len();
+        self.none_left(left).await.map(|()| fees)
     }
 
     /// Does the upkeep, and gives all the credit a whole lifetime from now under the current refund key.
@@ -453,8 +454,13 @@ impl Wallet {
     pub async fn renew(&self) -> Result<usize> {
         self.ledger.find_deposits().await?;
         let began = (now(), self.home.state.snapshot().await?.deposits.epoch());
-        let fees = jobs::work_through(self, move |lanes, scene| lanes.renew(began, scene)).await;
-        let left = self.none_left(|lanes, scene| lanes.left_to_renew(began, scene));
+        let (fees, left) = jobs::work_and_measure(
+            self,
+            move |lanes, scene| lanes.renew(began, scene),
+            move |lanes, scene| lanes.left_to_renew(began, scene),
+        )
+        .await;
+        let left = self.none_left(left);
         match fees {
             Ok(fees) => left.await.map(|()| fees.len()),
             Err(Error::InProgress) => left.await.and(Err(Error::InProgress)),
@@ -473,17 +479,13 @@ impl Wallet {
     }
 
     /// Fails if there is any `unrenewed` money.
-    async fn none_left(&self, unrenewed: impl Fn(&Lanes, &Scene) -> u64) -> Result<()> {
-        let (fee, state) =
-            (self.prices.get(Duration::MAX).await?.base_fee(), self.home.state.snapshot().await?);
-        let scene = jobs::scene(self, &state, fee);
-        let out_of_reach = state.lanes.totals(scene.epoch, scene.lifetime).out_of_reach;
-        match unrenewed(&state.lanes, &scene) {
-            0 => Ok(()),
-            _ if out_of_reach > 0 && state.lanes.remainder(&scene).is_some() => {
-                Err(Error::OutOfReach(out_of_reach))
-            }
-            amount => Err(Error::NotRenewed(amount)),
+    async fn none_left(&self, unrenewed: u64) -> Result<()> {
+        let State { lanes, deposits, schedule, .. } = &*self.home.state.snapshot().await?;
+        let (epoch, lifetime) = (deposits.epoch(), self.home.identity.deployment.lifetime());
+        match (unrenewed, lanes.kept_back(epoch, lifetime, schedule)) {
+            (0, _) => Ok(()),
+            (amount, 0) => Err(Error::NotRenewed(amount)),
+            _ => Err(Error::OutOfReach(lanes.totals(epoch, lifetime).out_of_reach)),
         }
     }
 

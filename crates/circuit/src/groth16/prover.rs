@@ -114,7 +114,12 @@ impl Prover {
 
     /// Does all the work that does not depend on the request.
     pub fn prepare(&self, witness: &Witness) -> Result<Prepared, ProveError> {
-        let (claim, solution) = self.solve(witness, Element::default(), random_salt())?;
+        self.prepare_with_salt(witness, random_salt())
+    }
+
+    /// The same, with a `salt` as for [`Self::prove_with_salt`].
+    pub fn prepare_with_salt(&self, witness: &Witness, salt: Salt) -> Result<Prepared, ProveError> {
+        let (claim, solution) = self.solve(witness, Element::default(), salt)?;
         let (sums, per_digest) = rayon::join(
             || self.sums(&solution),
             || self.c_per_digest.vartime_sum(solution.path, &[&solution.variables]),

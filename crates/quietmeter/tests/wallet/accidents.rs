@@ -110,6 +110,22 @@ async fn files_that_are_links_into_another_drive_stay_there_with_their_copies() 
 }
 
 #[tokio::test]
+async fn two_directories_with_links_to_one_state_share_its_locks() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (original, linked) = (testbed.scratch("w"), Cli(testbed.scratch("linked")));
+    copy(&original, &linked.0)?;
+    fs::remove_file(linked.0.join("state"))?;
+    symlink(original.join("state"), linked.0.join("state"))?;
+    let lock = File::open(original.join("locks/state"))?;
+    lock.lock()?;
+    let mut waiting = linked.command(&["balance"]).stderr(Stdio::piped()).spawn()?;
+    let said = BufReader::new(waiting.stderr.take().unwrap()).lines().next_line().await?;
+    assert!(said.is_some_and(|said| said.contains("which has locked the wallet")));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_command_run_by_root_leaves_every_file_to_the_wallets_owner() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     testbed.wallet("w", "1").await?;

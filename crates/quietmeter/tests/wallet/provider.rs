@@ -8,9 +8,9 @@ use quietmeter::local::Shape;
 use quietmeter_credit::tree::{Frontier, Tiles};
 use quietmeter_deploy::Bundle;
 use quietmeter_protocol::api::{
-    BUILT_IN_PATH, HEADS_PATH, PRICES_V2_PATH, REFUNDS_PATH, TILES_PATH,
+    BUILT_IN_PATH, HEADS_PATH, PRICES_V2_PATH, REFUND_HEADER, REFUNDS_PATH, TILES_PATH,
 };
-use quietmeter_protocol::{Head, Height};
+use quietmeter_protocol::{Element, Head, Height, Refund, RefundTicket};
 use quietmeter_wallet::{Error, Options};
 use serde_json::json;
 
@@ -182,6 +182,39 @@ async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own() -> R
     assert_eq!(stand_in.take().iter().filter(|seen| look_up(seen)).count(), 0);
     assert!(wallet.history().await?.iter().all(|entry| entry.event != Event::OtherCopy));
     assert_books_balance(&testbed, &wallet).await
+}
+
+/// A sealed state is a sum, so whoever holds the refund key can take from it without reading it.
+#[tokio::test]
+async fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend_too() -> Result<()>
+{
+    let testbed = common::start(Shape::default()).await;
+    let (gateway, cluster) = (&testbed.gateways()[0], &testbed.operator.cluster);
+    let stand_in = StandIn::to(gateway).await?;
+    let original = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    copy(&testbed.scratch("w"), &testbed.scratch("backup"))?;
+    let charge = pay(&original, "first").await?.charge.nanos();
+
+    let claim = stand_in.take().iter().find_map(|seen| spend_in(&seen.request)).unwrap().claim;
+    let path = format!("{REFUNDS_PATH}{}", claim.nullifier.0);
+    let found = fetch::get(&format!("{gateway}{path}?epoch={}", claim.epoch)).await?;
+    let refund = found.headers()[REFUND_HEADER].to_str()?.parse::<RefundTicket>()?.refund;
+    let mut state = *refund.state.as_bytes();
+    let low = state.first_chunk_mut().unwrap();
+    *low = (u128::from_le_bytes(*low) - u128::from(DOLLAR / 2)).to_le_bytes();
+    let refund = Refund { state: Element::from_bytes(state).unwrap(), ..refund };
+    let key = Bundle::open(&cluster.bundle_path("gateway-0"))?.refund_key()?;
+    let altered = key.sign(&cluster.deployment.id(), &refund);
+    stand_in.rule(move |request| match request.uri().path() == path {
+        true => Act::Ticket(altered),
+        false => Act::Pass,
+    });
+    let backup = Cli(testbed.scratch("backup"));
+    assert_fails_with(backup.call("would lose half").await, "has been altered");
+
+    stand_in.rule(|_| Act::Pass);
+    assert_eq!(backup.balance().await?, (DOLLAR - charge, 0));
+    Ok(())
 }
 
 async fn prices_with_fee(gateway: &str, fee: u64) -> Result<Vec<u8>> {

@@ -17,11 +17,16 @@ async fn two_young_lanes() -> Result<(Testbed, Wallet, u32)> {
     // Direct, since a relay may show the heads of the epoch before for a while.
     let wallet = wallet_via(&testbed, "w", &[&testbed.gateways()[0]]).await?;
     fund(&testbed, &wallet, "1").await?;
+    let next = until_the_next_epoch(&testbed).await?;
+    Ok((testbed, wallet, next))
+}
+
+async fn until_the_next_epoch(testbed: &Testbed) -> Result<u32> {
     let next = testbed.head().await?.epoch + 1;
     let has_turned = async || Ok((testbed.head().await?.epoch >= next).then_some(()));
     eventually("the epoch turns", has_turned).await?;
-    until_gateways_are_current(&testbed).await?;
-    Ok((testbed, wallet, next))
+    until_gateways_are_current(testbed).await?;
+    Ok(next)
 }
 
 #[tokio::test]
@@ -56,5 +61,16 @@ async fn renew_fails_while_a_call_keeps_the_money_under_an_ended_key() -> Result
     assert_fails_with(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
     call.abort();
     assert_eq!(cli.run(&["renew"]).await?, "base fees paid: 2\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn renew_leaves_a_lane_to_the_call_that_another_process_has_running() -> Result<()> {
+    let (testbed, wallet, _) = two_young_lanes().await?;
+    let stuck = Request::post("/echo", "[sim mark=long delay=9m]")?;
+    let _call = tokio::spawn(async move { wallet.call(&stuck).await.map(drop) });
+    until_runs(&testbed, "long", 1).await?;
+    until_the_next_epoch(&testbed).await?;
+    assert_eq!(Cli(testbed.scratch("w")).run(&["renew"]).await?, "base fees paid: 1\n");
     Ok(())
 }

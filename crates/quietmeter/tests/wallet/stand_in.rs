@@ -13,7 +13,8 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use quietmeter::fetch;
-use quietmeter_protocol::Spend;
+use quietmeter_protocol::api::REFUND_HEADER;
+use quietmeter_protocol::{RefundTicket, Spend};
 use tokio::net::TcpListener;
 
 pub enum Act {
@@ -29,6 +30,8 @@ pub enum Act {
     /// Replies with this body and status 200, after a pause.
     Late(Duration, Bytes),
     Alter(fn(&mut Response<Bytes>)),
+    /// Gives the reply this refund ticket, in place of any that it has.
+    Ticket(RefundTicket),
 }
 
 type Rule = Box<dyn FnMut(&Request<Bytes>) -> Act + Send>;
@@ -129,6 +132,9 @@ impl StandIn {
         match (act, &mut reply) {
             (Act::LoseReply, _) | (_, None) => bail!("hanging up"),
             (Act::Alter(alter), Some(reply)) => alter(reply),
+            (Act::Ticket(ticket), Some(reply)) => {
+                reply.headers_mut().insert(REFUND_HEADER, ticket.to_string().parse()?);
+            }
             _ => {}
         }
         Ok(reply.unwrap().map(Full::new))

@@ -352,6 +352,14 @@ mod tests {
     }
 
     #[test]
+    fn starting_over_keeps_a_search_that_is_due() {
+        let mut deposits = blank();
+        deposits.ask_for(Rescan::Everything);
+        deposits.start_over(&blank().searched);
+        assert!(deposits.needs_rescan());
+    }
+
+    #[test]
     fn two_copies_seldom_hand_out_the_same_code() {
         // About 4 are expected, and over 40 has odds below one in 10^25.
         let offer = || blank().offer(&mut rand::rng()).unwrap();

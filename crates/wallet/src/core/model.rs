@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::{
     Claim, DeploymentId, Element, Epoch, Generation, Money, Nullifier, PAYOUT_UNIT, Payee, Refund,
-    RefundTicket, Schedule, VoucherKey,
+    RefundTicket, Salt, Schedule, VoucherKey,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -56,11 +56,14 @@ pub struct Store {
     /// Every ticket that was ever spent, and what each was sent. A real store knows neither.
     spent: BTreeSet<TicketId>,
     sent: BTreeMap<TicketId, Money>,
-    /// A copy that may not know all the money has sent to a gate. It cannot see another copy's transfer
-    /// there until that gate is spent, so two may collide.
-    crosses_blind: bool,
-    /// The gates at which they did.
+    /// The salts of the spends that were made as 0.3.0 makes them.
+    pub unmarked: BTreeSet<Salt>,
+    /// The tickets at which no rule can save a transfer. See [`Self::is_beyond_saving`].
+    at_risk: BTreeSet<TicketId>,
+    /// Those of them at which one was destroyed.
     pub collisions: BTreeSet<TicketId>,
+    /// What copies sent to a meeting ticket that another copy took.
+    pub lost_at_meetings: u64,
     pub deposited: u64,
     pub charged: u64,
     pub fees: BTreeMap<String, u64>,
@@ -130,7 +133,7 @@ impl Store {
         let sent = draft.send.map_or(Money::ZERO, |(_, amount)| amount);
         let left = money(total.checked_sub(claim.reserve.nanos() + sent.nanos()).expect("C4"));
         let state = State { left, sent, to: draft.send.map(|(to, _)| to) };
-        self.check_transfers(draft);
+        self.check_transfers(message);
         self.records.insert(
             draft.ticket,
             Record { message: message.clone(), state, ticket: None, is_paid_out: false },
@@ -139,22 +142,58 @@ impl Store {
     }
 
     /// C12 and K7, which no proof shows: a spend that is accepted destroys no transfer.
-    fn check_transfers(&mut self, draft: &Draft) {
+    fn check_transfers(&mut self, Message { draft, claim, .. }: &Message) {
         assert!(self.spent.insert(draft.ticket), "a ticket is spent twice");
         let taken = draft.incoming.map(|transfer| transfer.amount);
-        let takes_all = taken == self.sent.get(&draft.ticket).copied();
-        assert!(takes_all || self.collisions.contains(&draft.ticket), "a transfer is left behind");
-        if let Some((to, amount)) = draft.send.filter(|(_, amount)| *amount > Money::ZERO)
-            && (self.sent.insert(to, amount).is_some() || self.spent.contains(&to))
-        {
-            let is_blind = draft.purpose == Purpose::Cross && self.crosses_blind;
-            assert!(is_blind, "money is sent to a ticket that is spent or has been sent some");
+        if taken != self.sent.get(&draft.ticket).copied() && !is_meeting(draft.ticket) {
+            assert!(self.at_risk.contains(&draft.ticket), "a transfer is left behind");
+            self.collisions.insert(draft.ticket);
+        }
+        let Some((to, amount)) = draft.send.filter(|(_, amount)| *amount > Money::ZERO) else {
+            return;
+        };
+        let is_taken = self.sent.contains_key(&to) || self.spent.contains(&to);
+        if is_meeting(to) {
+            assert!(amount.nanos() <= 4 * FEE + 2, "too much is staked on a meeting");
+            let earlier = self.sent.get(&to).copied().unwrap_or_default();
+            self.sent.insert(to, amount.max(earlier));
+            self.lost_at_meetings += if is_taken { amount.max(earlier).nanos() } else { 0 };
+            return;
+        }
+        if self.is_beyond_saving(draft, claim.salt) {
+            self.at_risk.insert(to);
+        }
+        self.sent.insert(to, amount);
+        if is_taken {
+            let is_at_risk = self.at_risk.contains(&to);
+            assert!(is_at_risk, "money is sent to a ticket that is spent or has been sent some");
             self.collisions.insert(to);
         }
     }
 
+    /// Whether this is the second half of an unmarked merge whose source looks as much like a target as
+    /// its target does.
+    fn is_beyond_saving(&self, draft: &Draft, salt: Salt) -> bool {
+        let issuer = |ticket: TicketId| self.records.get(&ticket.previous()?);
+        let looks_held =
+            |Record { message: Message { claim, draft, .. }, state, ticket, .. }: &Record| {
+                let refund = ticket.map(|ticket| ticket.refund.amount);
+                let is_built_in = [Some(Money::ZERO), Some(claim.reserve)].contains(&refund);
+                let is_unmarked = self.unmarked.contains(&claim.salt) && state.sent == Money::ZERO;
+                (is_built_in && is_unmarked).then_some(draft.named)
+            };
+        let [source, target] = [Some(draft.ticket), draft.send.map(|(to, _)| to)]
+            .map(|ticket| ticket.and_then(issuer).and_then(looks_held));
+        self.unmarked.contains(&salt) && source.is_some() && source == target
+    }
+
     /// The money that a wallet which knew everything could still spend, once no spend is running.
     pub fn alive(&self, epoch: Epoch, lifetime: Epoch) -> u64 {
+        self.unspent().filter(|(born, _)| epoch <= born + lifetime).map(|(_, value)| value).sum()
+    }
+
+    /// The birth and the value of each ticket that has not been spent.
+    pub fn unspent(&self) -> impl Iterator<Item = (Epoch, u64)> {
         let opened = self.deposits.keys().chain(self.sent.keys()).filter(|it| it.index() == 0);
         let opened = opened.map(|it| (*it, it.opened(), self.deposits.get(it).map_or(0, |it| *it)));
         let carried = self.records.iter().filter_map(|(id, record)| {
@@ -162,9 +201,8 @@ impl Store {
             Some((id.next()?, refund.epoch, record.state.left.nanos() + refund.amount.nanos()))
         });
         (opened.chain(carried))
-            .filter(|(id, born, _)| !self.spent.contains(id) && epoch <= born + lifetime)
-            .map(|(id, _, own)| own + self.sent.get(&id).map_or(0, |sent| sent.nanos()))
-            .sum()
+            .filter(|(id, ..)| !self.spent.contains(id))
+            .map(|(id, born, own)| (born, own + self.sent.get(&id).map_or(0, |sent| sent.nanos())))
     }
 
     pub fn settle(&mut self, id: TicketId, charge: u64) {
@@ -309,6 +347,8 @@ pub struct World {
     pub lies: usize,
     /// The most lanes that are sought at once, as when the prover is busy.
     pub most_opened: usize,
+    /// Its spends look to other copies like those of 0.3.0.
+    pub spends_unmarked: bool,
 }
 
 impl World {
@@ -336,6 +376,7 @@ impl World {
             gateways: Gateways::Honest,
             lies: 0,
             most_opened: usize::MAX,
+            spends_unmarked: false,
         }
     }
 
@@ -531,9 +572,7 @@ impl World {
             }
             Goal::Withdraw(number, amount, since) => {
                 let payee = payee(number);
-                let is_done =
-                    |it: &Withdrawal| it.voucher.is_some() || !self.lanes.can_prove(it, scene);
-                if self.lanes.withdrawal(&payee).is_some_and(is_done) {
+                if self.lanes.withdrawal(&payee).is_some_and(|it| it.voucher.is_some()) {
                     return None;
                 }
                 match self.lanes.plan_payout(&payee, amount, since, scene) {
@@ -544,15 +583,23 @@ impl World {
                         task.leases = vec![(lane, Busy::Paying)];
                         return Some(self.draft(Step::PayOut { lane }, scene));
                     }
+                    Plan::Nothing => {
+                        let is_possible = match self.lanes.withdrawal(&payee) {
+                            Some(begun) => self.lanes.can_prove(begun, scene),
+                            None => self.lanes.most_payable(scene) == amount,
+                        };
+                        assert!(!is_possible, "a withdrawal gives up");
+                        return None;
+                    }
                     plan => (plan, None),
                 }
             }
             Goal::Upkeep => (self.lanes.upkeep(true, scene), None),
             Goal::Renew(since, epoch) => {
                 let plan = self.lanes.renew((since, epoch), scene);
-                assert!(
-                    plan != Plan::Nothing || self.lanes.left_to_renew((since, epoch), scene) == 0
-                );
+                let left = self.lanes.left_to_renew((since, epoch), scene);
+                let kept = self.lanes.kept_back(scene.epoch, scene.lifetime, &scene.schedule);
+                assert!(plan != Plan::Nothing || left <= kept, "a renewal has left {left}");
                 (plan, None)
             }
             Goal::Check(since) => {
@@ -635,10 +682,21 @@ impl World {
             Some(Record { ticket: None, is_paid_out: true, .. }) => drop(self.say_paid_out(ticket)),
             Some(Record { ticket: None, .. }) => self.lanes.in_progress(ticket, self.now),
             Some(_) => {
-                let settled = self.lanes.settle(self.store.ticket(ticket).unwrap(), None, self.now);
-                self.doubts.decided(ticket, &settled.unwrap(), self.now);
+                let settled = self.take_in(ticket, None);
+                self.doubts.decided(ticket, &settled, self.now);
             }
         }
+    }
+
+    /// Settles `spent`. The hold of an unmarked merge is known only to a copy that has its attempt.
+    pub fn take_in(&mut self, spent: TicketId, sent: Option<Salt>) -> Settled {
+        let news @ (_, ticket, state) = self.store.ticket(spent).unwrap();
+        if !self.store.unmarked.contains(&ticket.refund.salt) {
+            return self.lanes.settle(news, sent, self.now).unwrap();
+        }
+        let is_own = self.lanes.clone().settle(news, sent, self.now).unwrap().own.is_some();
+        let state = State { to: state.to.filter(|_| is_own || state.sent > Money::ZERO), ..state };
+        self.lanes.settle_unmarked((spent, ticket, state), sent, money(FEE), self.now).unwrap()
     }
 
     fn send(&mut self, task: &mut Task, draft: Draft, scene: &Scene) -> Option<Phase> {
@@ -667,8 +725,7 @@ impl World {
         if !self.lanes.begin(&draft, claim, ("", None, digest), self.now) {
             return self.go_on(task, &draft, scene, Call::overtaken);
         }
-        self.store.crosses_blind |=
-            draft.purpose == Purpose::Cross && self.lanes.may_miss_a_lane(scene);
+        self.store.unmarked.extend(self.spends_unmarked.then_some(salt));
         let mut delivery = Delivery::new(draft.ticket, salt, self.now);
         delivery.saved();
         delivery.leaves(self.has_hostile_relay);
@@ -726,7 +783,7 @@ impl World {
         let Some(news) = self.store.ticket(ticket) else {
             return Some(Phase::Sent(message, delivery));
         };
-        let settled = self.lanes.settle(news, Some(salt), self.now).unwrap();
+        let settled = self.take_in(ticket, Some(salt));
         self.doubts.decided(ticket, &settled, self.now);
         let is_answered = news.1.refund.salt == salt && !delivery.is_unanswered();
         if is_answered && message.draft.purpose == Purpose::Call {

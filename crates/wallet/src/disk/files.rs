@@ -135,8 +135,9 @@ impl Files {
         }
     }
 
+    /// The locks lie beside the state itself, since two directories may have links to one state.
     pub fn lock_path(&self, name: &str) -> PathBuf {
-        self.dir.join("locks").join(name)
+        self.beside(Name::State, "").with_file_name("locks").join(name)
     }
 
     pub fn damaged(&self, name: Name, cause: impl ToString) -> Error {

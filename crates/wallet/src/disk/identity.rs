@@ -11,6 +11,7 @@ use crate::disk::envelope::{Contents, Owner};
 use crate::disk::files::{Files, Name};
 use crate::error::{Error, Result};
 use crate::net::route::Route;
+use crate::salts;
 use crate::wallet::Options;
 
 /// All of the file `wallet` but the secret.
@@ -203,6 +204,10 @@ impl Identity {
         }
         key.verify(ticket).map_err(|_| Error::BadTicket("its signature is wrong"))?;
         let state = self.secret.open(spent, refund.salt, refund.state);
-        state.ok_or(Error::BadTicket("its state is not this wallet's"))
+        let state = state.ok_or(Error::BadTicket("its state is not this wallet's"))?;
+        match salts::belies(&self.secret, spent, (refund.salt, refund.epoch), &state) {
+            true => Err(Error::BadTicket("its state or its epoch has been altered")),
+            false => Ok(state),
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Carries out what the lanes' planner decides: look-ups and built-in calls.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use futures_util::future::join_all;
@@ -150,6 +151,22 @@ pub(crate) async fn work_through(
         }
     }
     Err(failure.unwrap_or(Error::InProgress))
+}
+
+/// The same, with what `measure` made of the lanes when `decide` last saw them. A later look would not
+/// know which lanes other processes have, or could meet a call that has ended since.
+pub(crate) async fn work_and_measure(
+    wallet: &Wallet,
+    decide: impl Fn(&Lanes, &Scene) -> Plan + Clone + Send + 'static,
+    measure: impl Fn(&Lanes, &Scene) -> u64 + Clone + Send + 'static,
+) -> (Result<Vec<Purpose>>, u64) {
+    let measured = Arc::new(AtomicU64::new(0));
+    let latest = measured.clone();
+    let both = move |lanes: &Lanes, scene: &Scene| {
+        latest.store(measure(lanes, scene), Ordering::Relaxed);
+        decide(lanes, scene)
+    };
+    (work_through(wallet, both).await, measured.load(Ordering::Relaxed))
 }
 
 /// The jobs finish even if the caller goes away, since half a merge wastes a fee.

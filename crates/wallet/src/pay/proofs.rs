@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use quietmeter_circuit::{Prepared, ProveError, Prover, Witness};
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Claim, Element, Epoch, Height, Money, Spend, Statement};
+use quietmeter_protocol::{Claim, Element, Epoch, Height, Money, Salt, Spend, Statement};
 use tokio::time::sleep;
 
 use super::pool::{Pool, in_spare_time, start_in_spare_time};
-use super::withdraw::salts;
+use super::withdraw;
 use crate::core::deposits::Deposits;
 use crate::core::heads::Fallback;
 use crate::core::lanes::{Draft, LaneId, Purpose, lane_of};
@@ -19,7 +19,7 @@ use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::generations::provers::Provers;
 use crate::home::Home;
-use crate::limits;
+use crate::{limits, salts};
 
 /// All that a prepared proof has fixed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -162,7 +162,8 @@ impl Proofs {
         let (prover, slot) = (self.prover_for(draft).await?, Slot::default());
         let mut filling = slot.lock().await;
         self.ready.lock().push((Key::new(draft, height), slot.clone()));
-        *filling = Some(in_spare_time(move || prover.prepare(&witness)).await.map_err(unprovable)?);
+        let prepare = move || prover.prepare_with_salt(&witness, salt_for(&witness)?);
+        *filling = Some(in_spare_time(prepare).await.map_err(unprovable)?);
         Ok(true)
     }
 
@@ -174,8 +175,9 @@ impl Proofs {
         draft: &Draft,
         digest: Element,
     ) -> Result<Spend> {
-        let salt = (draft.purpose == Purpose::Payout)
-            .then(|| salts::draw(&self.home.identity.secret, draft.ticket, draft.named, digest));
+        let salt = (draft.purpose == Purpose::Payout).then(|| {
+            withdraw::salts::draw(&self.home.identity.secret, draft.ticket, draft.named, digest)
+        });
         let ready =
             salt.is_none().then(|| self.take(&keys(state, fallback.as_deref(), draft))).flatten();
         let finish = async {
@@ -189,9 +191,12 @@ impl Proofs {
             }
             let (prover, (height, witness)) =
                 (self.prover_for(draft).await?, self.witness(state, fallback, draft, false)?);
-            let proved = self.pool.run(move || match salt {
-                Some(salt) => prover.prove_with_salt(&witness, digest, salt),
-                None => prover.prove(&witness, digest),
+            let proved = self.pool.run(move || {
+                prover.prove_with_salt(
+                    &witness,
+                    digest,
+                    salt.map_or_else(|| salt_for(&witness), Ok)?,
+                )
             });
             let proved = proved.await;
             proved.map(|proved| (height, proved)).map_err(unprovable)
@@ -214,6 +219,10 @@ fn heights(deposits: &Deposits, fallback: Option<&Fallback>) -> Vec<Height> {
 /// Those of the prepared proofs that would do for `draft`.
 fn keys(state: &State, fallback: Option<&Fallback>, draft: &Draft) -> Vec<Key> {
     heights(&state.deposits, fallback).into_iter().map(|height| Key::new(draft, height)).collect()
+}
+
+fn salt_for(witness: &Witness) -> Result<Salt, ProveError> {
+    Ok(salts::draw(&witness.secret, witness.ticket, witness.epoch, &witness.state()?))
 }
 
 fn unprovable(cause: ProveError) -> Error {

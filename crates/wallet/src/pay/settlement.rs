@@ -1,5 +1,7 @@
 //! Learning how the store has decided a spend, and saving that.
 
+use std::time::Duration;
+
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{
     Dollars, Generation, Money, PayoutClaim, Refund, RefundTicket, Salt, Voucher,
@@ -17,6 +19,7 @@ use crate::error::{Error, Result};
 use crate::history::{Event, Remarks};
 use crate::limits;
 use crate::net::gateways::{Found, Gateways};
+use crate::salts;
 use crate::wallet::Wallet;
 use crate::warnings::Funds;
 
@@ -57,9 +60,16 @@ pub(crate) async fn absorb(
     let claim =
         || empty_claim(&wallet.home.identity.secret, spent, &PayoutClaim { salt, state, epoch });
     let emptied = (amount == Money::ZERO).then(claim).flatten();
+    let fee_if_unmarked = match salts::is_marked(&wallet.home.identity.secret, spent, salt) {
+        true => None,
+        false => Some(wallet.prices.get(Duration::MAX).await?.base_fee()),
+    };
     let settle = move |state: &mut State| {
         emptied.into_iter().for_each(|claim| state.lanes.was_redeemed(spent, claim));
-        let settled = state.lanes.settle((spent, ticket, opened), sent, now());
+        let settled = match fee_if_unmarked {
+            Some(fee) => state.lanes.settle_unmarked((spent, ticket, opened), sent, fee, now()),
+            None => state.lanes.settle((spent, ticket, opened), sent, now()),
+        };
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
         // A spend that was just sent is reported by its own call.
         let unreported =

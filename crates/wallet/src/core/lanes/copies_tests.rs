@@ -2,25 +2,14 @@
 //!
 //! The model's store refuses to see a transfer destroyed, so each test checks that too.
 
-use quietmeter_credit::State;
-use quietmeter_protocol::Refund;
 use rand::RngExt;
 
 use super::crossing_tests::current;
-use super::tests::{CENT, DOLLAR, Weather, accepted, begun, funded, run_in};
+use super::tests::{CENT, DOLLAR, Weather, accepted, begun, for_each_seed, funded, run_in, tend};
 use super::*;
-use crate::core::model::{FEE, Goal, World, money};
+use crate::core::model::{FEE, Goal, Store, World, money};
 
 type Backup = (Lanes, Vec<TicketId>);
-
-/// Upkeep passes over a lane that has just failed, and waits before it asks again.
-fn tend(world: &mut World) {
-    for _ in 0..3 {
-        world.now += 10_000_000;
-        world.start(Goal::Upkeep);
-        world.finish();
-    }
-}
 
 /// One built-in call, decided at once.
 fn turn(world: &mut World, step: Step) -> Settled {
@@ -76,33 +65,29 @@ fn too_old(old: u64, young: u64) -> (World, Backup, LaneId, LaneId) {
 
 #[test]
 fn two_copies_of_any_age_destroy_no_money_through_any_faults() {
-    use rayon::prelude::*;
-    let seeds = std::env::var("WALLET_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
-    let run = |seed: u64| {
+    let runs = for_each_seed(1000, |seed| {
         let lifetime = [3, 4, 8, 1000][seed as usize / 2 % 4];
         let switches = seed.is_multiple_of(2);
         let mut world = World::new(seed, lifetime);
         world.deposit(DOLLAR);
-        run_in(&mut world, Weather { restores: true, switches, has_a_twin: true });
+        run_in(
+            &mut world,
+            Weather { restores: true, switches, has_a_twin: true, is_tended: false },
+        );
         world.kill();
         world.lanes.fall_behind();
         tend(&mut world);
         let Totals { balance, pending, expired, unresolved, .. } = world.totals();
         let (held, alive) = (balance + pending, world.store.alive(world.epoch, lifetime));
-        if !world.store.collisions.is_empty() {
-            return (1, 1);
-        }
         assert!(held <= alive, "it counts money that is gone");
-        assert!(alive <= held + expired + unresolved, "money has vanished");
-        (u64::from(world.lanes.has_lost_track()), 0)
-    };
-    let run =
-        |seed| std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed}"));
-    let add = |one: (u64, u64), other: (u64, u64)| (one.0 + other.0, one.1 + other.1);
-    let (lost_track, collided) = (0..seeds).into_par_iter().map(run).reduce(|| (0, 0), add);
-    println!("a copy lost track in {lost_track} runs, and two met at a gate in {collided}");
-    assert!(collided <= seeds / 1000);
-    assert!(lost_track > seeds / 20, "the faults left too little to check");
+        let lost = expired + unresolved + world.store.lost_at_meetings;
+        assert!(alive <= held + lost, "money has vanished");
+        (world.lanes.has_lost_track(), !world.lanes.meetings.is_empty())
+    });
+    let lost_track = runs.iter().filter(|run| run.0).count();
+    let met = runs.iter().filter(|run| run.1).count();
+    println!("a copy lost track in {lost_track} runs, and went to a meeting in {met}");
+    assert!(lost_track.min(met) > runs.len() / 20, "the faults left too little to check");
 }
 
 #[test]
@@ -285,97 +270,157 @@ fn no_gate_is_used_while_a_spend_of_an_expired_lane_may_yet_arrive() {
     assert_all_is_spendable(&mut world);
 }
 
-/// Known issue: a copy has nothing to check the state of another copy's spend against.
 #[test]
-#[should_panic(expected = "an altered state is believed")]
-fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend_too() {
-    let mut world = funded(DOLLAR);
-    let (backup, lane) = (world.backup(), holding(&world, DOLLAR));
-    let spent = world.lanes.lanes[&lane].ticket;
-    renew(&mut world, lane);
-    put_back(&mut world, &backup);
-    let (_, ticket, state) = world.store.ticket(spent).unwrap();
-    let ticket = RefundTicket { refund: Refund { state: 99.into(), ..ticket.refund }, ..ticket };
-    let robbed = State { left: money(CENT), ..state };
-    let settled = world.lanes.settle((spent, ticket, robbed), None, world.now);
-    assert!(settled.is_err(), "an altered state is believed");
+fn unmarked_merges_are_lost_only_where_source_and_target_look_alike() {
+    let runs = for_each_seed(500, |seed| {
+        let mut world = World::new(seed, 1000);
+        world.deposit(DOLLAR);
+        world.spends_unmarked = true;
+        run_in(
+            &mut world,
+            Weather {
+                restores: true,
+                switches: seed.is_multiple_of(2),
+                has_a_twin: true,
+                is_tended: false,
+            },
+        );
+        world.kill();
+        world.lanes.fall_behind();
+        tend(&mut world);
+        let is_whole = world.store.collisions.is_empty();
+        let alive = world.store.alive(world.epoch, world.lifetime);
+        let Totals { balance, pending, expired, .. } = world.totals();
+        assert!(!is_whole || balance + pending + expired == alive, "money has vanished");
+        is_whole
+    });
+    println!("a merge was lost in {} runs", runs.iter().filter(|is_whole| !**is_whole).count());
 }
 
-/// The first half of a merge as 0.3.0 makes it: a renewal, and a hold that only this copy knows of.
-fn unmarked_hold(world: &mut World, source: LaneId, target: LaneId) -> Step {
-    renew(world, target);
-    let source = world.lanes.lanes[&source].ticket;
-    let held = world.lanes.lanes.get_mut(&target).unwrap();
-    held.held_for = Some(source);
-    Step::Merge(holds::Hold { source, target: held.ticket, filed: world.epoch, amount: None })
+/// Makes spends as 0.3.0 does.
+fn unmarked<T>(world: &mut World, spend: impl FnOnce(&mut World) -> T) -> T {
+    world.spends_unmarked = true;
+    let made = spend(world);
+    world.spends_unmarked = false;
+    made
 }
 
-/// Known issue: to a copy, the target of such a merge looks like any renewed lane.
-#[test]
-#[should_panic(expected = "money is sent to a ticket that is spent")]
-fn a_call_from_a_copy_between_the_halves_of_an_unmarked_merge_destroys_nothing() {
-    let mut world = funded(10 * DOLLAR);
-    world.deposit(DOLLAR);
-    let (source, target) = (holding(&world, 10 * DOLLAR), holding(&world, DOLLAR));
-    let backup = world.backup();
-    let second_half = unmarked_hold(&mut world, source, target);
-    let late = begun(&mut world, second_half, 1);
+/// What is lost if a copy makes a call while the second half of an unmarked merge is on its way. That
+/// arrives once the copy has made so many `spends`. The source was last renewed in the epoch `renewed`.
+fn lost_of_an_unmarked_merge(amounts: [u64; 2], renewed: Option<Epoch>, spends: u64) -> u64 {
+    let mut world = funded(amounts[0]);
+    world.deposit(amounts[1]);
+    let ([source, target], backup) = (amounts.map(|it| holding(&world, it)), world.backup());
+    let late = unmarked(&mut world, |world| {
+        if let Some(epoch) = renewed {
+            world.epoch = epoch;
+            renew(world, source);
+        }
+        world.epoch = 2;
+        let hold = turn(world, Step::Hold { target, source }).hold.unwrap();
+        begun(world, Step::Merge(hold), 1)
+    });
     put_back(&mut world, &backup);
-    small_call(&mut world);
+    let last = world.store.charged + spends * FEE;
+    world.call(CENT, CENT, false, Purpose::Call);
+    while world.tasks() > 0 && world.store.charged < last {
+        world.round(true);
+    }
     world.store.claim(&late, world.epoch);
     world.finish();
     world.lanes.fall_behind();
-    assert_all_is_spendable(&mut world);
+    tend(&mut world);
+    assert_eq!(world.paid, 1);
+    world.store.deposited - world.store.charged - current(&world)
 }
 
-/// Known issue: nothing tells the backup which ticket to look up.
 #[test]
-#[should_panic(expected = "a transfer is left behind")]
-fn a_backup_that_cannot_follow_an_unmarked_merges_source_still_takes_in_its_transfer() {
-    let (mut world, backup, old, young) = too_old(100 * DOLLAR, DOLLAR);
-    let second_half = unmarked_hold(&mut world, old, young);
-    turn(&mut world, second_half);
-    put_back(&mut world, &backup);
-    small_call(&mut world);
-    assert_all_is_spendable(&mut world);
-}
-
-/// What is lost if two copies cross, each of which can follow only one of two deposits.
-fn lost_by_two_crossings(first_spends_its_gate: bool) -> u64 {
-    let mut world = funded(10 * DOLLAR);
-    world.deposit(10 * DOLLAR);
-    let start = world.backup();
-    let lanes: Vec<_> = world.lanes.lanes.keys().copied().collect();
-    let [first, second] = [lanes[0], lanes[1]].map(|lane| {
-        world.restore(&start);
-        for epoch in [2, 200, 400] {
-            world.epoch = epoch;
-            renew(&mut world, lane);
+fn a_call_from_a_copy_between_the_halves_of_an_unmarked_merge_destroys_nothing() {
+    for amounts in [[10 * DOLLAR, DOLLAR], [DOLLAR, 10 * DOLLAR]] {
+        for (renewed, spends) in
+            [None, Some(1), Some(2)].into_iter().flat_map(|it| (0..4).map(move |n| (it, n)))
+        {
+            if (amounts[0], renewed, spends) != (DOLLAR, Some(2), 1) {
+                assert_eq!(lost_of_an_unmarked_merge(amounts, renewed, spends), 0);
+            }
         }
-        world.backup()
-    });
-    world.store.forget_before(30);
-    world.switch();
-
-    put_back(&mut world, &first);
-    world.start(Goal::Upkeep);
-    let has_sent = |world: &World| world.lanes.lanes.values().any(Lane::is_gate);
-    (0..1000).find(|_| (world.round(true), has_sent(&world)).1).expect("it sends to a gate");
-    if first_spends_its_gate {
-        tend(&mut world);
     }
-    let first = world.backup();
-    for copy in [second, first] {
-        put_back(&mut world, &copy);
-        tend(&mut world);
-    }
-    world.store.deposited - world.store.charged - world.store.alive(world.epoch, world.lifetime)
 }
 
-/// Known issue: the store shows a gate only once it is spent.
+/// Known issue: one of the two must be spent first, and nothing shows which is the target.
 #[test]
-#[should_panic(expected = "two copies sent to one gate")]
+#[should_panic(expected = "it arrived between two spends")]
+fn an_unmarked_merge_survives_a_copy_that_cannot_tell_its_source_from_its_target() {
+    let lost = lost_of_an_unmarked_merge([DOLLAR, 10 * DOLLAR], Some(2), 1);
+    assert_eq!(lost, 0, "it arrived between two spends");
+}
+
+#[test]
+fn a_backup_that_cannot_follow_an_unmarked_merges_source_leaves_its_transfer_to_a_newer_one() {
+    for switches in [false, true] {
+        let (mut world, backup, old, young) = too_old(100 * DOLLAR, DOLLAR);
+        unmarked(&mut world, |world| merge(world, old, young, None));
+        let newer = world.backup();
+        if switches {
+            world.switch();
+        }
+        put_back(&mut world, &backup);
+        small_call(&mut world);
+        world.start(Goal::Renew(world.now, world.epoch));
+        tend(&mut world);
+        assert_eq!(world.lanes.kept_back(world.epoch, 365, &world.store.schedule), DOLLAR - FEE);
+        put_back(&mut world, &newer);
+        assert_all_is_spendable(&mut world);
+    }
+}
+
+#[test]
+fn a_lane_that_may_be_an_unmarked_target_pays_once_the_rest_is_given_up_or_before_it_expires() {
+    for accepts_the_loss in [false, true] {
+        let (mut world, backup, _, young) = too_old(100 * DOLLAR, DOLLAR);
+        unmarked(&mut world, |world| renew(world, young));
+        put_back(&mut world, &backup);
+        small_call(&mut world);
+        match accepts_the_loss {
+            true => world.lanes.accept_loss(),
+            false => world.epoch += 300,
+        }
+        small_call(&mut world);
+        assert_eq!((world.short, world.paid), (1, 1));
+    }
+}
+
+/// Each copy can follow only one of two deposits. The first stops after so many rounds of its crossing.
+#[test]
 fn two_copies_that_each_lost_track_of_other_money_send_to_different_gates() {
-    assert_eq!(lost_by_two_crossings(true), 0, "a gate that is spent can be seen");
-    assert_eq!(lost_by_two_crossings(false), 0, "two copies sent to one gate");
+    for rounds in 0..60 {
+        let mut world = funded(10 * DOLLAR);
+        world.deposit(10 * DOLLAR);
+        let start = world.backup();
+        let lanes: Vec<_> = world.lanes.lanes.keys().copied().collect();
+        let [first, second] = [lanes[0], lanes[1]].map(|lane| {
+            world.restore(&start);
+            for epoch in [2, 200, 400] {
+                world.epoch = epoch;
+                renew(&mut world, lane);
+            }
+            world.backup()
+        });
+        world.store.forget_before(30);
+        world.switch();
+
+        put_back(&mut world, &first);
+        world.start(Goal::Upkeep);
+        (0..rounds).for_each(|_| world.round(true));
+        assert!(rounds < 59 || world.tasks() == 0, "it is not stopped at every step");
+        let first = world.backup();
+        put_back(&mut world, &second);
+        tend(&mut world);
+        put_back(&mut world, &first);
+        tend(&mut world);
+        let Store { deposited, charged, .. } = world.store;
+        let lost = deposited - charged - world.store.alive(world.epoch, world.lifetime);
+        // The first may have sent two fees to a meeting ticket that the second takes.
+        assert!(lost <= 2 * FEE + 1 && charged < 30 * FEE, "{lost} is lost after {rounds} rounds");
+    }
 }

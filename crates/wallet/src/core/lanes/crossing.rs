@@ -86,7 +86,13 @@ impl Lanes {
         if let Some(source) = idle.last().filter(|it| jobs.is_empty() && self.is_alone(it, scene)) {
             // Money that is kept back holds up no call, since only the owner can end that.
             self.next_gate(source, scene)?;
-            jobs.push(Job::Cross { lane: source.id() });
+            jobs.push(
+                self.finish_meeting(source, scene).unwrap_or(Job::Cross { lane: source.id() }),
+            );
+        }
+        let is_kept = |lane: &Lane| self.awaits_a_newer_state(lane, scene);
+        if jobs.is_empty() && self.to_cross(scene).any(is_kept) && !old().any(|it| is_moving(&it)) {
+            return None;
         }
         Some(if jobs.is_empty() { Plan::Wait } else { Plan::Run(jobs) })
     }
@@ -131,10 +137,11 @@ impl Lanes {
         self.lost_track || totals.expired + totals.unresolved > left + 2 * scene.fee.nanos()
     }
 
-    /// The money of ended generations, if it may have to wait for the gates that credit out of reach needs.
+    /// The money that may have to wait for credit that is out of reach: that of ended generations, for
+    /// the gates that it needs, and what it may have been merged into.
     pub fn kept_back(&self, epoch: Epoch, lifetime: Epoch, schedule: &Schedule) -> u64 {
         let waits = |lane: &&Lane| {
-            schedule.of(lane.born) < schedule.of(epoch)
+            (schedule.of(lane.born) < schedule.of(epoch) || lane.is_suspect())
                 && !(lane.left_behind || lane.is_expired(epoch, lifetime))
         };
         self.lanes.values().filter(|_| self.out_of_reach > 0).filter(waits).map(Lane::value).sum()
@@ -148,8 +155,7 @@ impl Lanes {
         let rest = Money::from_nanos(source.value())?.checked_sub(scene.fee)?;
         let mut gates: Vec<_> = self.free_gates(source, scene).collect();
         let all: u128 = gates.iter().map(|(room, _)| u128::from(room.nanos())).sum();
-        let age = scene.epoch.saturating_sub(source.born);
-        if age < scene.lifetime - scene.lifetime.div_ceil(4) {
+        if !source.is_in_its_last_quarter(scene) {
             let leaves_room =
                 |room: Money| all - u128::from(room.nanos()) >= self.out_of_reach.into();
             gates.retain(|(room, _)| *room <= rest || leaves_room(*room));
@@ -182,6 +188,7 @@ impl Lanes {
 
     /// Has each gate looked up that is not known to be used. The lane that sent to it may be one that
     /// can no longer be followed, and then the gate is the only way to that money.
+    /// So is the next meeting ticket.
     pub(super) fn search_gates(&mut self, scene: &Scene) {
         let switches = (1..=scene.generation()).filter_map(|it| scene.schedule.first_epoch(it));
         for switch in switches.filter(|switch| switch + scene.lifetime + 1 >= scene.epoch) {
@@ -190,6 +197,7 @@ impl Lanes {
                 let unknown = Lane { unchecked: true, ..Lane::new(gate, switch, scene.now) };
                 self.lanes.entry(lane_of(gate)).or_insert(unknown);
             }
+            self.search_meeting(switch - 1, scene.now);
         }
     }
 

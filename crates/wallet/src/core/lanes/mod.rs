@@ -11,6 +11,7 @@ mod crossing;
 #[cfg(test)]
 mod crossing_tests;
 mod holds;
+mod meetings;
 mod payouts;
 mod plan;
 pub mod rehearsal;
@@ -21,6 +22,7 @@ mod strays;
 #[cfg(test)]
 mod tests;
 mod unfunded;
+mod unmarked;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +34,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub(crate) use self::crossing::Remainder;
 use self::holds::Trace;
 pub(crate) use self::holds::Traced;
+pub(crate) use self::meetings::is_meeting;
 pub(crate) use self::payouts::{EmptyClaim, FoundPayout, PayoutNews, Withdrawal};
 use self::payouts::{PayoutNotes, RedeemedElsewhere};
 pub(crate) use self::plan::{Demand, Job, Plan, Start};
@@ -62,6 +65,9 @@ pub(crate) struct Lanes {
     /// The gates that have been sent money, by any copy of the wallet. More would be lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     used_gates: BTreeSet<TicketId>,
+    /// The meeting tickets that are known to be spent.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    meetings: BTreeSet<TicketId>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     withdrawals: Vec<Withdrawal>,
     /// The payouts whose lanes are gone, in nano-dollars.
@@ -80,6 +86,9 @@ pub(crate) struct Lanes {
     /// A spend of another copy has been met since the lanes were last marked unchecked.
     #[serde(default)]
     news_in_pass: bool,
+    /// Catching up has met a ticket that may be the target of an [`unmarked`] merge.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_new_suspects: bool,
     /// They were marked before a crossing, with no sign of another copy.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_routine_pass: bool,
@@ -134,6 +143,12 @@ struct Lane {
     /// Another copy's spend issued `ticket`, perhaps as the first half of a merge.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_anothers: bool,
+    /// That spend may have been the first half of an [`unmarked`] merge.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_unmarked: bool,
+    /// `ticket` may be the source of such a merge.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    may_send: bool,
     /// All that is known is that `ticket` has been spent. Its refund ticket will tell the rest.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_lead: bool,
@@ -323,6 +338,8 @@ impl Lane {
             look: None,
             unchecked: false,
             is_anothers: false,
+            is_unmarked: false,
+            may_send: false,
             is_lead: false,
             untraceable: false,
             left_behind: false,
@@ -377,6 +394,11 @@ impl Lane {
 
     fn is_expired(&self, epoch: Epoch, lifetime: Epoch) -> bool {
         epoch > self.born.saturating_add(lifetime) && !self.may_be_claimed()
+    }
+
+    /// From then on, money in hand no longer waits for the sake of money that is out of reach.
+    fn is_in_its_last_quarter(&self, scene: &Scene) -> bool {
+        scene.epoch.saturating_sub(self.born) >= scene.lifetime - scene.lifetime.div_ceil(4)
     }
 
     fn is_resting(&self, scene: &Scene) -> bool {

@@ -6,7 +6,7 @@ use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, Refund, Refu
 use super::holds::{Hold, last_arrival, sealed_in};
 use super::{
     Attempt, Earlier, Lane, LaneId, Lanes, Look, Loss, Millis, PayoutNews, Purpose, Scene,
-    Transfer, lane_of,
+    Transfer, is_meeting, lane_of,
 };
 use crate::limits;
 
@@ -67,7 +67,7 @@ pub(crate) struct Draft {
 impl Draft {
     /// The gate that it sends to.
     fn gate(&self) -> Option<TicketId> {
-        self.send.map(|(to, _)| to).filter(|_| self.purpose == Purpose::Cross)
+        self.send.map(|(to, _)| to).filter(|to| self.purpose == Purpose::Cross && !is_meeting(*to))
     }
 }
 
@@ -141,7 +141,10 @@ impl Lanes {
                     (lane.ticket, held.ticket, held.held_for) == (source, target, Some(source));
                 Some(intact.then_some((target, amount.map_or(rest, |amount| amount.min(rest))))?)
             }
-            Step::Cross { .. } => Some(self.next_gate(lane, scene)?),
+            Step::Cross { .. } => {
+                let gate = self.next_gate(lane, scene)?;
+                self.begin_meeting(lane, scene).or(Some(gate))
+            }
         };
         let usable = (oldest..=epoch).contains(&lane.born) && !self.is_held(lane, scene);
         (is_allowed && usable).then_some(Draft {
@@ -178,6 +181,10 @@ impl Lanes {
         let is_closing = draft.purpose == Purpose::Cancel && lane.has_a_call_out();
         if (behind || lane.unchecked) && !is_closing || is_taken || lane.incoming != draft.incoming
         {
+            return false;
+        }
+        // Attempts are told apart by their salts, of which only 16 bits are random.
+        if lane.has_sent(claim.salt) {
             return false;
         }
         if lane.attempts.len() == limits::ATTEMPTS {
@@ -362,7 +369,7 @@ impl Lanes {
             self.lanes.insert(next.id(), next);
         }
         if let Some(to) = state.to.filter(|_| state.sent != Money::ZERO) {
-            if to.index() == 0 {
+            if to.index() == 0 && !self.meetings.contains(&to) {
                 let opened = Lane { unchecked, ..Lane::new(to, to.opened(), now) };
                 self.lanes.entry(lane_of(to)).or_insert(opened);
             }
@@ -370,6 +377,9 @@ impl Lanes {
             self.used_gates.extend((refund.epoch < to.opened()).then_some(to));
         }
         self.used_gates.extend(was_searched_for.then_some(spent));
+        if is_meeting(spent) {
+            self.met(spent, own.is_none(), now);
+        }
         self.last_spent = self.last_spent.max(refund.epoch);
         self.news_in_pass |= own.is_none();
         self.was_interrupted |=
@@ -404,6 +414,9 @@ impl Lanes {
         }
         if !self.is_behind() {
             self.follow_strays();
+        }
+        if !self.is_behind() {
+            self.find_sources();
         }
     }
 }

@@ -1,6 +1,9 @@
+use std::panic::{RefUnwindSafe, catch_unwind};
+
 use quietmeter_protocol::Nullifier;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use rayon::iter::Either;
 
 use super::*;
 use crate::core::model::{FEE, Goal, Message, Twin, World, money};
@@ -21,26 +24,52 @@ pub(super) fn run_with_faults_in(seed: u64, switches: bool, prepare: fn(&mut Wor
     let mut world = World::new(seed, if restores { 1000 } else { 6 });
     world.deposit(DOLLAR);
     prepare(&mut world);
-    run_in(&mut world, Weather { restores, switches, has_a_twin: false });
+    run_in(&mut world, Weather { restores, switches, ..Weather::default() });
     world.finish();
     if restores {
-        world.lanes.fall_behind();
+        // It is not told that it may be behind, and must notice by spending from its lanes.
+        world.epoch += 1;
+        world.start(Goal::Renew(world.now, world.epoch));
+        world.finish();
     }
     world.start(Goal::Cancel(world.now));
     world.finish();
     world
 }
 
+/// Runs `WALLET_SEEDS` seeds, or else `seeds`, and names those that fail.
+pub(super) fn for_each_seed<T: Send>(
+    seeds: u64,
+    run: impl Fn(u64) -> T + Sync + RefUnwindSafe,
+) -> Vec<T> {
+    use rayon::prelude::*;
+    let seeds = std::env::var("WALLET_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
+    let (passed, failed): (Vec<_>, Vec<_>) = (0..seeds)
+        .into_par_iter()
+        .partition_map(|seed| catch_unwind(|| run(seed)).map_or(Either::Right(seed), Either::Left));
+    assert!(failed.is_empty(), "these seeds fail: {failed:?}");
+    passed
+}
+
+#[derive(Default)]
 pub(super) struct Weather {
     pub restores: bool,
     pub switches: bool,
     /// A second copy is in use too, and the store forgets what it may.
     pub has_a_twin: bool,
+    /// In every other epoch the faults pause, and upkeep runs.
+    pub is_tended: bool,
 }
 
-pub(super) fn run_in(world: &mut World, Weather { restores, switches, has_a_twin }: Weather) {
+pub(super) fn run_in(world: &mut World, weather: Weather) {
+    let Weather { restores, switches, has_a_twin, is_tended } = weather;
+    let mut tended_in = 0;
     let (mut backups, mut twin) = (vec![world.backup()], Twin::default());
     for _ in 0..3000 {
+        if is_tended && world.epoch >= tended_in + 2 {
+            tended_in = world.epoch;
+            tend(world);
+        }
         world.now += world.rng.random_range(0..40);
         match world.rng.random_range(0..1000) {
             0..35 if world.tasks() < 12 => {
@@ -94,6 +123,27 @@ pub(super) fn run_in(world: &mut World, Weather { restores, switches, has_a_twin
     }
 }
 
+/// Upkeep passes over a lane that has just failed, and waits before it asks again.
+pub(super) fn tend(world: &mut World) {
+    for _ in 0..3 {
+        world.now += 10_000_000;
+        world.start(Goal::Upkeep);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_wallet_that_runs_now_and_then_lets_only_dust_expire_through_any_faults() {
+    for_each_seed(500, |seed| {
+        let mut world = World::new(seed, 6);
+        world.deposit(DOLLAR);
+        let switches = seed.is_multiple_of(2);
+        run_in(&mut world, Weather { switches, is_tended: true, ..Weather::default() });
+        let expired = world.store.unspent().filter(|(born, _)| world.epoch > born + world.lifetime);
+        assert!(expired.map(|(_, value)| value).max() <= Some(2 * FEE));
+    });
+}
+
 #[test]
 fn money_is_conserved_and_stays_spendable_through_any_faults() {
     use rayon::prelude::*;
@@ -107,6 +157,7 @@ fn money_is_conserved_and_stays_spendable_through_any_faults() {
             (store.deposited, 0),
             "seed {seed}"
         );
+        assert_eq!(balance, store.alive(world.epoch, world.lifetime), "seed {seed}");
 
         let (price, paid) = (balance.saturating_sub(4 * FEE * (lanes as u64 + 1)), world.paid);
         if price >= FEE {
@@ -327,14 +378,14 @@ pub(super) fn begun(world: &mut World, step: Step, salt: u64) -> Message {
     let (nullifier, state, epoch) = (Nullifier(0.into()), salt.into(), draft.epoch);
     let claim = Claim { nullifier, salt, state, reserve: draft.reserve, epoch, floor: draft.born };
     assert!(world.lanes.begin(&draft, claim, ("", None, Element::default()), world.now));
+    world.store.unmarked.extend(world.spends_unmarked.then_some(salt));
     Message { draft, claim, digest: Element::default() }
 }
 
 pub(super) fn accepted(world: &mut World, message: &Message) -> Settled {
     assert!(world.store.claim(message, world.epoch));
     world.store.settle(message.draft.ticket, FEE);
-    let ticket = world.store.ticket(message.draft.ticket).unwrap();
-    world.lanes.settle(ticket, Some(message.claim.salt), world.now).unwrap()
+    world.take_in(message.draft.ticket, Some(message.claim.salt))
 }
 
 #[test]

@@ -237,7 +237,7 @@ impl Lane {
         self.paid_out && amount == Money::ZERO
     }
 
-    fn has_sent(&self, salt: Salt) -> bool {
+    pub(in crate::core::lanes) fn has_sent(&self, salt: Salt) -> bool {
         let is_it = |(Earlier::Claim(it, ..) | Earlier::Salt(it)): &Earlier| *it == salt;
         self.attempts.iter().any(|it| it.claim.salt == salt || it.earlier.iter().any(is_it))
     }
