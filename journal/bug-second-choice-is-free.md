@@ -19,4 +19,7 @@ Script: `second-choice-is-free`. Found by a tester of the meter's fixes, a model
 
 **Set aside.** Weighing the text: a caller can choose text that weighs little, and padding that weighs much would bill an honest caller twice.
 
-**Cost.** Until a gateway has seen one telling call, unclear counts are billed once and marked as an estimate. A server that changes its way of counting can overbill such calls for up to an hour.
+**Still open.** Until a gateway has seen one telling call, unclear counts are billed once and marked as an estimate. Adding them up at first would bill the other kind of server's callers twice for good, since nothing that it sends disproves the sum.
+The script now makes that call first, and fails. In its old order it passed whenever its control had reached the same gateway.
+
+**Cost.** A server that changes its way of counting can overbill such calls for up to an hour.

@@ -68,6 +68,15 @@ impl<C: Caller> Forward<'_, C> {
         let Some((mut answer, payment)) = Box::pin(self.ask(pool, request, payment)).await else {
             return;
         };
+        let tariff = payment.tariff;
+        let is_metered =
+            tariff.counts_tokens() || tariff.counts_units() || expected.calls.is_some();
+        if answer.is_unreadable && (is_metered || answer.mask().has_key()) {
+            drop(answer);
+            let cause = "the backend's reply has an unknown Content-Encoding";
+            let refusal = Refusal::new(Code::BackendFailed, cause);
+            return Box::pin(self.refuse(refusal, tariff.misconfigured(), payment)).await;
+        }
         let head = &mut answer.head;
         let cap = expected.added_cap.filter(|_| head.is_success());
         head.headers
@@ -75,8 +84,8 @@ impl<C: Caller> Forward<'_, C> {
         // A stream's ticket is in its body, which a 204 may not have.
         let is_stream = head.is_success()
             && head.status != 204
-            && payment.tariff.is_stream(head.header("content-type").unwrap_or_default());
-        match StreamMeter::new(payment.tariff) {
+            && tariff.is_stream(head.header("content-type").unwrap_or_default());
+        match StreamMeter::new(tariff) {
             Some(meter) if is_stream => {
                 self.metered_stream(answer, meter, expected.model, payment).await
             }
@@ -127,14 +136,6 @@ impl<C: Caller> Forward<'_, C> {
                 // The caller cannot fix this, and such replies often quote a part of the key.
                 let refusal =
                     Refusal::new(Code::BackendFailed, "the backend refused the gateway's key");
-                self.refuse(refusal, tariff.misconfigured(), payment).await;
-            }
-            Ok(answer)
-                if answer.is_unreadable && (tariff.counts_tokens() || tariff.counts_units()) =>
-            {
-                drop(answer);
-                let cause = "the backend's reply has an unknown Content-Encoding";
-                let refusal = Refusal::new(Code::BackendFailed, cause);
                 self.refuse(refusal, tariff.misconfigured(), payment).await;
             }
             Ok(answer) => {

@@ -136,6 +136,7 @@ impl<C: Caller> Forward<'_, C> {
             let charge = meter.whole(&body, trailer.as_deref());
             match unlisted_calls {
                 Some(calls) if is_stream => (charge, calls.answer_in_events(&body)),
+                Some(calls) if label == Label::Stream => (charge, calls.answer_in_lines(&body)),
                 Some(calls) => (charge, calls.answer(&body)),
                 None => (charge, body),
             }

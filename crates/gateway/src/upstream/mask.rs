@@ -36,6 +36,10 @@ impl Mask {
         }))
     }
 
+    pub fn has_key(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// Overwrites each copy of the key in an error, whatever the key's length, also where JSON, a URL
     /// or HTML has escaped its punctuation.
     pub fn error(&self, bytes: &mut [u8]) {

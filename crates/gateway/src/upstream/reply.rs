@@ -8,7 +8,7 @@ use super::habits::Habits;
 use super::line::Line;
 use super::link::Sent;
 use super::mask::Mask;
-use super::unpack::Unpacker;
+use super::unpack::{self, Unpacker};
 use crate::http::{BackendHead, Body, Fault};
 use crate::limits::{self, READ_BYTES};
 use crate::load::holder::Memory;
@@ -25,10 +25,10 @@ pub(crate) struct BackendReply {
 
 impl BackendReply {
     pub(super) fn new(mut head: BackendHead, sent: Sent) -> Self {
-        let coding = head.header("content-encoding").filter(|_| !head.body.is_done());
-        let unpacker = coding.and_then(Unpacker::of).map(Box::new);
-        let is_unreadable = unpacker.is_none()
-            && coding.is_some_and(|it| !it.is_empty() && !it.eq_ignore_ascii_case(b"identity"));
+        let lines = head.headers.iter().filter(|(name, _)| name == "content-encoding");
+        let codings = unpack::codings(lines.filter(|_| !head.body.is_done()).map(|(_, it)| &**it));
+        let unpacker = Unpacker::of(&codings);
+        let is_unreadable = unpacker.is_none() && !codings.is_empty();
         if unpacker.is_some() {
             head.headers.retain(|(name, _)| name != "content-encoding");
         }

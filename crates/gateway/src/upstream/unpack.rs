@@ -11,7 +11,20 @@ const BAD_ENCODING: Fault = Fault::Malformed("its content encoding is broken");
 /// How much of its output a decoder may keep: Brotli's limit, and twice what HTTP allows zstd.
 const WINDOW_BITS: u32 = 24;
 
+/// A proxy may pack what its server has packed already.
+const LAYERS: usize = 2;
+/// What servers write for no packing at all.
+const PLAIN: [&str; 7] = ["", "8bit", "binary", "identity", "none", "utf-8", "utf8"];
+
+/// The codings that all of a reply's `Content-Encoding` lines name, in the order of packing.
+pub(super) fn codings<'a>(lines: impl Iterator<Item = &'a [u8]>) -> Vec<&'a [u8]> {
+    let all = lines.flat_map(|line| line.split(|byte| *byte == b',')).map(<[u8]>::trim_ascii);
+    all.filter(|it| !PLAIN.iter().any(|plain| it.eq_ignore_ascii_case(plain.as_bytes()))).collect()
+}
+
 pub(super) struct Unpacker {
+    /// For what this one makes, if that is packed too.
+    inner: Option<Box<Self>>,
     decoder: Box<dyn DecodeV2 + Send + Sync>,
     /// What has arrived and is yet to be unpacked.
     pub packed: Vec<u8>,
@@ -25,7 +38,10 @@ pub(super) struct Unpacker {
 }
 
 impl Unpacker {
-    pub fn of(coding: &[u8]) -> Option<Self> {
+    /// `None` if there are no `codings`, too many, or an unknown one.
+    pub fn of(codings: &[&[u8]]) -> Option<Box<Self>> {
+        let (coding, earlier) = codings.split_last().filter(|_| codings.len() <= LAYERS)?;
+        let inner = if earlier.is_empty() { None } else { Some(Self::of(earlier)?) };
         let zstd = || ZstdDecoder::new_with_params(&[DParameter::window_log_max(WINDOW_BITS)]);
         let (decoder, window): (Box<dyn DecodeV2 + Send + Sync>, _) =
             match &coding.to_ascii_lowercase()[..] {
@@ -35,23 +51,37 @@ impl Unpacker {
                 b"zstd" => (Box::new(zstd()), 1 << WINDOW_BITS),
                 _ => return None,
             };
-        let packed = Vec::new();
-        Some(Self { decoder, packed, is_full: false, has_ended: false, window, unpacked: 0 })
+        let (packed, is_full, has_ended, unpacked) = Default::default();
+        Some(Self { inner, decoder, packed, is_full, has_ended, window, unpacked }.into())
     }
 
     /// What it takes of the gateway's memory.
     pub fn bytes(&self) -> usize {
-        DECODER_BYTES + self.unpacked.min(self.window)
+        DECODER_BYTES
+            + self.unpacked.min(self.window)
+            + self.inner.as_ref().map_or(0, |it| it.bytes())
     }
 
     /// Whether it has nothing to give until more arrives.
     pub fn is_hungry(&self) -> bool {
+        self.is_drained() && self.inner.as_ref().is_none_or(|it| it.is_hungry())
+    }
+
+    fn is_drained(&self) -> bool {
         self.packed.is_empty() && !self.is_full
     }
 
     /// Appends at most half a read's worth, since a few bytes can stand for a great many.
     /// With `is_last`, nothing more will arrive. True once all has been unpacked.
     pub fn unpack(&mut self, data: &mut Vec<u8>, is_last: bool) -> Result<bool, Fault> {
+        let Some(mut inner) = self.inner.take() else { return self.unpack_layer(data, is_last) };
+        // Once drained it makes nothing, and only says whether it has ended.
+        let is_due = inner.is_hungry() || self.is_drained();
+        let is_over = is_due && self.unpack_layer(&mut inner.packed, is_last)?;
+        self.inner.insert(inner).unpack(data, is_over)
+    }
+
+    fn unpack_layer(&mut self, data: &mut Vec<u8>, is_last: bool) -> Result<bool, Fault> {
         let mut room = [0; READ_BYTES / 2];
         let mut output = WriteBuffer::new_initialized(&mut room);
         let mut input = PartialBuffer::new(&self.packed[..]);
@@ -75,7 +105,7 @@ impl Unpacker {
         data.extend_from_slice(output.written());
         self.unpacked += output.written_len();
         self.packed = input.unwritten().to_vec();
-        match is_last && self.is_hungry() {
+        match is_last && self.is_drained() {
             true if !self.has_ended => Err(BAD_ENCODING),
             is_over => Ok(is_over),
         }

@@ -196,3 +196,43 @@ async fn head_is_answered_as_get_is_but_without_a_body() {
         assert!(answer.contains(&format!("content-length: {length}\r\n")), "{answer}");
     }
 }
+
+#[tokio::test]
+async fn no_list_of_encodings_takes_the_key_past_the_mask() {
+    let stage = Stage::start("").await;
+    let text = format!("{BACKEND_KEY} {}", "x".repeat(1 << 20));
+    let pack = |body: Vec<u8>, _| {
+        let mut packer = GzEncoder::new(Vec::new(), Compression::none());
+        packer.write_all(&body).unwrap();
+        packer.finish().unwrap()
+    };
+    for (codings, layers, status) in [
+        ("identity, gzip", 1, 200),
+        ("gzip,gzip", 2, 200),
+        ("gzip\r\ncontent-encoding: gzip", 2, 200),
+        ("UTF-8", 0, 200),
+        ("gzip, gzip, gzip", 3, 502),
+        ("lz4", 1, 502),
+    ] {
+        let head = format!("HTTP/1.1 200 OK\r\ncontent-encoding: {codings}\r\n\r\n");
+        let sent = [head.into_bytes(), (0..layers).fold(text.clone().into_bytes(), pack)].concat();
+        let backend = async { _ = stage.request().await.0.write_all(&sent).await };
+        let call = stage.rig.pay(Call::post("/echo", ""));
+        let (reply, ()) = tokio::join!(call.to(&stage.gateway), backend);
+        let is_masked = reply.body == text.replace(BACKEND_KEY, &"*".repeat(BACKEND_KEY.len()));
+        assert_eq!((reply.status, is_masked), (status, status == 200), "{codings}");
+    }
+}
+
+#[tokio::test]
+async fn an_unknown_method_gets_its_error_after_a_byte_order_mark_and_among_lines() {
+    let stage = Stage::start("").await;
+    let batch = json!([{"id": 1, "method": "sim_ping"}, {"id": 2, "method": "other"}]);
+    for (label, answer) in [
+        ("application/json", "\u{feff}[{\"id\":1,\"result\":1}]"),
+        ("application/x-ndjson", "{\"id\":1,\"result\":1}\n"),
+    ] {
+        let (reply, _) = stage.exchange(Call::post("/rpc", &batch), ok(label, answer)).await;
+        assert!(reply.body.contains("-32601") && reply.body.contains("result"), "{}", reply.body);
+    }
+}

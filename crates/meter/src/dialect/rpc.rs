@@ -92,7 +92,7 @@ impl UnlistedCalls {
     /// The backend's `reply` to the rest of the batch, with error -32601 for each of these calls.
     /// A reply that is no whole list, such as one error for the whole batch, stays as it is.
     pub fn answer(&self, reply: &[u8]) -> Vec<u8> {
-        let json = reply.trim_ascii();
+        let json = without_mark(reply).trim_ascii();
         let is_list = || json.starts_with(b"[") && value_len(json).is_some();
         if self.errors.is_empty() || !(json.is_empty() || is_list()) {
             return reply.to_vec();
@@ -103,6 +103,15 @@ impl UnlistedCalls {
         }
         let joined = answers.join(&b',');
         if self.is_batch { [b"[", &*joined, b"]"].concat() } else { joined }
+    }
+
+    /// The same for a reply that is labelled as JSON lines.
+    pub fn answer_in_lines(&self, reply: &[u8]) -> Vec<u8> {
+        if !without_mark(reply).trim_ascii_start().starts_with(b"{") {
+            return self.answer(reply);
+        }
+        let lines = self.errors.iter().flat_map(|(_, error)| [error, "\n"]);
+        [lines.collect::<String>().as_bytes(), without_mark(reply)].concat()
     }
 
     /// The same for the `start` of a reply that is an event stream.
