@@ -5,9 +5,11 @@ use std::ops::RangeInclusive;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
 use quietmeter_shardmap::{Layout, ShardId, ShardMap};
+use quietmeter_store_core::limits::BORNE_CUT;
 use quietmeter_store_core::{Locator, Payout, Permit, ShardAudit, Slot, Unavailable};
 use quietmeter_transport::{Credentials, Rest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -133,6 +135,19 @@ impl StoreClient {
         })
     }
 
+    /// Whether the call is sure not to have been refunded, as it is while a pause or a cut outlasts its
+    /// lease (S5). It resolves at once unless the claim is about as old as a lease.
+    pub async fn still_holds(&self, claimed: &Claimed) -> bool {
+        let (Claim { nullifier, epoch, .. }, mut known) = (claimed.claim, claimed.asked);
+        while known.elapsed() > Duration::from_millis(BORNE_CUT) {
+            known = Instant::now();
+            if self.look_up(nullifier, epoch..=epoch).await != Ok(LookUp::InProgress) {
+                return false;
+            }
+        }
+        true
+    }
+
     pub(crate) fn audit(&self, shard: ShardId) -> Pending<ShardAudit> {
         self.submit(|_, responder| Command::Audit(shard, responder))
     }
@@ -193,6 +208,8 @@ impl<T> Future for Pending<T> {
 #[derive(Debug)]
 pub struct Claimed {
     claim: Claim,
+    /// No replica had heard of the claim before this.
+    asked: Instant,
     /// Taken when the call is settled or dropped.
     permit: Option<Permit>,
     commands: mpsc::UnboundedSender<Vec<Command>>,
@@ -202,11 +219,12 @@ pub struct Claimed {
 impl Claimed {
     pub(crate) fn new(
         claim: Claim,
+        asked: Instant,
         permit: Permit,
         commands: mpsc::UnboundedSender<Vec<Command>>,
         rest: Rest,
     ) -> Self {
-        Self { claim, permit: Some(permit), commands, rest }
+        Self { claim, asked, permit: Some(permit), commands, rest }
     }
 
     pub fn claim(&self) -> &Claim {
@@ -214,8 +232,8 @@ impl Claimed {
     }
 
     /// How much of the claim's time was the network's, going by pings.
-    pub fn round_trip(&self) -> std::time::Duration {
-        std::time::Duration::from_millis(self.permit.as_ref().map_or(0, |permit| permit.distance))
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_millis(self.permit.as_ref().map_or(0, |permit| permit.distance))
     }
 
     /// Returns the decided refund, which is a full one if a recovery came first (S4). Under load it
@@ -252,8 +270,6 @@ impl Drop for Claimed {
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, Instant};
-
     use quietmeter_protocol::Element;
     use quietmeter_shardmap::{NodeSpec, Topology};
     use quietmeter_store_core::{
@@ -291,7 +307,7 @@ mod tests {
         let (rest, (commands, _inbox)) = (Rest::default(), mpsc::unbounded_channel());
         let until = Instant::now() + Duration::from_secs(60);
         rest.until(until);
-        let claimed = Claimed::new(claim, win(&claim), commands, rest.clone());
+        let claimed = Claimed::new(claim, Instant::now(), win(&claim), commands, rest.clone());
         drop(claimed.settle_with(Money::MAX, Urgency::Now));
         let nap = async { tokio::time::sleep(Duration::from_millis(20)).await };
         rest.runtime().unwrap().block_on(nap);

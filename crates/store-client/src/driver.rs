@@ -37,6 +37,7 @@ pub enum Command {
 enum Waiter {
     Claim {
         claim: Claim,
+        asked: Tick,
         responder: Responder<ClaimOutcome>,
         _room: OwnedSemaphorePermit,
     },
@@ -195,7 +196,7 @@ impl Driver {
         let waiter = match command {
             Command::Claim(slot, claim, _room, responder) => {
                 self.coordinator.claim(tick, job, slot, (&claim).into());
-                Waiter::Claim { claim, responder, _room }
+                Waiter::Claim { claim, asked: tick, responder, _room }
             }
             Command::LookUp(slot, nullifier, epochs, _room, responder) => {
                 self.coordinator.look_up(tick, job, slot, epochs);
@@ -231,11 +232,12 @@ impl Driver {
 
     fn finish(&mut self, tick: Tick, job: Job, outcome: Outcome) {
         match self.waiters.remove(&job).expect("a job ends once") {
-            Waiter::Claim { claim, responder, .. } => {
+            Waiter::Claim { claim, asked, responder, .. } => {
                 let result = match (outcome, self.commands.upgrade()) {
                     (Outcome::Won(permit), Some(commands)) => {
-                        let rest = self.rest.clone();
-                        Ok(ClaimOutcome::Won(Claimed::new(claim, permit, commands, rest)))
+                        let (asked, rest) =
+                            (self.clock.instant_of(asked).into_std(), self.rest.clone());
+                        Ok(ClaimOutcome::Won(Claimed::new(claim, asked, permit, commands, rest)))
                     }
                     (Outcome::Won(permit), None) => return self.coordinator.abandon(permit),
                     (Outcome::InProgress, _) => Ok(ClaimOutcome::InProgress),

@@ -108,6 +108,12 @@ impl<C: Caller> Forward<'_, C> {
                 self.refuse(refusal.worth_a_new_call(), tariff.undelivered(), payment).await;
                 return None;
             };
+            if !self.gateway.refunds.may_start(&payment).await {
+                let cause = "this gateway was held up for too long to begin the call";
+                let refusal = Refusal::new(Code::BackendFailed, cause);
+                self.refuse(refusal.worth_a_new_call(), tariff.undelivered(), payment).await;
+                return None;
+            }
             if self.reads_on_until.is_some() || self.caller.hung_up().now_or_never().is_some() {
                 drop(payment.settle(if has_written { tariff.failed() } else { tariff.unrun() }));
                 return None;

@@ -76,6 +76,14 @@ impl Refunds {
         self.eras.get(generation).ok_or(Unfit::Unseen("keys of that generation"))
     }
 
+    /// Whether a backend may still be given this call. A wallet that has had its refund was told
+    /// that it will never run (C13).
+    pub async fn may_start(&self, payment: &Payment<'_>) -> bool {
+        let Some(claimed) = &payment.claimed else { return true };
+        let era = self.eras.get(self.generation_of(claimed.claim().floor));
+        era.expect("the spend was claimed under it").store.still_holds(claimed).await
+    }
+
     /// Only ever given refunds that the store has decided: of two tickets, a caller would pick one.
     /// Each comes with the floor of its spend.
     pub fn sign_all(&self, decided: &[(Epoch, Refund)]) -> Vec<Option<RefundTicket>> {
