@@ -17,4 +17,28 @@ A request leaves the queues for opening, for large bodies and for proofs when it
 
 **Cost.** An allocation and a few looks at the caller's connection for each call.
 
-**Still open.** The script is marginal. It held once and failed once on a nearly idle machine (p99 5.6 s against 5). Beside fifteen other scripts, 2,205 calls were spent without an answer.
+## What that left
+
+The script was still marginal, with a p99 of 4.6 to 5.6 s against 5, and beside fifteen other scripts 2,205 calls were spent without an answer. Spinning processes on its cores did not
+bring that back. Stopping the gateway for 2.8 s at a time did: 2,853 calls were spent with no answer. A build that timed each stage, at both ends, showed where calls waited:
+
+| Where | Longest | Why | Fix |
+|---|---|---|---|
+| In the kernels' buffers, across a stall | The stall | The relay gave calls up after 2 s, but its resets lay behind megabytes of requests. The gateway woke and ran those first | The relay [gives no call up](bug-relay-stall-loses-paid-answers.md). Callers still do, so a gateway that has been silent for 1.25 s pings, and claims nothing until the pong, which comes behind every reset |
+| In the queue of proofs, across a stall | The stall | What was known of the caller was older than the stall | A proof that has waited 500 ms goes back to its call, which looks again and claims by itself |
+| In the kernels' buffers, under overload | 3 s | Refusing alone took all of the gateway's time, and the relay sent on | A link whose pong is half a second overdue takes only 256 calls, and after that pong only as many as it got through |
+| At the relay, for room on the connection | 11 s | Heads and pings pass bodies that wait, so the link did not look late. Up to 16,000 could wait | Only 256 may, once that has lasted half a second |
+| In the queue for opening | 1.7 s | Each served call had waited for all the refusals ahead of it | A late queue serves its newest and refuses its oldest |
+| For the store's answer | 2 s | The script's stops starve the threads that mostly sleep: the store's client got 79 ms of 10 s, and each I/O thread 1,000 | None. It is bounded at 3 s, and then nothing is charged |
+
+**Wrong guesses.** The runtime's own queue never held a call for more than 0.2 s. Having the I/O thread yield its core after each refusal changed nothing.
+With only the limit for an overdue pong, whichever link had just caught up was sent the calls of all four, and the p99 stayed at 5 s.
+A plain deadline before the claim was dropped on paper: every pause of a busy machine would have refused honest calls, and the gateway cannot see the time in the buffers.
+
+**Result.** On a machine with a load of 150 on 32 cores, the p99 was 3.6 to 4.6 s. With stops of 2.8 s, no call was lost or spent without an answer.
+
+**Tests.** `a_call_that_its_relay_gave_up_during_a_silence_is_not_claimed_and_any_other_is` and `calls_do_not_pile_up_in_front_of_a_gateway_that_is_behind_with_its_reading` failed before.
+`a_queue_that_has_fallen_behind_serves_its_newest_requests` and the two in the relay's `backlog.rs` came with their code. Only the runs with stops have shown a late proof's second look.
+
+**Cost.** A clock is read for each write on an HTTP/2 connection and a few times for each call. After a silence, calls wait a round trip to their relay. A gateway that falls half a second behind
+with over 500 calls a second on each link has some refused by its relay. A caller that leaves while its claim is on its way still pays just under the base fee, which no look can prevent.

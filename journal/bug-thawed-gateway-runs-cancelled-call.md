@@ -1,6 +1,6 @@
 # A gateway that thawed ran calls that had been refunded
 
-Script: `thawed-gateway-runs-cancelled-call`. Found by a model that tested the fixes to the store.
+Script: `thawed-gateway-runs-cancelled-call`. Found by a model, as a tester.
 
 **How it showed.** A gateway was paused between some claims and the backend, for longer than a lease. The calls were refunded in full and cancelled. When it went on, it ran them.
 

@@ -95,7 +95,8 @@ impl Gateway {
 
 /// Serves until `shutdown`, and then lets running calls finish.
 ///
-/// It listens, and is ready, only once it holds the whole root window, its newest tiles and the shard map.
+/// It listens only once it holds the whole root window, its newest tiles and the shard map. It is
+/// ready once a shard has answered too.
 pub async fn run(
     config: Config,
     ready: watch::Sender<bool>,
@@ -166,8 +167,7 @@ pub async fn run(
         stats,
     });
     let listener = front::Listener::start(socket, config.tls, threads, &gateway)?;
-    ready.send_replace(gateway.holds_current_keys());
-    tracing::info!(deployment = %id, "the gateway is ready");
+    tracing::info!(deployment = %id, "the gateway is listening");
 
     // Running calls may still need room while the gateway drains.
     let budget = gateway.budget.clone();

@@ -21,7 +21,8 @@ pub const QUEUED_SEALS: usize = 4096;
 /// While so many wait, and the oldest has waited this long,
 pub const CROWDED_SEALS: usize = 256;
 pub const SEAL_QUEUE_TIME: Duration = Duration::from_millis(500);
-/// so many are opened only to be refused, for each [`OPENED_TOGETHER`] that are served.
+/// so many of the oldest are opened only to be refused, for each [`OPENED_TOGETHER`] of the newest
+/// that are served.
 pub const REFUSED_TOGETHER: usize = 3 * OPENED_TOGETHER;
 /// How long a large request waits for a thread to open or price it.
 pub const HEAVY_WAIT: Duration = Duration::from_secs(20);
@@ -159,6 +160,11 @@ pub const QUEUED_PROOFS: usize = 8 * BATCH;
 /// Once the oldest of them has waited this long, a new one is better off at another gateway.
 pub const QUEUE_TIME: Duration = Duration::from_millis(250);
 
+/// That a caller was there longer ago than this is no ground for a claim.
+pub const PRESENCE_TIME: Duration = Duration::from_millis(500);
+/// How long a spend waits to learn whether its caller is still there.
+pub const HEARING_TIME: Duration = Duration::from_secs(5);
+
 /// Unpaid requests that wait for the store or the ledger, so that they cannot crowd out paid ones.
 /// One source gets half.
 pub const UNPAID_IN_FLIGHT: usize = 2048;
@@ -188,6 +194,8 @@ pub const DECODER_BYTES: usize = 128 << 10;
 pub const READ_BYTES: usize = 64 << 10;
 /// How often sources are forgotten and readiness is reviewed.
 pub const TIDYING_PERIOD: Duration = Duration::from_millis(250);
+/// How often a gateway whose claims get no answers, or that has none, tries the store.
+pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
 /// The shards that are tried before a gateway counts as cut off from the store.
 pub const PROBED_SHARDS: usize = 16;
 

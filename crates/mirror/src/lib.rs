@@ -4,8 +4,8 @@
 //! its owner says how a tile is fetched. The rules are in [`Mirror`], and this is their runtime.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +27,8 @@ const OLD_TILES: usize = 32;
 /// A tile that comes this soon shows that the link has room for one more at a time.
 const QUICK: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_millis(100);
+/// Each failure in a row adds a [`RETRY`] to the pause, up to so many. They take about 5 s.
+const STUCK_AFTER: u32 = 10;
 
 /// Where tiles come from. Nothing that it returns is trusted.
 pub trait Source: Send + Sync + 'static {
@@ -38,6 +40,8 @@ pub trait Source: Send + Sync + 'static {
 pub struct Following<Heads> {
     mirror: Arc<RwLock<Mirror>>,
     covered: watch::Receiver<Option<Heads>>,
+    /// That of the newest tiles, and that of the older ones.
+    troubles: Arc<[Trouble; 2]>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -50,12 +54,17 @@ impl<Heads: Clone + Send + Sync + 'static> Following<Heads> {
     ) -> Self {
         let mirror = Arc::new(RwLock::new(Mirror::new(KEPT_DEPOSITS)));
         let (announce, covered) = watch::channel(None);
-        let fetcher = Fetcher { mirror: mirror.clone(), source, width: NEW_TILES.into() };
-        let moved = covered.clone();
+        let (moved, troubles) = (covered.clone(), Arc::<[Trouble; 2]>::default());
+        let fetcher = Fetcher {
+            mirror: mirror.clone(),
+            troubles: troubles.clone(),
+            source,
+            width: NEW_TILES.into(),
+        };
         let task = tokio::spawn(async move {
             tokio::join!(fetcher.follow(heads, newest, announce), fetcher.fill_in(moved));
         });
-        Self { mirror, covered, _task: AbortOnDropHandle::new(task) }
+        Self { mirror, covered, troubles, _task: AbortOnDropHandle::new(task) }
     }
 
     /// The heads to show to wallets, or `None` before the first. They trail the newest by a fetch,
@@ -73,10 +82,16 @@ impl<Heads: Clone + Send + Sync + 'static> Following<Heads> {
     pub fn is_complete(&self) -> bool {
         self.covered.borrow().is_some() && self.mirror.read().gaps(0, 1).is_none()
     }
+
+    /// Whether it has been failing to get some tile for seconds. One that is only behind is not.
+    pub fn is_stuck(&self) -> bool {
+        self.troubles.iter().any(|trouble| trouble.failures.load(Relaxed) == STUCK_AFTER)
+    }
 }
 
 struct Fetcher<S> {
     mirror: Arc<RwLock<Mirror>>,
+    troubles: Arc<[Trouble; 2]>,
     source: S,
     /// How many tiles are asked for at once. A source times each from when it is asked for, so on a
     /// slow link too many would all be late, every time.
@@ -95,7 +110,7 @@ impl<S: Source> Fetcher<S> {
         newest: fn(&Heads) -> Head,
         announce: watch::Sender<Option<Heads>>,
     ) {
-        let (mut trouble, mut covered_size) = (Trouble::default(), 0);
+        let ([trouble, _], mut covered_size) = (&*self.troubles, 0);
         loop {
             let latest = heads.borrow_and_update().clone();
             let head = newest(&latest);
@@ -132,11 +147,13 @@ impl<S: Source> Fetcher<S> {
 
     /// Fetches the older tiles, beside [`Self::follow`] so that no head waits for them.
     async fn fill_in<Heads>(&self, mut moved: watch::Receiver<Heads>) {
-        let mut trouble = Trouble::default();
+        let [_, trouble] = &*self.troubles;
         while moved.changed().await.is_ok() {
             while let Some(errand) = self.old_gaps() {
                 trouble.outlast(self.run(errand).await).await;
             }
+            // The tile that it lacked may have come with a newer head.
+            trouble.outlast(Ok(())).await;
         }
     }
 
@@ -176,25 +193,25 @@ impl<S: Source> Fetcher<S> {
 /// Logs the first of a run of failures, and paces the tries that follow.
 #[derive(Default)]
 struct Trouble {
-    failures: u32,
+    failures: AtomicU32,
 }
 
 impl Trouble {
     /// Whether `outcome` is a success. If not, this returns when it is time to try again.
-    async fn outlast(&mut self, outcome: Result<(), Failure>) -> bool {
+    async fn outlast(&self, outcome: Result<(), Failure>) -> bool {
         let cause = match outcome {
             Ok(()) => {
-                self.failures = 0;
+                self.failures.store(0, Relaxed);
                 return true;
             }
             Err(Failure::Fetch(cause)) => cause,
             Err(Failure::Check(flaw)) => flaw.to_string(),
         };
-        if self.failures == 0 {
+        let failures = STUCK_AFTER.min(self.failures.load(Relaxed) + 1);
+        if self.failures.swap(failures, Relaxed) == 0 {
             tracing::warn!(cause, "cannot copy the deposit tree's tiles");
         }
-        self.failures = (self.failures + 1).min(10);
-        tokio::time::sleep(RETRY * self.failures).await;
+        tokio::time::sleep(RETRY * failures).await;
         false
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::frame::{self, Code};
 use crate::limits::{LINGER, READ_BYTES, ROOM_POLL};
@@ -367,6 +367,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
             self.writing = (std::mem::take(&mut connection.out), 0);
             (self.is_flushed, self.is_gathering) = (false, false);
             connection.unwritten_answers = 0;
+            connection.speaks(Instant::now());
             connection.unblock();
         } else {
             connection.driver = Some(cx.waker().clone());

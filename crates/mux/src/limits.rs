@@ -36,6 +36,9 @@ pub const WORTH_WRITING: usize = 16 << 10;
 pub const READ_BYTES: usize = 64 << 10;
 /// What TLS holds of a write that the peer is not taking.
 pub const UNFLUSHED_BYTES: usize = 64 << 10;
+/// A server that says nothing for so long to a peer that pings has been held up, since a relay pings
+/// twice a second. Callers may have left meanwhile, and a relay of 0.3.0 gives their calls up after 2 s.
+pub const LONG_SILENCE: Duration = Duration::from_millis(1250);
 /// How often a connection that may not read asks again.
 pub const ROOM_POLL: Duration = Duration::from_millis(20);
 /// For the last bytes to leave, and for the peer to close its end. A server that ends in good order

@@ -223,9 +223,13 @@ impl Connection {
             return Err(Code::FrameSize);
         }
         if !frame.has(frame::ACK) {
+            self.is_watched = true;
             self.answer(frame::PING, frame.payload);
         } else if frame.payload == COUNTED {
             self.pongs += 1;
+            if self.pongs <= self.roll_calls {
+                self.streams.values_mut().for_each(Open::wake);
+            }
         } else if frame.payload == AFTER_WARNING && self.phase == Phase::Warned {
             self.drain();
         }

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::frame::{self, Code, Frame, LAST_ID};
 use crate::hpack::Decoder;
 use crate::limits::{
-    BULK_QUEUE_BYTES, FIELDS_BYTES, FIRST_STREAMS, FIRST_WINDOW, FRAME_BYTES, QUEUE_BYTES,
-    RECALLED_BYTES, UNFLUSHED_BYTES, WIDEST_WINDOW, WINDOW_CHANGES, WORTH_WRITING,
+    BULK_QUEUE_BYTES, FIELDS_BYTES, FIRST_STREAMS, FIRST_WINDOW, FRAME_BYTES, LONG_SILENCE,
+    QUEUE_BYTES, RECALLED_BYTES, UNFLUSHED_BYTES, WIDEST_WINDOW, WINDOW_CHANGES, WORTH_WRITING,
 };
 use crate::splice::{Outlet, Splice};
 use crate::{Error, Fields, Settings};
@@ -82,6 +83,14 @@ pub struct Connection {
     pub pongs: u64,
     /// How many times bytes have come.
     pub reads: u64,
+    /// The peer has pinged, so it minds a silence.
+    pub is_watched: bool,
+    /// When frames last left.
+    spoke: Option<Instant>,
+    /// Whether a [`LONG_SILENCE`] has ended since the last roll call.
+    was_silent: bool,
+    /// The pings that a server has sent after such silences.
+    pub roll_calls: u64,
 }
 
 /// One stream.
@@ -174,6 +183,10 @@ impl Connection {
             patience: Duration::ZERO,
             pongs: 0,
             reads: 0,
+            is_watched: false,
+            spoke: None,
+            was_silent: false,
+            roll_calls: 0,
         };
         let own: &[_] = match is_client {
             true => &[(frame::ENABLE_PUSH, 0)],
@@ -229,6 +242,23 @@ impl Connection {
 
     pub fn put_number(&mut self, kind: u8, stream: u32, number: u32) {
         self.put(kind, 0, stream, &number.to_be_bytes());
+    }
+
+    /// Frames are about to leave.
+    pub fn speaks(&mut self, now: Instant) {
+        self.was_silent |= self.spoke.replace(now).is_some_and(|last| now > last + LONG_SILENCE);
+    }
+
+    /// How many pongs show that the peer's resets have been read, if a silence may have caused any.
+    /// They come behind all that it had sent before, which can be megabytes.
+    pub fn call_roll(&mut self, now: Instant) -> u64 {
+        let is_silent = self.spoke.is_some_and(|last| now > last + LONG_SILENCE);
+        if self.is_watched && (self.was_silent || is_silent) {
+            self.put(frame::PING, 0, 0, &COUNTED);
+            (self.spoke, self.was_silent) = (Some(now), false);
+            self.roll_calls += 1;
+        }
+        self.roll_calls
     }
 
     pub fn has_room(&self) -> bool {

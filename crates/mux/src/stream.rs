@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::splice::Splice;
 use crate::state::Connection;
@@ -111,6 +112,22 @@ impl Stream {
     /// Those that ended the peer's body.
     pub fn trailers(&mut self) -> Option<Fields> {
         self.connection.lock().stream(self.id).trailers.take().map(|trailers| *trailers)
+    }
+
+    /// For a server: resolves once [`Self::closed`] can be believed. That is at once, unless this end
+    /// has lately been silent for so long that its peer may have given the stream up.
+    pub async fn hear_out(&mut self) {
+        let pongs = self.connection.lock().call_roll(Instant::now());
+        poll_fn(|cx| {
+            let mut connection = self.connection.lock();
+            let (is_heard, stream) = (connection.pongs >= pongs, connection.stream(self.id));
+            if is_heard || stream.error.is_some() {
+                Poll::Ready(())
+            } else {
+                stream.wait(cx.waker())
+            }
+        })
+        .await
     }
 
     /// Resolves when the stream has been reset or the connection lost.

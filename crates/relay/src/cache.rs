@@ -90,9 +90,15 @@ impl Cache {
         is_whole.then(|| deployment.id())
     }
 
-    /// Whether some gateway has lately shown the heads and the key that are being served.
+    /// Whether some gateway has lately shown the heads and the key that are being served, or are
+    /// about to be once their tiles are here.
     pub fn is_confirmed(&self) -> bool {
         self.view.lock().is_confirmed(Instant::now())
+            && self.tree.get().is_some_and(|tree| !tree.tiles.is_stuck())
+    }
+
+    pub fn has_proving_keys(&self) -> bool {
+        self.gateways.deployment().is_some_and(|it| self.generations.is_whole(it))
     }
 
     pub fn answer(&self, path: &str) -> Result<Page, Refusal> {

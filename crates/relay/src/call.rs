@@ -1,6 +1,8 @@
 //! The life of a sealed call: gather it, wait for its turn, send it on, and pass the reply back.
 //!
-//! Dropping the stream to the gateway resets it, so a caller that stops stops the backend.
+//! Dropping the stream to the gateway resets it, so a caller that stops stops the backend. The relay
+//! itself gives no call up while its connection lasts. A silent gateway may be running it, and only the
+//! wallet can ask the store, and offer the spend again beside this offer.
 
 use std::future::{pending, poll_fn};
 use std::pin::pin;
@@ -11,7 +13,7 @@ use futures_util::future::FusedFuture;
 use futures_util::{FutureExt, poll};
 use quietmeter_budget::Paying;
 use quietmeter_mux::{Error, Fields, Stream};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::front::Exchange;
 use crate::gateways::{Gateways, Wish};
@@ -68,9 +70,8 @@ async fn deliver(
         let mut turn = pin!(keep_turn(&link, turn, mark, new_until).fuse());
         let outcome = tokio::select! {
             biased;
-            outcome = ask(&mut stream, &mut request, exchange) => outcome,
+            outcome = ask(&link, &mut stream, &mut request, exchange) => outcome,
             never = (&mut turn).then(|()| pending()) => never,
-            () = watch_over(&link, mark) => return Err(Refusal::LOST),
         };
         match outcome {
             Ok(Ok(head)) => return Ok((head, stream)),
@@ -98,23 +99,10 @@ async fn keep_turn(link: &Arc<Link>, _turn: Turn, mark: Mark, new_until: Instant
     link.catching_up(mark).await;
 }
 
-/// Returns only if the gateway seems never to have heard the call. A pong may wait behind replies,
-/// so any byte is a reason to wait on.
-async fn watch_over(link: &Link, mark: Mark) {
-    let mut ticks = 0;
-    while !link.has_lived_since(mark) {
-        if ticks >= limits::LOST_TICKS && link.is_silent_for(limits::LOST_TICKS) {
-            return;
-        }
-        sleep(limits::TICK).await;
-        ticks += 1;
-    }
-    pending().await
-}
-
 /// Sends the request and waits for the head of the reply. It takes the request away once that could
 /// not be sent again, or need not be. A refusal is for what the caller did.
 async fn ask(
+    link: &Link,
     stream: &mut Stream,
     request: &mut Option<Request>,
     exchange: &mut impl Exchange,
@@ -125,7 +113,7 @@ async fn ask(
     };
     // A failure to send is the stream's, and shows in its head too.
     if let Some(whole) = whole {
-        let _ = unless_hung_up(exchange, stream.send(&whole.bytes, true)).await?;
+        let _ = unless_hung_up(exchange, link.send(stream, &whole.bytes)).await?;
     }
     if let Ok(head) =
         unless_hung_up(exchange, timeout(limits::CROSSING_TIME, stream.head())).await?

@@ -4,6 +4,7 @@
 //! of what the provider publishes (`cache.rs`). It holds no secret of the provider's and writes no
 //! file. A caller's address is used in `shares.rs` alone. `docs/relay.md` says how to run one.
 
+mod backlog;
 mod cache;
 mod call;
 mod front;
@@ -19,7 +20,7 @@ mod view;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use metrics::{Counter, counter, gauge};
 use quietmeter_budget::Budget;
@@ -141,14 +142,19 @@ async fn serve(
 impl Relay {
     /// Keeps readiness and the gauges current. It never returns.
     async fn report(&self, ready: &watch::Sender<bool>) {
-        let mut was_whole = false;
+        let (mut was_whole, mut had_keys) = (false, Instant::now());
         loop {
             if !was_whole && let Some(deployment) = self.cache.whole_for() {
                 tracing::info!(%deployment, "the relay is ready");
                 was_whole = true;
             }
             let (reached, listed) = self.gateways.reached();
-            ready.send_replace(was_whole && reached > 0 && self.cache.is_confirmed());
+            if self.cache.has_proving_keys() {
+                had_keys = Instant::now();
+            }
+            // A rotation that is not announced ahead finds every relay without its keys for a moment.
+            let has_keys = had_keys.elapsed() < limits::UNCONFIRMED_TIME;
+            ready.send_replace(was_whole && has_keys && reached > 0 && self.cache.is_confirmed());
             for (name, value) in [
                 ("quietmeter_relay_gateways_reached", reached),
                 ("quietmeter_relay_gateways", listed),

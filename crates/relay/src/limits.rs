@@ -92,12 +92,15 @@ pub const CONNECT_TIME: Duration = Duration::from_secs(5);
 pub const CROSSING_TIME: Duration = Duration::from_secs(1);
 /// Ticks between pings.
 pub const PING_TICKS: u32 = 2;
-/// A connection whose ping is so many ticks late gets no new calls. If it has brought no byte for as
-/// long, another is dialled.
+/// A connection whose ping is so many ticks late gets new calls only if there is no better one. If it has
+/// brought no byte for as long, another is dialled.
 pub const SILENT_TICKS: u32 = 4;
-/// A call is given up if its gateway has shown no sign of life in so many ticks since it was sent.
-/// They are counted, so that a pause of the relay itself is not held against the gateway.
+/// After so many without a byte it gets no call at all, so that wallets move on to another relay.
 pub const LOST_TICKS: u32 = 8;
+/// A connection that has been behind for more than so many ticks lets only so many calls wait.
+pub const BACKLOG_TICKS: u32 = 1;
+pub const BACKLOG_CALLS: u32 = 256;
+/// Ticks are counted, so that a pause of the relay itself is not held against the gateway.
 pub const TICK: Duration = Duration::from_millis(250);
 
 /// How often heads are fetched. It is the relay's part of the 3 s of promise 3.
@@ -113,7 +116,8 @@ pub const PROVING_KEY_BYTES: usize = 64 << 20;
 pub const BREAK_TIME: Duration = Duration::from_secs(30);
 /// Keys with higher numbers are taken at once, but out of turn only one in that time after so many.
 pub const KEY_BREAKS: u32 = 3;
-/// A relay whose heads or key no gateway has shown for this long is not ready.
+/// A relay whose heads or key no gateway has shown for this long is not ready, nor is one that
+/// has lacked a proving key for as long.
 pub const UNCONFIRMED_TIME: Duration = Duration::from_secs(5);
 /// What [`BREAK_TIME`] is for a price table under an unchanged key.
 pub const PRICES_TIME: Duration = Duration::from_secs(2);

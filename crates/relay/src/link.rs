@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
 
+use crate::backlog::Backlog;
 use crate::front::Header;
 use crate::limits;
 
@@ -68,13 +69,13 @@ impl Origin {
 pub struct Link {
     origin: Origin,
     client: Client,
-    pings: AtomicU64,
     /// Its pong is overdue, if only because it waits behind replies.
     is_late: AtomicBool,
     /// For how long a late link has brought no byte at all, beyond its usual round trip.
     silent_ticks: AtomicU32,
     /// Told at each tick while that is too long.
     silence: Notify,
+    backlog: Backlog,
     /// How many times the gateway has been asked whether it has caught up, and has answered.
     questions: AtomicU64,
     answers: Mutex<u64>,
@@ -84,26 +85,23 @@ pub struct Link {
 
 /// A place in what has been sent on a link.
 #[derive(Clone, Copy)]
-pub struct Mark {
-    pings: u64,
-    questions: u64,
-}
+pub struct Mark(u64);
 
 impl Link {
     pub async fn open(origin: &Origin, tls: &TlsConnector) -> Result<Arc<Self>> {
         let socket = timeout(limits::CONNECT_TIME, origin.dial(tls)).await;
         let (client, connection) =
             quietmeter_mux::connect(socket.context("it does not answer")??, limits::GATEWAYS);
-        let (pings, is_late, silent_ticks, silence, questions, answers, retired) =
+        let (is_late, silent_ticks, silence, backlog, questions, answers, retired) =
             Default::default();
         let origin = origin.clone();
         let link = Self {
             origin,
             client,
-            pings,
             is_late,
             silent_ticks,
             silence,
+            backlog,
             questions,
             answers,
             retired,
@@ -120,30 +118,32 @@ impl Link {
 
     /// A frozen gateway closes no connection, so each is pinged for as long as anything holds it.
     async fn watch(link: Weak<Self>) {
-        let (mut ticks, mut reads, mut quiet_ticks) = (0u32, 0, 0u32);
+        let (mut ticks, mut pings, mut reads, mut quiet_ticks) = (limits::PING_TICKS, 0, 0, 0u32);
         // The whole ticks that the last pong took, for which a distant gateway is quiet in any case.
-        let (mut round_trip, mut was_answered) = (0, true);
+        let (mut round_trip, mut shortest_trip, mut was_answered) = (0, u32::MAX, true);
         while let Some(link) = link.upgrade() {
             if !link.client.is_open() {
                 link.retired.cancel();
             }
-            let is_answered = link.client.pongs() >= link.pings.load(Relaxed);
+            let is_answered = link.client.pongs() >= pings;
             if !std::mem::replace(&mut was_answered, is_answered) && is_answered {
                 round_trip = ticks - 1;
+                shortest_trip = shortest_trip.min(round_trip);
             }
             let is_late = !is_answered && ticks >= limits::SILENT_TICKS;
+            link.backlog.tick(if is_answered { 0 } else { ticks.saturating_sub(shortest_trip) });
             let is_quiet = std::mem::replace(&mut reads, link.client.reads()) == reads;
             quiet_ticks = if is_quiet { quiet_ticks + 1 } else { 0 };
             link.is_late.store(is_late, Relaxed);
-            link.silent_ticks
-                .store(if is_late { quiet_ticks.saturating_sub(round_trip) } else { 0 }, Relaxed);
-            if link.is_silent_for(limits::SILENT_TICKS) {
+            let silent_ticks = if is_late { quiet_ticks.saturating_sub(round_trip) } else { 0 };
+            link.silent_ticks.store(silent_ticks, Relaxed);
+            if silent_ticks >= limits::SILENT_TICKS {
                 link.silence.notify_waiters();
             }
             if is_answered && ticks >= limits::PING_TICKS {
-                link.pings.fetch_add(1, Relaxed);
+                link.backlog.pinged(round_trip.saturating_sub(shortest_trip));
                 link.client.ping();
-                (ticks, was_answered) = (0, false);
+                (ticks, pings, was_answered) = (0, pings + 1, false);
             }
             drop(link);
             sleep(limits::TICK).await;
@@ -153,39 +153,37 @@ impl Link {
 
     /// Whether it should get a call. One that is merely late is better than none.
     pub fn is_fit(&self, may_be_late: bool) -> bool {
-        (may_be_late || !self.is_late.load(Relaxed)) && self.client.has_room()
-    }
-
-    pub fn is_silent_for(&self, ticks: u32) -> bool {
-        self.silent_ticks.load(Relaxed) >= ticks
+        (may_be_late || !self.is_late.load(Relaxed))
+            && self.silent_ticks.load(Relaxed) < limits::LOST_TICKS
+            && !self.backlog.is_full()
+            && self.client.has_room()
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { pings: self.pings.load(Relaxed), questions: self.questions.load(Relaxed) }
-    }
-
-    /// Whether the gateway has answered a ping that was sent after `mark`.
-    pub fn has_lived_since(&self, mark: Mark) -> bool {
-        self.client.pongs() > mark.pings
+        Mark(self.questions.load(Relaxed))
     }
 
     /// Waits until the gateway has judged the calls before `mark`. Those who wait share one question.
-    pub async fn catching_up(self: &Arc<Self>, mark: Mark) {
-        if self.answers.try_lock().is_ok_and(|answers| *answers > mark.questions) {
+    /// A silence ends the wait too, or a frozen gateway would keep callers from all the others.
+    pub async fn catching_up(self: &Arc<Self>, Mark(asked): Mark) {
+        if self.answers.try_lock().is_ok_and(|answers| *answers > asked) {
             return;
         }
         let link = self.clone();
         // In a task of its own, so that the question outlives the call that led to it.
         let asking = tokio::spawn(async move {
             let mut answers = link.answers.lock().await;
-            if *answers <= mark.questions {
+            if *answers <= asked {
                 link.questions.fetch_add(1, Relaxed);
                 // Any outcome ends the wait. A gateway of 0.3.0 has no such route.
                 _ = link.get(api::CAUGHT_UP_PATH, 0, limits::CATCHING_UP_TIME).await;
                 *answers += 1;
             }
         });
-        _ = asking.await;
+        tokio::select! {
+            _ = asking => {}
+            () = self.silence.notified() => {}
+        }
     }
 
     /// Waits until another connection is needed. True if this one will never take a call again, and
@@ -199,7 +197,14 @@ impl Link {
         let (kind, sector) = (api::SEALED_REQUEST_TYPE.as_bytes(), sector.number().to_string());
         let headers =
             [("content-type", kind), INCREMENTAL, (api::SECTOR_HEADER, sector.as_bytes())];
+        self.backlog.begun();
         self.request("POST", api::SEALED_PATH, &headers)
+    }
+
+    /// Sends the whole request of a call that [`Self::post`] has begun.
+    pub async fn send(&self, stream: &mut Stream, request: &[u8]) -> Result<(), Error> {
+        let _unsent = self.backlog.unsent();
+        stream.send(request, true).await
     }
 
     /// The body at `path`, or `None` if the gateway has no such route.

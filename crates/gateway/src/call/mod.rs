@@ -22,7 +22,7 @@ use quietmeter_ledger_client::Window;
 use quietmeter_meter::{Api, BodyType, Kind, Quote, QuoteError, Tariff};
 use quietmeter_protocol::api::{Code, OHTTP_KEYS_PATH, OWN_PATHS, UNITS_HEADER};
 use quietmeter_protocol::{Element, Spend, quoted, request_digest_with};
-use quietmeter_store_client::{ClaimOutcome, Claimed, Unavailable};
+use quietmeter_store_client::{ClaimOutcome, Claimed};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
@@ -341,9 +341,8 @@ async fn pay(
                 ));
             }
             let paying = holder.paying();
-            let outcome =
-                gateway.verifiers.verify_and_claim(offer(admitted), caller.hung_up()).await?;
-            gateway.readiness.store_answered(!matches!(outcome, Err(Unavailable::NoMajority)));
+            let outcome = gateway.verifiers.verify_and_claim(offer(admitted), caller).await?;
+            outcome.is_ok().then(|| gateway.readiness.store_answered());
             match outcome {
                 Ok(ClaimOutcome::Won(claimed)) => {
                     ration.inspect(|it| it.count(Instant::now().into_std()));

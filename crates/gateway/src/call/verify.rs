@@ -5,7 +5,6 @@
 //! false proofs nor one busy relay can fill the queue that everybody else is in.
 
 use std::io;
-use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::thread::{self, Thread};
@@ -19,13 +18,17 @@ use quietmeter_protocol::{Claim, Element, Spend};
 use quietmeter_store_client::{ClaimOutcome, Pending, StoreClient, Unavailable};
 use quietmeter_verifier::Verifier;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::admit::Admitted;
 use super::batches::Batches;
 use super::rounds::{Round, Rounds};
+use crate::front::Caller;
 use crate::generations::Eras;
-use crate::limits::{PROMPT_PROOFS, QUEUED_PROOFS, SECOND_QUEUE_SHARE};
-use crate::load::io_thread::time_worked;
+use crate::limits::{
+    HEARING_TIME, PRESENCE_TIME, PROMPT_PROOFS, QUEUED_PROOFS, SECOND_QUEUE_SHARE,
+};
+use crate::load::io_thread::{time_without_pause, time_worked};
 use crate::load::source::Source;
 use crate::load::unjudged::InLine;
 use crate::refusal::Refusal;
@@ -33,6 +36,7 @@ use crate::stats::Stats;
 
 pub struct Verifiers {
     queue: Arc<Mutex<Queue>>,
+    eras: Arc<Eras>,
     stats: Arc<Stats>,
     /// Each source's room in the first queue.
     allowance: usize,
@@ -65,7 +69,7 @@ struct Job {
     wanted: Weak<()>,
     _in_line: Option<InLine>,
     /// Dropped if the proof is false.
-    verified: oneshot::Sender<Result<Option<Claiming>, Refusal>>,
+    verified: oneshot::Sender<Result<Holds, Refusal>>,
 }
 
 /// A spend that has been admitted, and the request that it is offered for.
@@ -80,6 +84,13 @@ pub struct Offer<'a> {
 /// Some jobs, and the round of the first.
 type Batch = (Round, Vec<Job>);
 
+/// What has come of a true proof.
+enum Holds {
+    Claiming(Claiming),
+    /// No claim was wanted, or the wait was so long that its caller may have left unseen.
+    Unclaimed(Box<Verified>),
+}
+
 struct Claiming {
     outcome: Pending<ClaimOutcome>,
     since: Instant,
@@ -93,7 +104,7 @@ impl Verifiers {
         let rounds = Rounds::new(Instant::now());
         let queue = Queue { rounds, batches, taken: 0, sleepers: Vec::new(), is_closed: false };
         let (queue, allowance) = (Arc::new(Mutex::new(queue)), threads * PROMPT_PROOFS);
-        let verifiers = Self { queue, stats: stats.clone(), allowance };
+        let verifiers = Self { queue, eras: eras.clone(), stats: stats.clone(), allowance };
         for _ in 0..threads {
             let (queue, eras, stats) = (verifiers.queue.clone(), eras.clone(), stats.clone());
             thread::Builder::new().name("verify".into()).spawn(move || {
@@ -124,20 +135,34 @@ impl Verifiers {
         self.submit(offer, hung_up, false).await.map(drop)
     }
 
-    /// The claim leaves from the verifier's thread, with the rest of its batch.
+    /// The claim leaves from the verifier's thread, with the rest of its batch, unless that is late.
     pub async fn verify_and_claim(
         &self,
         offer: Offer<'_>,
-        hung_up: impl Future<Output = ()>,
+        caller: &mut impl Caller,
     ) -> Result<Result<ClaimOutcome, Unavailable>, Refusal> {
-        let claiming = self.submit(offer, hung_up, true).await?;
-        let Claiming { outcome, since, began } = claiming.expect("the job asked for a claim");
+        let (generation, offered) = (offer.admitted.generation, Instant::now());
+        is_there(caller).await?;
+        let Claiming { outcome, since, began } =
+            match self.submit(offer, caller.hung_up(), true).await? {
+                Holds::Claiming(claiming) => claiming,
+                Holds::Unclaimed(verified) => {
+                    is_there(caller).await?;
+                    let era = self.eras.get(generation).expect("its proof was verified under it");
+                    let outcome = claim_all(&era.store, [&*verified].into_iter()).remove(0);
+                    Claiming { outcome, since: Instant::now(), began: None }
+                }
+            };
         let outcome = outcome.await;
         self.stats.claim.count(1, since.elapsed());
         if let (Some(began), Ok(ClaimOutcome::Won(claimed))) = (began, &outcome) {
             let rounds = &mut self.queue.lock().rounds;
             rounds.claimed(began.elapsed().saturating_sub(claimed.round_trip()));
             self.stats.round_seconds.set(rounds.length());
+        }
+        if matches!(outcome, Ok(ClaimOutcome::Won(_))) && offered.elapsed() > PRESENCE_TIME {
+            // The claim must be settled in any case. But a hang-up that shows now calls no backend.
+            _ = is_there(caller).await;
         }
         Ok(outcome)
     }
@@ -148,12 +173,8 @@ impl Verifiers {
         Offer { spend, admitted, digest, source, in_line }: Offer<'_>,
         hung_up: impl Future<Output = ()>,
         wants_claim: bool,
-    ) -> Result<Option<Claiming>, Refusal> {
-        let (mut hung_up, caller) = (pin!(hung_up), Arc::new(()));
-        if (&mut hung_up).now_or_never().is_some() {
-            return Err(Refusal::caller_left());
-        }
-        let (verified, mut verdict) = oneshot::channel();
+    ) -> Result<Holds, Refusal> {
+        let (caller, (verified, mut verdict)) = (Arc::new(()), oneshot::channel());
         let (source, queued, wanted) = (source.clone(), Instant::now(), Arc::downgrade(&caller));
         let _in_line = in_line;
         self.push(Job {
@@ -192,6 +213,16 @@ impl Verifiers {
         }
         Ok(())
     }
+}
+
+/// Fails if the caller has left. After a stall of the gateway, that is not known until it has read on.
+async fn is_there(caller: &mut impl Caller) -> Result<(), Refusal> {
+    if time_without_pause() > PRESENCE_TIME {
+        // Tokio polls the sockets before it comes back.
+        tokio::task::yield_now().await;
+    }
+    timeout(HEARING_TIME, caller.hear_out()).await.map_err(|_| Refusal::overloaded("time"))?;
+    caller.hung_up().now_or_never().map_or(Ok(()), |()| Err(Refusal::caller_left()))
 }
 
 impl Held<'_> {
@@ -303,21 +334,23 @@ fn check_each_kind(eras: &Eras, stats: &Stats, (round, mut jobs): Batch) {
     }
 }
 
-fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, (round, mut batch): Batch) {
+fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, (round, batch): Batch) {
     let started = Instant::now();
     stats.batches.increment(1);
     batch.iter().for_each(|job| stats.queue.count(1, started - job.queued));
     let verdicts = Verified::among(verifier, &batch);
     let since = Instant::now();
     stats.verify.count(batch.len(), since - started);
-    let mut holds = verdicts.iter().map(Option::is_some);
-    let wanted = batch.iter().zip(&verdicts).filter(|(job, _)| job.wants_claim);
+    let is_claimed = |job: &Job| job.wants_claim && since - job.queued <= PRESENCE_TIME;
+    let wanted = batch.iter().zip(&verdicts).filter(|(job, _)| is_claimed(job));
     let claims = claim_all(store, wanted.filter_map(|(_, verified)| verified.as_ref()));
-    let mut began = Some(round.began);
-    let mut claims =
-        claims.into_iter().map(|outcome| Claiming { outcome, since, began: began.take() });
-    batch.retain(|_| holds.next() == Some(true));
-    for job in batch {
-        _ = job.verified.send(Ok(if job.wants_claim { claims.next() } else { None }));
+    let (mut claims, mut began) = (claims.into_iter(), Some(round.began));
+    for (job, verified) in batch.into_iter().zip(verdicts) {
+        let Some(verified) = verified else { continue };
+        let holds = match is_claimed(&job).then(|| claims.next()).flatten() {
+            Some(outcome) => Holds::Claiming(Claiming { outcome, since, began: began.take() }),
+            None => Holds::Unclaimed(verified.into()),
+        };
+        _ = job.verified.send(Ok(holds));
     }
 }

@@ -120,6 +120,10 @@ impl Caller for Exchange {
         self.stream.closed().map(drop)
     }
 
+    fn hear_out(&mut self) -> impl Future<Output = ()> + Send {
+        self.stream.hear_out()
+    }
+
     async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {
         self.begin(head, Ending::Plain);
         self.end(body, Trailers::default()).await;

@@ -85,6 +85,11 @@ pub trait Caller: Send {
     /// Resolves when the caller has left.
     fn hung_up(&mut self) -> impl Future<Output = ()> + Send;
 
+    /// Resolves when a hang-up cannot be waiting behind other callers' requests.
+    fn hear_out(&mut self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     /// Sends a whole reply.
     fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) -> impl Future<Output = ()> + Send;
 

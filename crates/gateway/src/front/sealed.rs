@@ -160,6 +160,10 @@ impl<C: Caller> Caller for Sealed<'_, C> {
         self.outer.hung_up()
     }
 
+    fn hear_out(&mut self) -> impl Future<Output = ()> + Send {
+        self.outer.hear_out()
+    }
+
     async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {
         let body = if self.takes_body { body } else { &[] };
         // A long body is sealed as the caller takes it, so that there is no second copy.

@@ -29,7 +29,7 @@ pub const SEED: [u8; 32] = [7; 32];
 pub struct Node {
     pub address: String,
     pub shutdown: CancellationToken,
-    ready: watch::Receiver<bool>,
+    pub ready: watch::Receiver<bool>,
     task: JoinHandle<anyhow::Result<()>>,
     _stop: DropGuard,
 }
@@ -200,6 +200,14 @@ impl Rig {
         backends: Vec<BackendPool>,
         change: impl FnOnce(&mut quietmeter_gateway::Config),
     ) -> Node {
+        self.starting_gateway(backends, change).ready().await
+    }
+
+    pub fn starting_gateway(
+        &self,
+        backends: Vec<BackendPool>,
+        change: impl FnOnce(&mut quietmeter_gateway::Config),
+    ) -> Node {
         let port = self.next_port.fetch_add(1, Ordering::Relaxed);
         let listen = format!("{}:{port}", self.host);
         let credentials =
@@ -219,8 +227,6 @@ impl Rig {
         };
         change(&mut config);
         Node::start(&listen, |ready, stop| quietmeter_gateway::run(config, ready, stop))
-            .ready()
-            .await
     }
 
     /// Makes a deposit, and so a new root.

@@ -5,7 +5,7 @@ use quietmeter_testkit::until;
 use sha2::{Digest, Sha256};
 use tokio::sync::mpsc;
 
-use crate::rig::{Gateway, Provider, Rig};
+use crate::rig::{Gateway, Provider, Rig, soon};
 
 #[tokio::test]
 async fn it_serves_what_gateways_publish_and_follows_new_roots() {
@@ -30,6 +30,16 @@ async fn it_serves_what_gateways_publish_and_follows_new_roots() {
     let heads = rig.provider.lock().heads.clone();
     until("the new head", async || wallet.get(api::HEADS_PATH).await.unwrap() == heads).await;
     assert!(wallet.get(&format!("{}0/1.45", api::TILES_PATH)).await.is_ok());
+}
+
+#[tokio::test]
+async fn it_is_not_ready_while_it_cannot_get_the_tiles_of_a_new_root() {
+    let mut rig = Rig::start(1).await;
+    rig.provider.lock().withholds_tiles = true;
+    rig.provider.lock().deposit(1);
+    soon(rig.ready.wait_for(|is_ready| !is_ready)).await.unwrap();
+    rig.provider.lock().withholds_tiles = false;
+    soon(rig.ready.wait_for(|is_ready| *is_ready)).await.unwrap();
 }
 
 /// Waits until the relay has been through several more rounds of fetches.
@@ -124,7 +134,7 @@ async fn gateways_that_lag_do_not_hold_back_a_rush_of_deposits() {
 
 #[tokio::test]
 async fn a_later_generations_head_is_shown_only_with_its_switch_and_its_keys_are_checked() {
-    let rig = Rig::start(1).await;
+    let mut rig = Rig::start(1).await;
     let wallet = rig.wallet(1).await;
     let (deployment, head_key, heads) = {
         let provider = rig.provider.lock();
@@ -161,4 +171,9 @@ async fn a_later_generations_head_is_shown_only_with_its_switch_and_its_keys_are
         more_rounds(&rig).await;
     }
     assert_eq!(wallet.get(api::NOTICES_PATH).await, Ok(switch(2)));
+
+    // No wallet can cross without the bridge's key.
+    soon(rig.ready.wait_for(|is_ready| !is_ready)).await.unwrap();
+    publish(&bridge, b"key");
+    soon(rig.ready.wait_for(|is_ready| *is_ready)).await.unwrap();
 }

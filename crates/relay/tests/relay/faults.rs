@@ -1,14 +1,27 @@
 //! Gateways that die, freeze and drain, and a relay that drains.
 
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
 use h2::Reason;
+use quietmeter_relay::Config;
 use quietmeter_testkit::until;
 use tokio::net::TcpStream;
+use tokio::time::sleep;
 
 use crate::rig::{Rig, State, Wallet, outcome, read, soon};
 
 /// Two gateways and a spare, once each of the two is known to be in use.
 async fn start() -> (Rig, Wallet) {
-    let mut rig = Rig::with(3, |config| config.spares.extend(config.gateways.pop())).await;
+    start_with(Config::CALLS_PER_ADDRESS).await
+}
+
+async fn start_with(calls_per_address: NonZeroUsize) -> (Rig, Wallet) {
+    let rig = Rig::with(3, |config| {
+        config.spares.extend(config.gateways.pop());
+        config.calls_per_address = calls_per_address;
+    });
+    let mut rig = rig.await;
     let wallet = rig.wallet(1).await;
     while rig.way(&wallet, "/00", false).await.0 != 0 {}
     while rig.way(&wallet, "/63", false).await.0 != 1 {}
@@ -56,18 +69,24 @@ async fn a_call_that_a_dead_gateway_may_have_is_not_repeated_and_later_ones_go_e
 }
 
 #[tokio::test]
-async fn a_frozen_gateway_loses_new_calls_and_keeps_those_that_it_had_begun() {
-    let (mut rig, wallet) = start().await;
+async fn a_frozen_gateway_loses_new_calls_and_keeps_all_that_it_may_have_begun() {
+    // So that the call which the gateway has not judged holds its connection's only turn.
+    let (mut rig, wallet) = start_with(NonZeroUsize::new(2).unwrap()).await;
     let begun = wallet.call("/00", "long");
     let mut stream = rig.arrival().await.begin_reply();
     let mut body = soon(begun).await.unwrap().into_body();
+    rig.provider.lock().behind = Some(Vec::new());
+    let (running, held) = (wallet.call("/00", "running"), rig.arrival().await);
     rig.gateways[0].state.send_replace(State::Frozen);
-    assert_eq!(outcome(wallet.call("/00", "unheard")).await.0, 503);
-    assert_eq!(next_served(&mut rig, &wallet).await, 1);
+
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(rig.way(&wallet, "/00", false).await.0, 1);
 
     rig.gateways[0].state.send_replace(State::Running);
     stream.send_data("whole".into(), true).unwrap();
     assert_eq!(read(&mut body).await.unwrap(), b"whole");
+    held.echo().await;
+    assert_eq!(outcome(running).await, (200, "running".into()));
 }
 
 #[tokio::test]

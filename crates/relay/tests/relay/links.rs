@@ -17,7 +17,7 @@ const PING: u8 = 6;
 #[derive(Clone, Copy, PartialEq)]
 enum Line {
     Clear,
-    /// No pong gets through, and other frames keep coming.
+    /// Pongs are held back, and other frames keep coming.
     Late,
     /// Each frame takes this long.
     Far(Duration),
@@ -47,6 +47,7 @@ async fn carry(
     gateway: TcpStream,
     mut line: watch::Receiver<Line>,
 ) -> Option<()> {
+    relay.set_nodelay(true).and(gateway.set_nodelay(true)).ok()?;
     let (is_old, ticking) = (*line.borrow() != Line::Forgotten, line.clone());
     let ((mut requests, mut back), (mut replies, mut on)) =
         (relay.into_split(), gateway.into_split());
@@ -59,11 +60,14 @@ async fn carry(
         }
         Some(())
     });
+    let pongs = parking_lot::Mutex::new(Vec::new());
     let other_frames = async {
         loop {
             sleep(Duration::from_millis(20)).await;
             if *ticking.borrow() == Line::Late {
                 sent.send((Instant::now(), vec![0, 0, 0, 0xee, 0, 0, 0, 0, 0])).ok()?;
+            } else if let Some(pong) = pongs.lock().pop() {
+                sent.send((Instant::now(), pong)).ok()?;
             }
         }
     };
@@ -77,6 +81,8 @@ async fn carry(
             let delay = if let Line::Far(delay) = state { delay } else { Duration::ZERO };
             if state != Line::Late || frame[3] != PING {
                 sent.send((Instant::now() + delay, frame)).ok()?;
+            } else {
+                pongs.lock().push(frame);
             }
         }
     };
@@ -147,4 +153,22 @@ async fn an_address_gets_no_turn_back_until_the_gateway_has_caught_up() {
     }
     rig.provider.lock().behind = None;
     rig.way(&wallet, "", false).await;
+}
+
+#[tokio::test]
+async fn calls_do_not_pile_up_in_front_of_a_gateway_that_is_behind_with_its_reading() {
+    let (mut rig, line) = start().await;
+    let wallet = rig.wallet(1).await;
+    let mut call = async || {
+        let mut reply = std::pin::pin!(outcome(wallet.call("", "call")));
+        tokio::select! {
+            refusal = &mut reply => return refusal,
+            arrival = rig.arrival() => arrival.echo().await,
+        }
+        reply.await
+    };
+    line.send_replace(Line::Late);
+    soon(async { while !call().await.1.contains("has no gateway for this call") {} }).await;
+    line.send_replace(Line::Clear);
+    until("calls are taken again", async || call().await.0 == 200).await;
 }

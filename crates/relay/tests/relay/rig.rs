@@ -43,6 +43,7 @@ pub struct Provider {
     pub asked: Vec<String>,
     /// While this is set, the questions whether a gateway has caught up, which it does not answer.
     pub behind: Option<Vec<SendResponse<Bytes>>>,
+    pub withholds_tiles: bool,
     height: u64,
 }
 
@@ -61,10 +62,21 @@ impl Provider {
         };
         let secret = KeySecret::generate(1, 99, &head_key, &deployment.id());
         let key = OpeningKey::new(&secret, &deployment.id(), &deployment.head_key).unwrap();
-        let (tree, heads, more, asked, behind, height) = Default::default();
+        let (tree, heads, more, asked, behind, withholds_tiles, height) = Default::default();
         let prices = key.sign_prices(b"{}");
-        let mut provider =
-            Self { deployment, head_key, tree, heads, key, prices, more, asked, behind, height };
+        let mut provider = Self {
+            deployment,
+            head_key,
+            tree,
+            heads,
+            key,
+            prices,
+            more,
+            asked,
+            behind,
+            withholds_tiles,
+            height,
+        };
         provider.deposit(300);
         Arc::new(provider.into())
     }
@@ -92,6 +104,7 @@ impl Provider {
             api::RELAYS_PATH => RelayList { number: 1, ..RelayList::default() }
                 .sign(&self.head_key, &self.deployment.id()),
             _ if let Some(page) = self.more.get(path) => page.clone(),
+            _ if self.withholds_tiles => return None,
             _ => self.tree.tile(path.strip_prefix(api::TILES_PATH)?.parse().ok()?)?.into(),
         })
     }
