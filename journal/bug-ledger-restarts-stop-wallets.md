@@ -7,7 +7,7 @@ Script: `ledger-restarts-stop-wallets`, found by the first independent check of 
 **Cause.** Sealing keys live only in memory, so each restart made new ones. A wallet counts keys that change out of turn, since a provider could sort its users by them.
 
 **Fix.** Running gateways still have the keys, and now hand them back. A stolen gateway could return older ones, or true public keys with false secrets, so the leader first logs a hash of every byte of each set, and only the last is taken. A restore clears the hash.
-The keys' age comes back too, as the larger of the gateway's and the ledger's count, or frequent restarts would keep one key for ever. A leader waits 5 s for them, unless the only gateways that ask have no keys themselves, as after a power cut.
+The keys' age comes back too, as the larger of the gateway's and the ledger's count, or frequent restarts would keep one key for ever. A leader waits 5 s for them, [whoever asks meanwhile](bug-new-gateway-spoils-key-return.md).
 
 The wallet excuses a key that is replaced in its last epoch, once for each epoch that it has seen begin. It goes by epochs and not by signed switches, which its keyring does not see. A provider gains at most one more change for each epoch that it ends for everybody.
 

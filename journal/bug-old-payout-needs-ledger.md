@@ -13,5 +13,6 @@ so a stale or partial copy can mint nothing.
 
 **Cost.** Up to 13 MB from the ledger for each gateway at a switch, and about 20 MB of its memory.
 
-**Still open.** A wallet whose voucher lapsed at that switch still waits for the ledger, and loses nothing by it. `lapsed-payout-needs-ledger` shows that. We worked through calling every id lapsed that a complete copy lacks. That refunds money on a
-gateway's own word, with no [signed fate](bug-redemption-lost.md) to remind the ledger of, just when a restore is likeliest. Billing's replay could then have the same payout paid as well. Crossing without the answer would strand the money behind a used gate.
+**Still open.** A wallet whose voucher lapsed at that switch still waits for the ledger, and loses nothing by it. `lapsed-payout-needs-ledger` shows that. We worked through calling every id lapsed that a complete copy lacks. The copy is
+[signed by now](bug-replayed-voucher-paid-twice.md), and would give the ledger's own answer. But it would refund money just when a restore is likeliest, with only the gateways' memory to show it. If they restart too, billing's replay has the same
+payout paid as well, so this would trade a wait for a loss. Crossing without the answer would strand the money behind a used gate.

@@ -17,11 +17,23 @@ const OTHERS: u32 = 0o077;
 
 /// Makes a directory and its missing parents. One that exists is left as it is: see [`restrict`].
 pub fn make_private_dir(path: &Path) -> io::Result<()> {
+    make_dirs(path, adopt)
+}
+
+/// The same, for the user who owns `theirs`, unless that is root.
+pub fn make_private_dir_for(path: &Path, theirs: &Path) -> io::Result<()> {
+    match fs::metadata(theirs)? {
+        like if like.uid() == 0 => make_private_dir(path),
+        like => make_dirs(path, |made, _| give(made, &like)),
+    }
+}
+
+fn make_dirs(path: &Path, hand_over: impl Fn(&File, &Path) -> io::Result<()>) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.is_dir()).collect();
     for directory in missing.into_iter().rev() {
         match DirBuilder::new().mode(0o700).create(directory) {
-            Ok(()) => adopt(&File::open(directory)?, directory)?,
+            Ok(()) => hand_over(&File::open(directory)?, directory)?,
             // Another process was quicker.
             Err(_) if directory.is_dir() => {}
             Err(cause) => return Err(cause),
@@ -230,6 +242,18 @@ mod tests {
         Draft::remove_leftovers(&path).unwrap();
         assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
         assert_eq!(fs::read(path).unwrap(), b"old");
+    }
+
+    #[test]
+    fn a_directory_is_made_for_the_owner_of_another() {
+        let dir = tempfile::tempdir().unwrap();
+        let at = |name| dir.path().join(name);
+        replace(&at("theirs"), "").unwrap();
+        // Only root can give files away. For anyone else, the owner is their own.
+        let _ = chown(at("theirs"), Some(1001), None);
+        make_private_dir_for(&at("a/b"), &at("theirs")).unwrap();
+        let owner = |name| fs::metadata(at(name)).unwrap().uid();
+        assert_eq!(["a", "a/b"].map(owner), [owner("theirs"); 2]);
     }
 
     #[test]

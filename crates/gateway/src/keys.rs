@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::LedgerClient;
+use quietmeter_ledger_client::limits::KEYS_RETURNED_WITHIN;
 use quietmeter_protocol::Deployment;
 use quietmeter_protocol::api::Code;
 use quietmeter_seal::{KeyRing, OpeningKey, key_period};
@@ -43,9 +44,15 @@ impl Keys {
             .map(|held| held.key.clone())
     }
 
+    /// For a gateway that starts. After a power cut, the ledger first waits for its old keys.
+    pub async fn fetch_first(&self, ledger: &LedgerClient, deployment: &Deployment) {
+        let patient = ledger.clone().with_patience(KEYS_RETURNED_WITHIN + 2 * KEY_POLL);
+        self.refresh(&patient, deployment).await
+    }
+
     /// Asks the ledger once. If it cannot answer, the keys stay as they are, however old, and are
     /// offered to it.
-    pub async fn refresh(&self, ledger: &LedgerClient, deployment: &Deployment) {
+    async fn refresh(&self, ledger: &LedgerClient, deployment: &Deployment) {
         let ours = self.ring.lock().clone();
         match (ledger.sealing_keys(ours.as_ref().map(|(ring, _)| ring.fingerprint())).await, ours) {
             (Ok(Some(ring)), _) => self.adopt(&ring, deployment, Instant::now()),

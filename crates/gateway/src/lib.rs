@@ -120,8 +120,10 @@ pub async fn run(
         let store = StoreClient::start(config)?;
         store.ready().await;
         // A ledger of an older release has no keys and takes no notices, and direct calls need neither.
-        let (_, offered) =
-            tokio::join!(keys.refresh(&key_source, &deployment), key_source.offer_notices(&chain));
+        let (_, offered) = tokio::join!(
+            keys.fetch_first(&key_source, &deployment),
+            key_source.offer_notices(&chain)
+        );
         if let Ok(whole) = offered {
             let has_all = |it: &Arc<Window>| !whole.extent().exceeds(it.notices().chain().extent());
             window.clone().wait_for(has_all).await?;

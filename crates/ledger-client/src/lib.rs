@@ -19,8 +19,8 @@ pub use calendar::Calendar;
 pub use client::{Error, LedgerClient, Peer};
 pub use deposit::{CodeState, Deposit, DepositRefusal, Receipt};
 pub use payouts::{
-    Closure, Fate, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Redemption,
-    SignedFate, SignedRecap, Unpaid, Verdict, Voids, VoucherRefusal, verdict_as_json,
+    Closure, Fate, IfExpired, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus,
+    Redemption, SignedFate, SignedRecap, Unpaid, Verdict, Voids, VoucherRefusal, verdict_as_json,
 };
 pub use status::{Phase, Routine, Status, Totals};
 pub use watch::{HELD_HEADS_PATH, Window};

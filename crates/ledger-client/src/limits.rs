@@ -26,5 +26,8 @@ pub const MEMBERS_POLL: Duration = Duration::from_millis(500);
 /// for one interval, so by default it hears of a lost one first.
 pub const WITNESS_POLL: Duration = Duration::from_millis(500);
 
+/// How long a leader with no sealing keys waits for a gateway to hand them back.
+pub const KEYS_RETURNED_WITHIN: Duration = Duration::from_secs(5);
+
 pub const FIRST_RETRY: Duration = Duration::from_millis(20);
 pub const LAST_RETRY: Duration = Duration::from_millis(400);

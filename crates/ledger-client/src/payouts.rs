@@ -22,7 +22,7 @@ pub enum PayoutQuestion {
     Set(PayoutSetting),
     /// The part of a backup that holds the redemptions at these positions.
     Backup(Range<u64>),
-    Void(Voucher),
+    Void(Voucher, IfExpired),
     /// A gateway's, for a payout that is closed, or old enough to be voided.
     Close(Unpaid),
     ReplayVoids(Vec<Voucher>),
@@ -44,7 +44,7 @@ impl PayoutQuestion {
             | Self::Replay(_)
             | Self::Set(_)
             | Self::Backup(_) => 2,
-            Self::Void(_)
+            Self::Void(..)
             | Self::Close(_)
             | Self::Remind(_)
             | Self::RedeemedBefore(_)
@@ -67,6 +67,20 @@ pub enum PayoutAnswer {
     Redeemed(Vec<VoucherId>, SignedRecap, u64),
     /// Whether the ledger lacks no older page.
     Recalled(bool),
+}
+
+/// What a void does if the payout may be too old for its money to return. A voucher does not show its age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfExpired {
+    Refuse,
+    Void,
+}
+
+impl IfExpired {
+    /// For the option that says to void it all the same.
+    pub fn of(even_if_expired: bool) -> Self {
+        if even_if_expired { Self::Void } else { Self::Refuse }
+    }
 }
 
 /// What an operator may say of payouts.
@@ -195,6 +209,12 @@ pub enum VoucherRefusal {
     NotReplaying,
     #[error("this payout was redeemed, so it cannot be voided")]
     TooLate,
+    #[error(
+        "the refund key is over a lifetime old, and so this payout may be. A void would then destroy \
+         its money. If its reference was given out lately, void it with --even-if-expired, or \
+         `even_if_expired` in the API"
+    )]
+    MayHaveExpired,
 }
 
 /// The outcome for one voucher.
@@ -278,8 +298,8 @@ impl LedgerClient {
     }
 
     /// Closes a payout unpaid, so that its wallet gets the money back. Operator or billing only.
-    pub async fn void(&self, voucher: Voucher) -> Result<Verdict, Error> {
-        self.verdicts(PayoutQuestion::Void(voucher)).await?.pop().ok_or(Error::Mismatch)
+    pub async fn void(&self, voucher: Voucher, if_expired: IfExpired) -> Result<Verdict, Error> {
+        self.verdicts(PayoutQuestion::Void(voucher, if_expired)).await?.pop().ok_or(Error::Mismatch)
     }
 
     /// Counts every void that was made before the call. Operator or billing only.

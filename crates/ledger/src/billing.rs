@@ -10,7 +10,7 @@ use hyper::body::{Body, Incoming};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use quietmeter_ledger_client::limits::{BATCH, PATIENCE};
 use quietmeter_ledger_client::message::Failure;
-use quietmeter_ledger_client::{CodeState, DepositRefusal, Verdict, verdict_as_json};
+use quietmeter_ledger_client::{CodeState, DepositRefusal, IfExpired, Verdict, verdict_as_json};
 use quietmeter_protocol::{DepositCode, Voucher};
 use quietmeter_transport::{Certificate, CertificateError, Door, Role};
 use serde::Deserialize;
@@ -40,6 +40,14 @@ struct Check {
 #[serde(deny_unknown_fields)]
 struct Presented {
     voucher: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ToVoid {
+    voucher: String,
+    #[serde(default)]
+    even_if_expired: bool,
 }
 
 #[derive(Deserialize)]
@@ -168,7 +176,11 @@ async fn route(
             judge(node, read_order(node, caller, body).await?, payouts::redeem).await
         }
         (Method::POST, "/v1/vouchers/void") => {
-            judge(node, read_order(node, caller, body).await?, payouts::void).await
+            let ToVoid { voucher, even_if_expired } = read_order(node, caller, body).await?;
+            let void = async move |node: &Node, voucher: &Voucher| {
+                payouts::void(node, voucher, IfExpired::of(even_if_expired)).await
+            };
+            judge(node, Presented { voucher }, void).await
         }
         (Method::POST, "/v1/vouchers/replay") => {
             replay(node, read_order(node, caller, body).await?, Closed::Redeemed).await

@@ -5,13 +5,13 @@
 //! node has stopped a gateway can hand back exactly those keys. If none does, the next leader begins
 //! anew. That costs no money, but wallets allow it only a few times in a period.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Phase;
+use quietmeter_ledger_client::limits::KEYS_RETURNED_WITHIN;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_seal::{
     KeyRing, RingReceiver, RingRequest, WrappedRing, key_period, last_epoch_of_key,
@@ -26,8 +26,6 @@ use crate::state::{Change, State};
 
 /// How often the nodes compare their keys.
 const COMPARED_EVERY: Duration = Duration::from_secs(1);
-/// How long a leader with no keys waits for a gateway to hand them back.
-const RETURNED_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Keys {
@@ -35,9 +33,6 @@ pub struct Keys {
     held: Mutex<Option<(KeyRing, Instant)>>,
     /// While it has none: what gateways seal theirs to.
     wanted: Mutex<Option<(RingRequest, RingReceiver)>>,
-    /// Whether a gateway with keys has asked, and whether one without has.
-    has_met_holder: AtomicBool,
-    has_met_newcomer: AtomicBool,
 }
 
 impl Keys {
@@ -63,19 +58,10 @@ impl Keys {
         drop(held);
         *self.wanted.lock() = None;
     }
-
-    /// After a power cut the gateways have none either, and should not wait for nothing.
-    fn may_come_back(&self) -> bool {
-        self.has_met_holder.load(Ordering::Relaxed)
-            || !self.has_met_newcomer.load(Ordering::Relaxed)
-    }
 }
 
 /// Answers a gateway. A node that is cut off would hand out keys that the others have left behind.
 pub fn for_gateway(node: &Node, request: RingRequest) -> Result<Option<WrappedRing>, Failure> {
-    let Keys { has_met_holder, has_met_newcomer, .. } = &node.keys;
-    let met = if request.has_ring() { has_met_holder } else { has_met_newcomer };
-    met.store(true, Ordering::Relaxed);
     if !node.replica()?.was_current_within(TOUCH_LASTS) {
         return Err(unavailable(Phase::CutOff));
     }
@@ -134,7 +120,7 @@ pub async fn keep_keys(node: &Node, replica: &Replica) {
         if !replica.raft.is_leader() || !replica.was_current_within(TOUCH_LASTS) {
             could_not_lead = Instant::now();
         }
-        let may_come_back = node.keys.may_come_back() && could_not_lead.elapsed() < RETURNED_WITHIN;
+        let may_come_back = could_not_lead.elapsed() < KEYS_RETURNED_WITHIN;
         let is_noted = |state: &State| state.added.sealing_keys.is_some();
         // Epochs that were cut short must not outrun a key, or wallets would refuse it.
         let epoch = replica.applied().state.head().epoch;

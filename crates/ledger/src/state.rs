@@ -281,9 +281,18 @@ impl State {
     pub fn now(&self) -> Now {
         let time = self.time.saturating_sub(self.added.hurried);
         let (generation, ages) = (self.generation(), void_ages(self.lifetime));
-        let began = self.added.schedule.first_epoch(generation).unwrap_or_default().max(1);
-        let has_old_payouts = !ages.is_empty() && self.head().epoch - began >= ages.start;
+        let has_old_payouts = !ages.is_empty() && self.generations_age() >= ages.start;
         Now { generation, time, is_unsure: self.map.awaits_nodes(), has_old_payouts }
+    }
+
+    /// Whether the first payouts of this generation are too old for a void to bring their money back.
+    pub fn may_have_expired_payouts(&self) -> bool {
+        self.generations_age() >= void_ages(self.lifetime).end
+    }
+
+    fn generations_age(&self) -> Epoch {
+        let began = self.added.schedule.first_epoch(self.generation()).unwrap_or_default().max(1);
+        self.head().epoch - began
     }
 
     pub fn calendar(&self) -> Calendar {

@@ -51,11 +51,6 @@ impl KeyRing {
 }
 
 impl RingRequest {
-    /// Whether the asker has a ring already.
-    pub fn has_ring(&self) -> bool {
-        self.known.is_some()
-    }
-
     /// Asks for any ring but the one with the fingerprint `known`.
     pub fn new(known: Option<[u8; 32]>) -> (Self, RingReceiver) {
         let (secret, public) = xwing::generate();

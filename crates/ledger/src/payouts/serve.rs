@@ -3,8 +3,8 @@
 use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_ledger_client::{
-    Fate, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Unpaid, Verdict,
-    VoucherRefusal,
+    Fate, IfExpired, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Unpaid,
+    Verdict, VoucherRefusal,
 };
 use quietmeter_protocol::{Generation, Voucher, VoucherId};
 use quietmeter_transport::Role;
@@ -23,7 +23,7 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
         Fate(..) | Close(_) | Remind(_) | RedeemedBefore(_) | Recall(_) => role == Role::Gateway,
-        Check(_) | Redeem(_) | Replay(_) | Void(_) | ReplayVoids(_) | Voids => {
+        Check(_) | Redeem(_) | Replay(_) | Void(..) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
         }
         Set(_) | Backup(_) => role == Role::Operator,
@@ -42,7 +42,9 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
         PayoutQuestion::Remind(fates) => PayoutAnswer::Vouchers(remind(node, fates).await?),
         PayoutQuestion::RedeemedBefore(position) => redeemed_before(node, position).await?,
         PayoutQuestion::Recall(page) => PayoutAnswer::Recalled(recall(node, page).await?),
-        PayoutQuestion::Void(voucher) => PayoutAnswer::Vouchers(vec![void(node, &voucher).await?]),
+        PayoutQuestion::Void(voucher, if_expired) => {
+            PayoutAnswer::Vouchers(vec![void(node, &voucher, if_expired).await?])
+        }
         PayoutQuestion::ReplayVoids(vouchers) => {
             PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Voided).await?)
         }
@@ -127,23 +129,32 @@ pub async fn check(node: &Node, voucher: &Voucher) -> Result<Verdict, Failure> {
 
 /// Returns once a majority has worked out the same verdict.
 pub async fn redeem(node: &Node, voucher: &Voucher) -> Result<Verdict, Failure> {
-    close(node, voucher, Entry::Redeem).await
+    match genuine(node, std::slice::from_ref(voucher)).await?[0] {
+        Some(stub) => close(node, Entry::Redeem(stub)).await,
+        None => Ok(Err(VoucherRefusal::InvalidVoucher)),
+    }
 }
 
 /// Likewise. It works whether payouts are on or off.
-pub async fn void(node: &Node, voucher: &Voucher) -> Result<Verdict, Failure> {
-    close(node, voucher, |stub| Entry::Void(Voider::Billing, stub.into())).await
-}
-
-async fn close(
+pub async fn void(
     node: &Node,
     voucher: &Voucher,
-    entry: fn(Stub) -> Entry,
+    if_expired: IfExpired,
 ) -> Result<Verdict, Failure> {
-    match genuine(node, std::slice::from_ref(voucher)).await?[0] {
-        Some(stub) => propose(node, entry(stub)).await?.pop().ok_or_else(mismatch),
-        None => Ok(Err(VoucherRefusal::InvalidVoucher)),
+    let Some(stub) = genuine(node, std::slice::from_ref(voucher)).await?[0] else {
+        return Ok(Err(VoucherRefusal::InvalidVoucher));
+    };
+    if if_expired == IfExpired::Refuse
+        && node.replica()?.applied().state.may_have_expired_payouts()
+        && fate(node, stub.generation, stub.id).await? == Fate::Open
+    {
+        return Ok(Err(VoucherRefusal::MayHaveExpired));
     }
+    close(node, Entry::Void(Voider::Billing, stub.into())).await
+}
+
+async fn close(node: &Node, entry: Entry) -> Result<Verdict, Failure> {
+    propose(node, entry).await?.pop().ok_or_else(mismatch)
 }
 
 /// What the lost ledger had done with the vouchers of a replay.

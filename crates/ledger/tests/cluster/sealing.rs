@@ -1,7 +1,8 @@
 //! The sealing keys, which no disk holds, through a restart of every node.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use quietmeter_ledger_client::limits::KEYS_RETURNED_WITHIN;
 use quietmeter_seal::KeyRing;
 use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
@@ -33,4 +34,16 @@ async fn a_gateway_can_hand_back_the_last_keys_and_no_others() {
     assert!(second != other && second.current().number() > first.current().number());
     let third = after_a_restart(&mut cluster, &first).await;
     assert!(third.current().number() > second.current().number());
+}
+
+#[tokio::test]
+async fn a_gateway_without_keys_does_not_end_the_wait_for_the_old_ones() {
+    let mut cluster = Cluster::founded(1).await;
+    let newcomer = cluster.client("gateway", Role::Gateway);
+    let first = newcomer.sealing_keys(None).await.unwrap().unwrap();
+    cluster.stop_all().await;
+    let stopped = Instant::now();
+    cluster.start_all();
+    let second = eventually("new keys", async || newcomer.sealing_keys(None).await.ok()?).await;
+    assert!(second != first && stopped.elapsed() >= KEYS_RETURNED_WITHIN);
 }

@@ -94,6 +94,9 @@ pub async fn run(args: Args) -> Result<()> {
          running with --gateway, or give saved heads with --heads"
     );
 
+    // The node's user must be able to read its bundle, so that tells who it is.
+    quietmeter_files::make_private_dir_for(&args.data, &args.bundle)
+        .with_context(|| format!("cannot make {}", args.data.display()))?;
     let config = super::roles::ledger(&bundle, args.data)?;
     let tile = |tile| gateways.tile(format!("{TILES_PATH}{tile}"));
     let Restored { head, knows_epoch, unrecorded, unpublished, unfunded } =

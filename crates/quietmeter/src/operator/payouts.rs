@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use quietmeter_ledger_client::{
-    Pause, PayoutSetting, PayoutStatus, Redemption, Verdict, verdict_as_json,
+    IfExpired, Pause, PayoutSetting, PayoutStatus, Redemption, Verdict, verdict_as_json,
 };
 use quietmeter_protocol::{Dollars, Money, PAYOUT_UNIT, Voucher};
 use serde::Serialize;
@@ -46,6 +46,12 @@ pub enum PayoutsCommand {
         report: Report,
         /// From `wallet withdraw`
         voucher: Voucher,
+        // Lets voids go on under an old refund key; nothing to measure. Off because a void destroys a
+        // payout that is over a lifetime old. Turn it on for one that is known to be younger. See
+        // journal/bug-late-void-destroys-voucher.md.
+        /// Void it although the refund key is so old that its money may be unable to return
+        #[arg(long)]
+        even_if_expired: bool,
     },
     /// Tell a restored ledger of the vouchers that billing has redeemed, or sent without an answer
     Replay {
@@ -128,8 +134,9 @@ impl PayoutsCommand {
                 return report
                     .print(&Standing::from(report.at.operator()?.ledger.payouts().await?));
             }
-            Self::Void { report, voucher } => {
-                let verdict = report.at.operator()?.ledger.void(voucher.clone()).await?;
+            Self::Void { report, voucher, even_if_expired } => {
+                let ledger = report.at.operator()?.ledger;
+                let verdict = ledger.void(voucher.clone(), IfExpired::of(even_if_expired)).await?;
                 return show(&report, &voucher, verdict);
             }
             Self::Replay { at, file, voids } => return at.operator()?.replay(&file, voids).await,

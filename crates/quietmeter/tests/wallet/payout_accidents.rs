@@ -294,6 +294,26 @@ async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_p
 }
 
 #[tokio::test]
+async fn a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked() -> Result<()> {
+    let testbed = with_a_lifetime_of(4).await?;
+    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    let mut vouchers = Vec::new();
+    for payee in ["r-1", "r-2"] {
+        vouchers.push(
+            eventually("a payout", async || Ok(withdraw(&cli, "0.40", payee).await.ok())).await?,
+        );
+    }
+    let last = testbed.head().await?.epoch + 4;
+    eventually("a lifetime", async || Ok((testbed.head().await?.epoch > last).then_some(())))
+        .await?;
+    fails(operator(&testbed, &["payouts", "void", &vouchers[0]]).await, "destroy its money");
+    assert_eq!(redeem(&testbed, &vouchers[0]).await?["status"], "redeemed");
+    operator(&testbed, &["payouts", "void", &vouchers[1], "--even-if-expired"]).await?;
+    assert!(operator(&testbed, &["payouts", "void", &vouchers[1]]).await?.starts_with("voided"));
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout() -> Result<()> {
     let testbed = with_a_lifetime_of(1000).await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));

@@ -369,7 +369,7 @@ impl Lanes {
             self.lanes.insert(next.id(), next);
         }
         if let Some(to) = state.to.filter(|_| state.sent != Money::ZERO) {
-            if to.index() == 0 && !self.meetings.contains(&to) {
+            if to.index() == 0 && !self.meetings.contains(&to) && !self.was_followed(to) {
                 let opened = Lane { unchecked, ..Lane::new(to, to.opened(), now) };
                 self.lanes.entry(lane_of(to)).or_insert(opened);
             }

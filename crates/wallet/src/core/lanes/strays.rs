@@ -46,6 +46,13 @@ impl Lanes {
         }
     }
 
+    /// Whether the lane that `first` opens was reached another way, before the spend that opened it: as a
+    /// gate that was searched for, or from a lead. Following it again would count its payouts twice.
+    pub(super) fn was_followed(&self, first: TicketId) -> bool {
+        let is_its = |ticket: &TicketId| lane_of(*ticket) == lane_of(first);
+        self.used_gates.contains(&first) || self.closed.iter().chain(&self.joined).any(is_its)
+    }
+
     /// Takes in that the store has forgotten the `lead` too. What was sent just after it is out of reach.
     pub(super) fn lose_lead(&mut self, lead: TicketId) {
         self.lanes.remove(&lane_of(lead));

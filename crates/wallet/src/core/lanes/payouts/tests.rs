@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{PaidTo, VoucherId};
 
-use crate::core::lanes::tests::{CENT, DOLLAR, funded, run_with_faults_in};
+use crate::core::lanes::tests::{CENT, DOLLAR, Weather, funded, run_in, run_with_faults_in};
 use crate::core::lanes::{Lanes, Purpose, Totals};
 use crate::core::model::{FEE, Gateways, Goal, World, money, payee};
 
@@ -40,6 +40,31 @@ fn money_is_conserved_and_a_payee_gets_one_payout_through_any_faults() {
     let (payouts, lapses) = (0..seeds).into_par_iter().map(run).reduce(|| (0, 0), add);
     println!("{payouts} payouts, and {lapses} that lapsed");
     assert!(payouts.min(10 * lapses) as u64 > seeds, "the faults left too little to check");
+}
+
+#[test]
+fn a_copy_of_any_age_counts_no_payout_twice() {
+    use rayon::prelude::*;
+    let seeds = std::env::var("WALLET_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
+    let counts_too_much = |seed: &u64| {
+        let mut world = World::new(*seed, [3, 4, 8][*seed as usize % 3]);
+        world.deposit(DOLLAR);
+        let first = world.backup();
+        world.payees = 30;
+        run_in(&mut world, Weather { restores: false, switches: true, has_a_twin: false });
+        world.finish();
+        world.store.forget_before(world.epoch.saturating_sub(world.lifetime + 1));
+        world.restore(&first);
+        for _ in 0..2 {
+            world.now += 10_000_000;
+            world.lanes.fall_behind();
+            let check = Goal::Check(world.now);
+            run(&mut world, check);
+        }
+        world.lanes.withdrawn() > world.store.payouts.values().map(|(_, amount)| amount).sum()
+    };
+    let wrong: Vec<_> = (0..seeds).into_par_iter().filter(counts_too_much).collect();
+    assert_eq!(wrong, [0; 0]);
 }
 
 #[test]
