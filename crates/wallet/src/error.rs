@@ -51,7 +51,7 @@ pub enum Error {
     OutOfReach(u64),
     #[error(
         "{} is not renewed yet, or not moved to the new refund key. A call, a payout or another copy \
-         of the wallet holds it up, or its shard has just failed. Try again later",
+         of the wallet holds it up, or its shard or the ledger has just failed. Try again later",
         Dollars((*.0).into())
     )]
     NotRenewed(u64),

@@ -457,7 +457,7 @@ impl Wallet {
         let (fees, left) = jobs::work_and_measure(
             self,
             move |lanes, scene| lanes.renew(began, scene),
-            move |lanes, scene| lanes.left_to_renew(began, scene),
+            move |lanes, scene| lanes.left_to_renew(began, scene) + lanes.unreclaimed(scene),
         )
         .await;
         let left = self.none_left(left);

@@ -314,6 +314,20 @@ async fn a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked() -> R
 }
 
 #[tokio::test]
+async fn a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due() -> Result<()> {
+    let mut testbed = with_a_lifetime_of(16).await?;
+    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    eventually("a payout", async || Ok(withdraw(&cli, "1", "r-1").await.ok())).await?;
+    let due = testbed.head().await?.epoch + 8;
+    eventually("half a lifetime", async || Ok((testbed.head().await?.epoch >= due).then_some(())))
+        .await?;
+    until_gateways_are_current(&testbed).await?;
+    kill_the_ledger(&mut testbed);
+    fails(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout() -> Result<()> {
     let testbed = with_a_lifetime_of(1000).await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));

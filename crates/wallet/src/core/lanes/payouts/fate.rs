@@ -200,9 +200,22 @@ impl Lanes {
     /// It asks once, and lets no lane rest.
     pub(in crate::core::lanes) fn reclaim_now(&self, since: Millis, scene: &Scene) -> Option<Job> {
         let is_due = |lane: &&Lane| {
-            self.is_to_reclaim(lane, false, scene) && !lane.was_asked_about(since, scene)
+            (self.is_to_reclaim(lane, false, scene) || self.is_voidable(lane, scene))
+                && !lane.was_asked_about(since, scene)
         };
         self.lanes.values().find(is_due).map(|lane| Job::Look { lane: lane.id() })
+    }
+
+    /// The payouts that a look-up would close, in nano-dollars. If one is left after that, the gateway
+    /// could not reach the ledger, or one of the two would not void it.
+    pub fn unreclaimed(&self, scene: &Scene) -> u64 {
+        self.lanes.values().filter(|lane| self.is_voidable(lane, scene)).map(Lane::funds).sum()
+    }
+
+    fn is_voidable(&self, lane: &Lane, scene: &Scene) -> bool {
+        self.status(lane, scene) == Status::PaidOut
+            && lane.is_current(scene)
+            && void_ages(scene.lifetime).contains(&scene.epoch.saturating_sub(lane.paid_in()))
     }
 
     pub(in crate::core::lanes) fn is_to_reclaim(

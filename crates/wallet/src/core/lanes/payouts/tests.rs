@@ -146,6 +146,21 @@ fn a_wallet_that_keeps_to_its_deadlines_gets_an_unredeemed_payout_back() {
 }
 
 #[test]
+fn a_payout_that_was_not_voided_is_asked_about_again_in_the_same_epoch() {
+    let (mut world, _) = with_a_payout(12, DOLLAR, false);
+    world.epoch += 6;
+    for (gateways, left) in [(Gateways::Old, DOLLAR), (Gateways::Honest, 0)] {
+        (world.gateways, world.now) = (gateways, world.now + 10_000_000);
+        let renew = Goal::Renew(world.now, world.epoch);
+        run(&mut world, renew);
+        assert_eq!(
+            (world.lanes.unreclaimed(&world.scene()), world.lanes.withdrawn()),
+            (left, left)
+        );
+    }
+}
+
+#[test]
 fn a_redeemed_payout_with_a_random_salt_is_known_by_whom_it_paid() {
     let (mut world, backup) = with_a_payout(365, DOLLAR, true);
     let ticket = *world.store.payouts.keys().next().unwrap();
