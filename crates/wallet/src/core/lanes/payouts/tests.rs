@@ -51,7 +51,10 @@ fn a_copy_of_any_age_counts_no_payout_twice() {
         world.deposit(DOLLAR);
         let first = world.backup();
         world.payees = 30;
-        run_in(&mut world, Weather { restores: false, switches: true, has_a_twin: false });
+        run_in(
+            &mut world,
+            Weather { restores: false, switches: true, has_a_twin: false, is_tended: false },
+        );
         world.finish();
         world.store.forget_before(world.epoch.saturating_sub(world.lifetime + 1));
         world.restore(&first);
