@@ -22,6 +22,8 @@ from lib.promises_world import (
 )
 
 ALWAYS, CAP = -1e9, 2 * DOLLAR
+# The charge that says that no backend was called. A wallet then pays again, with so many spends at most.
+UNRUN, SPENDS_PER_CALL = BASE_FEE - 1, 4
 RETRYABLE = {"shard_unavailable", "root_unknown", "overloaded", "in_progress", "rate_limited"}
 UNSPENT = {"not_spent", "stale_root", "generation_ended", "payment_required"}
 
@@ -215,11 +217,14 @@ class Check:
                 continue
             charge = spend_of(own[0]["spend"]).reserve - ticket.refund
             self.ticket_charges[own[0]["wallet"]] += charge
+            if charge == UNRUN:
+                require("34 a spend that is charged as unrun did not run", not runs, f"{name} ran as {runs}")
+                continue
             require(
                 "33 a ticket charges what was metered",
                 charge in (0, BASE_FEE, *map(price, runs))
                 or runs
-                and 0 < charge < price(runs[0])
+                and BASE_FEE < charge < price(runs[0])
                 and self.is_costly(runs[0]["at"], runs[0]["ended"] or 1e9),
                 f"{name} was charged {charge} for {runs}",
             )
@@ -282,7 +287,7 @@ class Check:
                 amount = entry["amount"]
                 if entry["kind"] == "fee":
                     self.require("59 a built-in call costs one base fee", amount in (0, BASE_FEE), entry)
-                elif entry["kind"] == "call" and amount:
+                elif entry["kind"] == "call" and amount not in (0, UNRUN):
                     tokens, number = divmod(amount - BASE_FEE, TOKEN)
                     if number < 1000:  # a base fee, or an estimate with no count from the backend
                         fees_only += 1
@@ -306,8 +311,34 @@ class Check:
                 fees_only <= len(unbilled),
                 f"{name}: {fees_only} fees for {len(unbilled)} calls",
             )
+            self.unrun_charges(name, history)
         for _tag, charges in list(self.paid.items()):
             self.require("49 a request is charged once", len(charges) <= 1, charges)
+
+    def unrun_charges(self, name, history):
+        """Such a charge names no run, and its call may run on the next spend. So the wallet's other
+        spends must account for all of its runs."""
+        unrun = sum(it["kind"] == "call" and it["amount"] == UNRUN for it in history)
+        if not unrun:
+            return
+        sent = [it for it in self.r["calls"] + self.r["spends"] if it["wallet"] == name and it["tag"]]
+        left = {it["tag"] for it in sent if not it["whole"] or self.during(it["sent"], it["ended"])}
+        self.require(
+            "34 only a caller that left is charged as unrun",
+            unrun <= SPENDS_PER_CALL * len(left),
+            f"{name}: {unrun} such charges for {len(left)} calls",
+        )
+        # Its copy has a history of its own. Both only sign, so their tickets show the same.
+        if name == "twin":
+            return
+        runs = sum(len(self.runs[tag]) for tag in {it["tag"] for it in sent})
+        # A run may also be refunded in full to the spend that was to take it back.
+        spends = sum(it["kind"] == "call" or it["kind"] == "fee" and not it["amount"] for it in history)
+        self.require(
+            "34 a call that is charged as unrun did not run",
+            runs <= spends - unrun,
+            f"{name}: {runs} runs for {spends} spends, of which {unrun} were charged as unrun",
+        )
 
     def answers(self):
         for it in self.r["calls"] + [it for it in self.r["spends"] if it["kind"] in ("race", "replay")]:
@@ -778,6 +809,11 @@ def plants(r):
     def history(name, *entries):
         return {"histories": r["histories"] | {name: r["histories"][name] + list(entries)}}
 
+    def as_unrun(text):
+        ticket = bytearray(unb64(text))
+        ticket[73:81] = (spend_of(served["spend"]).reserve - UNRUN).to_bytes(8, "little")
+        return b64(ticket)
+
     yield from [
         ("1 runs once", more("runs", run | dict(number=999999))),
         (
@@ -835,6 +871,26 @@ def plants(r):
         ("32 an audit passes, and never falls", more("audits", r["audits"][-1] | dict(charged=-1))),
         ("33 a ticket charges what was metered", edit("runs", run, number=run["number"] - 1)),
         ("33 a charge is one run's usage", history("sleeper", dict(kind="call", amount=price(run)))),
+        (
+            "34 a spend that is charged as unrun did not run",
+            {
+                "spends": [
+                    it | dict(ticket=as_unrun(it["ticket"])) if mine(it) and it["ticket"] else it
+                    for it in r["spends"]
+                ]
+            },
+        ),
+        (
+            "34 a call that is charged as unrun did not run",
+            {
+                "histories": r["histories"]
+                | {"signer": [it | dict(amount=UNRUN) for it in r["histories"]["signer"]]}
+            },
+        ),
+        (
+            "34 only a caller that left is charged as unrun",
+            history("sleeper", *[dict(kind="call", amount=UNRUN)] * 1000),
+        ),
         ("37 the answer is the backend's", edit("spends", served, text="other")),
         ("37 a cut answer never looks whole", edit("spends", served, whole=False, clean=True)),
         ("38 nothing is stored", {"files": {"data/store-0/planted": b"x" + r["addresses"][1].encode()}}),
