@@ -13,3 +13,16 @@ Script: `slow-ledger-disks-stop-deposits`, found by a model that tested the ledg
 **Tests.** `disk::tests::a_slow_sync_is_noticed` covers the measuring, and only the script shows the rest. In four runs no leader was shunned, and 0, 0, 1 and 1 of 7 or 8 deposits failed. The script allows one. That one was not traced: it may be the write that begins before any slow sync has ended.
 
 **Cost.** Of three nodes, a failing leader is kept for as long as a follower's disk is slow too. Deposits on such disks are still slower than the 4 s of 0.3.0.
+
+## A second case
+
+Script: `slowish-ledger-disks-depose-leaders`, found by a later tester of the core. With nine store nodes and syncs of 0.45 s, 8 of 12 deposits failed and 15 leaders were deposed in a minute.
+
+**Cause.** The first fix treated the symptom, and did so at a cliff. Just under 0.5 s nothing was allowed for, and each store node always had a mark in the log, each with a sync of its own.
+
+**Fix.** The leader writes all waiting marks as one entry, one such entry at a time, and then leaves the log free for about as long. The limits of a write and of the trial grow with the measured sync.
+A client's 4 s for one node were shorter than such a write, so it waits longer once most nodes have been silent.
+
+**Tests.** `the_marks_of_many_store_nodes_share_entries_of_the_log` and `a_client_waits_longer_once_most_nodes_have_been_slow`, each seen to fail without its fix.
+
+**Cost.** On slow disks a mark reaches the ledger up to two writes later. On quick ones that is some milliseconds.

@@ -263,16 +263,23 @@ impl LedgerClient {
     ) -> Result<Success, Error> {
         let started = Instant::now();
         let mut backoff = Backoff::new(FIRST_RETRY, LAST_RETRY);
+        let (limit, mut silences) = (limit.min(self.patience), 0);
         loop {
             let nodes = self.members.connections();
             let mut causes = vec![None; nodes.len()];
             for _ in 0..nodes.len() {
                 let turn = self.turn.load(Ordering::Relaxed);
                 let at = turn % nodes.len();
-                match attempt(&nodes[at], request, limit.min(self.patience)).await {
+                // Once most nodes have been silent, they may all be slow, and a repeat would be no quicker.
+                let are_slow = nodes.len() > 1 && silences > nodes.len() / 2;
+                let rest = self.patience.saturating_sub(started.elapsed());
+                let (limit, asked) =
+                    (if are_slow { rest.clamp(limit, 4 * limit) } else { limit }, Instant::now());
+                match attempt(&nodes[at], request, limit).await {
                     Err(Error::Unavailable(cause)) => causes[at] = Some(cause),
                     final_answer => return final_answer,
                 }
+                silences += usize::from(asked.elapsed() >= limit);
                 // Calls that failed side by side move on by one node, not by one each.
                 self.turn.fetch_max(turn + 1, Ordering::Relaxed);
             }

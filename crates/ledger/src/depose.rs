@@ -14,7 +14,9 @@ use quietmeter_shardmap::majority;
 use tokio::time::{sleep, timeout};
 
 use crate::clock::longest_count;
-use crate::limits::{DEPOSE_PAUSE, PEER_CALL, SHUN_FOR, SUSPECT_AFTER, TOUCH_EVERY, TRIAL_WRITE};
+use crate::limits::{
+    DEPOSE_PAUSE, PEER_CALL, SHUN_FOR, SLOW_SYNC, SUSPECT_AFTER, TOUCH_EVERY, TRIAL_WRITE,
+};
 use crate::node::Node;
 use crate::peers::{PeerAnswer, PeerRequest};
 use crate::replica::Replica;
@@ -58,8 +60,9 @@ impl Replica {
     /// better itself.
     async fn finds_leader_failing(&self, term: u64) -> bool {
         // No tick is ever 0, so this changes nothing.
-        let trial = async || timeout(TRIAL_WRITE, self.propose(Change::Tick(0))).await;
-        let can_judge = || self.followed_term() == Some(term) && !self.disk.is_slow();
+        let trial =
+            async || timeout(self.beside_syncs(TRIAL_WRITE), self.propose(Change::Tick(0))).await;
+        let can_judge = || self.followed_term() == Some(term) && self.disk.sync_time() < SLOW_SYNC;
         can_judge()
             && (self.doubts.is_overdue.load(Ordering::Relaxed)
                 || !matches!(trial().await, Ok(Ok(_))))
@@ -141,7 +144,8 @@ pub async fn watch_leader(replica: &Replica) {
 async fn has_majority(replica: &Replica, term: u64) -> bool {
     let (members, question) = (replica.members(), PeerRequest::Suspect(term));
     let others = majority(members.len()) - 1;
-    let answers = replica.peers.poll(members, &question, TRIAL_WRITE + PEER_CALL);
+    let answers =
+        replica.peers.poll(members, &question, replica.beside_syncs(TRIAL_WRITE + PEER_CALL));
     let agrees = |(_, answer): &(_, PeerAnswer)| {
         std::future::ready(matches!(answer, PeerAnswer::Seconded(true)))
     };

@@ -17,6 +17,7 @@ mod copy;
 mod depose;
 mod disk;
 mod limits;
+mod marks;
 mod members;
 mod node;
 mod payment;

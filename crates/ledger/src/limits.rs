@@ -10,8 +10,10 @@ pub const HEARTBEAT_MS: u64 = 250;
 pub const ELECTION_MS: Range<u64> = 750..1500;
 /// One call to another ledger node.
 pub const PEER_CALL: Duration = Duration::from_secs(3);
-/// A write, while this node's disk is slow. It waits for the syncs of entries before it too.
-pub const SLOW_WRITE: Duration = Duration::from_secs(10);
+/// A write is allowed the time of this many of the node's recent syncs besides, since it waits for those
+/// of the entries before it too, at the leader and at a follower. It never gets more than the last.
+pub const SYNCS_PER_WRITE: u32 = 14;
+pub const LONGEST_WRITE: Duration = Duration::from_secs(15);
 /// For questions whose answers can be done without.
 pub const PEER_POLL: Duration = Duration::from_secs(1);
 /// The receiver of a snapshot fetches the deposits that it lacks before it answers.
@@ -70,10 +72,10 @@ pub const READY_LASTS: Duration = Duration::from_secs(5);
 /// A follower suspects the leader once it has not been current for this long, or once a tick or a root
 /// is this late.
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(5);
-/// A leader that takes longer than this over an empty write is too slow for a deposit.
+/// A leader that takes longer than this over an empty write, beside what the disks need, is too slow.
 pub const TRIAL_WRITE: Duration = Duration::from_secs(2);
-/// A write waits for up to four syncs, so syncs this slow would fail the trial under any leader. A
-/// follower that has had one judges no leader for a while.
+/// With syncs this slow, roots and ticks are late under any leader. A follower that has had one judges
+/// no leader for a while.
 pub const SLOW_SYNC: Duration = Duration::from_millis(500);
 pub const SLOW_SYNC_LASTS: Duration = Duration::from_secs(10);
 /// Followers ignore a failing leader for this long, which is time for an election.

@@ -16,8 +16,10 @@ use crate::clock::Clock;
 use crate::depose::Doubts;
 use crate::disk::{Applied, Disk};
 use crate::limits::{
-    LEAST_DEPOSITS, PEER_CALL, READY_LASTS, SLOW_WRITE, WAITING_CHANGES, WAITING_DEPOSITS,
+    LEAST_DEPOSITS, LONGEST_WRITE, PEER_CALL, READY_LASTS, SYNCS_PER_WRITE, WAITING_CHANGES,
+    WAITING_DEPOSITS,
 };
+use crate::marks::MarkQueue;
 use crate::node::Node;
 use crate::payouts::Entry;
 use crate::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
@@ -31,6 +33,7 @@ pub struct Replica {
     pub disk: Disk,
     pub agreement: Arc<Agreement>,
     pub doubts: Doubts,
+    pub marks: MarkQueue,
     /// On the leader: held through a change of members, and through whatever needs them to stay.
     pub changing_members: tokio::sync::Mutex<()>,
     applied: watch::Receiver<Arc<Applied>>,
@@ -57,6 +60,7 @@ impl Replica {
             disk: node.disk.clone(),
             agreement,
             doubts: Doubts::default(),
+            marks: MarkQueue::default(),
             changing_members: Default::default(),
             applied,
             confirmed: Mutex::default(),
@@ -113,8 +117,13 @@ impl Replica {
     }
 
     /// Short as a rule, so that a caller soon turns from a leader that has failed.
-    fn write_limit(&self) -> Duration {
-        if self.disk.is_slow() { SLOW_WRITE } else { PEER_CALL }
+    pub fn write_limit(&self) -> Duration {
+        self.beside_syncs(PEER_CALL)
+    }
+
+    /// `limit`, and the time that a write would spend on disks like this node's.
+    pub fn beside_syncs(&self, limit: Duration) -> Duration {
+        LONGEST_WRITE.min(limit + SYNCS_PER_WRITE * self.disk.sync_time())
     }
 
     /// Commits `change`, by way of the leader.
@@ -133,7 +142,10 @@ impl Replica {
         if change.format() > self.applied().state.format {
             self.upgrade().await?;
         }
-        self.write(change).await
+        match change {
+            Change::DiskMarks(reports) => self.write_marks(reports).await,
+            change => self.write(change).await,
+        }
     }
 
     /// As [`Self::commit`], for a caller that knows that every member can read `change`.

@@ -76,8 +76,8 @@ pub enum Change {
     Payouts(payouts::Entry),
     /// An epoch began at this date, in milliseconds, by the leader's clock: see [`crate::calendar`].
     Date(Epoch, u64),
-    /// A store node has synced this mark (S18).
-    DiskMark(MarkReport),
+    /// Store nodes have synced these marks (S18).
+    DiskMarks(Vec<MarkReport>),
     /// The digest of the sealing keys that are about to be handed out: see [`crate::sealing`].
     SealingKeys([u8; 32]),
 }
@@ -103,7 +103,7 @@ impl Change {
                 FIRST_FORMAT
             }
             Self::Upgrade(format) => *format,
-            Self::DiskMark(_) | Self::SealingKeys(_) => 3,
+            Self::DiskMarks(_) | Self::SealingKeys(_) => 3,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
             Self::Notices(..) | Self::Hurry(_) | Self::Date(..) => 2,
             Self::Payouts(entry) => entry.format(),
@@ -127,7 +127,7 @@ impl fmt::Display for Change {
             Self::Hurry(_) => "hurry",
             Self::Payouts(_) => "payouts",
             Self::Date(..) => "date",
-            Self::DiskMark(_) => "disk mark",
+            Self::DiskMarks(_) => "disk marks",
         })
     }
 }
@@ -431,7 +431,9 @@ impl State {
                 let now = self.now();
                 return self.added.payouts.apply(entry, now, &mut stubs).map(Outcome::Payouts);
             }
-            Change::DiskMark(report) => self.added.marks.record(&self.map, report),
+            Change::DiskMarks(reports) => {
+                reports.iter().for_each(|report| self.added.marks.record(&self.map, report))
+            }
             Change::Date(epoch, began) => {
                 self.added.dates.insert(*epoch, *began);
                 if self.added.dates.len() > DATES {

@@ -16,7 +16,7 @@ mod trouble;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use self::checked::{Checked, Device};
 use self::trouble::Alarm;
 pub use self::trouble::Trouble;
-use crate::limits::{CACHE_BYTES, SLOW_SYNC, SLOW_SYNC_LASTS};
+use crate::limits::{CACHE_BYTES, SLOW_SYNC_LASTS};
 use crate::raft::{LogId, StoredMembership, Vote};
 use crate::state::State;
 
@@ -98,7 +98,8 @@ pub struct Disk {
     database: Arc<Database>,
     device: Checked,
     pub alarm: Alarm,
-    last_slow_sync: Arc<Mutex<Option<Instant>>>,
+    /// When one of the slowest recent syncs ended, and how long it took.
+    slowest_sync: Arc<Mutex<Option<(Instant, Duration)>>>,
 }
 
 pub struct Reading(ReadTransaction);
@@ -152,7 +153,7 @@ impl Disk {
             builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
             let database = builder.create_with_backend(device.clone())?.into();
             let disk =
-                Self { database, device, alarm: alarm.clone(), last_slow_sync: Arc::default() };
+                Self { database, device, alarm: alarm.clone(), slowest_sync: Arc::default() };
             let format = disk.write_now(true, |disk| disk.prepare(purpose))?;
             if format > FORMAT {
                 bail!("it is in format {format}, and this version reads up to format {FORMAT}");
@@ -162,9 +163,11 @@ impl Disk {
         open().map_err(|error| alarm.trouble().map_or(error, Into::into))
     }
 
-    /// Whether a sync has been slow lately.
-    pub fn is_slow(&self) -> bool {
-        self.last_slow_sync.lock().is_some_and(|it| it.elapsed() < SLOW_SYNC_LASTS)
+    /// About the longest that a sync has taken lately.
+    pub fn sync_time(&self) -> Duration {
+        let recent =
+            self.slowest_sync.lock().filter(|(ended, _)| ended.elapsed() < SLOW_SYNC_LASTS);
+        recent.map_or(Duration::ZERO, |(_, took)| took)
     }
 
     /// Checks a stretch of the file against what was written, and returns where the next one begins.
@@ -216,8 +219,9 @@ impl Disk {
             let value = write(&writing)?;
             let began = Instant::now();
             writing.0.commit().map_err(fault)?;
-            if sync && began.elapsed() >= SLOW_SYNC {
-                *self.last_slow_sync.lock() = Some(Instant::now());
+            // One that is nearly as slow takes its place, or the figure would lapse between two syncs.
+            if sync && 2 * began.elapsed() >= self.sync_time() {
+                *self.slowest_sync.lock() = Some((Instant::now(), began.elapsed()));
             }
             Ok(value)
         })

@@ -10,6 +10,7 @@ use rand::prelude::*;
 
 use super::simulated::{Simulated, unstarted};
 use super::*;
+use crate::limits::SLOW_SYNC;
 use crate::payment::Payment;
 use crate::raft::{Entry, LeaderId, apply};
 use crate::state::{Change, Leaves, Offer};
@@ -116,7 +117,7 @@ async fn a_bit_that_flips_under_an_open_file_is_never_read_and_a_scrub_finds_it(
             database: database.unwrap().into(),
             device: checked,
             alarm,
-            last_slow_sync: Default::default(),
+            slowest_sync: Default::default(),
         };
         let at = device.flip_a_used_bit(random);
         match disk.read_now(entries_held) {
@@ -191,10 +192,10 @@ fn a_flipped_bit_is_harmless_or_empties_the_node() {
 #[test]
 fn a_slow_sync_is_noticed() {
     let device = Simulated::default();
-    let disk = Disk { last_slow_sync: Default::default(), ..device.open().unwrap() };
+    let disk = Disk { slowest_sync: Default::default(), ..device.open().unwrap() };
     device.0.lock().sync_takes = SLOW_SYNC;
     disk.write_now(false, |disk| disk.append(&[entry(0)])).unwrap();
-    assert!(!disk.is_slow());
+    assert!(disk.sync_time().is_zero());
     disk.write_now(true, |disk| disk.append(&[entry(1)])).unwrap();
-    assert!(disk.is_slow());
+    assert!(disk.sync_time() >= SLOW_SYNC);
 }

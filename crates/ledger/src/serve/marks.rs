@@ -19,7 +19,7 @@ pub async fn answer(
         return Err(refused(format!("{} may speak only for itself", caller.name)));
     }
     let (latest, change) =
-        (state.added.marks.of(&state.map, report.member.node), Change::DiskMark(report));
+        (state.added.marks.of(&state.map, report.member.node), Change::DiskMarks(vec![report]));
     // The node repeats its report until the last ledger node has been upgraded.
     if report.mark() <= latest || state.format < change.format() {
         return Ok(latest);

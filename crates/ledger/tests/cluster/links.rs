@@ -4,11 +4,12 @@ use std::fs;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use quietmeter_ledger_client::message::{PROTOCOL, Request, Response};
+use quietmeter_ledger_client::limits::ATTEMPT;
+use quietmeter_ledger_client::message::{PROTOCOL, Request, Response, Success};
 use quietmeter_ledger_client::{LedgerClient, Phase};
-use quietmeter_shardmap::NodeId;
+use quietmeter_shardmap::{MarkReport, NodeId};
 use quietmeter_testkit::{PATIENCE, eventually, free_address};
-use quietmeter_transport::{Client, Role};
+use quietmeter_transport::{Client, Role, answer_calls};
 use tokio::time::timeout;
 
 use crate::harness::{Cluster, DAY_MS};
@@ -162,4 +163,60 @@ async fn a_node_whose_file_cannot_be_opened_again_waits_until_it_can() {
     fs::remove_file(&file).unwrap();
     cluster.ready(2).await;
     cluster.check(2, 1).await;
+}
+
+/// Each entry costs a sync, so a log that is full of marks keeps deposits waiting on a slow disk.
+#[tokio::test]
+async fn the_marks_of_many_store_nodes_share_entries_of_the_log() {
+    const STORES: u32 = 12;
+    const MARKS: u64 = 5;
+    let mut cluster = Cluster::new(3, DAY_MS);
+    cluster.found(STORES as usize).await;
+    let start = async |number| {
+        let client = cluster.client(&format!("store-{number}"), Role::Store);
+        let member = start_store(&client, NodeId(number)).await;
+        let report = async move |count| {
+            let report = MarkReport { member, count: Some(count) };
+            client.report_mark(report).await.unwrap().map(|mark| mark.count)
+        };
+        eventually("the ledger takes marks", async || report(0).await).await;
+        report
+    };
+    let stores = join_all((0..STORES).map(start)).await;
+    let entries = async || {
+        let Ok(Success::Backup(state)) = cluster.operator().call(&Request::BackupState).await
+        else {
+            panic!("no state")
+        };
+        // It begins with its variant, its format, and the term, leader and index of its last entry.
+        postcard::from_bytes::<(u8, u16, Option<[u64; 3]>)>(&state).unwrap().2.unwrap()[2]
+    };
+    let before = entries().await;
+    for count in 1..=MARKS {
+        for kept in join_all(stores.iter().map(|report| report(count))).await {
+            assert_eq!(kept, Some(count));
+        }
+    }
+    let entries = entries().await - before;
+    assert!(entries < u64::from(STORES) * MARKS, "{entries} entries");
+    assert_eq!(
+        join_all(stores.iter().map(|report| report(0))).await,
+        [Some(MARKS); STORES as usize]
+    );
+}
+
+#[tokio::test]
+async fn a_client_waits_longer_once_most_nodes_have_been_slow() {
+    let cluster = Cluster::new(3, DAY_MS);
+    let answer = async |_: Request| {
+        tokio::time::sleep(ATTEMPT + Duration::from_secs(1)).await;
+        Response::Ok(Success::Done)
+    };
+    for peer in &cluster.peers {
+        let listener = tokio::net::TcpListener::bind(&peer.address).await.unwrap();
+        let credentials = cluster.authority.credentials(&peer.name, Role::Ledger).unwrap();
+        let serve = move |link| async move { drop(answer_calls(link, answer).await) };
+        tokio::spawn(quietmeter_transport::serve(listener, credentials, PROTOCOL, serve));
+    }
+    cluster.operator().call(&Request::Totals).await.unwrap();
 }
