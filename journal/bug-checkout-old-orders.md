@@ -28,6 +28,9 @@ so the third one now does: the amount is noted on the payment at Stripe before i
 that sent as much. Matching on the amount alone would keep a customer's money for a code that the operator had funded as a gift. It costs one more request to Stripe for each order.
 Two tests cover it, and both failed on the code before.
 
+**A case that it missed:** `checkout-misses-failed-part-refund`, which the same tester met in 4 of 638 random orders. A partial refund lowered the deposit and then failed, and a funded order was
+only ever checked for too little money. It is now checked for too much as well, which is refunded, and named while that fails. Its test failed on the code before.
+
 **What lost.** Refunding a payment whose order is unknown pays twice if it had been funded. Reading the status of the new refund misses one that fails days later,
 and Stripe repeats its first answer for a day. Whether `amount_refunded` falls again after a failed refund is not in the SDK's text, so the list of refunds is read.
 Keeping `kept_cents` from ever rising, which guarded against slow requests, was wrong for a dispute that is won.

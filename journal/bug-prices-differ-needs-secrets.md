@@ -15,3 +15,9 @@ but is one more format, and a directory of 0.3.0 lacks it. `dev` writes the pric
 each seen to fail without its fix.
 
 **Cost.** None.
+
+## More that a resumed `dev` got wrong
+
+Script: `dev-sends-key-to-new-backend`, found by a later tester of the operator's tools. A new `--backend` was sent the last one's API key. A resume also undid `payouts off`, and
+`--simulate` was taken in silence beside a real backend. A key is now kept only for the URLs that had it, payouts are turned on only at the founding, and that flag is refused.
+Test: `a_resume_sends_no_key_to_a_new_backend_and_leaves_payouts_off`, seen to fail without the fix. A directory of 0.2.0 now needs `payouts on` once.

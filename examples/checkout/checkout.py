@@ -43,7 +43,7 @@ def make_app(shop: Shop, webhook_secret: str, site: str | None) -> Flask:
 
     @app.post("/")
     def buy() -> ResponseReturnValue:
-        code, dollars = request.form["code"].strip(), request.form.get("dollars", type=int)
+        code, dollars = (request.form["code"].strip(), request.form.get("dollars", type=int))
         if dollars is None or dollars not in DOLLARS:
             return form(code, "choose one of the amounts"), 400
         try:
@@ -77,7 +77,7 @@ def make_app(shop: Shop, webhook_secret: str, site: str | None) -> Flask:
     @app.errorhandler(stripe.StripeError)
     def try_later(error: Exception) -> ResponseReturnValue:
         log.error("%s", error)
-        return "Credit cannot be sold just now. Please try again in a few minutes.\n", 503
+        return ("Credit cannot be sold just now. Please try again in a few minutes.\n", 503)
 
     @app.after_request
     def keep_the_code_here(response: Response) -> Response:
@@ -111,7 +111,7 @@ def reconcile(shop: Shop) -> bool:
     for order in shop.orders.losses():
         print(f"order {order.id} got {order.cents} cents of credit, and {order.kept_cents} remain paid")
     for order in (debts := shop.orders.debts()):
-        print(f"order {order.id} is owed {order.kept_cents} cents, and its refund has not gone through")
+        print(f"order {order.id} is owed {order.owed()} cents, and its refund has not gone through")
     return not failures and not debts
 
 

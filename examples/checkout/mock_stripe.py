@@ -129,7 +129,7 @@ class MockStripe:
         self.announce("refund.failed", refund)
 
     def create_refund(self) -> ResponseReturnValue:
-        once, intent_id = request.headers["Idempotency-Key"], request.form["payment_intent"]
+        once, intent_id = (request.headers["Idempotency-Key"], request.form["payment_intent"])
         charge = self.charge_of(intent_id)
         with self.lock:
             if once not in self.refunds:
@@ -137,7 +137,7 @@ class MockStripe:
                     return {
                         "error": {"type": "invalid_request_error", "code": "charge_already_refunded"}
                     }, 400
-                self.refunds[once] = self.refund(intent_id, rest)
+                self.refunds[once] = self.refund(intent_id, request.form.get("amount", rest, int))
         return self.refunds[once]
 
     def announce(self, kind: str, subject: Object) -> None:

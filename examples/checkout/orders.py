@@ -48,6 +48,9 @@ class Order(NamedTuple):
     # Why the money goes back.
     reason: str | None
 
+    def owed(self) -> int:
+        return (self.kept_cents or 0) - (self.cents if self.state == "funded" else 0)
+
     def deposit(self) -> dict[str, Any]:
         """As the billing API takes it."""
         nano_dollars = self.cents * NANO_DOLLARS_PER_CENT
@@ -124,8 +127,11 @@ class Orders:
         return self.run("SELECT * FROM orders WHERE state = 'funded' AND kept_cents < cents")
 
     def debts(self) -> list[Order]:
-        """Payments that bought nothing, and have not gone back."""
-        return self.run("SELECT * FROM orders WHERE state = 'returning' AND kept_cents > 0")
+        """Payments of which some has bought nothing, and has not gone back."""
+        return self.run(
+            "SELECT * FROM orders WHERE state = 'returning' AND kept_cents > 0"
+            " OR state = 'funded' AND kept_cents > cents"
+        )
 
     def for_restore(self) -> dict[str, Any]:
         """The file for `quietmeter restore --deposits`: every deposit that was sent, answered or not."""

@@ -82,14 +82,15 @@ class Shop:
         return (self.settle(intent) if isinstance(intent, str) else None) or order
 
     def unsettled(self) -> Iterator[str]:
-        """Every payment for credit, but those that are funded and stand at Stripe as they do here."""
+        """Every payment for credit, but those that are funded in full and stand at Stripe as they do here."""
         payments = self.stripe.v1.payment_intents.list({"limit": 100, "expand": ["data.latest_charge"]})
         for intent in payments.auto_paging_iter():
-            order_id, charge = intent.metadata.to_dict().get("quietmeter_order"), intent.latest_charge
+            order_id, charge = (intent.metadata.to_dict().get("quietmeter_order"), intent.latest_charge)
             if order_id is None or intent.status != "succeeded" or not isinstance(charge, Charge):
                 continue
-            order, kept = self.orders.find(order_id), charge.amount_captured - charge.amount_refunded
-            if not order or order.state != "funded" or order.kept_cents != kept or charge.disputed:
+            order, kept = (self.orders.find(order_id), charge.amount_captured - charge.amount_refunded)
+            in_full = ("funded", charge.amount_captured, kept)
+            if not order or (order.state, order.cents, order.kept_cents) != in_full or charge.disputed:
                 yield intent.id
 
     def settle(self, intent_id: str) -> Order | None:
@@ -119,6 +120,14 @@ class Shop:
                 self.give_back(order, intent_id)
                 kept = self.note_kept(order, intent_id, charge)
             order = order if kept else self.orders.change(order, state="returned")
+        if order.state == "funded" and kept > order.cents:
+            # A refund that had lowered the deposit has failed.
+            rest = kept - order.cents
+            once = f"refund-{order.id}-{rest}"
+            self.stripe.v1.refunds.create(
+                {"payment_intent": intent_id, "amount": rest}, {"idempotency_key": once}
+            )
+            kept = self.note_kept(order, intent_id, charge)
         if order.state == "funded" and kept < order.cents:
             log.warning("order %s was funded, and its payment %s has been taken back", order.id, intent_id)
         return order
@@ -126,7 +135,7 @@ class Shop:
     def note_kept(self, order: Order, intent_id: str, charge: Charge) -> int:
         """What the shop has of a payment. A refund can fail days later, and a dispute can be won."""
         kept = charge.amount_captured - charge.amount_refunded
-        if order.state in ("returning", "returned"):
+        if order.state in ("returning", "returned") or 0 < order.cents < charge.amount_captured:
             refunds = self.stripe.v1.refunds.list({"payment_intent": intent_id}).auto_paging_iter()
             kept = charge.amount_captured - sum(
                 it.amount for it in refunds if it.status not in REFUND_IS_VOID
@@ -157,7 +166,7 @@ class Shop:
         own = order.deposit() | {"nano_dollars": checked["nano_dollars"]}
         if self.ledger.deposit(own)["status"] == "refused":
             return None
-        cents, index = checked["nano_dollars"] // NANO_DOLLARS_PER_CENT, checked["index"]
+        cents, index = (checked["nano_dollars"] // NANO_DOLLARS_PER_CENT, checked["index"])
         if self.ledger.deposit(own | {"payment": secrets.token_hex(16)})["status"] == "refused":
             return self.orders.fund(order, cents, index)
         return self.orders.claim(order, cents, index) if cents in sent else None

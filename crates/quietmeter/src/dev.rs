@@ -82,10 +82,13 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
         Topology::read(&topology).inspect_err(|_| drop(std::fs::remove_file(&topology)))?;
     }
 
+    let is_new = !Cluster::open(&directory).is_ok_and(|it| it.is_founded());
     let mut cluster = LocalCluster::launch(&directory, program)?;
     if let Some(started) = stop.run_until_cancelled(cluster.until_serving()).await {
         started?;
-        cluster.operator.open_payouts().await?;
+        if is_new {
+            cluster.operator.open_payouts().await?;
+        }
         for relay in cluster.urls(NodeRole::Relay) {
             note(format_args!("wallets will call through the relay at {relay}"));
         }
@@ -164,7 +167,23 @@ impl Args {
         set(&mut after.credit.root_interval, self.root_interval);
         set(&mut after.store.replace_after, self.replace_after);
         set(&mut after.backend.url.0, Some(self.backend.clone()).filter(|urls| !urls.is_empty()));
+        let is_known = |url| before.backend.url.0.contains(url);
+        if !self.backend.iter().all(is_known)
+            && after.backend.key_file.take().is_some()
+            && self.backend_key_file.is_none()
+        {
+            note(
+                "the earlier backend's key is not sent to this one: give --backend-key-file if it needs a key",
+            );
+        }
         set(&mut after.backend.key_file, self.key_file()?.map(Some));
+        let mut simulated =
+            before.with_role(NodeRole::Backend).map(|node| node.address.to_string());
+        ensure!(
+            self.simulate.is_none()
+                || simulated.any(|at| before.backend.url.0.iter().any(|url| url.ends_with(&at))),
+            "this cluster sells a real backend, so --simulate would change nothing: use a new --dir"
+        );
         set(&mut after.backend.simulate, self.simulate.clone().map(Some));
         set(&mut after.provider, self.provider.clone().map(Some));
         set(&mut after.checkout, self.checkout.clone().map(Some));

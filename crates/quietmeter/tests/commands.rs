@@ -42,6 +42,13 @@ fn fail(directory: &Path, line: &str, cause: &str) {
 /// A process that does not outlive a failed test.
 struct Running(Child);
 
+impl Running {
+    fn stop(&mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
 impl Drop for Running {
     fn drop(&mut self) {
         let _ = self.0.kill();
@@ -161,8 +168,7 @@ fn a_real_backend_replaces_the_simulated_ones_prices_unless_they_were_edited() {
         let (mut dev, nodes) = dev(directory, flags);
         let gateway = nodes.iter().find(|it| it["role"] == "gateway").unwrap();
         let bundle = directory.join("c/nodes").join(gateway["name"].as_str().unwrap());
-        kill_process(Pid::from_child(&dev.0), Signal::TERM).unwrap();
-        assert!(dev.0.wait().unwrap().success());
+        dev.stop();
         std::fs::read_to_string(bundle.join("prices.toml")).unwrap()
     };
     let sells_any = |prices: &str| prices.contains("\n[models.\"*\"]");
@@ -173,4 +179,25 @@ fn a_real_backend_replaces_the_simulated_ones_prices_unless_they_were_edited() {
     let edited = format!("# Ours\n{simulated}");
     std::fs::write(file, &edited).unwrap();
     assert_eq!(prices_after(&["--backend", &format!("{backend}/v1")]), edited);
+}
+
+#[test]
+fn a_resume_sends_no_key_to_a_new_backend_and_leaves_payouts_off() {
+    let scratch = tempfile::tempdir().unwrap();
+    let directory = scratch.path();
+    std::fs::write(directory.join("key"), "sk-first").unwrap();
+    let [first, second] =
+        [(); 2].map(|()| format!("http://{}", quietmeter_testkit::free_address()));
+    let has_key = || directory.join("c/nodes/gateway-0/backend.key").exists();
+    let (mut running, _) = dev(directory, &["--backend", &first, "--backend-key-file", "key"]);
+    succeed(directory, "payouts off --cluster c");
+    for (backend, keeps_key) in [(first, true), (second, false)] {
+        running.stop();
+        (running, _) = dev(directory, &["--backend", &backend]);
+        assert_eq!(has_key(), keeps_key);
+    }
+    let payouts = json(directory, "payouts status --cluster c --json");
+    assert_eq!(payouts.get("daily_limit"), Some(&Value::Null), "{payouts}");
+    running.stop();
+    fail(directory, "dev --dir c --simulate delay=1ms", "would change nothing");
 }

@@ -210,6 +210,20 @@ class Payments(Shop):
         sent = [self.stripe.objects[it]["metadata"].get("quietmeter_sent") for it in (one, other)]
         self.assertEqual(sent, ["500", None])
 
+    def test_a_refund_that_lowered_a_deposit_and_then_fails_is_made_again(self):
+        code = self.code()
+        intent, event = self.pay(self.session(code))
+        self.stripe.refund(intent, 400)
+        self.deliver(event)
+        self.stripe.fail_refund(intent)
+        self.tool("reconcile")
+        self.assertEqual((self.funded(code), self.refunded(intent)), (DOLLAR, 400))
+        self.stripe.fail_refund(intent)
+        self.assertIn("is owed 400 cents", self.failed_reconcile())
+        self.stripe.refunds.clear()
+        self.tool("reconcile")
+        self.assertEqual(self.refunded(intent), 400)
+
     def test_a_refund_while_a_deposit_waits_lowers_it_or_is_reported(self):
         for has_arrived in (False, True):
             for refund in (200, 500):
