@@ -1,6 +1,5 @@
 //! The way to a deployment: what the owner chose, and what is kept of that in the `wallet` file (R3).
 
-use std::cmp::Ordering;
 use std::path::{Path, PathBuf};
 
 use quietmeter_protocol::{DeploymentId, Provider, RelayList};
@@ -144,16 +143,10 @@ impl Route {
             return self.via == Via::Listed && number(self) > number(other);
         }
         let hides = |route: &Self| route.socks5.is_some() || route.is_relayed();
-        let hides_more =
-            (self.socks5.is_some() && other.socks5.is_none()) || (hides(self) && !hides(other));
-        match self.chosen_at.cmp(&other.chosen_at) {
-            Ordering::Greater => hides(self),
-            // An earlier release saved both, and did not say when.
-            Ordering::Equal => {
-                hides_more || self.socks5.is_some() || matches!(self.via, Via::Chosen(_))
-            }
-            Ordering::Less => hides_more,
-        }
+        // Two that an earlier release has saved have the same time.
+        let is_the_later = self.chosen_at >= other.chosen_at;
+        hides(self) && (is_the_later || !hides(other))
+            || self.socks5.is_some() && other.socks5.is_none()
     }
 
     /// The same gateways and proxy, with no relay.
@@ -175,4 +168,24 @@ impl Route {
 pub(crate) fn usable_urls(list: &RelayList) -> impl Iterator<Item = &str> {
     let urls = list.relays.iter().map(|relay| relay.url.as_str());
     urls.filter(|url| Address::all_of(url).is_ok_and(|names| names.len() == 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_two_routes_without_a_time_the_one_saved_last_stays_unless_it_hides_nothing() {
+        let route = |relay: Option<&str>, socks5: Option<&str>| {
+            let (relays, socks5) = (Vec::from_iter(relay.map(Into::into)), socks5.map(Into::into));
+            Route::new(&Setup { relays, socks5, ..Setup::default() }, None).unwrap()
+        };
+        let hidden = [route(None, None), route(Some("http://a"), None), route(None, Some("a:1"))];
+        for last in &hidden {
+            for old in hidden.iter().filter(|old| *old != last) {
+                assert!(last.outlasts(old), "{last:?} after {old:?}");
+            }
+            assert!(!hidden[0].direct().outlasts(last));
+        }
+    }
 }
