@@ -471,6 +471,24 @@ async fn a_header_that_the_app_was_once_handed_is_not_sent_back() -> Result<()> 
     Ok(())
 }
 
+#[tokio::test]
+async fn a_json_rpc_reply_gets_its_ids_back_whatever_it_is_labelled_as() -> Result<()> {
+    let rig = Rig::start().await?;
+    let call = r#"{"jsonrpc":"2.0","id":4711,"method":"sim_ping"}"#;
+    for app in rig.apps(Default::default()).await? {
+        for (label, body) in [
+            ("text/event-stream", "{\"id\":1,\n\n\"result\":0}"),
+            ("application/json", "data: {\"id\":1,\"result\":0}\n\n"),
+        ] {
+            let reply = whole(200, &[("content-type", label)], body);
+            let reply = rig.exchange(app.to("/rpc"), call, reply).await?.1;
+            let reply = reply.collect().await?.to_bytes();
+            assert_eq!(str::from_utf8(&reply)?.trim_end(), body.replace('1', "4711").trim_end());
+        }
+    }
+    Ok(())
+}
+
 /// Some clients send their body again after a 301 or a 302, and none does after a 303.
 #[tokio::test]
 async fn a_body_that_the_wallet_has_cleaned_is_not_asked_for_again() -> Result<()> {

@@ -103,6 +103,12 @@ fn ends_event(pair: &[u8]) -> bool {
     pair.iter().all(ends_line) && pair != b"\r\n"
 }
 
+/// Whether a body begins as an event stream does, with a field or a comment. `None` if it is too short to tell.
+fn begins_with_a_field(body: &[u8]) -> Option<bool> {
+    let is_blank = |byte: &&u8| byte.is_ascii_whitespace() || BYTE_ORDER_MARK.contains(byte);
+    body.iter().find(|it| !is_blank(it)).map(|first| first.is_ascii_alphabetic() || *first == b':')
+}
+
 /// An event with blanks for all but its data, which may be spread over lines.
 fn data_of(event: &[u8]) -> Vec<u8> {
     let mut json = Vec::with_capacity(event.len());
@@ -118,25 +124,28 @@ fn data_of(event: &[u8]) -> Vec<u8> {
 /// Holds a reply, or an event of a stream, until it is whole.
 pub(crate) struct Restorer {
     ids: Ids,
-    is_event_stream: bool,
+    /// Once the body's start has shown it. Clients do not go by its `Content-Type` either.
+    is_event_stream: Option<bool>,
     held: Vec<u8>,
 }
 
 impl Restorer {
-    pub fn new(ids: Ids, is_event_stream: bool) -> Self {
-        Self { ids, is_event_stream, held: Vec::new() }
+    pub fn new(ids: Ids) -> Self {
+        Self { ids, is_event_stream: None, held: Vec::new() }
     }
 
     /// Takes the next piece, or `None` at the end, and returns what can be passed on.
     pub fn feed(&mut self, piece: Option<&[u8]>) -> Result<Bytes> {
-        let searched = self.held.len().saturating_sub(1);
+        let searched = self.is_event_stream.map_or(0, |_| self.held.len().saturating_sub(1));
         self.held.extend_from_slice(piece.unwrap_or_default());
         if self.held.len() > limits::RPC_REPLY_BYTES {
             let most = limits::RPC_REPLY_BYTES >> 20;
             return Err(Error::Interrupted(format!("a JSON-RPC reply is at most {most} MiB")));
         }
-        let (mut out, mut done) = (Vec::new(), 0);
-        if self.is_event_stream {
+        self.is_event_stream = self.is_event_stream.or_else(|| begins_with_a_field(&self.held));
+        let (is_event_stream, mut out, mut done) =
+            (self.is_event_stream == Some(true), Vec::new(), 0);
+        if is_event_stream {
             for end in searched + 1..=self.held.len() {
                 // A line end that stands alone is what is left of the event before.
                 let event = &self.held[done..end];
@@ -152,7 +161,7 @@ impl Restorer {
             if matches!(rest, [0, ..] | [_, 0, ..] | [0xff, 0xfe, ..] | [0xfe, 0xff, ..]) {
                 return Err(Error::Interrupted("the JSON-RPC reply is not in UTF-8".into()));
             }
-            let data = self.is_event_stream.then(|| data_of(rest));
+            let data = is_event_stream.then(|| data_of(rest));
             self.ids.restore(rest, data.as_deref().unwrap_or(rest), &mut out);
             done = self.held.len();
         }
@@ -168,8 +177,8 @@ mod tests {
     const BATCH: &str = r#"[{"method": "a", "id": "x-7"}, {"method": "b"}, {"id": 90071992547409931,
         "params": {"z": 1.0, "id": 1}, "method": "c"}, {"id": null}, {"id": "x-7"}]"#;
 
-    fn restored(reply: &str, is_event_stream: bool, size: usize) -> String {
-        let mut restorer = Restorer::new(renumbered(BATCH.as_bytes()).unwrap().1, is_event_stream);
+    fn restored(reply: &str, size: usize) -> String {
+        let mut restorer = Restorer::new(renumbered(BATCH.as_bytes()).unwrap().1);
         let pieces = reply.as_bytes().chunks(size).map(Some).chain([None]);
         String::from_utf8(pieces.flat_map(|piece| restorer.feed(piece).unwrap()).collect()).unwrap()
     }
@@ -189,7 +198,6 @@ mod tests {
             assert_eq!(
                 restored(
                     r#"[ {"result": {"id": 1}, "id": 2}, {"id":null}, 5, {"id":3}, {"id":4} ]"#,
-                    false,
                     size
                 ),
                 r#"[ {"result": {"id": 1}, "id": 90071992547409931}, {"id":null}, 5, {"id":"x-7"}, {"id":4} ]"#
@@ -197,12 +205,11 @@ mod tests {
             assert_eq!(
                 restored(
                     "id: 1\r\ndata: {\"id\":1,\"method\":\"m\"}\r\n\r\ndata: {\"id\":1}\n\n",
-                    true,
                     size
                 ),
                 "id: 1\r\ndata: {\"id\":1,\"method\":\"m\"}\r\n\r\ndata: {\"id\":\"x-7\"}\n\n"
             );
-            assert_eq!(restored("<html>{\"id\":1}", false, size), "<html>{\"id\":1}");
+            assert_eq!(restored("<html>{\"id\":1}", size), "<html>{\"id\":1}");
         }
     }
 
@@ -220,14 +227,13 @@ mod tests {
             "data: {\ndata:  \"id\":\n: {\"id\":1}\ndata: ID\ndata: }\n\ndata: {\"id\":ID}",
             "\u{feff}data: [\r\ndata: {\"id\":ID}]\r\n\r\ndata: {\rdata: \"id\":ID}\r\r",
         ];
-        let replies = documents.map(|it| (it, false)).into_iter();
-        for (reply, is_event_stream) in replies.chain(streams.map(|it| (it, true))) {
+        for reply in documents.into_iter().chain(streams) {
             for size in 1..60 {
-                let restored = restored(&reply.replace("ID", "1"), is_event_stream, size);
+                let restored = restored(&reply.replace("ID", "1"), size);
                 assert_eq!(restored, reply.replace("ID", r#""x-7""#));
             }
         }
-        let restorer = || Restorer::new(Ids(vec!["0".into()]), false);
+        let restorer = || Restorer::new(Ids(vec!["0".into()]));
         let whole = |reply: &[u8]| {
             let mut restorer = restorer();
             restorer.feed(Some(reply)).and_then(|_| restorer.feed(None))
@@ -242,7 +248,7 @@ mod tests {
 
     #[test]
     fn an_event_is_passed_on_as_soon_as_it_has_ended() {
-        let mut restorer = Restorer::new(Ids::default(), true);
+        let mut restorer = Restorer::new(Ids::default());
         let mut feed = |piece: &str| restorer.feed(Some(piece.as_bytes())).unwrap();
         assert_eq!([feed("data: 1\r\n\r"), feed("\n")].concat(), b"data: 1\r\n\r\n");
         assert_eq!(feed(": ping\n\nda"), ": ping\n\n");

@@ -143,7 +143,7 @@ impl Answer {
 
     pub(crate) fn restoring(mut self, ids: Ids) -> Self {
         self.headers.remove(CONTENT_LENGTH);
-        Self { restorer: Some(Restorer::new(ids, is_event_stream(&self.headers))), ..self }
+        Self { restorer: Some(Restorer::new(ids)), ..self }
     }
 
     /// The next piece of the body, as soon as it arrives.
