@@ -69,6 +69,8 @@ pub const DEAD_TIME: Duration = Duration::from_secs(30);
 pub const ARRIVAL_TIME: Duration = Duration::from_secs(120);
 /// A spend is not offered a second time before its upload could have ended at so many bytes a second.
 pub const SLOW_UPLOAD: u64 = 50_000;
+/// The same through a proxy, which may take megabytes at once and so hide all progress.
+pub const PROXIED_UPLOAD: u64 = 2_000;
 /// What the kernel may hold of a connection's bytes before it has sent them.
 pub const UNSENT_BYTES: u32 = 32 << 10;
 /// A backlog arrives in reads of at least this size, even in Tor's cells. Pings and resets are smaller.

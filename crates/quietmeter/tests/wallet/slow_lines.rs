@@ -98,6 +98,29 @@ async fn uploads_that_share_a_slow_line_all_arrive() -> Result<()> {
     assert_books_balance(&testbed, &wallet).await
 }
 
+/// The proxy takes the request at once, and its line needs 40 s for it.
+#[tokio::test]
+async fn an_upload_whose_progress_a_proxy_hides_is_not_begun_again() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let port = port_of(&stand_in.url);
+    let socks5 = Some(socks::start(move |_| port).await?.0);
+    let setup = Setup { socks5, ..Setup::new(["http://gateway.invalid"]) };
+    let wallet = Wallet::init(&testbed.scratch("w"), setup).await?;
+    fund(&testbed, &wallet, "1").await?;
+    let (offers, counted) = tokio::sync::watch::channel(0);
+    stand_in.rule(move |request| {
+        if request.uri() != "/echo" {
+            return Act::Pass;
+        }
+        offers.send_modify(|offers| *offers += 1);
+        Act::After(Box::pin(tokio::time::sleep(Duration::from_secs(40))))
+    });
+    echo(&wallet, &"7".repeat(400_000)).await?;
+    assert_eq!(*counted.borrow(), 1);
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_dead_line_ends_a_call_that_waits_and_an_answer_that_has_begun() -> Result<()> {
     let testbed = common::start(Shape::default()).await;

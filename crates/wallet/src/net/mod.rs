@@ -73,6 +73,10 @@ impl Connector {
         Ok(self.proxies.named_for(to)?.map(|(variable, _)| variable))
     }
 
+    pub fn has_a_proxy_for(&self, to: &Address) -> bool {
+        self.proxies.has_one_for(to)
+    }
+
     async fn reach(&self, to: &Address) -> Result<Reached, Miss> {
         let get_ready = async {
             if to.tls {

@@ -75,6 +75,10 @@ impl Proxies {
         Ok(Some((name, proxy)))
     }
 
+    pub fn has_one_for(&self, to: &Address) -> bool {
+        self.socks5.is_some() || matches!(self.named_for(to), Ok(Some(_)))
+    }
+
     pub async fn reach(&self, to: &Address) -> Result<Box<dyn Io>, String> {
         if let Some(proxy) = &self.socks5 {
             let tunnel = async { socks5(tcp(proxy).await?, None, to).await };

@@ -4,6 +4,8 @@
 //! for. So no wait ends by the clock while there is progress. It ends when its connection is dead, or
 //! when the store says that the call is over and nothing more is on its way.
 
+use std::time::Duration;
+
 use quietmeter_protocol::Sector;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,8 +33,14 @@ impl Watch<'_> {
     pub async fn offer(self, bytes: usize, overdue: &Notify) -> &'static str {
         let Line { hop, pulse } = self.line;
         let is_suspect = async {
-            // A proxy on this machine may take a whole upload at once, and so hide its progress.
-            sleep(std::time::Duration::from_secs(bytes as u64 / limits::SLOW_UPLOAD)).await;
+            // Whatever is in between may take a whole upload at once. A second one would then halve
+            // the pace of the first.
+            let upload = |rate: u64| Duration::from_secs(bytes as u64 / rate);
+            let unseen = match hop.connector.has_a_proxy_for(&hop.address) {
+                true => upload(limits::PROXIED_UPLOAD).min(limits::ARRIVAL_TIME),
+                false => Duration::ZERO,
+            };
+            sleep(upload(limits::SLOW_UPLOAD).max(unseen)).await;
             tokio::select! {
                 () = pulse.lost(hop.hedge) => hop.failed(),
                 _ = timeout(limits::ARRIVAL_TIME, pulse.has_uploaded(limits::SILENCE)) => {}
