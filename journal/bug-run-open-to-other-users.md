@@ -21,4 +21,4 @@ It also set both spellings of `NO_PROXY` from the first that it found. Each now 
 **Tests.** The three in `crates/quietmeter/tests/wallet/run.rs` failed before the fix. The part with another user needs root. `tests/bugs/run-swallows-interrupt` also
 checks that a typed Ctrl-C arrives just once.
 
-**Cost.** One reading of the kernel's table of sockets for each connection that lacks the key. Outside Linux every client must send the key.
+**Cost.** One reading of the kernel's table of sockets for each connection that lacks the key, [later one look-up](bug-long-pause-loses-answers-end.md). Outside Linux every client must send the key.

@@ -1,8 +1,9 @@
 //! All that is particular to Unix.
 
+mod sockets;
+
 use std::fs::{self, File, Metadata};
 use std::io;
-use std::net::SocketAddr;
 pub(crate) use std::os::unix::fs::FileExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
@@ -22,6 +23,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
+pub(crate) use self::sockets::SocketState;
 use crate::limits;
 
 /// It runs on while the machine sleeps.
@@ -69,26 +71,6 @@ pub(crate) fn keep_alive(socket: &TcpStream) -> io::Result<()> {
     let interval = (limits::DEAD_TIME - limits::SILENCE) / TRIES;
     let probes = TcpKeepalive::new().with_time(limits::SILENCE).with_interval(interval);
     SockRef::from(socket).set_tcp_keepalive(&probes.with_retries(TRIES))
-}
-
-/// Whether the connection from `peer` to `own`, both on this machine, is held by this process's user.
-#[cfg(target_os = "linux")]
-pub(crate) fn is_own_users(peer: SocketAddr, own: SocketAddr) -> bool {
-    let plain = |it: SocketAddr| (it.ip().to_canonical(), it.port());
-    // Java reaches IPv4 addresses from IPv6 sockets.
-    let mut sockets =
-        [procfs::net::tcp, procfs::net::tcp6].into_iter().flat_map(|list| list()).flatten();
-    // A socket that was closed has no inode, and is listed as root's.
-    let socket = sockets.find(|it| {
-        [it.local_address, it.remote_address].map(plain) == [peer, own].map(plain) && it.inode != 0
-    });
-    socket.is_some_and(|socket| socket.uid == rustix::process::geteuid().as_raw())
-}
-
-/// Only Linux says who holds a connection.
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn is_own_users(_peer: SocketAddr, _own: SocketAddr) -> bool {
-    false
 }
 
 /// Tells a file from a copy of it: its inode, and its time of birth where that is known.

@@ -4,42 +4,47 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use http::{Request, Response};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use socket2::SockRef;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{Handler, Peer};
+use super::{Body, Peer};
 use crate::{limits, unix};
 
 /// Serves until the app leaves, or until its request under way has ended once `stop` is given.
-pub(super) async fn serve(handler: &Handler, mut socket: TcpStream, stop: &CancellationToken) {
+pub(super) async fn serve<F: Future<Output = Response<Body>>>(
+    handle: impl Fn(Request<Incoming>, Peer) -> F,
+    mut socket: TcpStream,
+    stop: &CancellationToken,
+) {
     let _ = socket.set_nodelay(true);
     // A steady reader would otherwise look like rare bursts to the relay, which cuts off a silent one.
     let _ = unix::hold_little_unsent(&socket);
     // In HTTP/1.0, which nginx speaks by default, a close is how a whole reply ends. So any other end
     // must be a reset, that of a killed proxy included.
     let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
-    if converse(handler, &mut socket, stop).await.is_ok() {
-        let _ = SockRef::from(&socket).set_linger(None);
-        // An app that is still sending a request which was refused unread would get a broken pipe in
-        // place of the refusal.
-        let rest = async { tokio::io::copy(&mut socket, &mut tokio::io::sink()).await };
-        stop.run_until_cancelled(timeout(limits::LINGER_TIME, rest)).await;
+    let peer = Peer::of(&socket);
+    match converse(|request| handle(request, peer), &mut socket, stop).await {
+        // Only the wait for the next request times out, so the last reply was whole.
+        Err(cause) if !cause.is_timeout() => {}
+        _ => drop(stop.run_until_cancelled(close(socket, peer)).await),
     }
 }
 
-async fn converse(
-    handler: &Handler,
+async fn converse<F: Future<Output = Response<Body>>>(
+    handle: impl Fn(Request<Incoming>) -> F,
     socket: &mut TcpStream,
     stop: &CancellationToken,
 ) -> hyper::Result<()> {
-    let peer = Peer::of(socket);
-    let service =
-        service_fn(|request| async { Ok::<_, Infallible>(handler.handle(request, &peer).await) });
+    let service = service_fn(|request| handle(request).map(Ok::<_, Infallible>));
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(limits::KEEP_ALIVE);
     let mut connection = pin!(server.serve_connection(TokioIo::new(socket), service));
@@ -48,4 +53,58 @@ async fn converse(
     }
     connection.as_mut().graceful_shutdown();
     connection.await
+}
+
+/// The close is an orderly one from this call on, even if the future is never polled.
+fn close(mut socket: TcpStream, peer: Peer) -> impl Future<Output = ()> {
+    let _ = SockRef::from(&socket).set_linger(None);
+    async move {
+        let _ = socket.shutdown().await;
+        // An app that is still sending a request which was refused unread would get a broken pipe in
+        // place of the refusal.
+        let mut nowhere = tokio::io::sink();
+        let _ = timeout(limits::LINGER_TIME, tokio::io::copy(&mut socket, &mut nowhere)).await;
+        // The kernel soon gives up what a closed socket holds, and an app may pause for hours.
+        while peer.is_behind() {
+            sleep(limits::LINGER_TIME).await;
+        }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+    use crate::serve::whole;
+
+    #[tokio::test]
+    async fn an_app_that_pauses_for_long_still_gets_the_end_of_its_reply() {
+        // More than the app's socket takes, and so little that the proxy's takes the rest at once.
+        static REPLY: [u8; 24_000] = [7; _];
+        for wish in ["keep-alive", "close"] {
+            let (listener, app) = (TcpListener::bind("127.0.0.1:0").await, TcpSocket::new_v4());
+            let (listener, app) = (listener.unwrap(), app.unwrap());
+            app.set_recv_buffer_size(4096).unwrap();
+            let mut app = app.connect(listener.local_addr().unwrap()).await.unwrap();
+            let socket = listener.accept().await.unwrap().0;
+            let served = tokio::spawn(async {
+                let handle = |_, _| async { Response::new(whole(REPLY[..].into())) };
+                serve(handle, socket, &CancellationToken::new()).await
+            });
+            let request = format!("GET / HTTP/1.1\r\nConnection: {wish}\r\n\r\n");
+            app.write_all(request.as_bytes()).await.unwrap();
+            app.peek(&mut [0]).await.unwrap();
+
+            tokio::time::pause();
+            sleep(10 * limits::KEEP_ALIVE).await;
+            assert!(!served.is_finished(), "{wish}");
+            let mut reply = Vec::new();
+            app.read_to_end(&mut reply).await.unwrap();
+            assert!(reply.ends_with(&REPLY), "{wish}");
+            served.await.unwrap();
+            tokio::time::resume();
+        }
+    }
 }

@@ -10,12 +10,11 @@ use http::header::{
 use http::uri::Authority;
 use http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use tokio::net::TcpStream;
-use tokio::sync::OnceCell;
 
 use super::refusal::Refusal;
 use crate::error::{Error, Result};
-use crate::home::blocking;
-use crate::{limits, unix};
+use crate::limits;
+use crate::unix::SocketState;
 
 /// Who may use a [`super::Proxy`]. By default: any program on this machine, and no web page.
 #[derive(Clone, Default)]
@@ -37,22 +36,26 @@ pub(super) struct Guard {
 }
 
 /// The other end of a connection.
+#[derive(Clone, Copy)]
 pub(super) struct Peer {
     /// Its address, and the proxy's.
     ends: Option<(SocketAddr, SocketAddr)>,
-    is_own_user: OnceCell<bool>,
 }
 
 impl Peer {
     pub fn of(socket: &TcpStream) -> Self {
-        let ends = socket.peer_addr().ok().zip(socket.local_addr().ok());
-        Self { ends, is_own_user: OnceCell::new() }
+        Self { ends: socket.peer_addr().ok().zip(socket.local_addr().ok()) }
     }
 
-    async fn is_own_user(&self) -> bool {
-        let ends = self.ends;
-        let look_up = move || ends.is_some_and(|(peer, own)| unix::is_own_users(peer, own));
-        *self.is_own_user.get_or_init(|| blocking(look_up)).await
+    fn is_own_user(&self) -> bool {
+        self.ends
+            .and_then(|(peer, own)| SocketState::of(peer, own))
+            .is_some_and(|it| it.is_own_users)
+    }
+
+    /// Whether this machine still holds bytes for it.
+    pub fn is_behind(&self) -> bool {
+        self.ends.and_then(|(peer, own)| SocketState::of(own, peer)).is_some_and(|it| it.is_sending)
     }
 }
 
@@ -96,7 +99,7 @@ impl Guard {
     }
 
     /// OpenAI's SDKs give their key as a bearer token, Anthropic's as `x-api-key`, and Azure's as `api-key`.
-    pub async fn check_token(&self, headers: &HeaderMap, peer: &Peer) -> Result<(), Refusal> {
+    pub fn check_token(&self, headers: &HeaderMap, peer: Peer) -> Result<(), Refusal> {
         let Some(token) = self.token else { return Ok(()) };
         let names = [AUTHORIZATION.as_str(), "x-api-key", "api-key"];
         let values = names.into_iter().flat_map(|name| headers.get_all(name));
@@ -107,7 +110,7 @@ impl Guard {
         let advice = match self.admits_own_user {
             false => "give the token in the wallet's --token-file as the API key",
             // The user's browser is one of those programs, and `admit` has let any name pass.
-            true if names_loopback(headers) && peer.is_own_user().await => return Ok(()),
+            true if names_loopback(headers) && peer.is_own_user() => return Ok(()),
             true => "give the key that `wallet run` has put in OPENAI_API_KEY as the API key",
         };
         Err(Refusal::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice))

@@ -139,13 +139,14 @@ impl Handler {
             };
             let (handler, stopping) = (self.clone(), stopping.clone());
             connections.spawn(async move {
-                connection::serve(&handler, stream, &stopping).await;
+                let handle = |request, peer| handler.handle(request, peer);
+                connection::serve(handle, stream, &stopping).await;
                 drop(place);
             });
         }
     }
 
-    async fn handle(&self, request: http::Request<Incoming>, peer: &Peer) -> Response<Body> {
+    async fn handle(&self, request: http::Request<Incoming>, peer: Peer) -> Response<Body> {
         let cors = match self.guard.admit(request.headers()) {
             Ok(cors) => cors,
             Err(refusal) => return refusal.into_response().map(whole),
@@ -154,7 +155,7 @@ impl Handler {
             let mut preflight = Response::new(whole(Bytes::new()));
             *preflight.status_mut() = StatusCode::NO_CONTENT;
             preflight
-        } else if let Err(refusal) = self.guard.check_token(request.headers(), peer).await {
+        } else if let Err(refusal) = self.guard.check_token(request.headers(), peer) {
             refusal.into_response().map(whole)
         } else if let Some(receipt) = self.receipts.answer(request.uri().path()) {
             receipt.map(whole)
