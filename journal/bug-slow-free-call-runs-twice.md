@@ -18,3 +18,5 @@ paid answer that is only quiet. It still waits for the balancer's limit.
 
 **Cost.** A frozen gateway delays a free call by 30 s in place of 10. There is one new route, and a gateway of 0.3.0 answers it with a 404, which does as well. A balancer that does not route by the header still hides a frozen gateway.
 A free call is still sent again when its connection breaks, as HTTP allows for a `GET`.
+
+The comparison of two wallets' requests rightly flagged the new header. It now treats it as a field that is drawn afresh, takes 48 samples of it, and must catch a wallet that favours one sector.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_protocol::Spend;
-use quietmeter_protocol::api::REFUNDS_PATH;
+use quietmeter_protocol::api::{REFUNDS_PATH, SECTOR_HEADER};
 
 use crate::sealed::Arrival;
 use crate::tap::Connection;
@@ -97,6 +97,10 @@ impl Fields {
             match *name {
                 // The gateway is picked at random, so it takes many requests to show both.
                 "host" => self.plain("host", value),
+                SECTOR_HEADER => {
+                    let sector = str::from_utf8(value).ok().and_then(|it| it.parse().ok());
+                    self.random("free call's sector", &[sector.expect("it is a small number")]);
+                }
                 "authorization" => self.plain(format!("{kind}: spend"), value.len().to_string()),
                 _ => self.plain(format!("{kind}: {name}"), value),
             }

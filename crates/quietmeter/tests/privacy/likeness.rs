@@ -61,7 +61,7 @@ async fn no_field_tells_two_wallets_apart() -> Result<()> {
     assert!(spends.iter().all(|&spends| spends >= SAMPLES));
     println!("{:?} connections with {spends:?} spends", sent.each_ref().map(Vec::len));
 
-    for (field, plant) in PLANTS {
+    for (field, plant) in PLANTS.into_iter().chain([FAVOURITE_SECTOR]) {
         let mut leaky = sent[0].clone();
         leaky.iter_mut().for_each(plant);
         let found = Fields::of(&leaky).telling_apart(&theirs);
@@ -101,6 +101,11 @@ pub const PLANTS: [(&str, Plant); 16] = [
     ("tls session id", |it| it.client_hello[44..76].fill(7)),
     ("tls suites", |it| it.client_hello[78..82].rotate_left(2)),
 ];
+
+/// Only a direct wallet names the sector of a free call in a header.
+const FAVOURITE_SECTOR: (&str, Plant) = ("free call's sector", |it| {
+    (0..64).for_each(|own| replace(it, &format!("sector: {own}\r"), "sector: 7\r"))
+});
 
 fn replace(connection: &mut Connection, from: &str, to: &str) {
     connection.request = String::from_utf8_lossy(&connection.request).replacen(from, to, 1).into();

@@ -136,7 +136,9 @@ impl User {
 
     pub async fn use_proxy(&self) -> Result<()> {
         let (mut child, proxy) = self.serve(&[]).await?;
-        self.ask(&proxy, "/v1/models", "").await?;
+        for _ in 0..SAMPLES {
+            self.ask(&proxy, "/v1/models", "").await?;
+        }
         try_join_all((0..8).map(|_| self.ask(&proxy, CHAT, self.app.chat))).await?;
         for _ in 0..(SAMPLES - 8) / 2 {
             self.ask(&proxy, CHAT, self.app.chat).await?;
