@@ -119,10 +119,10 @@ impl Signals {
                 origin = self.next() => {
                     let pid = child.id().and_then(|id| Pid::from_raw(id as i32));
                     let signal = if origin.signal == SIGINT { Signal::INT } else { Signal::TERM };
-                    // A terminal has sent its Ctrl-C to the child too.
+                    // A terminal sends its Ctrl-C to the whole group, which the child may have left.
                     let is_typed = signal == Signal::INT && !matches!(origin.cause, Cause::Sent(_));
                     let was_for_all = std::mem::replace(&mut witness, Witness::start()).saw(signal).await;
-                    let has_it = |pid| is_typed || (was_for_all && getpgid(Some(pid)) == Ok(getpgrp()));
+                    let has_it = |pid| (is_typed || was_for_all) && getpgid(Some(pid)) == Ok(getpgrp());
                     if let Some(pid) = pid.filter(|pid| !has_it(*pid)) {
                         let _ = kill_process(pid, signal);
                     }
