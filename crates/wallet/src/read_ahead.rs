@@ -1,35 +1,42 @@
 //! Taking an answer while its reader pauses, since a relay or gateway gives up one that stands still.
 
 use std::pin::pin;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::oneshot;
 
-use crate::error::Result;
 use crate::limits::HELD_REPLY_BYTES;
 
-/// What a piece counts as at least, for the memory around its bytes.
-const LEAST_BYTES: usize = 256;
+/// The most that the reader is given at once.
+const PIECE_BYTES: usize = 32 << 10;
 
-/// The same pieces, and the work of reading them up to [`HELD_REPLY_BYTES`] ahead. The caller runs that
+/// The same bytes, and the work of reading them up to [`HELD_REPLY_BYTES`] ahead. The caller runs that
 /// work for as long as it reads: if it is dropped early, the pieces end as if they were whole.
-pub(crate) fn read_ahead(
-    source: impl Stream<Item = Result<Bytes>>,
-) -> (impl Stream<Item = Result<Bytes>> + Unpin + 'static, impl Future<Output = ()>) {
-    let (sender, mut receiver) = mpsc::unbounded_channel();
+pub(crate) fn read_ahead<E: Send + 'static>(
+    source: impl Stream<Item = Result<Bytes, E>>,
+) -> (impl Stream<Item = Result<Bytes, E>> + Send + Unpin + 'static, impl Future<Output = ()>) {
+    let ((mut writer, reader), (fail, failure)) =
+        (tokio::io::duplex(HELD_REPLY_BYTES), oneshot::channel());
     let work = async move {
-        let (room, mut source) = (Arc::new(Semaphore::new(HELD_REPLY_BYTES)), pin!(source));
+        let mut source = pin!(source);
         while let Some(piece) = source.next().await {
-            let bytes = piece.as_ref().map_or(0, Bytes::len).clamp(LEAST_BYTES, HELD_REPLY_BYTES);
-            let place = room.clone().acquire_many_owned(bytes as u32).await;
-            if sender.send((piece, place)).is_err() {
-                return;
+            match piece {
+                Ok(piece) if writer.write_all(&piece).await.is_ok() => {}
+                Ok(_) => return,
+                Err(cause) => return drop(fail.send(cause)),
             }
         }
     };
-    (stream::poll_fn(move |context| receiver.poll_recv(context)).map(|(piece, _)| piece), work)
+    let pieces = stream::try_unfold((reader, failure), async |(mut reader, failure)| {
+        let mut piece = Vec::with_capacity(PIECE_BYTES);
+        match reader.read_buf(&mut piece).await {
+            Ok(1..) => Ok(Some((piece.into_boxed_slice().into(), (reader, failure)))),
+            _ => failure.await.map_or(Ok(None), Err),
+        }
+    });
+    (Box::pin(pieces), work)
 }
 
 #[cfg(test)]
@@ -42,14 +49,16 @@ mod tests {
 
     #[test]
     fn it_reads_up_to_its_limit_and_on_as_the_reader_does() {
-        let (taken, piece) = (Cell::new(0), Bytes::from(vec![0; HELD_REPLY_BYTES / 4]));
-        let source =
-            stream::repeat_with(|| Ok(piece.clone())).inspect(|_| taken.set(taken.get() + 1));
-        let (mut pieces, work) = read_ahead(source);
-        let mut work = pin!(work);
-        assert!(work.as_mut().now_or_never().is_none());
-        assert_eq!(taken.get(), 5);
-        assert!(pieces.next().now_or_never().is_some() && work.now_or_never().is_none());
-        assert_eq!(taken.get(), 6);
+        for size in [16, PIECE_BYTES] {
+            let (taken, piece) = (Cell::new(0), Ok::<_, ()>(Bytes::from(vec![0; size])));
+            let source = stream::repeat(piece).inspect(|_| taken.set(taken.get() + size));
+            let (mut pieces, work) = read_ahead(source);
+            let mut work = pin!(work);
+            assert!(work.as_mut().now_or_never().is_none());
+            assert_eq!(taken.get(), HELD_REPLY_BYTES + size);
+            let read = pieces.next().now_or_never().flatten().unwrap().unwrap().len();
+            assert!(work.now_or_never().is_none());
+            assert_eq!(taken.get(), HELD_REPLY_BYTES + size + read);
+        }
     }
 }

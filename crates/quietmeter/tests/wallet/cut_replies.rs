@@ -95,6 +95,29 @@ async fn a_client_that_does_not_number_its_tries_does_not_pay_again() -> Result<
 }
 
 #[tokio::test]
+async fn json_of_a_declared_length_is_held_however_slow_its_line_is() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (_, line) = behind_a_line(&testbed).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    assert_eq!(post(&url, &chat("warm"), &[]).await?.status(), 200);
+    *line.down.rate.lock().unwrap() = Some(100_000);
+    *line.down.breaks_after.lock().unwrap() = Some(700_000);
+    assert_is_final(&as_an_sdk(&url, "/echo", &"7".repeat(3_000_000), 0).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_large_document_that_is_not_read_yet_keeps_no_lane_and_is_not_lost() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, large) = (testbed.wallet("w", "1").await?, vec![b'7'; 12 << 20]);
+    let mut unread = wallet.call(&Request::post("/echo", large.clone())?).await?;
+    pay(&wallet, "next").await?;
+    assert!(unread.bytes().await? == large);
+    assert_eq!(unread.receipt().await?.charge.nanos(), FEE + 1_000_000);
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
 async fn a_cut_reply_does_not_look_whole_in_http_1_0() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (_, line) = behind_a_line(&testbed).await?;

@@ -113,7 +113,7 @@ impl CallArgs {
         }
         let (status, mut ends_line) = (answer.status, true);
         let (mut chunks, reading) = read_ahead(stream::try_unfold(&mut answer, async |answer| {
-            Ok(answer.chunk().await?.map(|chunk| (chunk, answer)))
+            answer.chunk().await.map(|chunk| chunk.map(|chunk| (chunk, answer)))
         }));
         let printed = async {
             let mut stdout = tokio::io::stdout();

@@ -3,20 +3,35 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
 use http::response::Parts;
 use http_body_util::BodyExt;
 use hyper::body::{Frame, Incoming};
+use parking_lot::Mutex;
 use quietmeter_protocol::api::REFUND_HEADER;
+use tokio::sync::mpsc;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{describe, kept};
 use crate::net::sealed::Opener;
+use crate::read_ahead::read_ahead;
 
 /// Dropping it tells the other end to stop.
 pub(crate) enum Body {
     Single(Incoming),
     Kept(kept::Body),
     Sealed(Box<Opener>),
+    Ahead(Box<Ahead>),
+}
+
+/// A body that is taken from the network whether or not it is read.
+pub(crate) struct Ahead {
+    /// The lock only makes it `Sync`.
+    pieces: Mutex<BoxStream<'static, Result<Bytes, String>>>,
+    trailers: mpsc::Receiver<Frame<Bytes>>,
+    _work: AbortOnDropHandle<()>,
 }
 
 impl Body {
@@ -26,7 +41,25 @@ impl Body {
             Self::Single(body) => body.frame().await.transpose().map_err(describe),
             Self::Kept(body) => body.frame().await.map_err(describe),
             Self::Sealed(body) => Box::pin(body.frame()).await,
+            Self::Ahead(body) => Ok(match body.pieces.get_mut().try_next().await? {
+                Some(piece) => Some(Frame::data(piece)),
+                None => body.trailers.try_recv().ok(),
+            }),
         }
+    }
+
+    /// See [`read_ahead`].
+    pub fn read_ahead(self) -> Self {
+        let (keep, trailers) = mpsc::channel(1);
+        let frames = stream::try_unfold(self, async |mut body| {
+            Ok(body.frame().await?.map(|frame| (frame, body)))
+        });
+        let data = move |frame: Frame<Bytes>| {
+            frame.into_data().map_err(|trailers| keep.try_send(trailers)).unwrap_or_default()
+        };
+        let (pieces, work) = read_ahead(frames.map_ok(data));
+        let _work = AbortOnDropHandle::new(tokio::spawn(work));
+        Self::Ahead(Box::new(Ahead { pieces: Mutex::new(pieces.fuse().boxed()), trailers, _work }))
     }
 
     /// All of it, unless it stalls for `patience`. A refund ticket in the trailers moves to `head`.

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, StatusCode};
 use quietmeter_meter::Tokens;
-use quietmeter_protocol::api::{ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, TOKENS_HEADER, WHOLE};
+use quietmeter_protocol::api::{
+    ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, SIZED, TOKENS_HEADER, WHOLE,
+};
 use quietmeter_protocol::{Money, RefundTicket};
 
 use crate::clock::now;
@@ -73,6 +75,8 @@ pub struct Answer {
     remarks: Remarks,
     /// The gateway had all of the reply before it sent any, so the refund ticket is close behind.
     is_whole: bool,
+    /// Its backend has declared a length, which the gateway's own framing hides.
+    is_sized: bool,
     is_a_models: bool,
     /// Keeps the lane of a paid call until its refund is saved.
     lease: Option<WhileRead>,
@@ -110,6 +114,8 @@ impl Answer {
                 tokens: said(TOKENS_HEADER).and_then(Tokens::parse),
             },
             is_whole: said(ANSWER_HEADER) == Some(WHOLE.as_bytes()),
+            is_sized: said(ANSWER_HEADER) == Some(SIZED.as_bytes())
+                || reply.head.headers.contains_key(CONTENT_LENGTH),
             status: reply.head.status,
             filter: is_event_stream(&reply.head.headers).then(TicketFilter::default),
             cap: CapWatch::new(&reply.head.headers),
@@ -128,12 +134,14 @@ impl Answer {
     }
 
     /// For a paid call, on a route for models or another.
-    pub(crate) fn holding(self, lease: Lease, is_a_models: bool) -> Self {
-        Self {
-            is_a_models,
-            lease: matches!(self.payment, Payment::Open(_)).then(|| WhileRead::new(lease)),
-            ..self
+    pub(crate) fn holding(mut self, lease: Lease, is_a_models: bool) -> Self {
+        let is_open = matches!(self.payment, Payment::Open(_));
+        // Its call is not settled before all of it has left the gateway, so a document that is not
+        // read yet would keep its lane from the app's next call.
+        if is_open && !self.is_whole && is_json(&self.headers) {
+            self.rest = self.rest.map(Body::read_ahead);
         }
+        Self { is_a_models, lease: is_open.then(|| WhileRead::new(lease)), ..self }
     }
 
     /// For a `HEAD`, which is sent as a `GET`.
@@ -235,8 +243,8 @@ impl Answer {
         if self.is_free() || !self.is_whole && !is_json(&self.headers) {
             return None;
         }
-        // Some APIs stream under the type of a document.
-        let may_be_a_stream = !self.is_whole && !self.headers.contains_key(CONTENT_LENGTH);
+        // Some APIs stream under the type of a document. JSON-RPC is held for its ids anyway.
+        let may_be_a_stream = !self.is_whole && !self.is_sized && self.restorer.is_none();
         Some(if may_be_a_stream { limits::HELD_STREAM_TIME } else { limits::LONGEST_SILENCE })
     }
 
