@@ -117,7 +117,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 [What they cost a call](cost-of-fixes.md) was timed for all together.
 
 - [Private ports listened on every interface](bug-admin-on-public-address.md)
-- [A provider can alter the state in another copy's refund ticket](bug-altered-state-of-a-copys-spend.md). Not wholly fixed
+- [A provider could alter the state in another copy's refund ticket](bug-altered-state-of-a-copys-spend.md)
+- [A backend's reload failed calls that it never read](bug-backend-reload-fails-calls.md)
 - [A restored wallet withdrew again, or printed another payout's voucher](bug-backup-withdraws-again.md)
 - [A mistyped port meant port 80](bug-bad-port-means-80.md)
 - [The shipped balancer dropped paid replies and listed headers](bug-balancer-drops-listed-header.md)
@@ -130,12 +131,16 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Chaos stalled healthy links on a busy machine](bug-chaos-cut-stalls-bystanders.md)
 - [Failures were billed as work, and work as failure](bug-charged-for-nothing.md)
 - [The checkout both refunded and funded a payment, or did neither](bug-checkout-old-orders.md)
+- [A head said what only the reply's end could know](bug-chunked-estimate-not-marked.md)
+- [Ctrl-C missed a command with a process group of its own](bug-ctrl-c-misses-command.md)
 - [Half a reply arrived as a whole one, and a 204 arrived with a body](bug-cut-reply-looks-whole.md)
 - [A reply that an orderly close had cut looked whole](bug-dead-backend-stream-ends-well.md)
 - [A dead shard was a final error behind a relay](bug-dead-shard-final-error.md)
 - [Cheap calls starved a dear one](bug-dear-call-starves.md)
 - [`deposit` said "nothing changed" of what it had just done](bug-deposit-says-nothing-changed.md)
+- [With 1.4 s between all regions, no deposit is funded](bug-distant-regions-have-no-ledger.md). Not wholly fixed
 - [A draining relay cut the end off a paid answer](bug-drain-cuts-slow-reader.md)
+- [A wallet that was renewed early lost its unredeemed payout](bug-early-wallet-loses-voucher.md)
 - [An emptied wallet never asked about its unredeemed voucher](bug-emptied-wallet-loses-voucher.md)
 - [Exact reserves linked a wallet's calls](bug-exact-reserve-links-calls.md)
 - [A failed job, or one that reported 3 units, cost the whole reserve](bug-failed-job-costs-max-units.md)
@@ -149,35 +154,45 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A job whose units were not reported cost the base fee](bug-free-transcription.md)
 - [A GET with a body made one caller get another's answer](bug-get-body-swaps-answers.md)
 - [A sound compressed reply was lost, and charged in full](bug-gzip-piece-breaks-reply.md)
+- [A provider could tag an app in two steps, or have it send an uncleaned body](bug-header-tag-in-two-steps.md)
 - [A provider could tag a wallet with a header](bug-header-tag.md)
 - [Followers deposed a healthy leader that had once restarted](bug-healthy-leader-deposed.md)
 - [The wallet gave calls up by the clock](bug-hiccup-pays-for-nothing.md)
 - [Callers who paid nothing took a gateway past its memory](bug-http2-memory.md)
 - [A node whose disk hung counted as healthy](bug-hung-disk-is-never-benched.md)
 - [A provider got an app's user ids past the wallet](bug-identity-fields-by-other-path.md)
+- [Gateways and relays said that they were ready when they could not serve](bug-idle-gateway-ready-without-store.md)
 - [`provision` took a PEM file with which the gateway could not start](bug-indented-pem.md)
 - [`--instead-of` forgot the first voucher, paid twice, or took the whole balance](bug-instead-of-pays-twice.md)
+- [A pause for unsteady keys looked like a final error](bug-key-breaks-look-final.md)
 - [A caller could read the backend's key](bug-key-shows-in-pieces.md)
 - [A ledger node on a narrow link never got a large entry](bug-large-request-strands-ledger-node.md)
 - [A relay that was 2 s behind threw away paid answers](bug-late-relay-loses-calls.md)
+- [A late void destroyed a good voucher](bug-late-void-destroys-voucher.md)
 - [A ledger node with a new address never rejoined](bug-ledger-address-change.md)
 - [Nodes exited over a passing shortage](bug-ledger-exits-on-failing-sync.md)
 - [A few restarts of the ledger stopped every running wallet](bug-ledger-restarts-stop-wallets.md)
+- [A ledger that was put back from snapshots forked in silence](bug-ledger-snapshots-lose-deposits.md)
+- [Four suspects in the wallet's files](bug-linked-state-has-no-locks.md)
 - [Headers that were too long looked like an outage](bug-long-head-looks-like-outage.md)
 - [One unpaid request cut everybody's running calls](bug-long-path-breaks-others.md)
+- [An app that paused for five minutes lost the end of a paid answer](bug-long-pause-loses-answers-end.md)
 - [When a region lost power, refunds took over 10 s](bug-lost-region-delays-refund.md)
 - [A voucher or code that was pasted from mail was refused](bug-mail-wraps-voucher.md)
 - [With 4,096 shards on three nodes, the store spun and refused everything](bug-many-shards-stall-store.md)
 - [The day's cap let too much through, or nothing](bug-max-day-processes.md)
-- [A copy of the wallet spent a merge's target](bug-merge-lost.md). Not wholly fixed
+- [A copy of the wallet spent a merge's target](bug-merge-lost.md)
 - [A strict backend lost its place in the list of models](bug-model-list-lost-to-added-query.md)
 - [A server's own certificate was taken for an authority](bug-named-certificate-signs-others.md)
 - [A node with a DNS name listened on IPv4 alone](bug-named-node-not-on-ipv6.md)
 - [A nearly full node never pruned](bug-nearly-full-node-never-prunes.md)
 - [The gateway and its backend read one request differently](bug-nested-repeated-key.md)
+- [A gateway that restarted with the ledger got the sealing keys replaced](bug-new-gateway-spoils-key-return.md)
 - [A new model's prompts went to the default backend](bug-new-model-goes-to-wrong-backend.md)
 - [A wallet could go back one root and no more](bug-no-fallback-after-two-roots.md)
-- [A crossing used up a gate that other money needed](bug-old-backup-burns-gate.md). Not wholly fixed
+- [A crossing used up a gate that other money needed](bug-old-backup-burns-gate.md)
+- [An old backup counted one payout twice](bug-old-backup-counts-payout-twice.md)
+- [An old `wallet` file brought back a relay that was dropped under 0.3.0](bug-old-file-brings-dropped-relay.md)
 - [An old `wallet` file changed or erased the owner's relay or proxy](bug-old-file-drops-chosen-relay.md)
 - [A call waited for a payout as if it were a running call](bug-old-gateway-payout-hangs-call.md)
 - [A wallet that had ever withdrawn could not cross a switch while the ledger was down](bug-old-payout-needs-ledger.md). Not wholly fixed
@@ -193,15 +208,21 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Two commands took the wrong branch when run a second time](bug-prices-differ-needs-secrets.md)
 - [`provision` took settings on which no gateway starts](bug-provision-takes-unusable-settings.md)
 - [How the proxy's connections ended](bug-proxy-cut-reply-looks-whole.md)
-- [Across a rotation and a restore, a payout was neither paid nor returned](bug-redemption-lost.md). Not wholly fixed
+- [`redeem` said "nothing changed" of what it had just done](bug-redeem-says-nothing-changed.md)
+- [Across a rotation and a restore, a payout was neither paid nor returned](bug-redemption-lost.md)
 - [After a stall of the store, repeating `withdraw` took the money twice](bug-refused-payout-made-twice.md)
+- [A stall between relay and gateway lost paid answers](bug-relay-stall-loses-paid-answers.md)
 - [Relayed calls used up a gateway's descriptors](bug-relayed-calls-use-up-descriptors.md)
+- [`renew` failed beside a healthy call](bug-renew-fails-beside-running-call.md)
+- [`renew` succeeded and left a due payout to expire](bug-renew-skips-due-voucher.md)
 - [`renew` succeeded without renewing](bug-renew-succeeds-unrenewed.md)
 - [A relay that was set up or renewed by the manual reached no gateway](bug-renewal-strands-relay.md)
 - [`reopen` forgot calls from before the time that it printed](bug-reopen-window-too-short.md)
 - [A ledger that had lost roots left wallets dead](bug-repair-keeps-lost-tree.md)
 - [The worse of two copies of the state won](bug-repair-undoes-newer-state.md)
+- [After a restore, a voucher was both refunded and paid](bug-replayed-voucher-paid-twice.md). Not wholly fixed
 - [The wallet guessed where a reply came from](bug-reply-without-ticket-dropped.md)
+- [`restore` as root left files that the node could not open](bug-restore-as-root-locks-node-out.md)
 - [A restore funded deposits that had been refused](bug-restore-funds-refused.md)
 - [A restore by the manual signed heads that contradicted earlier ones](bug-restore-misses-held-head.md)
 - [After a restore, a relay served the lost tree](bug-restore-relay-old-tiles.md)
@@ -212,21 +233,29 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A private root with no basicConstraints was refused](bug-root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](bug-rotate-now-reuses-seed.md)
 - [A route that became free ran again and again](bug-route-made-free-runs-again.md)
+- [A reply that was packed twice passed unread](bug-rpc-batch-misanswered-gateway.md)
+- [A JSON-RPC reply under the wrong type kept the wallet's ids](bug-rpc-reply-mislabelled.md)
 - [JSON-RPC answers reached the app under other calls' ids](bug-rpc-wrong-ids.md)
 - [An interrupt to a whole job reached the command twice](bug-run-doubles-group-interrupt.md)
 - [Any user of the machine could spend through `wallet run`](bug-run-open-to-other-users.md)
 - [A spend that ran was called `not_spent`](bug-run-spend-called-unspent.md)
 - [A cut reply had SDKs pay twice](bug-sdk-pays-twice-for-cut-reply.md)
-- [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md). Not wholly fixed
+- [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md)
 - [Only one of several choices was billed](bug-second-choice-is-free.md). Not wholly fixed
+- [The gateway's check of the rates was both too lax and too strict](bug-second-price-rise-paid-unseen.md)
+- [A restored wallet withdrew again for a reference from `--instead-of`](bug-second-reference-withdraws-again.md)
 - [A repeated `renew` passed over a lane whose call had long ended](bug-second-renew-skips-lane.md)
 - [The secret alone lost a young deposit that was merged into an old lane](bug-secret-misses-young-deposit.md)
 - [`serve` exited if it started offline after a change of key](bug-serve-exits-after-rotation.md)
 - [A cut of 3.5 s cost a gateway its running calls' charges](bug-short-cut-makes-calls-free.md)
 - [When open links fell silent, a deposit took 9 to 21 s](bug-silent-links-hide-deposits.md)
+- [A slow free call ran twice, and a frozen gateway behind a balancer hung one](bug-slow-free-call-runs-twice.md)
+- [Three more ways to lose a paid answer by pausing or on a slow line](bug-slow-json-cut-pays-twice.md)
 - [A leader that was slow, or whose clock had stopped, kept the lead](bug-slow-leader-stops-ledger.md)
 - [Deposits failed when every ledger node's disk was slow](bug-slow-ledger-disks-stop-deposits.md)
 - [`balance` called a wrong figure current](bug-snapshot-balance.md)
+- [A disk snapshot withdrew again](bug-snapshot-withdraws-again.md)
+- [Behind a proxy that buffers, a slow upload never arrived](bug-socks-upload-never-arrives.md)
 - [A request that had run was sent again, or the app was told to send it again](bug-spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](bug-spent-ticket-called-unspent.md)
 - [`status` and `node` went by the topology where the ledger knows better](bug-status-dead-member.md)
@@ -240,11 +269,18 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [One message from a store node expired all credit, or spoilt every later restore](bug-store-sets-epoch.md)
 - [Stored amounts pair one wallet's calls](bug-stored-amounts-pair-calls.md). Not wholly fixed
 - [A replaced store process came back and ousted its replacement](bug-superseded-store-fights-back.md)
+- [A gateway that thawed ran calls that had been refunded](bug-thawed-gateway-runs-cancelled-call.md)
+- [Two copies sent to one gate](bug-two-copies-one-gate.md)
 - [Two store nodes on outdated disks let spends run twice](bug-two-old-disks-run-twice.md)
+- [A job with no report: failed and charged, or finished and free](bug-unknown-failure-costs-max-units.md). Not wholly fixed
+- [A copy destroyed the money in a merge that 0.3.0 made](bug-unmarked-merge-lost.md). Not wholly fixed
+- [A client that did not number its tries paid twice for a cut reply](bug-unnumbered-retry-pays-twice.md)
 - [An unread answer kept its lane](bug-unread-answer-blocks-wallet.md)
+- [A body that the backend left unread failed the next caller's call](bug-unread-post-fails-next-call.md)
 - [The app was told that a call ran which no backend saw](bug-unrun-call-reported-as-run.md)
 - [`provision` wrote a setting on which 0.2.0 could not start](bug-upgrade-bundle-stops-old-ledger.md)
 - [An upload silently lost its type](bug-upload-loses-type.md)
 - [Large uploads made a gateway close a relay's shared connection](bug-uploads-drop-relay-link.md)
 - [The money in a voucher that was never redeemed could not come back](bug-voucher-lost.md)
 - [`withdraw` took only a part, or gave a false reason for failing](bug-withdraw-all.md)
+- [Lists of names mistook work for errors, and errors for work](bug-work-after-error-is-free.md)
