@@ -17,6 +17,8 @@ Script: `second-choice-is-free`. Found by a tester of the meter's fixes, a model
 
 `equal_counts_are_added_up_while_their_model_is_known_to_count_each_choice` shows both, and was seen to fail without them.
 
+**A leap was too little proof.** A later tester saw a total of 200, for 200 events, go to 240 at the second finish, and be billed as 440. Hidden tokens do that. A leap from a count that matched the events is now unclear too, which a new case of the meter's test shows.
+
 **Set aside.** Weighing the text: a caller can choose text that weighs little, and padding that weighs much would bill an honest caller twice.
 
 **Still open.** Until a gateway has seen one telling call, unclear counts are billed once and marked as an estimate. Adding them up at first would bill the other kind of server's callers twice for good, since nothing that it sends disproves the sum.

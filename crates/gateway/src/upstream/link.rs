@@ -388,16 +388,15 @@ mod tests {
     }
 
     /// Node.js runs a request that comes after `socket.end()`.
+    #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn a_request_that_is_read_after_half_a_close_is_not_missed() {
         let (link, mut socket) = connected().await;
         socket.shutdown().await.unwrap();
-        let (sent, read) =
-            tokio::join!(
-                send(link, b"job"),
-                async move { socket.read(&mut [0; 999]).await.unwrap() }
-            );
-        assert!(matches!(sent, Ok(Some(_))) && read > 0);
+        // The acknowledgement then comes after the close has been seen, as it does from afar.
+        socket.set_quickack(false).unwrap();
+        assert!(matches!(send(link, b"job").await, Ok(Some(_))));
+        assert!(socket.read(&mut [0; 999]).await.unwrap() > 0);
     }
 
     #[tokio::test]

@@ -161,6 +161,8 @@ fn counts_at_each_finish_are_added_up_where_they_cannot_be_the_whole_calls() {
         (both(20) + &finish(0, 40) + &text(1).repeat(180), 220, Basis::Reported, 220),
         // Two tokens to an event or four: nothing tells.
         (both(50) + &finish(0, 200), 200, Basis::Estimated, 200),
+        // A total that the second choice's hidden tokens join, or two tokens to an event.
+        (both(100) + &finish(0, 200), 240, Basis::Estimated, 240),
     ] {
         let stream = start + &finish(1, last) + DONE;
         let charge = played(tariff(CHAT, &asking("", json!({"n": 2}))), &stream).1;
