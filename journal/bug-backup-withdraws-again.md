@@ -20,6 +20,7 @@ and offers `--instead-of` or `--new`.
 
 **Tests.** `a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not` and `a_restored_wallet_books_a_redeemed_payout_as_withdrawn`. The model now demands the exact `withdrawn` on
 the seeds that put backups back, which it had excused.
+Both were seen to fail with the mark unread.
 
 **Limits.** Payouts that a wallet of 0.3.0 made have random salts. An open one is still taken if it is the only one that fits.
 Redeemed ones, and references from `--instead-of`, took [a later fix](bug-second-reference-withdraws-again.md).

@@ -14,5 +14,6 @@ a liar nothing that a false `not_spent` does not. Believing the word during any 
 
 **Tests.** `a_false_paid_out_takes_no_lane_and_shows_no_other_ticket` on a cluster. The model's gateways had never said anything false. They now can, in
 `a_false_paid_out_takes_no_money_and_shows_no_other_ticket`, and can be those of 0.3.0.
+Both were seen to fail with the refusal believed.
 
 **Cost.** An optional field in the refusal. Behind gateways of 0.3.0, a restored backup shows an open payout as `pending` until `withdraw` gets its voucher.

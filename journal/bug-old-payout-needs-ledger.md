@@ -10,6 +10,7 @@ Found by a model, in the first independent check of 0.3.0.
 so a stale or partial copy can mint nothing.
 
 **Test.** `a_wallet_whose_payout_was_redeemed_crosses_while_the_ledger_is_down`.
+It was seen to fail with the copy unused.
 
 **Cost.** Up to 13 MB from the ledger for each gateway at a switch, and about 20 MB of its memory.
 

@@ -12,5 +12,6 @@ only work is its settlement, so a refusal for now says nothing about it.
 Having the gateway say `in_progress` would not have done: gateways of 0.3.0 and a second gateway that cannot reach the shard still say `shard_unavailable`.
 
 **Test.** `a_payout_that_is_refused_for_now_and_made_all_the_same_is_not_made_again`.
+It was seen to fail without the fix.
 
 **Cost.** After a final refusal, a direct wallet shows the amount as pending until the command is repeated or the spend is taken back.

@@ -10,5 +10,6 @@ Scripts: `restore-resets-daily-limit` and `audit-dates-after-restore`, both foun
 dates are unknown, until the leader sees a real turn. A jump on a store node's word is no turn: dating it would have given the time of the restore. The ages of the last backup and audit still grow with the jump.
 
 **Test.** `showing::epochs_that_a_restore_skips_bring_no_new_daily_limit_and_get_no_date`.
+It was seen to fail without the fix.
 
 **Cost.** Redemptions from the day before an old backup count against the limit for up to a day after the restore. The audit leaves out dates that would often have been right. A tool of 0.3.0 is not sent the mark, and counts as before.

@@ -9,5 +9,6 @@ Script: `restore-version-falls`, found by a model that tested the operator's too
 **Fix.** The long step is taken only if the date is plainly wrong, which is when it lies before the backup's version. Otherwise the step is one second's worth. Watchers could have named their history instead, but those of 0.3.0 cannot, and store nodes and sealing keys rely on rising numbers anyway.
 
 **Test.** `versions_rise_from_one_restore_to_the_next_whichever_backup_each_is_from`.
+It was seen to fail without the fix.
 
 **What is left.** Two restores from one backup, on machines whose dates differ by more than the time between them, can still give a falling version. Restarting the store nodes, as the manual says, and then the gateways ends that.

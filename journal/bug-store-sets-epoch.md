@@ -18,6 +18,7 @@ took the epoch and the version from it whether or not it was being restored, and
 From format 3 on, the replicated rule also takes the epoch only while restoring and only if the map took the report. In format 2 it stays as it was, or old and new members would differ.
 
 **Tests.** `showing::a_ledger_that_is_not_being_restored_is_shown_nothing` and `a_restored_ledger_believes_only_what_the_date_allows_and_the_map_takes`, in the ledger's cluster tests.
+Both were seen to fail without the screening.
 
 **Cost and limits.** A restore on a machine whose date is more than an epoch behind must be done again. A backup of 0.2.0 has no dates, and so gives no bound on the epoch. During an upgrade, a ledger node of 0.3.0 still takes any showing. A store node that
 lies during a restore can still misplace shards, so the runbook says to revoke first.

@@ -18,6 +18,7 @@ An expiry date in the voucher would have needed no record at all. But any gatewa
 
 **Tests.** `a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_restore`, `a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_paid`, and in the model, for twelve lifetimes,
 `a_payout_ends_as_a_payment_or_as_credit_for_a_wallet_that_keeps_running`.
+The first two were seen to fail without the checks of `resume`.
 
 **Cost.** New entries in the ledger's format 3. A voucher that is not redeemed within half a lifetime may be voided. Each payout is looked up once more, which shows the provider that its customer's wallet is awake.
 A restore under an old refund key needs a rotation before payouts resume.
