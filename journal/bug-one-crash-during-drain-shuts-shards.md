@@ -27,6 +27,5 @@ for as long as a majority is willing. `a_claim_that_a_majority_grants_in_differe
 
 **Tests.** The simulator has a weather in which the ledger's own planner moves seats while a minority dies, and the living must then serve without the dead.
 `a_shard_serves_again_by_itself_whenever_nodes_die_during_a_drain` kills at each stage of a move, and `a_node_that_dies_during_a_drain_shuts_no_shard` does it on real sockets and files. `planted.toml` puts the bug back.
-Two older tests took a move for done once the newcomer had caught up. They now wait until it votes, as `status` does.
 
 **Cost.** Each batch of moves takes about a second longer, and the ledger has a new entry in format 3. A crash after the move still refuses that shard's calls until the newcomer has copied it.

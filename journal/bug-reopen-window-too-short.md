@@ -17,7 +17,7 @@ With a peer of 0.3.0, which says neither, only full rounds count.
 
 A first idea needed no new message: watch for epochs that vanish from the summary. It misses an epoch that was both begun and sealed between two rounds, which is the very case.
 
-**Tests.** The simulator used to throw the window away. It now holds each reopened shard to it, in runs long enough to have calls before it. Even so 20,000 seeds do not meet this case, so only the scenes catch it:
+**Tests.** The simulator used to throw the window away. It now holds each reopened shard to it, in runs long enough to have calls before it. Even so 20,000 seeds did not meet this case, since later calls and repeats showed the survivor what it lacked. It took a weather with a few calls, a lull, and then the loss of a majority at once.
 `crates/sim/tests/scenes/reopening.rs` has both forms and the older peer. `planted.toml` puts each back.
 
 **Cost.** The store's protocol has version 3, and speaks 1 and 2 to older nodes. Each time that a peer seals, its readers make one full round.

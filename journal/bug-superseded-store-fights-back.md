@@ -4,7 +4,7 @@ Found by a model that tested the operator's tools.
 
 **Cause.** A process that heard of a newer one exited like any failure. systemd started it again, its new incarnation ousted the replacement, and the two took turns for ever.
 
-**Fix.** It exits with status 78, which the unit in `ops/` does not restart. A reboot of the old machine still starts it once, so disable the unit there. Its disk is then [known to be outdated](bug-two-old-disks-run-twice.md).
+**Fix.** It exits with status 78, which the unit in `ops/` does not restart. A reboot of the old machine still started it once, which was [another bug](bug-old-store-ousts-replacement.md).
 
 **Tests.** `an_old_process_ends_when_a_new_one_takes_its_name` checks the kind of error, and `superseded-store-fights-back` plays the unit.
 

@@ -43,11 +43,13 @@ impl LedgerClient {
         }
     }
 
-    /// From the first switch on, keeps a copy of the chain in `file`. It never returns.
-    pub async fn keep_notices(self, file: PathBuf) {
+    /// From the first switch on, keeps a copy of the chain in `file`. `see` is shown every
+    /// version, beginning with the present one. It never returns.
+    pub async fn keep_notices(self, file: PathBuf, see: impl Fn(&Chain)) {
         let mut known = None;
         loop {
             let chain = self.next(known.as_deref(), watch, &|_, answer| chain_in(answer)).await;
+            see(&chain);
             let (bytes, file) =
                 (serde_json::to_vec(&*chain).expect("it is plain data"), file.clone());
             let save = move || quietmeter_files::replace(&file, bytes);

@@ -158,8 +158,7 @@ async fn until_seatless(testbed: &Testbed, name: &str) -> Result<()> {
     eventually("its seats have moved", async || {
         let map = testbed.operator.ledger.status().await?.map;
         let node = map.node_named(name).context("no such node")?;
-        // A newcomer catches up on the bench, and a move is done once it has left that.
-        let filled = map.shards().flat_map(|(_, shard)| &shard.seats).all(|seat| seat.votes());
+        let filled = map.shards().all(|(_, shard)| shard.is_caught_up());
         Ok((filled && map.shards_of(node).count() == 0).then_some(()))
     })
     .await
@@ -262,6 +261,20 @@ async fn nodes_are_added_drained_and_replaced_unasked() -> Result<()> {
     testbed.process("store-2").kill();
     traffic.pays(100).await?;
     assert_eq!(traffic.check(&testbed).await?, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn adding_a_node_gives_the_ledger_the_topologys_round_trips() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let map = async || anyhow::Ok(testbed.operator.ledger.status().await?.map);
+    let regions: Vec<_> = map().await?.nodes().map(|(_, node)| node.spec.region.clone()).collect();
+    let path = testbed.directory().join("topology.toml");
+    let rest = fs::read_to_string(&path)?.replace("round_trips = []", "");
+    let trip = format!("[[round_trips]]\nbetween = {:?}\ntime = '70ms'\n", &regions[..2]);
+    fs::write(&path, format!("{rest}\n{trip}"))?;
+    node_command(&testbed, "add", "store-0")?;
+    assert_eq!(map().await?.round_trips().iter().map(|it| it.millis).collect::<Vec<_>>(), [70]);
     Ok(())
 }
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_NODES, MAX_REGIONS, VERSION_BITS};
 use crate::{
-    Duty, Incarnation, Member, Node, NodeId, NodeSpec, Outlook, Seat, ShardId, ShardMap, Showing,
-    Standing, Version, ViewNumber,
+    Duty, Incarnation, Member, Node, NodeId, NodeSpec, Outlook, RoundTrip, Seat, ShardId, ShardMap,
+    Showing, Standing, Version, ViewNumber,
 };
 
 /// Any command may be repeated or arrive late. A report that has been overtaken is ignored, so a
@@ -77,13 +77,16 @@ pub enum Command {
         from: NodeId,
         to: NodeId,
     },
+    /// From the operator: the distances by which seats are placed from now on. Only the ledger plans,
+    /// so no [`Delta`](crate::Delta) carries them.
+    SetRoundTrips(Vec<RoundTrip>),
 }
 
 impl Command {
     /// The first of the ledger's formats that has this command.
     pub fn format(&self) -> u16 {
         match self {
-            Self::Vacate { .. } => 3,
+            Self::Vacate { .. } | Self::SetRoundTrips(_) => 3,
             Self::Show { .. } | Self::WriteOff(_) | Self::Observe { .. } | Self::Reopen { .. } => 2,
             _ => 1,
         }
@@ -130,6 +133,9 @@ impl ShardMap {
             Command::Add(spec) => {
                 let changed = self.add(spec, next)?;
                 self.heed_operator(self.node_named(&spec.name).expect("it was added"), changed)
+            }
+            Command::SetRoundTrips(trips) => {
+                std::mem::replace(&mut self.round_trips, trips.clone()) != *trips
             }
             Command::Drain(node) => {
                 let changed = self.drain(*node, next)?;

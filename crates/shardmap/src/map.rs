@@ -114,6 +114,10 @@ impl ShardMap {
         self.header.announced
     }
 
+    pub fn round_trips(&self) -> &[RoundTrip] {
+        &self.round_trips
+    }
+
     pub fn layout(&self) -> Layout {
         Layout { shards: self.shard_count(), cells: self.header.cells }
     }

@@ -47,10 +47,14 @@ pub enum Fault {
     ShortCut,
     /// The operator drains a node, or takes one back, and the ledger's planner moves the seats.
     Drain,
+    /// Syncs do not return, while the node goes on answering.
+    HungSync,
+    /// A node has no room for the pages that its peers send.
+    NoRoom,
 }
 
 impl Fault {
-    pub const ALL: [Self; 25] = {
+    pub const ALL: [Self; 27] = {
         use Fault::*;
         [
             Crash,
@@ -78,8 +82,14 @@ impl Fault {
             CutLink,
             ShortCut,
             Drain,
+            HungSync,
+            NoRoom,
         ]
     };
+
+    /// These come only in runs of their own, so that they do not thin out the others.
+    const RARE: [Self; 5] =
+        [Self::OutdatedDisk, Self::CutLink, Self::ShortCut, Self::HungSync, Self::NoRoom];
 }
 
 /// How bad things get, and so how much is promised.
@@ -88,6 +98,9 @@ pub enum Weather {
     /// Only gateways fail. Besides what `Rolling` promises, one of two racing attempts runs, and an
     /// orphan is refunded within 10 s.
     Calm,
+    /// Gateways die, and so does a minority of store nodes, for good. No call is refused or robbed,
+    /// and an orphan is refunded within 10 s.
+    Bereft,
     /// One store node fails at a time. No call is refused, and no running call is robbed.
     Rolling,
     /// One cut at a time, amid long calls. No running call is robbed, and a cut link refuses none.
@@ -98,6 +111,9 @@ pub enum Weather {
     Storm,
     /// Any number of disks are lost or outdated. No answer is wrong, but a shard may never come back.
     Ruin,
+    /// A few calls end while replicas miss them, and then a majority of the disks is lost at once. The
+    /// reopened shard remembers all that it is said to.
+    Collapse,
 }
 
 #[derive(Clone, Debug)]
@@ -164,10 +180,11 @@ impl Profile {
     pub fn draw(dice: &mut Dice) -> Self {
         use Fault::*;
         use Weather::*;
-        let weather = if dice.percent(60) {
-            Storm
-        } else {
-            dice.pick(&[Calm, Rolling, Frayed, Moving, Ruin])
+        let (weather, has_rare_faults) = match dice.below(16) {
+            0..7 => (Storm, false),
+            7 => (Storm, true),
+            8 => (Ruin, true),
+            _ => (dice.pick(&[Calm, Bereft, Rolling, Frayed, Moving, Ruin, Collapse]), false),
         };
         let replicas = dice.pick(&[3, 3, 3, 5]);
         let mild = Self {
@@ -185,10 +202,27 @@ impl Profile {
             ..Self::quiet()
         };
         let all_but = |unwanted: &[Fault]| {
-            Fault::ALL.into_iter().filter(|it| !unwanted.contains(it)).collect()
+            let is_on_offer = |it: &Fault| has_rare_faults || !Fault::RARE.contains(it);
+            Fault::ALL.into_iter().filter(|it| !unwanted.contains(it) && is_on_offer(it)).collect()
         };
         let menu: Vec<Fault> = match weather {
             Calm => return Self { faults: vec![GatewayCrash], ..mild },
+            Bereft => return Self { faults: vec![GatewayCrash, Death], ..mild },
+            Collapse => {
+                return Self {
+                    faults: vec![GatewayCrash, dice.pick(&[Partition, OneWayCut])],
+                    nodes: replicas,
+                    duration: dice.pick(&[500, 3_000]),
+                    fault_gap: 800,
+                    outage: 40_000,
+                    call: 20,
+                    epoch: 1_000_000,
+                    lost: dice.pick(&[0, 25]),
+                    ambush: 50,
+                    benching: true,
+                    ..mild
+                };
+            }
             Rolling => {
                 return Self {
                     faults: vec![Crash, CleanStop, EmptyDisk, StaleDisk, MoveShard],
@@ -209,8 +243,11 @@ impl Profile {
             Ruin => all_but(&[Drain, StaleDisk, Zombie, Vouch]),
         };
         let mut faults: Vec<Fault> = (0..2 + dice.below(8)).map(|_| dice.pick(&menu)).collect();
+        if weather == Storm && has_rare_faults {
+            faults.extend([(); 3].map(|()| dice.pick(&Fault::RARE)));
+        }
         if weather == Ruin {
-            faults.push(dice.pick(&[EmptyDisk, OutdatedDisk]));
+            faults.push(if has_rare_faults { OutdatedDisk } else { EmptyDisk });
             // A restored ledger has forgotten the marks that would show such disks up.
             if faults.contains(&LedgerRestore) {
                 faults.iter_mut().filter(|it| **it == OutdatedDisk).for_each(|it| *it = EmptyDisk);
@@ -224,7 +261,11 @@ impl Profile {
         Self {
             faults,
             // Or every call would lie within the window that a reopening gives up.
-            duration: if weather == Ruin { dice.pick(&[20_000, 80_000]) } else { mild.duration },
+            duration: if weather == Ruin && has_rare_faults {
+                dice.pick(&[20_000, 80_000])
+            } else {
+                mild.duration
+            },
             fault_gap: dice.pick(&[200, 800, 3_000]),
             epoch: dice.pick(&[1_000, 3_000, 60_000]),
             lifetime: dice.pick(&[1, 2, 3]),
@@ -241,13 +282,13 @@ impl Profile {
     pub fn budget(&self) -> usize {
         match self.weather {
             Weather::Calm | Weather::Rolling | Weather::Frayed => 1,
-            Weather::Moving | Weather::Storm => self.replicas / 2,
-            Weather::Ruin => self.replicas,
+            Weather::Bereft | Weather::Moving | Weather::Storm => self.replicas / 2,
+            Weather::Ruin | Weather::Collapse => self.replicas,
         }
     }
 
     pub fn is_mild(&self) -> bool {
-        matches!(self.weather, Weather::Calm | Weather::Rolling | Weather::Frayed)
+        matches!(self.weather, Weather::Calm | Weather::Bereft | Weather::Rolling | Weather::Frayed)
     }
 
     /// Whether every gateway can always reach a majority.

@@ -27,7 +27,7 @@ pub use message::{
     BATCHES_SINCE, Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PROTOCOL_VERSION,
     PeerMessage, Question, ReplicaAnswer, Reply, Request, ShardAudit, Summary, Tag, Trust,
 };
-pub use node::{Barrier, Caller, Node, Output};
+pub use node::{Barrier, Caller, Node, Output, Tenancy};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Payout, Record, Settlement, Terms};
 pub use storage::{Batches, Damaged, Filed, Notes, Page, Progress, Pruned, Saved, Storage, Topic};

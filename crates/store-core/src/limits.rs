@@ -50,7 +50,7 @@ pub const SWEEP_STAGGER: Tick = 500;
 /// By then a sweep has filed a settlement whose decided mark was lost.
 pub const SWEPT_WITHIN: Tick = 15_000;
 pub const MAX_SWEEPS: usize = 4_096;
-/// A node that was not ticked for this long was paused, and may have heartbeats yet to read.
+/// A node that is ticked this late was paused, and may have heartbeats yet to read.
 pub const PAUSE: Tick = 2_000;
 
 /// Undecided records in one node, past which it refuses new claims.
@@ -106,7 +106,7 @@ pub const MAX_SHARED_CURSORS: usize = 256;
 pub const MAX_SHARED_BATCHES: usize = 256;
 /// A summary lists every epoch that has settlements, so this bounds the credit lifetime.
 pub const MAX_LIFETIME: u32 = 5_000;
-/// Pruned epochs that keep totals of their own. Older ones are added to the oldest of these.
+/// Pruned epochs that keep totals of their own. The oldest are added to the next of their generation.
 pub const MAX_PRUNED_EPOCHS: usize = 4_096;
 /// Between rounds with a peer while there is news, and after a long time without.
 pub const PULL_BUSY: Tick = 2_000;
@@ -134,6 +134,7 @@ pub const REPORT_DELAY: Tick = 20;
 pub const MARK_INTERVAL: Tick = 1_000;
 pub const MARK_INTERVAL_PER_NODE: Tick = 100;
 /// Each start changes views, so a disk that is damaged again and again waits, doubling up to this.
+/// Its other shards vote meanwhile.
 pub const MAX_RESTART_DELAY: Tick = 64_000;
 
 /// A replica asks for a peer to be benched once it has been out of reach, or else behind, for this long.

@@ -244,6 +244,14 @@ pub enum Fetched {
 }
 
 impl Fetched {
+    /// For a node with no room for a page. Its round fails, and the next begins with a summary, which
+    /// brings the peer's pruning, and so room.
+    pub fn drop_page(&mut self) {
+        if matches!(self, Self::Settled(_) | Self::Sealed(_)) {
+            *self = Self::OtherView(None);
+        }
+    }
+
     pub fn summary(&self) -> Option<&Summary> {
         match self {
             Self::UnbatchedSummary(summary)

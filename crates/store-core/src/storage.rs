@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Epoch, Schedule};
 use quietmeter_shardmap::{NodeId, ShardId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
@@ -36,20 +36,30 @@ pub struct Progress {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pruned {
     pub below: Epoch,
-    /// Final, and so the same on every replica. Empty epochs are left out.
+    /// Final. Empty epochs are left out.
     pub totals: BTreeMap<Epoch, Totals>,
 }
 
 impl Pruned {
     /// This, with the epochs of `filed` that are below `horizon` reduced to their totals.
-    pub fn up_to(&self, horizon: Epoch, filed: &[(Epoch, Filed)]) -> Self {
+    pub fn up_to(
+        &self,
+        horizon: Epoch,
+        filed: &[(Epoch, Filed)],
+        schedule: Option<&Schedule>,
+    ) -> Self {
         let mut totals = self.totals.clone();
         let expired = filed.iter().filter(|(epoch, _)| *epoch < horizon);
         totals.extend(expired.map(|(epoch, filed)| (*epoch, filed.all)));
-        // It is sent and stored whole, so with short epochs it must not grow for ever.
-        while totals.len() > MAX_PRUNED_EPOCHS {
-            let (_, oldest) = totals.pop_first().expect("it is not empty");
-            totals.first_entry().expect("it is not empty").get_mut().join(oldest);
+        // It is sent and stored whole, so with short epochs it must not grow for ever. But an audit
+        // counts only the current generation's payouts, so generations are never added together.
+        while let Some(schedule) = schedule.filter(|_| totals.len() > MAX_PRUNED_EPOCHS) {
+            let mut pairs = totals.keys().copied().zip(totals.keys().copied().skip(1));
+            let (oldest, next) = pairs
+                .find(|(epoch, next)| schedule.of(*epoch) == schedule.of(*next))
+                .expect("there are fewer generations than epochs");
+            let oldest = totals.remove(&oldest).expect("it was just listed");
+            totals.entry(next).or_default().join(oldest);
         }
         Self { below: horizon, totals }
     }

@@ -1,7 +1,7 @@
 //! Keys, and the size and decoding of messages.
 
 use proptest::prelude::*;
-use quietmeter_protocol::{Element, Money, Nullifier};
+use quietmeter_protocol::{Element, Money, Nullifier, Schedule};
 use quietmeter_shardmap::Layout;
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::limits::{
@@ -79,8 +79,15 @@ fn the_largest_parts_of_messages_fit_in_a_mebibyte() {
 fn pruned_totals_stay_bounded_and_exact_however_the_horizon_moves() {
     let all = Totals { count: 2, charged: 3, paid_out: 7, fingerprint: 5 };
     let filed: Vec<_> = (1..=6_000).map(|epoch| (epoch, Filed { all, sealed: all })).collect();
-    let at_once = Pruned::default().up_to(5_001, &filed);
-    assert_eq!(at_once, Pruned::default().up_to(4_501, &filed).up_to(5_001, &filed[4_500..]));
+    let schedule = Schedule::default().then(300).unwrap().then(302).unwrap();
+    let prune = |pruned: &Pruned, horizon, filed| pruned.up_to(horizon, filed, Some(&schedule));
+    let at_once = prune(&Pruned::default(), 5_001, &filed);
+    assert_eq!(at_once, prune(&prune(&Pruned::default(), 4_501, &filed), 5_001, &filed[4_500..]));
+    assert_eq!(at_once, prune(&Pruned::default().up_to(5_001, &filed, None), 5_001, &[]));
+    for since in [300, 302] {
+        let made: u128 = at_once.totals.range(since..).map(|(_, totals)| totals.paid_out).sum();
+        assert_eq!(made, 7 * u128::from(5_001 - since), "an audit reads this as one generation's");
+    }
     assert_eq!(at_once.totals.len(), MAX_PRUNED_EPOCHS);
     assert_eq!(at_once.totals.values().map(|totals| totals.charged).sum::<u128>(), 15_000);
     assert_eq!(at_once.totals.values().map(|totals| totals.paid_out).sum::<u128>(), 35_000);

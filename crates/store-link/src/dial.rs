@@ -63,8 +63,15 @@ pub async fn keep_open<M: DeserializeOwned>(
             tracing::info!(node = endpoint.name, %error, "no link to a store node");
             last_complaint = error.to_string();
         }
-        let _ = timeout(backoff.next_pause(), hurry.notified()).await;
+        let _ = timeout(pause(&mut backoff, eager_until), hurry.notified()).await;
     }
+}
+
+/// A reset ends a link at once, and silence only after a ping's time. So refused dials stay eager
+/// for that much longer.
+fn pause(backoff: &mut Backoff, eager_until: Instant) -> Duration {
+    let is_eager = Instant::now() < eager_until + PONG_TIMEOUT;
+    backoff.next_pause().min(if is_eager { EAGER_GAP } else { Duration::MAX })
 }
 
 /// The first dial that succeeds, or the last error once none is under way. Before `eager_until`, an
@@ -116,6 +123,18 @@ mod tests {
             let (took, _) = through_cut(cut).await;
             assert!(took.unwrap() <= cut + EAGER_GAP, "{took:?} after a cut of {cut:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_dials_are_repeated_soon_for_as_long_as_a_cut_is_borne() {
+        let (lost, mut backoff) = (Instant::now(), Backoff::default());
+        while lost.elapsed().as_millis() <= quietmeter_store_core::limits::BORNE_CUT.into() {
+            let pause = pause(&mut backoff, lost + EAGER_TIME);
+            assert!(pause <= EAGER_GAP, "{pause:?} after {:?}", lost.elapsed());
+            sleep(pause).await;
+        }
+        sleep(EAGER_TIME).await;
+        assert!(pause(&mut backoff, lost + EAGER_TIME) > EAGER_GAP);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,15 +1,15 @@
 //! A store node's dealings with the ledger. None of them holds up a call.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use quietmeter_ledger_client::LedgerClient;
 use quietmeter_ledger_client::message::{FIRST_FORMAT, Request, Success};
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Chain, Epoch, Schedule};
 use quietmeter_shardmap::{Command, DiskMark, MarkReport, Member, NodeId, ShardMap};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Config;
 use crate::limits::{LEDGER_RETRY, REPORTS};
 
 /// The ledger counts the node as up for as long as this lives.
@@ -17,6 +17,8 @@ pub struct Ledger {
     pub maps: watch::Receiver<Arc<ShardMap>>,
     /// 0 until the ledger has been asked.
     pub epochs: watch::Receiver<Epoch>,
+    /// It means nothing until it has changed.
+    pub schedules: watch::Receiver<Schedule>,
     /// The ledger's answers to [`report_mark`](Self::report_mark).
     pub marks: mpsc::Receiver<(Member, Option<DiskMark>)>,
     mark_reports: mpsc::Sender<MarkReport>,
@@ -27,8 +29,10 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// Waits, for as long as it takes, until the ledger answers and its map has a node called `name`.
-    pub async fn join(client: &LedgerClient, name: &str, data_dir: &Path) -> (Self, NodeId) {
+    /// Waits, for as long as it takes, until the ledger answers and its map has a node of this name.
+    pub async fn join(config: &Config) -> (Self, NodeId) {
+        let Config { ledger: client, data_dir, address, .. } = config;
+        let name = config.credentials.identity().name.as_str();
         // Before the node shows its epoch, or a restored ledger could reach a switch unawares (K4).
         let notices = data_dir.join("notices");
         client.return_notices(&notices).await;
@@ -40,6 +44,19 @@ impl Ledger {
             tracing::warn!(name, "the shard map has no such node: waiting for it to be added");
             maps.changed().await.expect("a watch runs for as long as it has a receiver");
         };
+        if maps.borrow().node(id).is_some_and(|node| node.spec.address != *address) {
+            tracing::warn!(
+                address,
+                "the shard map has another address for this node: if it has moved here, run \
+                 `quietmeter node add`. On an empty disk it waits for that"
+            );
+        }
+        let (schedule, schedules) = watch::channel(Schedule::default());
+        let deployment = config.deployment.clone();
+        let follow_schedule = move |chain: &Chain| match chain.verify(&deployment) {
+            Ok(notices) => drop(schedule.send_replace(notices.schedule().clone())),
+            Err(error) => tracing::error!(%error, "the ledger's notices are refused"),
+        };
         let [(reports, unsent), (later_reports, later)] = [(); 2].map(|()| mpsc::channel(REPORTS));
         let (epoch, epochs) = watch::channel(0);
         let ((mark_reports, unsent_marks), (answers, marks)) = (mpsc::channel(1), mpsc::channel(1));
@@ -48,12 +65,13 @@ impl Ledger {
             tokio::spawn(send_reports(client.clone(), unsent)),
             tokio::spawn(send_reports(client.clone(), later)),
             tokio::spawn(follow_epoch(client.clone(), epoch)),
-            tokio::spawn(client.clone().keep_notices(notices)),
+            tokio::spawn(client.clone().keep_notices(notices, follow_schedule)),
         ];
         (
             Self {
                 maps,
                 epochs,
+                schedules,
                 marks,
                 mark_reports,
                 reports,

@@ -24,7 +24,7 @@ use std::time::Duration;
 use anyhow::Context;
 use quietmeter_disk::{Directory, LockedDirectory};
 use quietmeter_ledger_client::LedgerClient;
-use quietmeter_protocol::{DeploymentId, Epoch};
+use quietmeter_protocol::{Deployment, Epoch};
 use quietmeter_transport::{Credentials, Rest, Role};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -36,8 +36,10 @@ pub struct Config {
     pub credentials: Credentials,
     /// `host:port`.
     pub listen: String,
+    /// Where other nodes reach this process, as the shard map has it or soon will.
+    pub address: String,
     pub ledger: LedgerClient,
-    pub deployment: DeploymentId,
+    pub deployment: Deployment,
     /// Made if it is missing. It may be emptied between runs.
     pub data_dir: PathBuf,
     /// How often every file is read back and checked. A damaged one is copied from the other replicas.
@@ -46,7 +48,10 @@ pub struct Config {
 
 /// The node of this name runs elsewhere. Starting this process again would oust that one.
 #[derive(Debug, thiserror::Error)]
-#[error("a newer process has started as {0}: run only one with each certificate")]
+#[error(
+    "a newer process has started as {0}: run only one with each certificate, and to move the node \
+     back to this machine, first give the ledger this address with `quietmeter node add`"
+)]
 pub struct Superseded(String);
 
 /// Serves until `shutdown`. `ready` is true while the node votes in all its shards (S9).
@@ -80,6 +85,7 @@ pub async fn run_on(
     let shutdown = shutdown.child_token();
     let _stop = shutdown.clone().drop_guard();
 
+    let stopping = shutdown.clone();
     let (finished, outcome) = tokio::sync::oneshot::channel();
     let serve = move || {
         let rest = Rest::default();
@@ -95,5 +101,12 @@ pub async fn run_on(
         runtime.block_on(lives).context("the store node stopped on a bug")?
     };
     std::thread::Builder::new().name("store".into()).spawn(move || finished.send(serve()))?;
-    outcome.await.context("the store's thread ended")?
+    let overdue = async {
+        stopping.cancelled().await;
+        tokio::time::sleep(limits::STOP).await;
+    };
+    tokio::select! {
+        outcome = outcome => outcome.context("the store's thread ended")?,
+        () = overdue => anyhow::bail!("the disk hangs: ending without a clean stop"),
+    }
 }

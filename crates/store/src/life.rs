@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use quietmeter_disk::{Disk, LockedDirectory, OpenError, Wake};
 use quietmeter_protocol::Epoch;
+use quietmeter_store_core::Tenancy;
 use quietmeter_transport::Rest;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
@@ -31,6 +32,7 @@ pub async fn live_until_shutdown(
         .and_then(|listener| listener.into_std())
         .with_context(|| format!("cannot listen on {listen}"))?;
     let (mut restarts, mut has_served) = (Restarts::load(data_dir), false);
+    let mut tenancy = Tenancy::at(config.address.clone());
     loop {
         let disk_news = Arc::new(Notify::new());
         let (news, resting) = (disk_news.clone(), rest.clone());
@@ -40,7 +42,7 @@ pub async fn live_until_shutdown(
         });
         let starting = async {
             let disk = open(&config, mount.clone(), wake).await?;
-            start(&config, epochs_ahead, &listener, disk, &mut restarts).await
+            start(&config, epochs_ahead, &listener, disk, &mut restarts, tenancy.clone()).await
         };
         let Some(serving) = shutdown.run_until_cancelled(starting).await else { return Ok(()) };
         let serving = match serving {
@@ -52,7 +54,8 @@ pub async fn live_until_shutdown(
             }
             serving => serving?,
         };
-        let end = serving.run(&disk_news, &rest, &mut restarts, &ready, &shutdown).await;
+        let end;
+        (end, tenancy) = serving.run(&disk_news, &rest, &mut restarts, &ready, &shutdown).await;
         ready.send_replace(false);
         has_served = true;
         match end {
@@ -81,7 +84,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
 
 async fn open(config: &Config, mount: Mount, wake: Wake) -> anyhow::Result<Disk> {
     let Config { credentials, data_dir, .. } = config;
-    owner::take_or_confirm(data_dir, &credentials.identity().name, config.deployment)
+    owner::take_or_confirm(data_dir, &credentials.identity().name, config.deployment.id())
         .with_context(|| format!("cannot use {}", data_dir.display()))?;
     credentials.revoked().keep_in(data_dir);
     let settings = quietmeter_disk::Config {
@@ -101,6 +104,7 @@ async fn start(
     listener: &TcpListener,
     disk: Disk,
     restarts: &mut Restarts,
+    tenancy: Tenancy,
 ) -> anyhow::Result<Serving> {
     if let Some(cause) = disk.salvaged() {
         tracing::error!(cause, "the disk may have lost records: copying from the other replicas");
@@ -111,10 +115,9 @@ async fn start(
         tracing::warn!(?pause, "the last few starts did not last: waiting before this one");
         tokio::time::sleep(pause).await;
     }
-    let (ledger, id) =
-        Ledger::join(&config.ledger, &config.credentials.identity().name, &config.data_dir).await;
+    let (ledger, id) = Ledger::join(config).await;
     let listener = listener.try_clone()?.try_into()?;
-    Ok(Serving::new(id, disk, ledger, listener, config.credentials.clone(), epochs_ahead))
+    Ok(Serving::new(id, disk, ledger, listener, config.credentials.clone(), epochs_ahead, tenancy))
 }
 
 #[cfg(test)]

@@ -44,6 +44,8 @@ pub const SEARCHES_IN_A_ROW: usize = 32;
 pub const USAGE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a stopping node waits for a sync that replies depend on.
 pub const DRAIN: Duration = Duration::from_secs(2);
+/// A stop that takes this long is stuck in the disk, and ends as a crash would.
+pub const STOP: Duration = Duration::from_secs(60);
 /// The least time between rounds of sealing. Each starts a new log, and with short epochs the next
 /// would begin before it had sealed anything.
 pub const SEAL_INTERVAL: Duration = Duration::from_secs(5);

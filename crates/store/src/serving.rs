@@ -8,7 +8,7 @@ use quietmeter_disk::{Disk, Fatal, Room};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, ShardMap};
 use quietmeter_store_core::{
-    BATCHES_SINCE, Fetched, Node, Output, PROTOCOL_VERSION, PeerMessage, Question, Request, Tick,
+    BATCHES_SINCE, Node, Output, PROTOCOL_VERSION, PeerMessage, Question, Request, Tenancy, Tick,
 };
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Credentials, Rest};
@@ -71,12 +71,13 @@ impl Serving {
         listener: TcpListener,
         credentials: Credentials,
         epochs_ahead: Epoch,
+        tenancy: Tenancy,
     ) -> Self {
         let map = ledger.maps.borrow_and_update().clone();
         let latest = Latest { told: ledger.epochs.clone(), ahead: epochs_ahead };
         let mut serving = Self {
             id,
-            node: Node::new(0, id, rand::random(), map.clone(), disk),
+            node: Node::new(0, id, rand::random(), map.clone(), disk, tenancy),
             clock: Clock::start(),
             callers: Callers::accept(
                 listener,
@@ -107,8 +108,9 @@ impl Serving {
         restarts: &mut Restarts,
         ready: &watch::Sender<bool>,
         shutdown: &CancellationToken,
-    ) -> End {
+    ) -> (End, Tenancy) {
         let end = self.serve_until_end(disk_news, rest, restarts, ready, shutdown).await;
+        let tenancy = self.node.tenancy().clone();
         if !matches!(end, End::DiskFailed(_)) {
             drop((self.callers, self.peers));
             let disk = self.node.stop();
@@ -117,7 +119,7 @@ impl Serving {
                 tracing::error!("{error}: its log shows the order of the last calls until a start");
             }
         }
-        end
+        (end, tenancy)
     }
 
     async fn serve_until_end(
@@ -138,6 +140,9 @@ impl Serving {
                 () = &mut stopping, if stop_by.is_none() => stop_by = Some(Instant::now() + DRAIN),
                 Ok(()) = self.ledger.maps.changed() => self.on_map(),
                 Ok(()) = self.ledger.epochs.changed() => self.on_epoch(),
+                Ok(()) = self.ledger.schedules.changed() => {
+                    self.node.on_schedule(self.ledger.schedules.borrow_and_update().clone());
+                }
                 Some((member, latest)) = self.ledger.marks.recv() => {
                     self.node.on_mark(self.clock.tick_at(Instant::now()), member, latest);
                 }
@@ -293,15 +298,10 @@ impl Serving {
         if message.latest_epoch() > self.latest.epoch() {
             return;
         }
-        // With no room for a page its round fails. The next begins with a summary, which brings the
-        // peer's pruning, and so room.
-        if let PeerMessage::Fetched {
-            fetched: page @ (Fetched::Settled(_) | Fetched::Sealed(_)),
-            ..
-        } = &mut message
+        if let PeerMessage::Fetched { fetched, .. } = &mut message
             && self.node.storage().room() == Room::Spent
         {
-            *page = Fetched::OtherView(None);
+            fetched.drop_page();
         }
         self.metrics.count_copies(&message);
         self.node.on_peer(tick, node, message);

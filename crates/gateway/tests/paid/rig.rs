@@ -145,7 +145,8 @@ impl Rig {
                 ledger: LedgerClient::new(credentials.clone(), peers.clone()),
                 credentials,
                 listen: address.clone(),
-                deployment: deployment.id(),
+                address: address.clone(),
+                deployment: deployment.clone(),
                 data_dir: files.path().join(name),
                 scrub_interval: Duration::from_hours(24),
             };

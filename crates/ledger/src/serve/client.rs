@@ -44,7 +44,9 @@ fn is_allowed(role: Role, request: &Request) -> bool {
                 role == Role::Store
             }
             Command::Show { .. } | Command::Observe { .. } => role == Role::Store,
-            Command::WriteOff(_) | Command::Reopen { .. } => role == Role::Operator,
+            Command::WriteOff(_) | Command::Reopen { .. } | Command::SetRoundTrips(_) => {
+                role == Role::Operator
+            }
             Command::Add(_) | Command::Drain(_) | Command::Replace { .. } | Command::Vouch(_) => {
                 role == Role::Operator
             }

@@ -94,7 +94,8 @@ async fn lost_after_a_switch(epoch_ms: u64) -> (Cluster, PathBuf, Vec<u8>, Notic
     backup(&operator, &file).await.unwrap();
     operator.offer_notices(announced(&cluster, &[2]).chain()).await.unwrap();
     let kept = cluster.directory.path().join("notices");
-    let keeper = tokio::spawn(cluster.client("store-0", Role::Store).keep_notices(kept.clone()));
+    let keeper =
+        tokio::spawn(cluster.client("store-0", Role::Store).keep_notices(kept.clone(), |_| ()));
     let notices = operator.switch(1, true).await.unwrap().verify(&cluster.deployment).unwrap();
     let heads = signed(&operator.watch_heads(&cluster.deployment).await.borrow());
     eventually("the copy", async || kept.exists().then_some(())).await;

@@ -136,8 +136,9 @@ fn store(bundle: &Bundle, data_dir: PathBuf) -> Result<quietmeter_store::Config>
     let credentials = credentials(bundle)?;
     let ledger = standing::ledger(bundle, &credentials);
     let (listen, scrub_interval) = (listen(bundle), bundle.settings.scrub_interval);
-    let deployment = bundle.deployment()?.id();
+    let deployment = bundle.deployment()?;
     Ok(quietmeter_store::Config {
+        address: bundle.settings.node.spec().address,
         credentials,
         listen,
         ledger,

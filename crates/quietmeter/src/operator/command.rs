@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use quietmeter_deploy::{Cluster, NodeRole};
-use quietmeter_ledger_client::{CodeState, Deposit, Routine};
+use quietmeter_ledger_client::{CodeState, Deposit, LedgerClient, Routine};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_shardmap::{Command as Change, Concern, Member};
 use quietmeter_transport::Role;
@@ -240,6 +240,18 @@ async fn record(operator: Operator, routine: Routine) {
     }
 }
 
+/// Seats are about to be placed. They are even if the ledger cannot be told, as while it is being upgraded.
+async fn send_round_trips(cluster: &Cluster, ledger: &LedgerClient) -> Result<()> {
+    let trips = cluster.topology.placement().round_trips;
+    if ledger.status().await?.map.round_trips() != trips {
+        let hasty = ledger.clone().with_patience(PATIENCE);
+        if let Err(error) = hasty.change_map(Change::SetRoundTrips(trips)).await {
+            note(format_args!("seats will be placed by the earlier `round_trips`: {error}"));
+        }
+    }
+    Ok(())
+}
+
 impl NodeCommand {
     async fn run(self) -> Result<()> {
         let (Self::Add(named) | Self::Drain(named) | Self::Vouch(named) | Self::WriteOff(named)) =
@@ -261,8 +273,12 @@ impl NodeCommand {
         };
         let change = async |change| ledger.change_map(change).await.map(drop);
         match (role, &self) {
-            (NodeRole::Store, Self::Add(_)) => change(Change::Add(listed()?.spec())).await?,
+            (NodeRole::Store, Self::Add(_)) => {
+                send_round_trips(&cluster, &ledger).await?;
+                change(Change::Add(listed()?.spec())).await?
+            }
             (NodeRole::Store, Self::Drain(_)) => {
+                send_round_trips(&cluster, &ledger).await?;
                 change(Change::Drain(member().await?.node)).await?
             }
             (NodeRole::Store, Self::Vouch(_)) => change(Change::Vouch(member().await?)).await?,

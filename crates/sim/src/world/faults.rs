@@ -71,6 +71,8 @@ impl World {
                 }
             }
             Fault::FullDisk => self.machine(node).full_until = until,
+            Fault::HungSync => self.machine(node).hung_until = until,
+            Fault::NoRoom => self.machine(node).cramped_until = until,
             Fault::PowerCut => {
                 for node in self.nodes() {
                     let outage = self.dice.between(0..=outage);

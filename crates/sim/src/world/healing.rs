@@ -19,6 +19,9 @@ impl World {
     pub(super) fn heal(&mut self) -> Verdict {
         self.note(format_args!("HEALING"));
         self.healing = true;
+        if self.profile.weather == Weather::Collapse {
+            self.collapse()?;
+        }
         self.network = Network::default();
         self.zombies.clone().into_iter().for_each(|pid| self.end_zombie(pid));
         self.pass(QUIET.max(self.profile.outage))?;
@@ -29,7 +32,7 @@ impl World {
             world.calls.is_empty() && world.errands.is_empty()
         })?;
         self.serve_without_the_dead()?;
-        let may_stay_shut = self.profile.weather == Weather::Ruin
+        let may_stay_shut = matches!(self.profile.weather, Weather::Ruin | Weather::Collapse)
             || (self.restores.met_benching && self.map.is_restoring());
         if may_stay_shut && !self.is_healthy() {
             self.try_everything_again()?;
@@ -65,7 +68,7 @@ impl World {
             let mut seats = world.map.shards().flat_map(|(_, shard)| &shard.seats);
             seats.all(|seat| seat.bench == Bench::Covered || !dead.contains(&seat.member.node))
         };
-        if self.profile.weather == Weather::Moving {
+        if matches!(self.profile.weather, Weather::Moving | Weather::Bereft) {
             self.wait_for("the living to serve beside the dead", are_ready)?;
         }
         let may_bench = self.map.shards().all(|(_, it)| it.has_view() && self.map.may_bench(it));

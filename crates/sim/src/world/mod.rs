@@ -20,7 +20,7 @@ use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{
     Command, MarkReport, Marks, Mover, NodeId, ShardId, ShardMap, Topology, Version,
 };
-use quietmeter_store_core::{Job, Tick};
+use quietmeter_store_core::{Job, Tenancy, Tick};
 use rustc_hash::FxHasher;
 
 use self::network::Network;
@@ -58,12 +58,17 @@ enum Event {
 struct Machine {
     /// The process, or else the disk that the next one will find.
     running: Result<Pid, SimDisk>,
+    /// That of a process whose disk has failed, and which will open it again.
+    tenancy: Option<Tenancy>,
     /// Copies of its disk, and when each was taken.
     backups: Vec<(Tick, SimDisk)>,
     /// When the ledger recorded its last mark, and the one before.
     marked_at: [Tick; 2],
     /// Until then every sync fails, which ends the process.
     full_until: Tick,
+    /// Until then no sync returns, and no page finds room.
+    hung_until: Tick,
+    cramped_until: Tick,
     /// No process starts on it until the others have been seen to serve without it.
     is_dead: bool,
     /// The shards in which its disk is damaged, until an incarnation after `damaged_at` catches up.
@@ -112,9 +117,12 @@ impl World {
         };
         let machine = |_| Machine {
             running: Err(SimDisk::blank(dice.fork())),
+            tenancy: None,
             backups: Vec::new(),
             marked_at: [0; 2],
             full_until: 0,
+            hung_until: 0,
+            cramped_until: 0,
             is_dead: false,
             damaged: BTreeSet::new(),
             damaged_at: 0,
@@ -275,6 +283,9 @@ impl World {
                 old.awaits_cover() && new.has_benched() && !new.awaits_cover()
             })
             .count() as u64;
+        if self.map.shards().any(|(_, shard)| shard.awaits_cover()) {
+            self.allow_for_cover();
+        }
         self.map = Arc::new(map);
         self.note_seatings();
         self.note_repairs();

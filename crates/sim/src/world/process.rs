@@ -8,7 +8,7 @@ use quietmeter_shardmap::{Command, DiskMark, Member, NodeId, ShardMap, Version};
 use quietmeter_store_core::limits::SEARCH_WAIT;
 use quietmeter_store_core::wide::WideSearch;
 use quietmeter_store_core::{
-    Barrier, Coordinator, Effect, Fetched, Node, Output, PeerMessage, Reply, Request, Tick,
+    Barrier, Coordinator, Effect, Fetched, Node, Output, PeerMessage, Reply, Request, Tenancy, Tick,
 };
 
 use super::{Event, World};
@@ -54,6 +54,8 @@ pub(super) struct Process {
     alarm: Option<Tick>,
     /// That of its latest request for an incarnation.
     pub nonce: Option<u64>,
+    /// The latest incarnation that it knows to be its own.
+    held: Option<Version>,
 }
 
 impl From<Arc<ShardMap>> for Published {
@@ -111,8 +113,16 @@ impl World {
         let offset = self.dice.span(1 << 30);
         let core = core(offset + self.now * rate / 100, self.dice.seed(), self.map.clone());
         let map_version = self.map.version();
-        let process =
-            Process { core, paused_until: 0, map_version, offset, rate, alarm: None, nonce: None };
+        let process = Process {
+            core,
+            paused_until: 0,
+            map_version,
+            offset,
+            rate,
+            alarm: None,
+            nonce: None,
+            held: None,
+        };
         self.processes.push(Some(process));
         self.processes.len() - 1
     }
@@ -132,8 +142,10 @@ impl World {
         let pid = self.processes.len();
         let disk = std::mem::replace(&mut self.machine(node).running, Ok(pid));
         let disk = disk.expect_err("it did not run");
+        let fresh = Tenancy::at(super::restores::spec(&self.profile, node.0 as usize).address);
+        let tenancy = self.machine(node).tenancy.take().unwrap_or(fresh);
         self.spawn(|now, seed, map| {
-            Core::Store(node, Box::new(Node::new(now, node, seed, map, disk)))
+            Core::Store(node, Box::new(Node::new(now, node, seed, map, disk, tenancy)))
         });
         self.note(format_args!("node {node} starts as process {pid}"));
         if self.profile.is_mild() {
@@ -178,16 +190,29 @@ impl World {
         self.processes[pid] = None;
     }
 
-    pub(super) fn deliver(&mut self, pid: Pid, input: Input) -> Verdict {
+    pub(super) fn deliver(&mut self, pid: Pid, mut input: Input) -> Verdict {
         if let (Input::Synced(..), Some(node)) = (&input, self.node_of(pid))
             && self.machine(node).full_until > self.now
             && !self.zombies.contains(&pid)
         {
+            let tenancy = self.store(node).map(|store| store.tenancy().clone());
             self.kill_store(node, 500);
+            self.machine(node).tenancy = tenancy;
         }
+        let machine = self.node_of(pid).map(|node| &self.machines[node.0 as usize]);
         let Some(process) = &mut self.processes[pid] else { return Ok(()) };
-        if process.paused_until > self.now {
-            let wait = process.paused_until - self.now + self.dice.between(0..=3);
+        let mut held_until = process.paused_until;
+        match (&mut input, machine) {
+            (Input::Synced(..), Some(machine)) => held_until = held_until.max(machine.hung_until),
+            (Input::Peer(_, PeerMessage::Fetched { fetched, .. }), Some(machine))
+                if machine.cramped_until > self.now =>
+            {
+                fetched.drop_page()
+            }
+            _ => {}
+        }
+        if held_until > self.now {
+            let wait = held_until - self.now + self.dice.between(0..=3);
             self.schedule(wait, Event::Input(pid, input));
             return Ok(());
         }
@@ -293,14 +318,21 @@ impl World {
             Output::Peer(to, message) => self.send_to_node(pid, to, Input::Peer(node, message)),
             Output::Search(search) => self.search(pid, search),
             Output::Ledger(command) => {
-                if let (Command::Start { nonce, .. } | Command::Show { nonce, .. }, Some(process)) =
-                    (&command, &mut self.processes[pid])
+                if let (
+                    Command::Start { nonce, after, .. } | Command::Show { nonce, after, .. },
+                    Some(process),
+                ) = (&command, &mut self.processes[pid])
                 {
                     process.nonce = Some(*nonce);
+                    let ousts = process.held.is_some_and(|held| *after > held);
+                    assert!(!ousts || self.restores.outlived_its_ledger(pid), "it ousts another");
                 }
                 self.send_to_ledger(pid, &command);
             }
-            Output::Mark(report) => self.send_mark(pid, report),
+            Output::Mark(report) => {
+                self.process(pid).held = Some(report.member.incarnation);
+                self.send_mark(pid, report);
+            }
             Output::Outdated => self.note(format_args!("node {node} finds its disk outdated")),
             Output::Damaged(_) if self.zombies.contains(&pid) => {}
             Output::Damaged(damaged) => {

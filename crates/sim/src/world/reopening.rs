@@ -9,9 +9,32 @@ use quietmeter_store_core::{Storage, Trust};
 
 use super::World;
 use super::healing::QUIET;
+use super::network::Network;
 use crate::checker::{Checker, Verdict, ensure};
+use crate::disk::SimDisk;
 
 impl World {
+    /// Loses a majority of the disks, soon after the survivors have had their chance to copy them.
+    pub(super) fn collapse(&mut self) -> Verdict {
+        let lull = self.dice.between(0..=self.profile.outage);
+        if self.dice.percent(50) {
+            for pid in self.pids() {
+                self.process(pid).paused_until = self.now + lull;
+            }
+        }
+        self.pass(lull)?;
+        self.network = Network::default();
+        let chance = self.dice.between(0..=QUIET);
+        self.pass(chance)?;
+        let (count, first) = (self.profile.nodes, self.dice.below(self.profile.nodes));
+        for node in (first..=first + count / 2).map(|at| NodeId((at % count) as u32)) {
+            self.kill_store(node, 100);
+            *self.disk(node) = SimDisk::blank(self.dice.fork());
+            self.mark_damaged(node);
+        }
+        Ok(())
+    }
+
     /// A shard with any whole disk left serves again. It still has all that that disk had filed, and
     /// every call that ended before its window.
     pub(super) fn reopen(&mut self) -> Verdict {

@@ -12,7 +12,7 @@ use quietmeter_store_core::limits::RESEND;
 use quietmeter_store_core::reopening::{Prospect, prospect};
 use quietmeter_store_core::{Effect, Node, Outcome, Record, ReplicaAnswer, Reply, Request};
 
-use crate::stage::{A, B, Pid, SHARD, Stage, charged, proof, slot};
+use crate::stage::{A, B, Pid, SHARD, Stage, charged, newcomer, proof, slot};
 
 const X: usize = 0;
 const Y: usize = 1;
@@ -210,6 +210,42 @@ fn a_shard_serves_again_by_itself_whenever_nodes_die_during_a_drain() {
     }
 }
 
+impl Stage {
+    /// The ledger plans every half second, and takes every node for up. Returns whether X has left.
+    fn drain_for(&mut self, mover: &mut Mover, pids: &[Pid], time: u64) -> bool {
+        for _ in 0..time / 500 {
+            for step in mover.plan(&self.map, &Liveness::default(), Duration::from_millis(self.now))
+            {
+                self.map.apply(&step).unwrap();
+            }
+            self.talk(pids, 500);
+        }
+        self.map.shard(SHARD).unwrap().seat_of(NodeId(0)).is_none()
+    }
+}
+
+#[test]
+fn a_node_that_cannot_reach_one_peer_is_drained_all_the_same() {
+    let mut stage = Stage::new(3, 1);
+    stage.lose_links(&[X], &[Y]);
+    stage.lose_links(&[Y], &[X]);
+    stage.talk(&[X, Y, Z, 3], 5_000);
+    stage.map.apply(&Command::Drain(NodeId(0))).unwrap();
+    assert!(stage.drain_for(&mut Mover::default(), &[X, Y, Z, 3], 5_000));
+}
+
+#[test]
+fn a_drain_goes_on_as_soon_as_a_peer_that_crashed_is_back() {
+    let (mut stage, mut mover) = (Stage::new(3, 1), Mover::default());
+    stage.map.apply(&Command::Drain(NodeId(0))).unwrap();
+    stage.lose_links(&[X, Z], &[Y]);
+    assert!(!stage.drain_for(&mut mover, &[X, Z, 3], 2_500) && stage.votes(X));
+    stage.drain_for(&mut mover, &[X, Z, 3], 10_000);
+    let (y, now) = (stage.restart(Y), stage.now);
+    [X, Z].into_iter().for_each(|pid| stage.node(pid).on_link(now, NodeId(1), Some(1)));
+    assert!(stage.drain_for(&mut mover, &[X, y, Z, 3], 10_000));
+}
+
 #[test]
 fn a_drain_whose_cover_never_finishes_leaves_the_seat_its_vote_and_tries_again_later() {
     let (mut stage, mut mover, mut benchings) = (Stage::new(3, 1), Mover::default(), 0);
@@ -312,13 +348,15 @@ fn a_node_can_go_back_to_the_older_release_for_as_long_as_it_has_a_peer_of_that(
     let spec = NodeSpec { name: "new".into(), region: "r".into(), address: "-".into() };
     stage.map.apply(&Command::Add(spec)).unwrap();
     let (node, map) = (NodeId(3), Arc::new(stage.map.clone()));
-    stage
-        .processes
-        .push((node, Node::new(stage.now, node, [0; 32], map, SimDisk::blank(Dice::new(0)))));
+    stage.processes.push((
+        node,
+        Node::new(stage.now, node, [0; 32], map, SimDisk::blank(Dice::new(0)), newcomer()),
+    ));
     for is_beside in [true, false] {
         stage.node(3).set_beside_old_release(is_beside);
         stage.talk(&[3], A_WHILE);
         assert!(stage.node(3).is_ready());
         assert_eq!(stage.map.wants_showing(node), !is_beside);
+        assert_eq!(stage.marks.of(&stage.map, node).is_some(), !is_beside);
     }
 }

@@ -2,7 +2,7 @@
 
 use quietmeter_protocol::Money;
 use quietmeter_shardmap::NodeId;
-use quietmeter_store_core::limits::{HEARTBEAT, LEASE};
+use quietmeter_store_core::limits::{COVER_LEASE, HEARTBEAT, LEASE};
 use quietmeter_store_core::{Ballot, Effect, Outcome, Question, ReplicaAnswer, Request};
 
 use crate::stage::{A, B, Pid, Stage, accept, charged, prepare, proof, slot, terms};
@@ -66,6 +66,19 @@ fn a_pause_does_not_end_a_lease_without_a_record() {
 }
 
 #[test]
+fn a_pause_ends_no_lease_that_had_just_begun_nor_for_the_first_question_after_it() {
+    for ticks_first in [false, true] {
+        let mut stage = Stage::new(3, 0);
+        assert!(stage.grants(Z, A));
+        stage.now += 4 * LEASE;
+        if ticks_first {
+            stage.talk(&[Z], 0);
+        }
+        assert!(!stage.lets_recover(Z));
+    }
+}
+
+#[test]
 fn a_gateway_names_its_calls_as_soon_as_a_link_is_back() {
     let mut stage = Stage::new(3, 0);
     let mut gateway = stage.coordinator();
@@ -97,13 +110,28 @@ fn a_cover_does_not_keep_an_orphan_from_its_refund() {
     }
 }
 
+#[test]
+fn a_repeat_whose_claim_was_pinned_does_not_keep_an_orphan_from_its_refund() {
+    for is_named in [false, true] {
+        let mut stage = Stage::new(3, 0);
+        if is_named {
+            stage.name_call(Z);
+        }
+        assert!(stage.grants(Z, B));
+        stage.ask(Z, 0, prepare(1, proof(A)));
+        stage.release(Z, B);
+        stage.idle(COVER_LEASE);
+        assert_eq!(stage.lets_recover(Z), !is_named);
+    }
+}
+
 /// A look-up for the spend that ran searches that spend's epoch.
 #[test]
 fn an_orphan_that_a_later_proof_recovers_is_refunded_on_its_own_terms() {
     for holders in [[X, Y], [Y, Z], [X, Z]] {
         let mut stage = Stage::new(3, 0);
         assert!(holders.iter().all(|pid| stage.grants(*pid, A)));
-        stage.now += LEASE;
+        stage.idle(LEASE);
         let mut gateway = stage.coordinator();
         gateway.claim(stage.now, 0, slot(0), terms(B, 6, 5));
         let outcome = stage.serve(&mut gateway, &[X, Y, Z]);

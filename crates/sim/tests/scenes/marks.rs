@@ -4,7 +4,7 @@ use quietmeter_shardmap::{Command, Member, NodeId};
 use quietmeter_sim::SimDisk;
 use quietmeter_store_core::limits::MARK_INTERVAL;
 use quietmeter_store_core::reopening::{Prospect, prospect};
-use quietmeter_store_core::{Output, Question, Request};
+use quietmeter_store_core::{Output, Question, Request, Storage, Topic};
 
 use crate::stage::{A, B, Pid, SHARD, Stage, charged, proof, slot};
 
@@ -20,6 +20,14 @@ impl Stage {
         assert!(pids.iter().all(|pid| self.grants(*pid, A)));
         self.talk(&pids, MARK_INTERVAL);
         copies
+    }
+
+    /// The disk as it would be if version 0.3.0 had written it.
+    fn unmarked_backup(&mut self, pid: Pid) -> SimDisk {
+        let mut disk = self.backup(pid);
+        disk.put_note(Topic::Mark, None);
+        disk.put_note(Topic::Rejoined(SHARD), None);
+        disk
     }
 }
 
@@ -92,5 +100,35 @@ fn a_shard_with_nothing_but_earlier_copies_can_be_reopened_with_all_that_they_ho
     stage.talk(&pids, 20_000);
     for pid in pids {
         assert!(stage.votes(pid) && (1..=3).all(|number| stage.holds(pid, slot(number)).is_some()));
+    }
+}
+
+#[test]
+fn disks_that_the_last_release_has_filled_since_the_last_marks_are_true_ones() {
+    let mut stage = Stage::new(3, 0);
+    let (marks, mut pids) = (stage.marks.clone(), [X, Y, Z]);
+    for at in 0..3 {
+        pids[at] = stage.wipe(pids[at]);
+        stage.talk(&pids, A_WHILE);
+    }
+    stage.marks = marks;
+    let disks = pids.map(|pid| stage.unmarked_backup(pid));
+    let pids = [X, Y, Z].map(|pid| stage.restore(pid, &disks[pid]));
+    stage.talk(&pids, A_WHILE);
+    assert!(pids.iter().all(|pid| stage.votes(*pid)));
+}
+
+#[test]
+fn copies_from_before_an_upgrade_stay_outdated_however_often_they_start() {
+    let mut stage = Stage::new(3, 0);
+    let copies = [X, Y].map(|pid| stage.unmarked_backup(pid));
+    let upgraded = [X, Y].map(|pid| stage.restart(pid));
+    stage.talk(&[upgraded[0], upgraded[1], Z], A_WHILE);
+    stage.outdate(upgraded);
+    let mut pids = [X, Y].map(|pid| stage.restore(pid, &copies[pid]));
+    for _ in 0..2 {
+        stage.talk(&[pids[0], pids[1], Z], A_WHILE);
+        assert!(pids.iter().all(|pid| !stage.votes(*pid)));
+        pids = pids.map(|pid| stage.restart(pid));
     }
 }

@@ -69,7 +69,7 @@ fn an_old_claim_from_a_backup_cannot_be_released_over_the_winners() {
     let x = stage.restore(X, &holding_the_loser);
     stage.talk(&[x, Y, Z], A_WHILE);
     stage.release(x, B);
-    stage.now += LEASE;
+    stage.idle(LEASE);
     assert!(stage.refund(&[x, Y]).is_some());
 }
 

@@ -9,8 +9,8 @@ use quietmeter_sim::{Dice, SimDisk};
 use quietmeter_store_core::wide::WideSearch;
 use quietmeter_store_core::{
     Accepted, Ballot, Coordinator, Effect, Fetched, Key, Node, Outcome, Output, PROTOCOL_VERSION,
-    PeerMessage, Question, ReplicaAnswer, Reply, Request, Settlement, Slot, Storage, Tag, Terms,
-    Tick,
+    PeerMessage, Question, ReplicaAnswer, Reply, Request, Settlement, Slot, Storage, Tag, Tenancy,
+    Terms, Tick,
 };
 
 pub const SHARD: ShardId = ShardId(0);
@@ -29,6 +29,8 @@ pub struct Stage {
     pub copied: (usize, usize),
     /// How many audits have been answered while processes talked.
     pub audits: usize,
+    /// The processes that have been told to end.
+    pub superseded: Vec<Pid>,
     /// A process that answers its peers, but never hears their answers.
     pub deaf: Option<Pid>,
     /// While set, no page of settlements arrives.
@@ -36,6 +38,11 @@ pub struct Stage {
     /// Of the protocol between nodes.
     pub version: u16,
     dice: Dice,
+}
+
+/// A new process, at the address that the map has for every node.
+pub fn newcomer() -> Tenancy {
+    Tenancy::at("-".into())
 }
 
 pub fn slot(number: u64) -> Slot {
@@ -69,13 +76,17 @@ impl Stage {
     /// An open shard, whose seats are held by processes 0, 1, 2 and so on. Nodes beyond them are
     /// spare, and run too.
     pub fn new(replicas: u8, spares: u8) -> Self {
+        Self::with_shards(replicas, spares, 1)
+    }
+
+    pub fn with_shards(replicas: u8, spares: u8, shards: u32) -> Self {
         let spec = |n: u8| NodeSpec {
             name: format!("s{n}"),
             region: format!("r{n}"),
             address: "-".into(),
         };
         let nodes = (0..replicas).map(spec).collect();
-        let topology = Topology { nodes, replicas, shards: Some(1), round_trips: Vec::new() };
+        let topology = Topology { nodes, replicas, shards: Some(shards), round_trips: Vec::new() };
         let mut map = ShardMap::found(&topology).unwrap();
         (replicas..replicas + spares).for_each(|n| map.apply(&Command::Add(spec(n))).unwrap());
         let mut stage = Self {
@@ -85,6 +96,7 @@ impl Stage {
             processes: Vec::new(),
             copied: (0, 0),
             audits: 0,
+            superseded: Vec::new(),
             deaf: None,
             loses_pages: false,
             version: PROTOCOL_VERSION,
@@ -110,10 +122,15 @@ impl Stage {
 
     /// Starts a process and gets it its incarnation. The node's earlier processes live on, for as
     /// long as a scene lets them talk.
-    pub fn start(&mut self, node: NodeId, mut disk: SimDisk) -> Pid {
+    pub fn start(&mut self, node: NodeId, disk: SimDisk) -> Pid {
+        self.start_as(node, disk, newcomer())
+    }
+
+    pub fn start_as(&mut self, node: NodeId, mut disk: SimDisk, tenancy: Tenancy) -> Pid {
         // As in a real cluster, a batch outlasts the pause between two rounds.
         disk.batch = 25;
-        let process = Node::new(self.now, node, self.dice.seed(), Arc::new(self.map.clone()), disk);
+        let process =
+            Node::new(self.now, node, self.dice.seed(), Arc::new(self.map.clone()), disk, tenancy);
         self.processes.push((node, process));
         self.talk(&[self.processes.len() - 1], 0);
         self.processes.len() - 1
@@ -132,7 +149,8 @@ impl Stage {
     /// A clean stop, which leaves a process with no seat in its place.
     pub fn stop(&mut self, pid: Pid) -> SimDisk {
         let (map, disk) = (Arc::new(self.map.clone()), SimDisk::blank(self.dice.fork()));
-        let idle = Node::new(self.now, self.processes[pid].0, self.dice.seed(), map, disk);
+        let idle =
+            Node::new(self.now, self.processes[pid].0, self.dice.seed(), map, disk, newcomer());
         std::mem::replace(self.node(pid), idle).stop()
     }
 
@@ -180,6 +198,18 @@ impl Stage {
         self.talk_without_ledger(pids, &[], time);
     }
 
+    /// For `time`, every process runs and none is heard.
+    pub fn idle(&mut self, time: Tick) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now = end.min(self.now + 250);
+            for (_, node) in &mut self.processes {
+                node.tick(self.now);
+                node.outputs();
+            }
+        }
+    }
+
     /// As `talk`, but `cut_off` take part without hearing the ledger.
     pub fn talk_without_ledger(&mut self, pids: &[Pid], cut_off: &[Pid], time: Tick) {
         let (end, all) = (self.now + time, [pids, cut_off].concat());
@@ -206,6 +236,7 @@ impl Stage {
                         Output::Reply(_, Reply { answer: ReplicaAnswer::Audited(_), .. }) => {
                             self.audits += 1
                         }
+                        Output::Superseded => self.superseded.push(pid),
                         _ => {}
                     }
                 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use quietmeter_shardmap::NodeId;
 
-use crate::{Accepted, Ballot, Hold, Record, ReplicaAnswer, Terms};
+use crate::{Accepted, Attempt, Ballot, Hold, Record, ReplicaAnswer, Terms};
 
 #[derive(Default)]
 pub(super) struct Evidence {
@@ -29,6 +29,7 @@ impl Evidence {
                 self.holds.retain(|(node, _)| *node != from);
                 self.holds.push((from, record.hold));
             }
+            ReplicaAnswer::Yes => self.holds.retain(|(node, _)| *node != from),
             ReplicaAnswer::Promised(accepted) => {
                 self.accepted = Accepted::latest(self.accepted, *accepted)
             }
@@ -60,6 +61,14 @@ impl Evidence {
         let floor = |terms: &Terms| self.has_expired.then_some(terms.floor);
         let claims = self.claims.iter().map(|(_, terms)| *terms);
         claims.max_by_key(|terms| (floor(terms), holders(terms), Reverse(terms.epoch)))
+    }
+
+    pub fn highest_rival(&self) -> Option<Attempt> {
+        let rivals = self.holds.iter().filter_map(|(_, hold)| match hold {
+            Hold::Granted(attempt) => Some(*attempt),
+            Hold::Pinned => None,
+        });
+        rivals.max()
     }
 
     /// Whether only live rivals are in the way, none of which is known to have won. They may all be

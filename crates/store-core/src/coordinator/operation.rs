@@ -12,8 +12,8 @@ use crate::limits::{
     DEADLINE, MARK_SLACK, MAX_REPLICAS, MAX_TIES, REASK, RESEND, SETTLE_DEADLINE, SETTLE_PATIENCE,
 };
 use crate::{
-    Accepted, Ballot, Job, Outcome, Permit, Poll, Question, Record, ReplicaAnswer, Request,
-    Settlement, Slot, Tag, Terms, Tick, Unavailable, Vote, rules,
+    Accepted, Attempt, Ballot, Job, Outcome, Permit, Poll, Question, Record, ReplicaAnswer,
+    Request, Settlement, Slot, Tag, Terms, Tick, Unavailable, Vote, rules,
 };
 
 pub(super) enum Next {
@@ -58,6 +58,7 @@ pub(super) struct Operation {
     involved: [bool; MAX_REPLICAS],
     evidence: Evidence,
     setbacks: u32,
+    has_stood_fast: bool,
 }
 
 impl Operation {
@@ -79,6 +80,7 @@ impl Operation {
             involved: [false; _],
             evidence: Evidence::default(),
             setbacks: 0,
+            has_stood_fast: false,
         }
     }
 
@@ -339,6 +341,10 @@ impl Operation {
 
     /// The question cannot be carried.
     fn refused(&mut self, wire: &mut Wire) -> Next {
+        let rival = self.rival_in_deadlock();
+        if rival.is_some_and(|it| it < self.tag) && wire.now - self.begun < DEADLINE - RESEND {
+            return self.stand_fast(wire);
+        }
         self.setbacks += 1;
         let Question::Claim(terms) = self.question else { return self.recover(wire) };
         self.release(wire);
@@ -346,7 +352,7 @@ impl Operation {
             return Next::Finish(Outcome::Unavailable(Unavailable::Expired));
         }
         let patient = self.setbacks <= MAX_TIES && wire.now - self.begun < DEADLINE / 3;
-        if patient && self.evidence.is_tie(self.poll.majority()) {
+        if patient && rival.is_none() && self.evidence.is_tie(self.poll.majority()) {
             self.evidence = Evidence::default();
             self.pose(wire, Question::Claim(terms));
             return self.back_off(wire);
@@ -354,6 +360,26 @@ impl Operation {
         // The stored claim's floor may be behind the horizon while this spend's is not.
         self.evidence.note_terms(terms);
         self.recover(wire)
+    }
+
+    /// S1: the highest of the rivals, if they bar this claim with a minority each. An attempt gives
+    /// way only to a higher one, so they cannot all give up.
+    fn rival_in_deadlock(&self) -> Option<Attempt> {
+        let is_deadlock = matches!(self.question, Question::Claim(_))
+            && (self.has_stood_fast || self.poll.is_blocked_by(Vote::No))
+            && self.evidence.is_tie(self.poll.majority());
+        self.evidence.highest_rival().filter(|_| is_deadlock)
+    }
+
+    /// Keeps its grants, and soon asks again where it was refused.
+    fn stand_fast(&mut self, wire: &Wire) -> Next {
+        self.has_stood_fast = true;
+        let before = self.poll;
+        for (node, _) in before.seats().iter().filter(|(_, vote)| *vote == Vote::No) {
+            self.poll.set(*node, Vote::Unasked);
+        }
+        (self.reach, self.due) = (Reach::Everyone, wire.now + REASK);
+        Next::Wait
     }
 
     /// S4, unless S5 forbids it.

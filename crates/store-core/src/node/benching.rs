@@ -110,8 +110,18 @@ impl Replica {
                 let node = seat.member.node;
                 Some(node) == me || seat.standing == Standing::CaughtUp && !links.is_down(node)
             });
-            let is_welcome =
-                if reached < majority { could_vote.count() >= majority } else { has_waited };
+            // A peer that was out of reach before the benching, and that no voter misses, is only cut
+            // off from here. To return for its sake would undo every cover, and so stop a move (S17).
+            let benched_at = self.benching.flapping.map_or(now, |(at, _)| at);
+            let is_only_cut = |(at, seat): &(usize, &Seat)| {
+                let since = self.benching.missed_since.get(&seat.member.node);
+                seat.votes()
+                    && since.is_some_and(|since| *since <= benched_at)
+                    && listed.seats.iter().all(|voter| voter.misses >> at & 1 == 0)
+            };
+            let cut = listed.seats.iter().enumerate().filter(is_only_cut).count();
+            let is_welcome = (has_waited || reached + cut < majority)
+                && (reached >= majority || could_vote.count() >= majority);
             outlook.returns = self.role == Role::Voting && is_welcome;
         }
         (outlook, due)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Epoch, Schedule};
 use quietmeter_shardmap::{NodeId, ViewNumber};
 
 use super::io::Io;
@@ -67,13 +67,13 @@ impl Replica {
     ///
     /// Without that reading the totals could be short. Worse, an undecided record might be this
     /// replica's only sign of a spend in a later epoch, which a higher floor could then repeat.
-    pub fn tidy<S: Storage>(&mut self, io: &mut Io<S>) {
+    pub fn tidy<S: Storage>(&mut self, io: &mut Io<S>, schedule: Option<&Schedule>) {
         let horizon = self.horizon();
         if self.tidied == horizon || self.majority_read(|read| read.horizon == horizon).is_none() {
             return;
         }
         self.tidied = horizon;
-        let pruned = self.pruned.up_to(horizon, &io.storage.filed(self.id));
+        let pruned = self.pruned.up_to(horizon, &io.storage.filed(self.id), schedule);
         self.prune(io, pruned);
         let dead = self.open.iter().filter(|(_, open)| open.record.terms.floor < horizon);
         for key in dead.map(|(key, _)| *key).collect::<Vec<Key>>() {

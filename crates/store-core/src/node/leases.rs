@@ -6,15 +6,18 @@
 use super::Node;
 use super::replica::{Replica, Role};
 use crate::limits::{
-    DEADLINE, LEASE, MAX_NAMED_CALLS, MAX_SWEEPS, SWEEP_INTERVAL, SWEEP_STAGGER, SWEPT_WITHIN,
+    COVER_LEASE, DEADLINE, LEASE, MAX_NAMED_CALLS, MAX_SWEEPS, PAUSE, SWEEP_INTERVAL,
+    SWEEP_STAGGER, SWEPT_WITHIN,
 };
-use crate::{Coordinator, Key, Record, Slot, Storage, Tick};
+use crate::{Attempt, Coordinator, Key, Record, Slot, Storage, Tick};
 
 /// An undecided record.
 pub(super) struct Open {
     pub record: Record,
     /// Until when the call counts as running.
     pub lease: Tick,
+    /// The attempt whose claim brought the lease, until a heartbeat renews it.
+    pub claimant: Option<Attempt>,
     /// The sweep leaves the record alone until then, because someone has just tried to decide it.
     swept: Tick,
     /// When a coordinator last showed that the call had no settlement. A loaded or copied record
@@ -24,12 +27,12 @@ pub(super) struct Open {
 
 impl Open {
     pub fn leased(record: Record, until: Tick) -> Self {
-        Self { record, lease: until, swept: 0, heard: None }
+        Self { record, lease: until, claimant: None, swept: 0, heard: None }
     }
 
     /// For a record that a ballot has brought.
     pub fn being_decided(record: Record, now: Tick) -> Self {
-        Self { record, lease: 0, swept: now + DEADLINE, heard: None }
+        Self { record, lease: 0, claimant: None, swept: now + DEADLINE, heard: None }
     }
 
     /// S16: whether the call may have ended before the window that a reopening allows for sweeps.
@@ -39,12 +42,20 @@ impl Open {
 }
 
 impl<S: Storage> Node<S> {
+    /// Comes before any input. A node that is long overdue was paused, and may have heartbeats yet
+    /// to read.
+    pub(super) fn set_time(&mut self, now: Tick) {
+        if now >= std::mem::replace(&mut self.io.now, now).max(self.due) + PAUSE {
+            self.replicas.values_mut().for_each(|replica| replica.renew_leases(now));
+        }
+    }
+
     pub(super) fn on_heartbeat(&mut self, running: Vec<Slot>) {
         let now = self.io.now;
         for Slot { shard, key } in running {
             let Some(replica) = self.replicas.get_mut(&shard) else { continue };
             if let Some(open) = replica.open.get_mut(&key) {
-                open.lease = now + LEASE;
+                (open.lease, open.claimant) = (now + LEASE, None);
                 if open.record.accepted.is_none() {
                     open.heard = Some(now);
                 }
@@ -63,12 +74,20 @@ impl Replica {
         self.named.get(&key).copied().unwrap_or(0)
     }
 
+    /// For an attempt that has given up too late to take its claim back. Its lease would keep the
+    /// orphan that it ran into from its refund.
+    pub fn end_lease(&mut self, now: Tick, key: Key, attempt: Attempt) {
+        let until = self.named_until(key).max(now + COVER_LEASE);
+        if let Some(open) = self.open.get_mut(&key).filter(|open| open.claimant == Some(attempt)) {
+            open.lease = open.lease.min(until);
+        }
+    }
+
     pub fn has_leases(&self) -> bool {
         !self.open.is_empty() || !self.named.is_empty()
     }
 
-    /// For a node that was paused, and may have heartbeats yet to read.
-    pub fn renew_leases(&mut self, now: Tick) {
+    fn renew_leases(&mut self, now: Tick) {
         let leases = self.open.values_mut().map(|open| &mut open.lease);
         leases.chain(self.named.values_mut()).for_each(|lease| *lease = now + LEASE);
     }

@@ -26,7 +26,7 @@ pub(super) struct Marking {
 impl<S: Storage> Node<S> {
     /// The ledger's answer to a report of `member`.
     pub fn on_mark(&mut self, now: Tick, member: Member, latest: Option<DiskMark>) {
-        self.io.now = now;
+        self.set_time(now);
         match self.identity {
             Identity::Checking(own) if own == member => {
                 self.judge_disk(latest);
@@ -44,13 +44,24 @@ impl<S: Storage> Node<S> {
         self.settle_down();
     }
 
+    /// Version 0.3.0 notes neither marks nor rejoins, and may have run since this node's last mark.
+    /// Its views show that, until this release writes its own over them.
+    pub(super) fn date_earlier_rejoins(&mut self) {
+        for replica in self.replicas.values().filter(|it| it.progress.whole_since.is_some()) {
+            if self.io.rejoined(replica.id).is_none() {
+                let view = self.io.last_view(replica.id);
+                self.io.note_rejoin(replica.id, view.map_or(0, |view| view.number));
+            }
+        }
+    }
+
     /// Nothing is erased, since this may be the best disk that a shard has left.
     fn judge_disk(&mut self, latest: Option<DiskMark>) {
         let overtaken = latest.filter(|latest| self.io.disk_mark() < Some(*latest));
         let mut was_whole = false;
         for replica in self.replicas.values_mut() {
             // A process may have rejoined here, and ended before it could mark the disk.
-            let rejoined = self.io.rejoined(replica.id);
+            let rejoined = self.io.rejoined(replica.id).unwrap_or(0);
             replica.is_outdated = overtaken.is_some_and(|latest| rejoined <= latest.incarnation);
             was_whole |= replica.is_outdated && replica.progress.whole_since.is_some();
         }
@@ -104,6 +115,8 @@ impl<S: Storage> Node<S> {
                 .values()
                 .all(|it| it.view.seat_of(self.io.me).is_none() || it.role == Role::Voting)
                 && !self.map.is_restoring()
+                // Until then version 0.2.0 may come back, and nothing would date its disk.
+                && self.map.node(self.io.me).is_some_and(|node| node.heeds_benching)
         };
         (has_news && (is_latest || made > 0)) || (made == 0 && has_caught_up())
     }

@@ -9,9 +9,10 @@ use quietmeter_shardmap::{Command, Member, Outlook, ShardMap, Standing};
 pub(super) use self::notes::Stop;
 use super::marking::Marking;
 use super::replica::{Replica, Role};
+use super::tenancy::Right;
 use super::{Node, Output};
-use crate::limits::{MAX_RESTART_DELAY, REPORT_DELAY, REPORT_INTERVAL};
-use crate::{Damaged, Saved, Storage, Tick};
+use crate::limits::{REPORT_DELAY, REPORT_INTERVAL};
+use crate::{Saved, Storage, Tick};
 
 #[derive(Clone, Copy)]
 pub(super) enum Identity {
@@ -30,7 +31,7 @@ impl<S: Storage> Node<S> {
 
     pub fn on_map(&mut self, now: Tick, map: Arc<ShardMap>) {
         if map.version() > self.map.version() {
-            self.io.now = now;
+            self.set_time(now);
             // A restored ledger may lack this node, or give its number to another.
             let name = |map: &ShardMap| map.node(self.io.me).map(|node| node.spec.name.clone());
             if name(&map) != name(&self.map) {
@@ -49,9 +50,11 @@ impl<S: Storage> Node<S> {
         match self.identity {
             Identity::Starting(nonce) => match self.map.started(id, nonce) {
                 Some(member) => {
+                    self.tenancy.hold(member.incarnation);
                     (self.identity, self.marking) =
                         (Identity::Checking(member), Marking::default());
                 }
+                None if self.right() == Right::Replaced => self.end(),
                 // Another process has run since, so this disk may be a copy that lacks its votes.
                 None => drop(self.stop.take_if(|stop| newest != Some(stop.incarnation))),
             },
@@ -94,33 +97,14 @@ impl<S: Storage> Node<S> {
         self.due = now;
     }
 
+    fn right(&self) -> Right {
+        let listed = self.map.node(self.io.me);
+        listed.map_or(Right::Waits, |listed| self.tenancy.right(listed, self.last_seen))
+    }
+
     fn end(&mut self) {
         self.identity = Identity::Superseded;
         self.io.send(Output::Superseded);
-    }
-
-    /// For damage that scrubbing finds.
-    pub fn on_damage(&mut self, now: Tick, damaged: Damaged) {
-        self.io.now = now;
-        self.repair(damaged);
-    }
-
-    /// S9: the node has lost what it once acknowledged, so it carries on as a new incarnation.
-    pub(super) fn repair(&mut self, damaged: Damaged) {
-        self.io.send(Output::Damaged(damaged));
-        // Note the loss first, or a crash could leave a source with a hole in it.
-        if let Some(replica) = self.replicas.get_mut(&damaged.shard) {
-            replica.note_hole(&mut self.io, damaged.epoch);
-        }
-        self.io.write().discard(damaged.shard, damaged.epoch);
-        if let Identity::Started(_) = self.identity {
-            let quiet = self.io.now > self.report_due + 10 * MAX_RESTART_DELAY;
-            let delay = if quiet { 0 } else { self.restart_delay };
-            self.restart_delay = (2 * delay).clamp(REPORT_INTERVAL, MAX_RESTART_DELAY);
-            self.report_due = self.io.now + delay;
-            self.identity = Identity::Starting(self.io.draw());
-            self.follow_map();
-        }
     }
 
     /// Tells the ledger whatever the map does not show yet, and returns when to come back.
@@ -154,7 +138,7 @@ impl<S: Storage> Node<S> {
             // If a peer has passed on a newer view, the ledger is about to bring it too.
             let listed = self.map.shard(id).filter(|it| it.view_number == replica.view.view_number);
             let Some(listed) = listed.filter(|it| self.map.may_bench(it)) else { continue };
-            let Some(seat) = listed.seat_of(member.node) else { continue };
+            let Some(seat) = replica.seat.and(listed.seat_of(member.node)) else { continue };
             let (outlook, changes) = replica.outlook(self.io.now, listed, &self.coordinator);
             due = due.min(changes);
             if outlook
@@ -173,6 +157,7 @@ impl<S: Storage> Node<S> {
         let member = match self.identity {
             Identity::Started(member) => member,
             Identity::Checking(_) | Identity::Superseded => return Vec::new(),
+            Identity::Starting(_) if self.right() != Right::Starts => return Vec::new(),
             Identity::Starting(nonce) => {
                 let after = self.map.node(node).map_or(0, |entry| entry.incarnation);
                 return vec![match self.map.wants_showing(node) {

@@ -11,22 +11,26 @@ mod marking;
 mod membership;
 mod peers;
 mod pull;
+mod repair;
 mod replica;
 mod round;
 mod searching;
 mod source;
+mod tenancy;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quietmeter_shardmap::{Command, MarkReport, NodeId, ShardId, ShardMap};
+use quietmeter_protocol::Schedule;
+use quietmeter_shardmap::{Command, Incarnation, MarkReport, NodeId, ShardId, ShardMap};
 
 use self::admission::Admission;
 use self::io::{Asker, Io};
 use self::marking::Marking;
 use self::membership::{Identity, Stop};
 use self::replica::{Replica, Role};
-use crate::limits::{PAUSE, PULL_BUSY, PULL_IDLE, REASK, REPLICAS_PER_TICK, SWEEP_INTERVAL};
+pub use self::tenancy::Tenancy;
+use crate::limits::{PULL_BUSY, PULL_IDLE, REASK, REPLICAS_PER_TICK, SWEEP_INTERVAL};
 use crate::reopening::Inspection;
 use crate::wide::{Searches, WideSearch};
 use crate::{
@@ -64,6 +68,9 @@ pub enum Output {
 pub struct Node<S> {
     io: Io<S>,
     identity: Identity,
+    tenancy: Tenancy,
+    /// The latest version of the map in which an earlier process on this disk had the name.
+    last_seen: Option<Incarnation>,
     /// The last clean stop, for as long as no other start can have come between it and this one (S14).
     stop: Option<Stop>,
     marking: Marking,
@@ -76,27 +83,40 @@ pub struct Node<S> {
     /// When the replicas next need attention, and when they were last swept.
     due: Tick,
     swept: Tick,
-    /// Whether any replica had a lease then, so that the next sweep was due soon.
-    had_leases: bool,
     /// In all replicas.
     named_calls: usize,
     reported: Vec<Command>,
     reported_at: Tick,
     report_due: Tick,
+    /// When this process last asked to start again after damage, and how long it will wait next time.
+    restarted_at: Option<Tick>,
     restart_delay: Tick,
+    /// When it will ask, if it has found damage since.
+    restart_due: Option<Tick>,
+    /// `None` until the ledger has told it.
+    schedule: Option<Schedule>,
     is_beside_old_release: bool,
 }
 
 impl<S: Storage> Node<S> {
     /// `seed` must be fresh.
-    pub fn new(now: Tick, id: NodeId, seed: [u8; 32], map: Arc<ShardMap>, storage: S) -> Self {
+    pub fn new(
+        now: Tick,
+        id: NodeId,
+        seed: [u8; 32],
+        map: Arc<ShardMap>,
+        storage: S,
+        mut tenancy: Tenancy,
+    ) -> Self {
         let mut io = Io::new(now, id, seed, storage);
         let replicas = io.storage.load().into_iter().filter_map(|(shard, saved)| {
             Some((shard, Replica::new(now, shard, map.shard(shard)?.clone(), saved)))
         });
         let mut node = Self {
             replicas: replicas.collect(),
-            identity: Identity::Starting(io.draw()),
+            identity: Identity::Starting(tenancy.ask(io.draw())),
+            tenancy,
+            last_seen: io.last_seen(),
             stop: io.last_stop(),
             marking: Marking::default(),
             coordinator: Coordinator::new(io.seed(), map.clone()),
@@ -106,14 +126,17 @@ impl<S: Storage> Node<S> {
             searches: Searches::new(),
             due: now,
             swept: now,
-            had_leases: false,
             named_calls: 0,
             reported: Vec::new(),
             reported_at: now,
             report_due: now,
+            restarted_at: None,
             restart_delay: 0,
+            restart_due: None,
+            schedule: None,
             is_beside_old_release: false,
         };
+        node.date_earlier_rejoins();
         // The last process may have died between an import and dropping what that settled.
         while let Err(damaged) =
             node.replicas.values_mut().try_for_each(|r| r.drop_settled(&mut node.io))
@@ -127,7 +150,7 @@ impl<S: Storage> Node<S> {
 
     /// The round trip to a peer in milliseconds, or `None` while its link is down.
     pub fn on_link(&mut self, now: Tick, node: NodeId, round_trip: Option<Tick>) {
-        self.io.now = now;
+        self.set_time(now);
         if round_trip.is_some() && self.coordinator.is_down(node) {
             self.replicas.values_mut().for_each(|replica| replica.on_link_up(now, node));
             self.due = now;
@@ -140,7 +163,7 @@ impl<S: Storage> Node<S> {
     }
 
     pub fn on_peer(&mut self, now: Tick, from: NodeId, message: PeerMessage) {
-        self.io.now = now;
+        self.set_time(now);
         if self.believes(from, &message) {
             self.hear(from, message);
         } else if let PeerMessage::Fetch { tag, shard, .. } = message {
@@ -166,7 +189,7 @@ impl<S: Storage> Node<S> {
 
     /// Cheap when nothing is due.
     pub fn tick(&mut self, now: Tick) {
-        self.io.now = now;
+        self.set_time(now);
         if now >= self.next_tick() {
             self.coordinator.tick(now);
             self.settle_down();
@@ -184,13 +207,23 @@ impl<S: Storage> Node<S> {
     }
 
     pub fn synced(&mut self, now: Tick, barrier: Barrier) {
-        self.io.now = now;
+        self.set_time(now);
         self.io.synced(barrier);
         self.settle_down();
     }
 
     pub fn outputs(&mut self) -> std::vec::Drain<'_, Output> {
         self.io.outputs.drain(..)
+    }
+
+    /// For the node that follows this one in the same process.
+    pub fn tenancy(&self) -> &Tenancy {
+        &self.tenancy
+    }
+
+    /// The generations' first epochs. Until they are known, no pruned epochs are added together.
+    pub fn on_schedule(&mut self, schedule: Schedule) {
+        self.schedule = Some(schedule);
     }
 
     pub fn open_records(&self) -> usize {
@@ -385,15 +418,11 @@ impl<S: Storage> Node<S> {
     fn attend(&mut self) -> Result<(), Damaged> {
         let (now, announced) = (self.io.now, self.map.announced_horizon());
         let sweeps = now >= self.swept + SWEEP_INTERVAL;
-        let paused = self.had_leases && now >= self.swept + PAUSE;
         if sweeps {
             self.swept = now;
         }
-        let mut due = Tick::MAX;
+        let mut due = self.restart_if_due();
         for (&shard, replica) in &mut self.replicas {
-            if paused {
-                replica.renew_leases(now);
-            }
             if sweeps {
                 replica.sweep(now, &mut self.coordinator);
                 let listed = self.map.shard(shard).and_then(|view| view.seat_of(self.io.me));
@@ -405,7 +434,7 @@ impl<S: Storage> Node<S> {
             if !replica.open.is_empty() || announced > replica.tidied {
                 replica.hasten(now + PULL_BUSY);
             }
-            replica.tidy(&mut self.io);
+            replica.tidy(&mut self.io, self.schedule.as_ref());
             replica.advance_audits(&mut self.io, &mut self.coordinator)?;
             if !replica.audits.is_empty() {
                 due = due.min(now + REASK);
@@ -414,7 +443,6 @@ impl<S: Storage> Node<S> {
         }
         self.admission.open_records = self.open_records();
         self.named_calls = self.replicas.values().map(|replica| replica.named.len()).sum();
-        self.had_leases = self.replicas.values().any(Replica::has_leases);
         self.due = due
             .min(self.report())
             .min(self.mark())

@@ -37,6 +37,8 @@ pub(super) struct Replica {
     pub progress: Progress,
     /// A later disk of this node has been marked, and this one has not rejoined since (S18).
     pub is_outdated: bool,
+    /// The incarnation that has found damage here. No view gives it a seat.
+    pub barred: Option<Member>,
     pub pruned: Pruned,
     /// Like `progress.cursors`, but to the very settlement. On a disk they would show the order (O3).
     pub exact: BTreeMap<(NodeId, Epoch), Totals>,
@@ -68,6 +70,7 @@ impl Replica {
             role: Role::Outside,
             progress,
             is_outdated: false,
+            barred: None,
             pruned,
             exact: BTreeMap::new(),
             open: open.collect(),
@@ -108,6 +111,7 @@ impl Replica {
     /// S7: takes in a view from the ledger or a peer. Views only rise. The next process will be given
     /// a higher one than any before it, so one is written down only for a restored ledger (S15).
     pub fn adopt<S: Storage>(&mut self, io: &mut Io<S>, me: Option<Member>, view: &Shard) {
+        let me = me.filter(|me| Some(*me) != self.barred);
         let (horizon, open) = (self.view.horizon.max(view.horizon), self.view.open || view.open);
         let changed = view.view_number > self.view.view_number && io.can_note(me, view);
         if changed {
@@ -160,8 +164,9 @@ impl Replica {
         assert!(self.role == Role::Rejoining, "only a rejoin makes a disk whole (S9)");
         self.progress.whole_since = self.seat.map(|seat| seat.seated);
         self.progress.holes.clear();
-        io.write().put_progress(self.id, &self.progress);
+        // In this order, since a whole disk with no such note is taken for an earlier release's.
         io.note_rejoin(self.id, self.seat.map_or(0, |seat| seat.member.incarnation));
+        io.write().put_progress(self.id, &self.progress);
         (self.role, self.is_outdated) = (role, false);
     }
 
@@ -196,7 +201,7 @@ impl Replica {
                 Question::Claim(_) => Open::leased(record, io.now + LEASE),
                 _ => Open::being_decided(record, io.now),
             };
-            fresh.heard = Some(io.now);
+            (fresh.heard, fresh.claimant) = (Some(io.now), Some(tag));
             self.put(io, key, fresh);
         }
         Ok(answer)
@@ -215,6 +220,8 @@ impl Replica {
     pub fn release<S: Storage>(&mut self, io: &mut Io<S>, key: Key, attempt: Attempt) {
         if self.open.get(&key).is_some_and(|open| open.record.is_granted_to(attempt)) {
             self.remove(io, key);
+        } else {
+            self.end_lease(io.now, key, attempt);
         }
     }
 

@@ -10,7 +10,7 @@ use crate::{Question, ReplicaAnswer, Reply, Request, Slot, Storage, Tag, Tick};
 impl<S: Storage> Node<S> {
     /// Takes a request from a gateway or an operator.
     pub fn on_request(&mut self, now: Tick, caller: Caller, request: Request) {
-        self.io.now = now;
+        self.set_time(now);
         let request = match request {
             Request::Ask { tag, slot, question } => {
                 return self.ask_or_search(slot, Waiter { caller, tag, question });
@@ -29,7 +29,7 @@ impl<S: Storage> Node<S> {
         took: Duration,
         findings: Option<S::Findings>,
     ) {
-        self.io.now = now;
+        self.set_time(now);
         let Pending { waiters, mark, .. } = self.searches.end(now, search, took);
         // A look-up needs no proof, so look-ups could cheaply push out what claims have found.
         if let Some(findings) = findings.as_ref().filter(|_| search.queue == Queue::Claims) {

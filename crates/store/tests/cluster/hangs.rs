@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 
 use crate::support::calls::{Load, fresh_claim, money, pay_many};
 use crate::support::device::{Device, SERVING_THREAD, SYNCING_THREAD};
-use crate::support::{Cluster, Plan};
+use crate::support::{Cluster, Plan, Running};
 
 /// The last node is far away, so gateways rely on the first two.
 async fn start() -> Cluster {
@@ -122,4 +122,20 @@ async fn a_node_whose_disks_thread_hangs_is_covered_and_another_can_restart_besi
     drop(hung);
     cluster.until_caught_up().await;
     history.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_sync_hangs_still_ends_when_it_is_told_to() {
+    for (thread, millis) in [(SERVING_THREAD, 0), (SYNCING_THREAD, 10)] {
+        let mut cluster = start().await;
+        cluster.devices[0].state().log_sync_takes = Duration::from_millis(millis);
+        let load = Load::start(&cluster.gateway().await);
+        let _hung = cluster.devices[0].hang(thread).await;
+        load.finish().await;
+        let task = cluster.stores[0].running.take().map(|Running { task, .. }| task).unwrap();
+        tokio::time::pause();
+        let ended = tokio::time::timeout(Duration::from_secs(61), task).await;
+        tokio::time::resume();
+        assert!(ended.unwrap().unwrap().unwrap_err().to_string().contains("the disk hangs"));
+    }
 }

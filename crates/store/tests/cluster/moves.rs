@@ -26,7 +26,7 @@ async fn every_node_is_swapped_for_a_new_one_and_audits_stay_exact() {
                 (2000, history.charged())
             );
             assert!(audit.charged() >= std::mem::replace(&mut audited, audit.charged()));
-            cluster.has_left(old)
+            cluster.seats(old) == 0
         })
         .await;
         cluster.until_caught_up().await;

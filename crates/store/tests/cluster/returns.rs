@@ -4,14 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quietmeter_protocol::DeploymentId;
-use quietmeter_shardmap::{Command, MarkReport, Member, Node, NodeId, Shard, ShardId};
+use quietmeter_shardmap::{Command, MarkReport, Member, Node, NodeId, NodeSpec, Shard, ShardId};
 use quietmeter_store_client::{StoreClient, inspect};
 use quietmeter_testkit::{copy_dir, free_address, until};
 use quietmeter_transport::Role;
 
 use crate::support::calls::{History, Load, fresh_claim, pay_many};
-use crate::support::{Cluster, Plan};
+use crate::support::{Cluster, Plan, Running};
 
 /// Under load, stops each node in turn, lets `harm` at its directory, and starts it again.
 async fn harm_each_in_turn(cluster: &mut Cluster, harm: impl Fn(&Path)) -> History {
@@ -223,6 +222,47 @@ async fn an_old_process_ends_when_a_new_one_takes_its_name() {
     assert!(error.is::<quietmeter_store::Superseded>());
 }
 
+/// Starts store-0 on an empty disk at a new address, and gives that to the ledger.
+async fn replace_first(cluster: &Cluster) -> Running {
+    let (mut config, address) = (cluster.config(0), free_address());
+    (config.listen, config.address) = (address.clone(), address.clone());
+    config.data_dir.set_extension("second");
+    let mut new = Cluster::run(config);
+    let spec = NodeSpec { address, ..cluster.stores[0].spec.clone() };
+    cluster.ledger.change_map(Command::Add(spec)).await.unwrap();
+    new.ready.wait_for(|ready| *ready).await.unwrap();
+    new
+}
+
+async fn assert_gives_way(old: Running, new: Running) {
+    tokio::select! {
+        end = old.task => assert!(end.unwrap().unwrap_err().is::<quietmeter_store::Superseded>()),
+        end = new.task => panic!("the replacement has ended: {end:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_replaced_machine_that_boots_again_leaves_the_name_to_its_replacement() {
+    let mut cluster = Cluster::start(Plan::default()).await;
+    cluster.stop_store(0).await;
+    let new = replace_first(&cluster).await;
+    assert_gives_way(Cluster::run(cluster.config(0)), new).await;
+}
+
+#[tokio::test]
+async fn a_replaced_process_whose_disk_comes_back_leaves_the_name_to_its_replacement() {
+    let plan = Plan { epoch: Duration::from_millis(500), lifetime: 9999, ..Plan::default() };
+    let mut cluster = Cluster::start(plan).await;
+    let point_at = mount_first(&mut cluster).await;
+    let load = Load::start(&cluster.gateway().await);
+    point_at("file");
+    until("its disk has failed", async || !cluster.is_ready(0)).await;
+    load.finish().await;
+    let new = replace_first(&cluster).await;
+    point_at("volume");
+    assert_gives_way(cluster.stores[0].running.take().unwrap(), new).await;
+}
+
 #[tokio::test]
 async fn a_node_refuses_the_directory_of_another_node_or_deployment() {
     let mut cluster = Cluster::start(Plan::default()).await;
@@ -230,7 +270,7 @@ async fn a_node_refuses_the_directory_of_another_node_or_deployment() {
     cluster.stop_store(1).await;
     let (mut swapped, mut foreign) = (cluster.config(0), cluster.config(1));
     swapped.data_dir = cluster.data_dir(1);
-    foreign.deployment = DeploymentId([9; 32]);
+    foreign.deployment.refund_key = [9; 32];
     for config in [swapped, foreign] {
         let error = Cluster::run(config).task.await.unwrap().unwrap_err();
         assert!(format!("{error:#}").contains("holds the records of store-1"), "{error:#}");
@@ -253,30 +293,35 @@ async fn a_node_whose_disk_fails_rejoins_by_itself() {
     history.check(&cluster).await;
 }
 
+/// Makes store-0's directory a link. The result points it at its `volume`, or at a `file`.
+async fn mount_first(cluster: &mut Cluster) -> impl Fn(&str) + use<> {
+    let dir = cluster.data_dir(0);
+    cluster.stop_store(0).await;
+    fs::rename(&dir, dir.with_extension("volume")).unwrap();
+    fs::write(dir.with_extension("file"), "").unwrap();
+    let point_at = move |target: &str| {
+        std::os::unix::fs::symlink(dir.with_extension(target), dir.with_extension("next")).unwrap();
+        fs::rename(dir.with_extension("next"), &dir).unwrap();
+    };
+    point_at("volume");
+    cluster.start_store(0);
+    cluster.until_caught_up().await;
+    point_at
+}
+
 #[tokio::test]
 async fn a_node_outwaits_a_directory_that_cannot_be_opened() {
     let plan = Plan { epoch: Duration::from_millis(500), lifetime: 9999, ..Plan::default() };
     let mut cluster = Cluster::start(plan).await;
-    let (dir, volume) = (cluster.data_dir(0), cluster.data_dir(0).with_extension("volume"));
-    let point_at = |target: &Path| {
-        std::os::unix::fs::symlink(target, dir.with_extension("next")).unwrap();
-        fs::rename(dir.with_extension("next"), &dir).unwrap();
-    };
-    cluster.stop_store(0).await;
-    fs::rename(&dir, &volume).unwrap();
-    point_at(&volume);
-    cluster.start_store(0);
-    cluster.until_caught_up().await;
-
+    let point_at = mount_first(&mut cluster).await;
     let load = Load::start(&cluster.gateway().await);
-    fs::write(dir.with_extension("file"), "").unwrap();
-    point_at(&dir.with_extension("file"));
+    point_at("file");
     let is_benched = |(_, shard): (_, &Shard)| !shard.is_active(NodeId(0));
     until("it has been away for long enough to be benched", async || {
         !cluster.is_ready(0) && cluster.maps.borrow().shards().all(is_benched)
     })
     .await;
-    point_at(&volume);
+    point_at("volume");
     cluster.until_caught_up().await;
     load.finish().await.check(&cluster).await;
 }

@@ -50,9 +50,24 @@ impl<S: Storage> Io<S> {
         self.put_note(Topic::Mark, mark);
     }
 
-    /// The last process that finished a rejoin of the shard on this disk, or 0.
-    pub fn rejoined(&self, shard: ShardId) -> Incarnation {
-        self.note(Topic::Rejoined(shard)).unwrap_or(0)
+    /// The last process that finished a rejoin of the shard on this disk.
+    pub fn rejoined(&self, shard: ShardId) -> Option<Incarnation> {
+        self.note(Topic::Rejoined(shard))
+    }
+
+    /// The last view of the shard that named a process on this disk.
+    pub fn last_view(&self, shard: ShardId) -> Option<NamedView> {
+        self.note(Topic::View(shard))
+    }
+
+    /// The latest version of the map in which a process on this disk is known to have had the name.
+    pub fn last_seen(&self) -> Option<Incarnation> {
+        let views = self.storage.notes().keys().filter_map(|topic| match topic {
+            Topic::View(shard) => Some(self.last_view(*shard)?.number),
+            _ => None,
+        });
+        let stop = self.last_stop().map(|stop| stop.incarnation);
+        views.chain(stop).chain(self.disk_mark().map(|mark| mark.incarnation)).max()
     }
 
     pub fn note_rejoin(&mut self, shard: ShardId, incarnation: Incarnation) {
@@ -129,7 +144,7 @@ impl<S: Storage> Node<S> {
         let Cluster { epoch, roster } = self.io.note(Topic::Cluster).unwrap_or_default();
         let viewless = self.map.shards().filter(|(_, shard)| !shard.has_view());
         let holdings = viewless.filter_map(|(shard, _)| {
-            let view: Option<NamedView> = self.io.note(Topic::View(shard));
+            let view = self.io.last_view(shard);
             let replica = self.replicas.get(&shard);
             let whole_since = replica.and_then(|replica| replica.progress.whole_since);
             let horizon = replica.map_or(0, |replica| replica.horizon());

@@ -106,6 +106,7 @@ pub struct Cluster {
     pub maps: watch::Receiver<Arc<ShardMap>>,
     ledger_nodes: Vec<Running>,
     ledger_peers: Vec<Peer>,
+    deployment: Deployment,
     scrub_interval: Duration,
     epochs_ahead: u32,
     dir: TempDir,
@@ -158,6 +159,7 @@ impl Cluster {
             maps,
             ledger_nodes,
             ledger_peers,
+            deployment: deployment(&plan),
             scrub_interval,
             epochs_ahead: plan.epochs_ahead,
             dir,
@@ -182,7 +184,8 @@ impl Cluster {
             ledger: LedgerClient::new(credentials.clone(), self.ledger_peers.clone()),
             credentials,
             listen: self.stores[index].listen.clone(),
-            deployment: deployment(&Plan::default()).id(),
+            address: spec.address.clone(),
+            deployment: self.deployment.clone(),
             data_dir: self.data_dir(index),
             scrub_interval: self.scrub_interval,
         }
@@ -257,12 +260,6 @@ impl Cluster {
                 && self.maps.borrow().shards().all(|(_, shard)| shard.is_caught_up())
         })
         .await;
-    }
-
-    /// `index` holds no seat, and each seat votes.
-    pub fn has_left(&self, index: usize) -> bool {
-        let map = self.maps.borrow().clone();
-        self.seats(index) == 0 && map.shards().flat_map(|(_, it)| &it.seats).all(|it| it.votes())
     }
 
     pub async fn gateway(&self) -> StoreClient {
