@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 use crate::local::Program;
-use crate::{demo, dev, node, operator, output, process};
+use crate::{demo, dev, log, node, operator, output, process};
 
 /// Anonymous prepaid credit for metered APIs.
 #[derive(Parser)]
@@ -67,15 +67,14 @@ const SUPERSEDED: u8 = 78;
 
 /// Prints a failure with its causes.
 pub fn exit_code(outcome: Result<()>) -> ExitCode {
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            output::note(format_args!("error: {}", output::explain(&error)));
-            if error.is::<quietmeter_store::Superseded>() {
-                SUPERSEDED.into()
-            } else {
-                ExitCode::FAILURE
-            }
-        }
+    let code = match &outcome {
+        Ok(()) => 0,
+        Err(error) if error.is::<quietmeter_store::Superseded>() => SUPERSEDED,
+        Err(_) => 1,
+    };
+    log::finish(move || std::process::exit(code.into()));
+    if let Err(error) = outcome {
+        output::note(format_args!("error: {}", output::explain(&error)));
     }
+    code.into()
 }

@@ -7,6 +7,7 @@ mod demo;
 mod dev;
 pub mod fetch;
 pub mod local;
+mod log;
 mod node;
 pub mod operator;
 mod output;

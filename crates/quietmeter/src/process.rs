@@ -38,6 +38,7 @@ pub fn stop_signal() -> io::Result<CancellationToken> {
 pub fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        crate::log::finish(|| std::process::abort());
         report(panic);
         std::process::abort()
     }));

@@ -1,6 +1,7 @@
 //! `quietmeter wallet`. Results go to stdout, and progress to stderr.
 
 mod call;
+mod news;
 mod proxy;
 mod show;
 
@@ -13,6 +14,7 @@ use anyhow::Context;
 use quietmeter_protocol::{AmountError, DeploymentId, Money, Payee, Provider};
 
 use self::call::{CallArgs, RequestArgs};
+use self::news::say;
 use self::proxy::ServeArgs;
 use self::show::{show_balance, show_entry, show_prices, show_status};
 use crate::{Error, Options, Setup, Wallet, WhichPayout};
@@ -214,10 +216,6 @@ impl LimitArgs {
             ..options
         }
     }
-}
-
-fn say(news: &str) {
-    let _ = writeln!(io::stderr(), "{news}");
 }
 
 fn print(result: impl std::fmt::Display) -> anyhow::Result<()> {

@@ -113,6 +113,8 @@ impl Admin {
             "/readyz" => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()),
             "/metrics" => {
                 metrics::gauge!("quietmeter_ready").set(u8::from(is_ready));
+                metrics::counter!("quietmeter_dropped_log_lines_total")
+                    .absolute(crate::log::dropped_lines() as u64);
                 let cpu = process::cpu_time().as_secs_f64();
                 let name = "process_cpu_seconds_total";
                 let others = self.metrics.render();

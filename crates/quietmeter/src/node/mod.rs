@@ -14,9 +14,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::Bundle;
 use tokio::sync::watch;
-use tracing_subscriber::EnvFilter;
 
-use crate::process;
+use crate::{log, process};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +35,7 @@ pub async fn run(args: Args) -> Result<()> {
     let stop = process::stop_signal()?;
     let bundle = Bundle::open(&args.bundle)?;
     let _pid_file = args.pid_file.as_deref().map(hold_pid_file).transpose()?;
-    start_logging()?;
+    log::start()?;
     let (ready, readiness) = watch::channel(false);
     let node = &bundle.settings.node;
     let (role, listen) = (node.role, node.admin.listen_privately(node.private_bind));
@@ -63,14 +62,4 @@ fn hold_pid_file(path: &Path) -> Result<File> {
     file.rewind()?;
     file.write_all(format!("{}\n", std::process::id()).as_bytes())?;
     Ok(file)
-}
-
-/// JSON lines on standard error. Libraries stay silent unless `QUIETMETER_LOG` asks for them, because
-/// only this project's own lines are known to keep to P1.
-fn start_logging() -> Result<()> {
-    let wanted = std::env::var("QUIETMETER_LOG").unwrap_or_else(|_| "quietmeter=info".into());
-    let filter = EnvFilter::try_new(wanted).context("QUIETMETER_LOG is not a log filter")?;
-    let lines = tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter);
-    lines.with_writer(std::io::stderr).log_internal_errors(false).init();
-    Ok(())
 }

@@ -57,7 +57,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     process::forbid_core_files()?;
     let stop = process::stop_signal()?;
-    super::start_logging()?;
+    crate::log::start()?;
     let (ready, mut readiness) = watch::channel(false);
     if let Some(address) = &args.admin {
         admin::start(address, NodeRole::Relay, "", readiness.clone(), stop.clone()).await?;

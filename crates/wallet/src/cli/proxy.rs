@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use tokio::process::Command;
 
+use super::news::Queued;
 use super::{print, say, upkeep};
 use crate::unix::{Signals, Witness, allow_huge_pages, nth_signal};
 use crate::{Access, Proxy, Wallet};
@@ -32,6 +33,7 @@ pub(super) struct ServeArgs {
 
 impl ServeArgs {
     pub async fn serve(self, wallet: Wallet) -> anyhow::Result<()> {
+        let _news = Queued::start();
         let token = self.token_file.as_deref().map(token_in).transpose()?;
         let access = Access { origins: self.allow_origin, token, remote: self.allow_remote };
         let (proxy, url) = listen(wallet, &self.listen, &access).await?;
@@ -81,7 +83,7 @@ async fn listen(wallet: Wallet, address: &str, access: &Access) -> anyhow::Resul
 
 /// Returns the command's exit status, as a shell would give it.
 pub(super) async fn run(wallet: Wallet, words: &[OsString]) -> anyhow::Result<i32> {
-    let token = new_token();
+    let (token, _news) = (new_token(), Queued::start());
     let access = Access { token: Some(token.clone()), ..Access::default() };
     let (mut proxy, url) = listen(wallet.clone(), "127.0.0.1:0", &access).await?;
     // Many clients send no key, such as Ethereum's.
