@@ -93,7 +93,11 @@ pub fn runtime() -> io::Result<Runtime> {
     // Verdicts, claims and settlements come from other threads. By default they would get one turn in
     // 31, and new requests would starve the calls that have been paid for.
     builder.global_queue_interval(2).enable_all();
-    builder.on_thread_park(before_waiting).on_thread_unpark(|| POLLED.set(Instant::now())).build()
+    builder.on_thread_park(before_waiting).on_thread_unpark(|| POLLED.set(Instant::now()));
+    // Tokio panics if it has no thread for a large body or a backend's name, and cannot start one.
+    let runtime = builder.thread_keep_alive(Duration::MAX).build()?;
+    drop(runtime.spawn_blocking(|| ()));
+    Ok(runtime)
 }
 
 #[cfg(test)]
