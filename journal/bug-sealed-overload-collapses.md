@@ -35,7 +35,10 @@ bring that back. Stopping the gateway for 2.8 s at a time did: 2,853 calls were 
 With only the limit for an overdue pong, whichever link had just caught up was sent the calls of all four, and the p99 stayed at 5 s.
 A plain deadline before the claim was dropped on paper: every pause of a busy machine would have refused honest calls, and the gateway cannot see the time in the buffers.
 
-**Result.** On a machine with a load of 150 on 32 cores, the p99 was 3.6 to 4.6 s. With stops of 2.8 s, no call was lost or spent without an answer.
+**Result.** With stops of 2.8 s, no call was lost or spent without an answer. In six runs of the script's own load, on a machine with a load of 150 to 200 on 32 cores, the relay lost no call.
+Two runs had about 50 spends without an answer, probably claims that timed out and were refunded in full.
+
+**Still open.** The p99 of those runs was 3.6, 4.0, 4.6, 4.9, 6.6 and 9.5 s, against the script's 5. The gateway's quarter of a core was shared with builds, and no run was made on an idle machine.
 
 **Tests.** `a_call_that_its_relay_gave_up_during_a_silence_is_not_claimed_and_any_other_is` and `calls_do_not_pile_up_in_front_of_a_gateway_that_is_behind_with_its_reading` failed before.
 `a_queue_that_has_fallen_behind_serves_its_newest_requests` and the two in the relay's `backlog.rs` came with their code. Only the runs with stops have shown a late proof's second look.

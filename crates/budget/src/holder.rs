@@ -414,6 +414,21 @@ impl<S: Source> Memory<S> {
         fits
     }
 
+    /// Counts `bytes` in place of what it counted, for as long as they are kept.
+    pub fn holding(mut self, bytes: Vec<u8>) -> impl AsRef<[u8]> + Send + use<S> {
+        struct Counted<S: Source>(
+            Vec<u8>,
+            #[expect(dead_code, reason = "it is only dropped")] Memory<S>,
+        );
+        impl<S: Source> AsRef<[u8]> for Counted<S> {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        self.set(bytes.capacity());
+        Counted(bytes, self)
+    }
+
     /// Whether there is room to hold `bytes` in all. If not, a search for it begins.
     pub fn has_room_for(&self, bytes: usize) -> bool {
         let fits = self.fits(bytes);

@@ -11,7 +11,7 @@ use quietmeter_credit::RefundKey;
 use quietmeter_ledger_client::Peer;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::{
-    Deployment, DeploymentId, HeadKey, Money, Notices, RelayList, Statement, store_key,
+    Deployment, DeploymentId, Generation, HeadKey, Money, Notices, RelayList, Statement, store_key,
 };
 use quietmeter_transport::{Credentials, Role};
 use rustls::crypto::aws_lc_rs;
@@ -109,7 +109,8 @@ pub struct Generations {
     pub notices: Notices,
     /// From generation 0 on.
     pub seeds: Vec<Seed>,
-    /// Of generation 0, and of each that is announced.
+    /// Of generation 0, which every new wallet asks for, and of the last three that are
+    /// announced. [`Bundle::proving_key`] reads any other.
     pub proving_keys: ProvingKeys,
 }
 
@@ -325,16 +326,26 @@ impl Bundle {
         };
         let mut seeds = vec![self.seed(Secret::Refund)?];
         seeds.extend(self.own(SEEDS, generations::seeds_in(&self.directory, &notices)?)?);
-        let read = |(generation, statement)| {
-            let name = generations::key_file(generation, statement);
-            let key = files::read(&self.directory.join(&name))?;
-            let setup =
-                notices.setup(&deployment, generation, statement).filter(|it| it.made(&key));
-            self.own(&name, setup.map(|_| ((generation, statement), key)))
-        };
-        let all = generations::later_keys(notices.announced()).chain([(0, Statement::Spend)]);
-        let proving_keys = all.map(read).collect::<Result<_>>()?;
+        let mut proving_keys = ProvingKeys::new();
+        for of in generations::later_keys(notices.announced()).chain([(0, Statement::Spend)]) {
+            let key = self.proving_key(&notices, of)?;
+            if of.0 == 0 || of.0 + 3 > notices.announced() {
+                proving_keys.insert(of, key);
+            }
+        }
         Ok(Generations { notices, seeds, proving_keys })
+    }
+
+    /// Fails unless it is the one that `notices` name.
+    pub fn proving_key(
+        &self,
+        notices: &Notices,
+        (generation, statement): (Generation, Statement),
+    ) -> Result<Vec<u8>> {
+        let name = generations::key_file(generation, statement);
+        let key = files::read(&self.directory.join(&name))?;
+        let setup = notices.setup(&self.deployment()?, generation, statement);
+        self.own(&name, setup.filter(|it| it.made(&key)).map(|_| key))
     }
 
     pub fn prices_path(&self) -> PathBuf {

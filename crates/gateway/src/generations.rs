@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use metrics::gauge;
+use parking_lot::Mutex;
 use quietmeter_credit::{PUBLIC_INPUTS, RefundKey};
 use quietmeter_ledger_client::{LedgerClient, Window};
 use quietmeter_protocol::{
@@ -25,8 +26,13 @@ pub struct Generations {
     pub notices: Notices,
     /// From generation 0 on.
     pub seeds: Vec<Zeroizing<[u8; 32]>>,
+    /// Those that many wallets ask for.
     pub proving_keys: HashMap<(Generation, Statement), Bytes>,
+    /// Reads and checks any other. Each rotation adds 14 MB of them.
+    pub read_key: KeyReader,
 }
+
+pub type KeyReader = Arc<dyn Fn(Generation, Statement) -> anyhow::Result<Vec<u8>> + Send + Sync>;
 
 /// All that serving one generation takes.
 pub struct Era {
@@ -34,19 +40,30 @@ pub struct Era {
     pub voucher_key: VoucherKey,
     /// Under this generation's store key.
     pub store: StoreClient,
-    spend: Verifier,
-    bridge: Option<Verifier>,
+    spend: Judge,
+    bridge: Option<Judge>,
+}
+
+/// A statement's verifier. The quick one takes 4 MB, so an ended generation has a lean one or none.
+struct Judge {
+    key: VerifyingKey,
+    verifier: Mutex<Option<Arc<Verifier>>>,
 }
 
 impl Era {
     /// # Panics
     ///
     /// For the bridge of generation 0, which has no floor and so is never admitted.
-    pub fn verifier(&self, statement: Statement) -> &Verifier {
-        match statement {
+    pub fn verifier(&self, statement: Statement) -> Arc<Verifier> {
+        let Judge { key, verifier } = match statement {
             Statement::Spend => &self.spend,
             Statement::Bridge => self.bridge.as_ref().expect("no spend crosses into generation 0"),
-        }
+        };
+        verifier.lock().get_or_insert_with(|| Verifier::lean(key).into()).clone()
+    }
+
+    fn drop_verifiers(&self) {
+        self.bridge.iter().chain([&self.spend]).for_each(|judge| *judge.verifier.lock() = None);
     }
 }
 
@@ -79,13 +96,16 @@ impl Generations {
         &self,
         deployment: &Deployment,
         number: Generation,
+        has_ended: bool,
         store: &StoreClient,
     ) -> anyhow::Result<Era> {
         let verifier = |statement| {
             let setup = self.notices.setup(deployment, number, statement);
-            setup
-                .map(|it| verifying_key(&it.verifying_key).map(|key| Verifier::new(&key)))
-                .transpose()
+            let judge = |key| Judge {
+                verifier: Mutex::new((!has_ended).then(|| Verifier::new(&key).into())),
+                key,
+            };
+            setup.map(|it| verifying_key(&it.verifying_key).map(judge)).transpose()
         };
         let seed = &self.seeds[number as usize];
         Ok(Era {
@@ -129,6 +149,8 @@ pub struct Loader {
     pub given: watch::Receiver<Arc<Generations>>,
     pub window: watch::Receiver<Arc<Window>>,
     pub store: StoreClient,
+    /// The generations before this have had their quick verifiers dropped.
+    pub current: Generation,
 }
 
 impl Loader {
@@ -137,6 +159,9 @@ impl Loader {
         let (given, window) =
             (self.given.borrow_and_update().clone(), self.window.borrow_and_update().clone());
         gauge!("quietmeter_gateway_generation").set(window.generation());
+        let current = window.generation();
+        let ended = std::mem::replace(&mut self.current, current)..current;
+        ended.filter_map(|number| self.eras.get(number)).for_each(Era::drop_verifiers);
         for number in self.eras.count()..given.seeds.len() as Generation {
             if given.notices.keys(number) != window.notices().keys(number) {
                 break;
@@ -144,7 +169,9 @@ impl Loader {
             let (given, deployment, store) =
                 (given.clone(), self.deployment.clone(), self.store.clone());
             let make = move || {
-                given.check(&deployment).and_then(|()| given.era(&deployment, number, &store))
+                given
+                    .check(&deployment)
+                    .and_then(|()| given.era(&deployment, number, number < current, &store))
             };
             let era = tokio::task::spawn_blocking(make).await??;
             _ = self.eras.0[number as usize].set(era);

@@ -102,7 +102,7 @@ pub async fn run(
     ready: watch::Sender<bool>,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
-    let Config { deployment, ledger, credentials, generations, .. } = config;
+    let Config { deployment, ledger, credentials, generations, memory, .. } = config;
     deployment.check().context("the deployment cannot be used")?;
     // At once, where the gateway would otherwise wait for the ledger before it noticed.
     let given = generations.borrow().clone();
@@ -130,8 +130,9 @@ pub async fn run(
         }
         let (eras, given) = (Arc::<Eras>::default(), generations.clone());
         let deployment = deployment.clone();
-        let public = public::Public::start(&deployment, ledger.clone(), window.clone()).await?;
-        let mut loader = Loader { eras, deployment, given, window, store };
+        let public =
+            public::Public::start(&deployment, ledger.clone(), window.clone(), memory).await?;
+        let mut loader = Loader { eras, deployment, given, window, store, current: 0 };
         loader.load().await?;
         anyhow::Ok((public, loader, maps))
     };
@@ -162,7 +163,7 @@ pub async fn run(
         pools,
         backend_descriptors: Semaphore::new(connections).into(),
         public,
-        budget: Budget::new(config.memory, connections, threads),
+        budget: Budget::new(memory, connections, threads),
         heavy: Heavy::new(threads.div_ceil(2)),
         readiness: ready::Readiness::default(),
         free_calls: Rate::per_second(2 * limits::FREE_CALLS),

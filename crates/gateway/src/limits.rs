@@ -188,6 +188,8 @@ pub const HANDSHAKE_BYTES: usize = 48 << 10;
 /// What HTTP/2 adds, and what each of its streams is counted as.
 pub const MULTIPLEXED_BYTES: usize = 768 << 10;
 pub const STREAM_BYTES: usize = CONNECTION_BYTES;
+/// What the proving key of an old generation is counted as, until it has been read.
+pub const PROVING_KEY_BYTES: usize = 16 << 20;
 /// What unpacking a reply adds.
 pub const DECODER_BYTES: usize = 128 << 10;
 /// The most that one read of a body adds to it.

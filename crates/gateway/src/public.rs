@@ -11,7 +11,9 @@ use quietmeter_ledger_client::{HELD_HEADS_PATH, LedgerClient, Window};
 use quietmeter_meter::PriceTable;
 use quietmeter_mirror::Following;
 use quietmeter_protocol::api::{self, Code};
-use quietmeter_protocol::{Deployment, Epoch, Generation, Notices, Nullifier, SignedHead};
+use quietmeter_protocol::{
+    Deployment, Epoch, Generation, Notices, Nullifier, SignedHead, Statement,
+};
 use quietmeter_seal::OpeningKey;
 use tokio::sync::watch;
 
@@ -32,7 +34,7 @@ const LASTING_BYTES: &[Header] =
 /// A caller is better off trying another gateway than waiting longer for a tile.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Every long reply here is shared among its callers, so one who reads slowly holds nothing.
+/// Every long reply here is shared among its callers or counted, so one who reads slowly hides nothing.
 pub struct Public {
     deployment: Bytes,
     ledger: Ledger,
@@ -76,9 +78,10 @@ impl Public {
         deployment: &Deployment,
         ledger: LedgerClient,
         window: watch::Receiver<Arc<Window>>,
+        memory: usize,
     ) -> anyhow::Result<Self> {
         let ledger = Ledger(ledger.with_patience(LEDGER_PATIENCE));
-        let mirror = Following::start(window, |window| *window.newest(), ledger.clone());
+        let mirror = Following::start(window, |window| *window.newest(), ledger.clone(), memory);
         let mut shown = mirror.covered();
         shown.wait_for(Option::is_some).await?;
         Ok(Self {
@@ -114,8 +117,7 @@ impl Public {
                 self.notices.of(gateway.window.borrow().notices(), |it| it.to_bytes().into()),
             ),
             target if let Some(key) = api::key_at(target) => {
-                let key = gateway.generations.borrow().proving_keys.get(&key).cloned();
-                (FRESH_BYTES, key.ok_or(Unfit::Unseen("keys of that generation"))?)
+                (FRESH_BYTES, Box::pin(proving_key(gateway, key, caller)).await?)
             }
             api::PRICES_PATH => {
                 (FRESH_JSON, self.prices.of(&gateway.prices.borrow(), |it| it.to_json().into()))
@@ -193,6 +195,28 @@ impl Public {
             Refusal::new(Code::RootUnknown, "this gateway cannot reach the ledger for that tile")
         })
     }
+}
+
+/// That of an old generation is read for each caller, and counted against it.
+async fn proving_key(
+    gateway: &Gateway,
+    (generation, statement): (Generation, Statement),
+    caller: &mut impl Caller,
+) -> Result<Bytes, Refusal> {
+    let (given, holder) = (gateway.generations.borrow().clone(), caller.holder().clone());
+    if let Some(key) = given.proving_keys.get(&(generation, statement)) {
+        return Ok(key.clone());
+    }
+    let unseen = || Unfit::Unseen("keys of that generation");
+    given.notices.setup(&gateway.deployment, generation, statement).ok_or_else(unseen)?;
+    let mut memory = holder.memory();
+    if !memory.grow_to(limits::PROVING_KEY_BYTES).await {
+        return Err(Refusal::overloaded("memory"));
+    }
+    let read = move || (given.read_key)(generation, statement).map(|key| memory.holding(key));
+    let key = gateway.heavy.run_unpaid(&holder, caller.hung_up(), read).await?;
+    let key = key.inspect_err(|error| tracing::error!("cannot serve a proving key: {error:#}"));
+    Ok(Bytes::from_owner(key.map_err(|_| unseen())?))
 }
 
 fn end_to_end(window: &Window) -> Bytes {

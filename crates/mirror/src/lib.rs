@@ -1,6 +1,6 @@
 //! Keeps a checked copy of the deposit tree's tiles current, for gateways and relays.
 //!
-//! It fetches when a head arrives and never because somebody asked for a tile. It has no socket:
+//! It fetches when a head arrives, and for somebody who asks only a tile that it has no room for. It has no socket:
 //! its owner says how a tile is fetched. The rules are in [`Mirror`], and this is their runtime.
 
 use std::sync::Arc;
@@ -19,6 +19,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// The newest deposits that are held, at 40 bytes each: 336 MB once the tree has as many.
 pub const KEPT_DEPOSITS: u64 = 1 << 23;
+/// They take at most one part in so many of the process's memory.
+const MEMORY_SHARE: u64 = 4;
 /// A head is held back for at most this many of the tiles before its edge, so that a rush of
 /// deposits does not delay it. The rest follow with the older ones.
 const NEW_TILES: usize = 64;
@@ -46,13 +48,16 @@ pub struct Following<Heads> {
 }
 
 impl<Heads: Clone + Send + Sync + 'static> Following<Heads> {
-    /// Follows the `newest` of each value of `heads`, whose signatures the caller has checked.
+    /// Follows the `newest` of each value of `heads`, whose signatures the caller has checked. `memory`
+    /// is that of the whole process.
     pub fn start(
         heads: watch::Receiver<Heads>,
         newest: fn(&Heads) -> Head,
         source: impl Source,
+        memory: usize,
     ) -> Self {
-        let mirror = Arc::new(RwLock::new(Mirror::new(KEPT_DEPOSITS)));
+        let room = memory as u64 / MEMORY_SHARE / TileId::log_bytes(0, 1);
+        let mirror = Arc::new(RwLock::new(Mirror::new(KEPT_DEPOSITS.min(room))));
         let (announce, covered) = watch::channel(None);
         let (moved, troubles) = (covered.clone(), Arc::<[Trouble; 2]>::default());
         let fetcher = Fetcher {
@@ -76,6 +81,22 @@ impl<Heads: Clone + Send + Sync + 'static> Following<Heads> {
     /// `None` for a tile that no head so far has, that is not fetched yet, or that is too old.
     pub fn tile(&self, id: TileId) -> Option<Bytes> {
         self.mirror.read().tile(id)
+    }
+
+    /// Whether the tile is one of those that are too old to be kept.
+    pub fn has_forgotten(&self, id: TileId) -> bool {
+        self.mirror.read().forgotten(id).is_some()
+    }
+
+    /// Fetches and checks such a tile, and does not keep it.
+    pub async fn recall(&self, id: TileId, source: &impl Source) -> Result<Bytes, String> {
+        let errand = self.mirror.read().forgotten(id).ok_or("it is not an old tile")?;
+        let whole = errand.tiles()[0];
+        let tile = source.fetch(whole).await?;
+        let fetched = [(whole, tile.to_vec())].into();
+        let checked = tokio::task::spawn_blocking(|| errand.check(fetched)).await;
+        checked.map_err(|stopping| stopping.to_string())?.map_err(|flaw| flaw.to_string())?;
+        Ok(tile.slice(..id.byte_range().count()))
     }
 
     /// Whether it holds every tile of the covered heads that it has room for.

@@ -53,7 +53,7 @@ async fn a_head_is_shown_only_with_its_tiles_and_nothing_is_fetched_on_demand() 
     let ledger = Ledger::default();
     let first = ledger.grow(20_000, Mood::Honest);
     let (publish, heads) = watch::channel(first);
-    let mirror = Following::start(heads, |head| *head, ledger.clone());
+    let mirror = Following::start(heads, |head| *head, ledger.clone(), usize::MAX);
     let (covered, tile) = (mirror.covered(), |name: &str| mirror.tile(name.parse().unwrap()));
     sleep(Duration::from_secs(60)).await;
     assert!(mirror.is_complete() && tile("0/0").is_some());
@@ -98,7 +98,8 @@ async fn a_large_root_gets_through_a_slow_link() {
     let ledger = Ledger::default();
     let head = ledger.grow(30_000, Mood::Honest);
     let (_publish, heads) = watch::channel(head);
-    let mirror = Following::start(heads, |head| *head, Narrow(ledger, Instant::now().into()));
+    let mirror =
+        Following::start(heads, |head| *head, Narrow(ledger, Instant::now().into()), usize::MAX);
     sleep(Duration::from_secs(60)).await;
     assert_eq!(*mirror.covered().borrow(), Some(head));
     assert!(mirror.is_complete());

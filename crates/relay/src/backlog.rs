@@ -7,7 +7,7 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::limits::{BACKLOG_CALLS, BACKLOG_TICKS, PING_TICKS};
+use crate::limits::{BACKLOG_CALLS, BACKLOG_TICKS, LEAST_CALLS, PING_TICKS};
 
 pub struct Backlog {
     /// The calls that have been begun since the last ping.
@@ -40,10 +40,12 @@ impl Backlog {
 
     /// The pong before was so many ticks overdue when it was last missed.
     pub fn pinged(&self, overdue_ticks: u32) {
-        let calls = self.unheard.swap(0, Relaxed);
-        let allowance = match overdue_ticks > BACKLOG_TICKS {
-            true => BACKLOG_CALLS.max(calls * PING_TICKS / (overdue_ticks + 1)),
-            false => self.allowance.load(Relaxed).saturating_mul(2),
+        let (calls, allowance) = (self.unheard.swap(0, Relaxed), self.allowance.load(Relaxed));
+        // A few calls are not why it was late.
+        let allowance = match overdue_ticks > BACKLOG_TICKS && calls >= allowance.min(BACKLOG_CALLS)
+        {
+            true => LEAST_CALLS.max(calls * PING_TICKS / (overdue_ticks + 1)),
+            false => allowance.saturating_mul(2),
         };
         self.allowance.store(allowance, Relaxed);
     }
@@ -90,8 +92,8 @@ mod tests {
             (0..6000).take_while(|_| !backlog.is_full()).map(|_| backlog.begun()).count()
         };
         assert_eq!(
-            [0, 1, 3, 0, 7, 99, 0, 0].map(taken),
-            [6000, 6000, 3000, 6000, 1500, 256, 512, 1024]
+            [9, 1, 3, 0, 7, 99, 2, 0].map(taken),
+            [6000, 6000, 3000, 6000, 1500, 64, 64, 128]
         );
     }
 

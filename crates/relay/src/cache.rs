@@ -1,7 +1,7 @@
 //! What the provider publishes: fetched on the relay's own schedule, checked, and served (R5).
 //!
 //! [`Cache::answer`] only reads. Were a miss to cause a fetch, the provider would learn what one
-//! wallet lacks.
+//! wallet lacks. The exception is what is too old to be kept, without which that wallet could never pay.
 
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -14,13 +14,15 @@ use quietmeter_mirror::{Following, Source};
 use quietmeter_protocol::api::{self, Code};
 use quietmeter_protocol::{Deployment, DeploymentId, ROOT_WINDOW, RelayList, SignedHead};
 use quietmeter_seal::{key_period, verify_prices};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
 
 use crate::gateways::{Gateways, Wish};
-use crate::generations::Generations;
+use crate::generations::{Generations, Key};
 use crate::limits;
 use crate::link::Link;
 use crate::refusal::{JSON, NO_STORE, Page, Refusal};
+use crate::shares::Holder;
 use crate::view::{Heads, View};
 
 const BYTES: &str = "application/octet-stream";
@@ -34,8 +36,18 @@ pub struct Cache {
     generations: Generations,
     tree: OnceLock<Tree>,
     tiles: Tiles,
+    /// That of the whole process.
+    memory: usize,
+    tile_recalls: Semaphore,
+    key_recalls: Semaphore,
     /// The last thing that went wrong with each kind of fetch, so that it is logged once.
     troubles: Mutex<[String; 3]>,
+}
+
+/// Something that is too old to be kept.
+pub enum Forgotten {
+    Tile(TileId),
+    Key(Key),
 }
 
 #[derive(Default)]
@@ -64,10 +76,24 @@ enum Errand {
 }
 
 impl Cache {
-    pub fn start(gateways: Arc<Gateways>) -> Arc<Self> {
-        let (view, served, generations, tree, troubles) = Default::default();
+    pub fn start(gateways: Arc<Gateways>, memory: usize) -> Arc<Self> {
+        let (view, served, tree, troubles) = Default::default();
+        let generations = Generations::within(memory);
+        let [tile_recalls, key_recalls] =
+            [limits::RECALLED_TILES, limits::RECALLED_KEYS].map(Semaphore::new);
         let tiles = Tiles { gateways: gateways.clone(), current: Arc::default() };
-        let cache = Arc::new(Self { gateways, view, served, generations, tree, tiles, troubles });
+        let cache = Arc::new(Self {
+            gateways,
+            view,
+            served,
+            generations,
+            tree,
+            tiles,
+            memory,
+            tile_recalls,
+            key_recalls,
+            troubles,
+        });
         tokio::spawn(cache.clone().poll(Errand::Heads, limits::HEADS_GAP));
         tokio::spawn(cache.clone().poll(Errand::Documents, limits::DOCUMENTS_GAP));
         let fetching = cache.clone();
@@ -99,6 +125,43 @@ impl Cache {
 
     pub fn has_proving_keys(&self) -> bool {
         self.gateways.deployment().is_some_and(|it| self.generations.is_whole(it))
+    }
+
+    pub fn forgotten_at(&self, path: &str) -> Option<Forgotten> {
+        if let Some(key) = api::key_at(path) {
+            return self.generations.has_forgotten(key.0).then_some(Forgotten::Key(key));
+        }
+        let id = TileId::in_request(path.strip_prefix(api::TILES_PATH)?).ok()?;
+        self.tree.get()?.tiles.has_forgotten(id).then_some(Forgotten::Tile(id))
+    }
+
+    /// Fetches and checks it for one caller.
+    pub async fn recall(&self, what: Forgotten, holder: &Holder) -> Result<Page, Refusal> {
+        let recalls = match what {
+            Forgotten::Tile(_) => &self.tile_recalls,
+            Forgotten::Key(_) => &self.key_recalls,
+        };
+        let _turn =
+            timeout(limits::RECALL_TIME, recalls.acquire()).await.map_err(|_| Refusal::NO_TIME)?;
+        match what {
+            Forgotten::Tile(id) => {
+                let tile = self.tree.get().ok_or(LACKING)?.tiles.recall(id, &self.tiles).await;
+                Ok(Page::new(tile.map_err(|_| LACKING)?, BYTES, LASTING))
+            }
+            Forgotten::Key(key) => {
+                let mut memory = holder.memory();
+                memory
+                    .grow_to(limits::GENERATION_BYTES)
+                    .await
+                    .then_some(())
+                    .ok_or(Refusal::NO_MEMORY)?;
+                let link = self.gateways.choose(Wish::default());
+                let (link, deployment) = link.zip(self.gateways.deployment()).ok_or(LACKING)?;
+                let key = self.generations.fetch_key(&link, deployment, key).await;
+                let key = memory.holding(key.map_err(|_| LACKING)?.into());
+                Ok(Page::new(Bytes::from_owner(key), BYTES, NO_STORE))
+            }
+        }
     }
 
     pub fn answer(&self, path: &str) -> Result<Page, Refusal> {
@@ -185,7 +248,12 @@ impl Cache {
             metrics::gauge!("quietmeter_relay_root_height").set(heads.newest.height as f64);
             let tree = self.tree.get_or_init(|| {
                 let (newest, followed) = watch::channel(heads.clone());
-                let tiles = Following::start(followed, |heads| heads.newest, self.tiles.clone());
+                let tiles = Following::start(
+                    followed,
+                    |heads| heads.newest,
+                    self.tiles.clone(),
+                    self.memory,
+                );
                 Tree { newest, covered: tiles.covered(), tiles }
             });
             tree.newest.send_replace(heads);

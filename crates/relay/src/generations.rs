@@ -11,16 +11,28 @@ use quietmeter_protocol::{Deployment, Generation, Notices, SignedHead, Statement
 use crate::limits;
 use crate::link::Link;
 
-type Key = (Generation, Statement);
+pub type Key = (Generation, Statement);
 
-#[derive(Default)]
 pub struct Generations {
+    /// How many of the newest have their keys kept, beside generation 0, which every new wallet asks for.
+    kept: usize,
     /// It only grows. `None` until a gateway has answered.
     notices: RwLock<Option<(Arc<Notices>, Bytes)>>,
     keys: RwLock<HashMap<Key, Bytes>>,
 }
 
 impl Generations {
+    pub fn within(memory: usize) -> Self {
+        let kept =
+            limits::LEAST_GENERATIONS.max(memory / limits::KEYS_SHARE / limits::GENERATION_BYTES);
+        Self { kept, notices: RwLock::default(), keys: RwLock::default() }
+    }
+
+    /// Whether a generation is too old for its keys to be kept.
+    pub fn has_forgotten(&self, number: Generation) -> bool {
+        number > 0 && number as usize + self.kept <= self.known().announced() as usize
+    }
+
     pub fn notices(&self) -> Option<Bytes> {
         self.notices.read().as_ref().map(|(_, bytes)| bytes.clone())
     }
@@ -41,12 +53,12 @@ impl Generations {
         self.known().schedule().of(head.head().epoch) >= head.generation()
     }
 
-    /// The first key that is announced and not here.
+    /// The first key that is announced, has room, and is not here.
     pub fn lacking(&self, deployment: &Deployment) -> Option<Key> {
         let (notices, held) = (self.known(), self.keys.read());
         let both = |number| [(number, Statement::Spend), (number, Statement::Bridge)];
-        let mut unheld =
-            (0..=notices.announced()).flat_map(both).filter(|it| !held.contains_key(it));
+        let kept = (0..=notices.announced()).filter(|number| !self.has_forgotten(*number));
+        let mut unheld = kept.flat_map(both).filter(|it| !held.contains_key(it));
         unheld.find(|(number, statement)| notices.setup(deployment, *number, *statement).is_some())
     }
 
@@ -68,17 +80,27 @@ impl Generations {
         Ok(())
     }
 
-    /// Fetches each key that is lacking.
+    /// Drops each key that has grown too old, and fetches each that is lacking.
     pub async fn fetch_keys(&self, link: &Link, deployment: &Deployment) -> Result<()> {
-        while let Some((number, statement)) = self.lacking(deployment) {
-            let setup = self.known().setup(deployment, number, statement).expect("it is announced");
-            let path = api::key_path(number, statement);
-            let key = link.get(&path, limits::PROVING_KEY_BYTES, limits::LARGE_FETCH_TIME).await?;
-            let key = key.filter(|key| setup.made(key));
-            let key = key.with_context(|| format!("a gateway lacks the right key at {path}"))?;
-            self.keys.write().insert((number, statement), key);
+        self.keys.write().retain(|(number, _), _| !self.has_forgotten(*number));
+        while let Some(which) = self.lacking(deployment) {
+            let key = self.fetch_key(link, deployment, which).await?;
+            self.keys.write().insert(which, key);
         }
         Ok(())
+    }
+
+    pub async fn fetch_key(
+        &self,
+        link: &Link,
+        deployment: &Deployment,
+        (number, statement): Key,
+    ) -> Result<Bytes> {
+        let setup = self.known().setup(deployment, number, statement).expect("it is announced");
+        let path = api::key_path(number, statement);
+        let key = link.get(&path, limits::PROVING_KEY_BYTES, limits::LARGE_FETCH_TIME).await?;
+        let key = key.filter(|key| setup.made(key));
+        key.with_context(|| format!("a gateway lacks the right key at {path}"))
     }
 
     fn known(&self) -> Arc<Notices> {

@@ -123,7 +123,7 @@ async fn serve(
     let kept = budget.clone();
     tokio::spawn(async move { kept.keep().await });
     let relay = Arc::new(Relay {
-        cache: Cache::start(gateways.clone()),
+        cache: Cache::start(gateways.clone(), config.memory),
         gateways,
         ready: ready.subscribe(),
         shares,

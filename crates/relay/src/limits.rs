@@ -100,6 +100,8 @@ pub const LOST_TICKS: u32 = 8;
 /// A connection that has been behind for more than so many ticks lets only so many calls wait.
 pub const BACKLOG_TICKS: u32 = 1;
 pub const BACKLOG_CALLS: u32 = 256;
+/// Between later pings it takes as many as its gateway gets through, and at least so many.
+pub const LEAST_CALLS: u32 = 64;
 /// Ticks are counted, so that a pause of the relay itself is not held against the gateway.
 pub const TICK: Duration = Duration::from_millis(250);
 
@@ -111,6 +113,15 @@ pub const FETCH_TIME: Duration = Duration::from_secs(1);
 pub const LARGE_FETCH_TIME: Duration = Duration::from_secs(120);
 pub const DOCUMENT_BYTES: usize = 4 << 20;
 pub const PROVING_KEY_BYTES: usize = 64 << 20;
+/// The proving keys of the newest generations take one part in so many of the memory, at this much for
+/// each. At least three are kept: the one that wallets leave, the one that they use, and the next.
+pub const KEYS_SHARE: usize = 8;
+pub const GENERATION_BYTES: usize = 16 << 20;
+pub const LEAST_GENERATIONS: usize = 3;
+/// Old tiles, and old keys, that are fetched for wallets at once. Others wait for this long.
+pub const RECALLED_TILES: usize = 16;
+pub const RECALLED_KEYS: usize = 2;
+pub const RECALL_TIME: Duration = Duration::from_secs(8);
 /// Heads or a key that do not follow the ones being served replace them only once no gateway has
 /// shown those for this long. A provider can sort wallets by the time of their reading no finer.
 pub const BREAK_TIME: Duration = Duration::from_secs(30);

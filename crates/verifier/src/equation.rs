@@ -11,7 +11,9 @@ use quietmeter_curve::{Engine, FixedPair, Gt, Prepared, Table};
 use crate::{PointError, Proof, Rejection, Verdict, VerifyingKey};
 
 /// The width of the table's digits: 32 look-ups for each full-size input.
-const DIGIT_BITS: usize = 8;
+pub const DIGIT_BITS: usize = 8;
+/// The same for a sixteenth of the memory, and 128 look-ups.
+pub const LEAN_DIGIT_BITS: usize = 2;
 
 pub(crate) const OUTSIDE_SUBGROUP: Rejection = Rejection::Malformed(PointError::NotInSubgroup);
 
@@ -51,13 +53,13 @@ pub(crate) struct Equation {
 }
 
 impl Equation {
-    pub fn new(key: &VerifyingKey, engine: Engine) -> Self {
+    pub fn new(key: &VerifyingKey, engine: Engine, digit_bits: usize) -> Self {
         let negated = |point: G2Affine| Prepared::new(&-point).expect("the key was checked");
         let alpha_beta = engine.miller_product(&[(key.alpha, key.beta)], &[]);
         Self {
             engine,
             inputs: key.rows.len() - 1,
-            table: Table::new(engine, &[&[key.alpha], &key.rows[..]].concat(), DIGIT_BITS),
+            table: Table::new(engine, &[&[key.alpha], &key.rows[..]].concat(), digit_bits),
             minus_beta: negated(key.beta),
             minus_gamma: negated(key.gamma),
             minus_delta: negated(key.delta),

@@ -3,7 +3,7 @@
 use blstrs::Scalar;
 use quietmeter_curve::Engine;
 
-use crate::equation::{Candidate, Equation};
+use crate::equation::{self, Candidate, Equation};
 use crate::search::SET_SIZE;
 use crate::suspicion::Suspicion;
 use crate::weighted::Weighted;
@@ -37,8 +37,17 @@ impl Verifier {
     }
 
     pub fn with_engine(key: &VerifyingKey, engine: Engine) -> Self {
+        Self::with_digits(key, engine, equation::DIGIT_BITS)
+    }
+
+    /// For a key that is seldom used. It holds a sixteenth of the tables, and each batch takes longer.
+    pub fn lean(key: &VerifyingKey) -> Self {
+        Self::with_digits(key, Engine::detect(), equation::LEAN_DIGIT_BITS)
+    }
+
+    fn with_digits(key: &VerifyingKey, engine: Engine, digit_bits: usize) -> Self {
         VerifyingKey::from_bytes(&key.to_bytes()).expect("the verifying key is well formed");
-        Self { equation: Equation::new(key, engine), suspicion: Suspicion::default() }
+        Self { equation: Equation::new(key, engine, digit_bits), suspicion: Suspicion::default() }
     }
 
     pub fn engine(&self) -> Engine {

@@ -111,6 +111,14 @@ impl Mirror {
         })
     }
 
+    /// What brings and checks the whole of a tile that it has no room for. `None` for any other tile.
+    pub fn forgotten(&self, id: TileId) -> Option<Errand> {
+        let entry = (id.level() == 0 && id.index() < self.oldest_kept())
+            .then(|| self.entry_above(id))??;
+        let (ids, goal) = (vec![TileId::full(0, id.index())], Goal::Entries(vec![entry]));
+        Some(Errand { ids, goal, history: self.history })
+    }
+
     fn entry_above(&self, id: TileId) -> Option<Bytes> {
         let above = self.levels[id.level() + 1].get(&(id.index() / TILE_WIDTH))?;
         let start = (id.index() % TILE_WIDTH) as usize * 32;

@@ -326,7 +326,7 @@ fn check_each_kind(eras: &Eras, stats: &Stats, (round, mut jobs): Batch) {
         let others = jobs.extract_if(.., |job| kind(job) != (generation, statement)).collect();
         let era = eras.get(generation).expect("a spend is admitted only if its generation is held");
         check(
-            era.verifier(statement),
+            &era.verifier(statement),
             &era.store,
             stats,
             (round, std::mem::replace(&mut jobs, others)),

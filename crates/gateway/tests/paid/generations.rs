@@ -51,7 +51,13 @@ impl Switching {
     fn give(&self, seeds: usize) {
         let seeds = SEEDS[..seeds].iter().map(|seed| (*seed).into()).collect();
         let (notices, proving_keys) = (self.notices.clone(), Default::default());
-        self.rig.generations.send_replace(Arc::new(Generations { notices, seeds, proving_keys }));
+        let read_key = self.rig.generations.borrow().read_key.clone();
+        self.rig.generations.send_replace(Arc::new(Generations {
+            notices,
+            seeds,
+            proving_keys,
+            read_key,
+        }));
     }
 
     async fn switch(&mut self, gateways: &[&Node]) {
@@ -209,4 +215,13 @@ async fn a_gateway_that_lacks_the_seed_asks_for_a_retry_until_it_is_given_it() {
     assert_eq!(signed(&old.to(&gateway).await), (0, 1));
     at.give(2);
     assert_eq!(signed(&settled(&call, &gateway).await), (1, 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proving_key_that_is_not_kept_is_read_for_whoever_asks() {
+    let (_switching, gateway) = Switching::start(1).await;
+    let ask =
+        async |number| Call::get(&api::key_path(number, Statement::Bridge)).to(&gateway).await;
+    assert_eq!(ask(1).await.body.as_bytes(), PROVING_KEY);
+    assert_eq!(ask(2).await.refusal(), "503 root_unknown");
 }

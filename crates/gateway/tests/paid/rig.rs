@@ -171,6 +171,7 @@ impl Rig {
                 notices: Notices::default(),
                 seeds: vec![SEED.into()],
                 proving_keys: [((0, Statement::Spend), PROVING_KEY.into())].into(),
+                read_key: Arc::new(|_, _| Ok(PROVING_KEY.into())),
             })),
             ledger_node: Some(ledger_node),
             next_port: 7100.into(),

@@ -81,7 +81,9 @@ fn generations(bundle: &Bundle) -> Result<watch::Receiver<Arc<Generations>>> {
         let quietmeter_deploy::Generations { notices, seeds, proving_keys } =
             bundle.generations()?;
         let proving_keys = proving_keys.into_iter().map(|(of, key)| (of, key.into())).collect();
-        anyhow::Ok(Arc::new(Generations { notices, seeds, proving_keys }))
+        let (bundle, named) = (bundle.clone(), notices.clone());
+        let read_key = Arc::new(move |generation, of| bundle.proving_key(&named, (generation, of)));
+        anyhow::Ok(Arc::new(Generations { notices, seeds, proving_keys, read_key }))
     };
     let (arrived, generations) = watch::channel(read()?);
     reload::follow("generations", paths.into(), move || {

@@ -20,6 +20,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::cache::Forgotten;
 use crate::gateways::Wish;
 use crate::link::Socket;
 use crate::refusal::{NO_STORE, Page, Refusal};
@@ -111,6 +112,7 @@ struct Session {
 /// All that is kept of a request's head.
 enum Errand {
     Show(Page),
+    Recall(Forgotten),
     Carry(Wish),
 }
 
@@ -176,6 +178,9 @@ impl Session {
                 Ok(Errand::Show(text(b"ready\n")))
             }
             ("GET" | "HEAD", "/readyz") => Err(Refusal(Code::Overloaded, "the relay is not ready")),
+            ("GET" | "HEAD", _) if let Some(what) = self.relay.cache.forgotten_at(path) => {
+                Ok(Errand::Recall(what))
+            }
             ("GET" | "HEAD", _) => self.relay.cache.answer(path).map(Errand::Show),
             ("POST", _) if let Some(sector) = sector_in(path) => {
                 if !content_type.eq_ignore_ascii_case(api::SEALED_REQUEST_TYPE) {
@@ -211,6 +216,16 @@ impl Session {
         let place = self.caller.take(Resource::Requests, 1);
         let page = match place.as_ref().map_err(|refusal| *refusal).and(errand) {
             Ok(Errand::Show(page)) => page,
+            Ok(Errand::Recall(what)) => {
+                let recall = async {
+                    let _turn = self.caller.turn().await?;
+                    self.relay.cache.recall(what, &holder).await
+                };
+                tokio::select! {
+                    page = Box::pin(recall) => page.unwrap_or_else(Page::from),
+                    () = exchange.hung_up() => return,
+                }
+            }
             Ok(Errand::Carry(wish)) => {
                 self.relay.calls.increment(1);
                 match call::carry(&self.relay.gateways, &self.caller, &holder, wish, &mut exchange)

@@ -1,6 +1,8 @@
 //! One view for all (R5).
 
-use quietmeter_protocol::{Head, HeadKey, Keys, Notices, Setup, SignedHead, Statement, api};
+use quietmeter_protocol::{
+    Generation, Head, HeadKey, Keys, Notices, Setup, SignedHead, Statement, api,
+};
 use quietmeter_testkit::until;
 use sha2::{Digest, Sha256};
 use tokio::sync::mpsc;
@@ -176,4 +178,59 @@ async fn a_later_generations_head_is_shown_only_with_its_switch_and_its_keys_are
     soon(rig.ready.wait_for(|is_ready| !is_ready)).await.unwrap();
     publish(&bridge, b"key");
     soon(rig.ready.wait_for(|is_ready| *is_ready)).await.unwrap();
+}
+
+/// It leaves room for 26,000 deposits, and the keys of three generations.
+const LITTLE_MEMORY: usize = 4 << 20;
+
+#[tokio::test]
+async fn a_tile_that_it_has_no_room_for_is_fetched_and_checked_for_whoever_asks() {
+    let rig = Rig::with(1, |config| config.memory = LITTLE_MEMORY).await;
+    let wallet = rig.wallet(1).await;
+    rig.provider.lock().deposit(27_000);
+    let heads = rig.provider.lock().heads.clone();
+    until("the new head", async || wallet.get(api::HEADS_PATH).await.unwrap() == heads).await;
+    let [whole, part, other] =
+        ["0/0", "0/0.9", "0/1"].map(|name| format!("{}{name}", api::TILES_PATH));
+    for path in [&whole, &part] {
+        let published = rig.provider.lock().page(path).unwrap();
+        let is_served = async || wallet.get(path).await == Ok(published.clone());
+        until("the old tile", is_served).await;
+    }
+    let false_tile = rig.provider.lock().page(&other).unwrap();
+    rig.provider.lock().more.insert(whole.clone(), false_tile);
+    assert_eq!(wallet.get(&part).await, Err(503));
+}
+
+#[tokio::test]
+async fn only_the_newest_generations_keys_are_kept_and_older_ones_are_fetched_and_checked() {
+    const NEWEST: Generation = 5;
+    let rig = Rig::with(1, |config| config.memory = 400 << 20).await;
+    let wallet = rig.wallet(1).await;
+    let path = |number| api::key_path(number, Statement::Bridge);
+    let publish = |key: &str| {
+        let paths = (1..=NEWEST).flat_map(|it| [path(it), api::key_path(it, Statement::Spend)]);
+        rig.provider.lock().more.extend(paths.map(|path| (path, key.into())));
+    };
+    publish("key");
+    let (deployment, head_key) = {
+        let provider = rig.provider.lock();
+        (provider.deployment.clone(), provider.head_key.clone())
+    };
+    let notice_key = HeadKey::from_seed(&[9; 32]);
+    let mut notices = Notices::begin(&deployment, &head_key, notice_key.public(), [0; 32]).unwrap();
+    for number in 1..=NEWEST {
+        let spend =
+            Setup { verifying_key: Vec::new(), proving_key_sha256: Sha256::digest("key").into() };
+        let key = [10 + number as u8; 32];
+        let keys = Keys { refund_key: key, voucher_key: key, bridge: spend.clone(), spend };
+        notices = notices.announce(&deployment, &notice_key, keys).unwrap();
+        rig.provider.lock().more.insert(api::NOTICES_PATH.into(), notices.to_bytes());
+        until("its key", async || wallet.get(&path(number)).await.is_ok()).await;
+    }
+    assert_eq!(wallet.get(&path(1)).await, Ok(b"key".into()));
+    publish("another key");
+    for number in 1..=NEWEST {
+        assert_eq!(wallet.get(&path(number)).await.is_ok(), number > NEWEST - 3, "{number}");
+    }
 }
