@@ -35,13 +35,15 @@ bring that back. Stopping the gateway for 2.8 s at a time did: 2,853 calls were 
 With only the limit for an overdue pong, whichever link had just caught up was sent the calls of all four, and the p99 stayed at 5 s.
 A plain deadline before the claim was dropped on paper: every pause of a busy machine would have refused honest calls, and the gateway cannot see the time in the buffers.
 
-**Result.** With stops of 2.8 s, no call was lost or spent without an answer. In six runs of the script's own load, on a machine with a load of 150 to 200 on 32 cores, the relay lost no call.
+**Result.** With stops of 2.8 s, no call was lost or spent without an answer. In ten runs of the script's own load, on a machine with a load of 150 to 220 on 32 cores, the relay lost no call.
 Two runs had about 50 spends without an answer, probably claims that timed out and were refunded in full.
 
-**Still open.** The p99 of those runs was 3.6, 4.0, 4.6, 4.9, 6.6 and 9.5 s, against the script's 5. The gateway's quarter of a core was shared with builds, and no run was made on an idle machine.
+**Still open.** The p99 of those runs was under the script's 5 s in five, and 5.3 to 9.5 s in the others. The gateway's quarter of a core was shared with builds, and no run was made on an idle machine.
 
 **Tests.** `a_call_that_its_relay_gave_up_during_a_silence_is_not_claimed_and_any_other_is` and `calls_do_not_pile_up_in_front_of_a_gateway_that_is_behind_with_its_reading` failed before.
 `a_queue_that_has_fallen_behind_serves_its_newest_requests` and the two in the relay's `backlog.rs` came with their code. Only the runs with stops have shown a late proof's second look.
 
 **Cost.** A clock is read for each write on an HTTP/2 connection and a few times for each call. After a silence, calls wait a round trip to their relay. A gateway that falls half a second behind
 with over 500 calls a second on each link has some refused by its relay. A caller that leaves while its claim is on its way still pays just under the base fee, which no look can prevent.
+In the three slow runs that were looked into, 7,000 to 16,000 claims took over a second, and up to 6,800 ended as `shard_unavailable`. So the next step is to refuse spends while the store's client is behind.
+It must go by that thread's own lag. Going by the oldest claim would let one dead shard refuse the others' calls.
