@@ -24,7 +24,7 @@ Lanes are compared with the epoch in which the command began. With short epochs 
 
 ## Tests
 
-The three tests in `quietmeter/tests/wallet/renewal.rs`, and those in `core/lanes/renewal.rs`. The model fails if a renewal ends with anything left.
+The three tests in `quietmeter/tests/wallet/renewal.rs`, and those in `core/lanes/renewal.rs`. Each fails with the fix taken out. The model fails if a renewal ends with anything left.
 
 ## Cost
 

@@ -30,6 +30,9 @@ other copies' deposits that was due, and now keeps it.
 Two existing tests caught wrong guesses. A smaller tree is no proof, since a gateway may lag, so it counts only in a later epoch or after `repair`
 has forgotten a fork. And a deposit with no path is not always lost, since 0.2.0 dropped paths.
 
+The secret alone therefore failed until the next epoch, if the new tree was still smaller than the one at `init`. A deposit of its own in that tree is proof too,
+since none can be older than the wallet. So such a wallet now reads the smaller tree. `the_secret_alone_finds_its_deposit_in_a_tree_smaller_than_the_one_it_was_made_at` fails without that.
+
 ## Tests
 
 `wallets_that_saw_lost_roots_halt_and_then_pay_from_the_deposits_that_are_left` in `quietmeter/tests/restore.rs` has all three cases, and the secret alone.

@@ -26,9 +26,16 @@ which gate was taken, or merges with that lane, and so gets that money back too.
 `two_copies_that_each_lost_track_of_other_money_send_to_different_gates` failed before, and now stops the first copy at every step.
 
 The model had a flag, `crosses_blind`, which excused every collision at a gate for the rest of a run once any copy had crossed with credit expired, and then skipped that run's
-other checks. It is gone.
+other checks. It is gone, and 100,000 seeds pass with two live copies, restores, expiry and pruning. A copy lost track in 35,483 of them, and went to a meeting in 16,344.
 
 ## Cost
 
 Three more base fees for each gate, and one more look-up, in a wallet in which more than dust has expired. Of two copies that reach one meeting ticket together, one loses the
 fees that it sent there. The state has a new field.
+
+## What is left
+
+**Still open.** A copy that knows all of the money goes to no meeting, and neither does 0.3.0. If it stops between sending to a gate and spending it, and a code from before the change is funded
+afterwards, a copy that has lost its money from sight can send that deposit to the same gate. It takes a copy that no longer counts that money as out of reach, since one that does leaves its gate alone.
+Sending every wallet to a meeting would close this between new copies, and would raise the documented two fees of every plain crossing to five.
+`a_late_deposit_keeps_out_of_the_gate_that_a_stopped_copy_has_sent_to` shows it, and is expected to fail.

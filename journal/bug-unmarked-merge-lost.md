@@ -28,7 +28,7 @@ the source may be any ticket of a lane with a random number. It fails without th
 `unmarked_merges_are_lost_only_where_source_and_target_look_alike` runs two live copies whose merges are all unmarked.
 
 It caught a wrong guess at seed 5361. A spend after which its lane held no less than before was taken for a refunded built-in call. A paid call looks the same
-if its ticket had a transfer that catching up has yet to meet.
+if its ticket had a transfer that catching up has yet to meet. Seed 57193 caught another: a held lane was ruled out as a source, though the other copy knew that its hold was over.
 
 ## Cost
 
@@ -39,4 +39,4 @@ given up the rest. No wallet that is the only copy is affected.
 
 **Still open.** If source and target are both suspects of one epoch, the store shows the same whichever is the target, and 0.3.0 sets no time by which a second half must come.
 One must be spent first. The wallet takes the larger, and the other straight after. So the smaller is lost if it is the source and its half arrives between the two.
-`an_unmarked_merge_survives_a_copy_that_cannot_tell_its_source_from_its_target` shows that, and is expected to fail. Nor can this release stop a copy that still runs 0.3.0 from spending a target.
+`an_unmarked_merge_survives_a_copy_that_cannot_tell_its_source_from_its_target` shows that, and is expected to fail. The random test excuses just this case, and met it in 1,034 of 100,000 runs, in which every merge is unmarked and any spend may be held up. Nor can this release stop a copy that still runs 0.3.0 from spending a target.

@@ -12,5 +12,4 @@ once the reply has begun: before that, a refund collected by another process wou
 Test: `an_answer_that_is_not_read_does_not_keep_the_only_lane`.
 
 Cost: a timer for each open answer. If another process collects the refund first, the history lacks that call's counts of tokens. A process that is
-suspended runs no timer, and keeps its lane until it is resumed or ended.
-`suspended-call-blocks-wallet` shows that, and is expected to fail.
+suspended runs no timer, and needed [a fix of its own](bug-suspended-call-blocks-wallet.md).

@@ -289,6 +289,40 @@ async fn forgetting_later_heads_does_not_set_the_epoch_back() -> Result<()> {
     Ok(())
 }
 
+async fn forget_later_heads(testbed: &mut Testbed, file: &Path) -> Result<()> {
+    lose_ledger(testbed)?;
+    restore(testbed, file, &[&"--forget-later-heads"], &[])?;
+    for process in &mut testbed.processes {
+        if matches!(process.node.role, NodeRole::Gateway | NodeRole::Relay) {
+            process.kill();
+            process.start()?;
+        }
+    }
+    testbed.until_healthy().await.map(drop)
+}
+
+#[tokio::test]
+async fn the_secret_alone_finds_its_deposit_in_a_tree_smaller_than_the_one_it_was_made_at()
+-> Result<()> {
+    // Its epochs are long, and a later one would show that the smaller tree is no gateway's that lags.
+    let mut testbed = common::start(Shape::default()).await;
+    let file = back_up(&testbed)?;
+    for number in 0..5 {
+        testbed.operator.ledger.deposit(deposit(&testbed, number)).await?;
+    }
+    common::until_gateways_are_current(&testbed).await?;
+    let (dir, setup) = (testbed.scratch("w"), Setup::direct([&*testbed.gateways()[0]]));
+    let code = Wallet::init(&dir, setup).await?.deposit_code().await?;
+    ["state", "state.spare"].into_iter().try_for_each(|name| fs::remove_file(dir.join(name)))?;
+
+    forget_later_heads(&mut testbed, &file).await?;
+    testbed.operator.deposit(code, "20".parse()?).await?;
+    common::until_gateways_are_current(&testbed).await?;
+    Wallet::repair(&dir, <_>::default()).await?;
+    assert_eq!(Wallet::open(&dir)?.balance().await?.balance, 20_000_000_000);
+    Ok(())
+}
+
 #[tokio::test]
 async fn wallets_that_saw_lost_roots_halt_and_then_pay_from_the_deposits_that_are_left()
 -> Result<()> {
@@ -312,15 +346,7 @@ async fn wallets_that_saw_lost_roots_halt_and_then_pay_from_the_deposits_that_ar
     fs::create_dir(testbed.scratch("bare"))?;
     fs::copy(testbed.scratch("newer/wallet"), testbed.scratch("bare/wallet"))?;
 
-    lose_ledger(&mut testbed)?;
-    restore(&mut testbed, &file, &[&"--forget-later-heads"], &[])?;
-    for process in &mut testbed.processes {
-        if matches!(process.node.role, NodeRole::Gateway | NodeRole::Relay) {
-            process.kill();
-            process.start()?;
-        }
-    }
-    testbed.until_healthy().await?;
+    forget_later_heads(&mut testbed, &file).await?;
     // It comes to lie in the tree that its wallet was made at. The heads of the roots that were lost
     // then leave the window, so that only the trees contradict each other.
     testbed.operator.deposit(code, "20".parse()?).await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Bundle, Credit};
-use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, NOTICES_PATH, key_path};
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, NOTICES_PATH, TILES_PATH, key_path};
 use quietmeter_protocol::{Generation, Notices, Statement};
 use quietmeter_wallet::{Error, Options};
 
@@ -279,7 +279,7 @@ async fn a_snapshot_finds_the_deposits_of_its_original_before_it_picks_a_gate() 
     testbed.lanes(quietmeter_wallet::limits::ROUTINE_LEAVES as usize + 1).await?;
     rotate_now(&testbed).await?;
     balance_in(1, &dir).await?;
-    assert_eq!(wallet.upkeep().await?, 2);
+    assert_eq!(wallet.upkeep().await?, 5, "three are for its meeting");
 
     std::fs::rename(&snapshot, dir.join("state"))?;
     testbed.operator.deposit(known, dollars(price / 4).parse()?).await?;
@@ -289,7 +289,7 @@ async fn a_snapshot_finds_the_deposits_of_its_original_before_it_picks_a_gate() 
         Ok((wallet.upkeep().await? > 0).then_some(()))
     };
     eventually("the late deposit crosses", has_crossed).await?;
-    assert_eq!(wallet.balance().await?.balance, price / 2 + price / 4 - 4 * FEE);
+    assert_eq!(wallet.balance().await?.balance, price / 2 + price / 4 - 7 * FEE);
     Ok(())
 }
 
@@ -402,4 +402,35 @@ async fn a_proxy_starts_offline_without_the_new_proving_key() -> Result<()> {
     testbed.process("relay-0").start()?;
     let pays = async || Ok((post(&url, &chat("hello"), &[]).await?.status() == 200).then_some(()));
     eventually("the proxy pays", pays).await
+}
+
+#[tokio::test]
+async fn a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let original = wallet_via(&testbed, "original", &[&stand_in.url]).await?;
+    pay(&original, "first").await?;
+    copy(&testbed.scratch("original"), &testbed.scratch("copy"))?;
+    let (other, others) = (Wallet::open(&testbed.scratch("copy"))?, 5000);
+    other.balance().await?;
+    testbed.lanes(others).await?;
+    until_gateways_are_current(&testbed).await?;
+    original.balance().await?;
+
+    rotate_now(&testbed).await?;
+    stand_in.take();
+    original.renew().await?;
+    let tiles =
+        stand_in.take().into_iter().filter(|it| it.request.uri().path().starts_with(TILES_PATH));
+    assert!(tiles.map(|seen| seen.reply_bytes).sum::<usize>() < 20 * others);
+
+    // The original has not seen this deposit, and meets the copy only in its next crossing.
+    top_up(&testbed, &other, "2").await?;
+    pay(&other, "by the copy").await?;
+    other.renew().await?;
+    rotate_now(&testbed).await?;
+    other.renew().await?;
+    original.renew().await?;
+    assert!(original.balance().await?.balance > 3 * DOLLAR - DOLLAR / 100);
+    Ok(())
 }

@@ -39,6 +39,7 @@ mod slow_lines;
 mod socks;
 mod stand_in;
 mod surroundings;
+mod suspended;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;

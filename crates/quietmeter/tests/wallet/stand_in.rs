@@ -26,6 +26,8 @@ pub enum Act {
     Freeze,
     /// Passes the request on once this has ended, whether or not its sender has hung up.
     After(BoxFuture<'static, ()>),
+    /// The same, and hangs up in place of the reply.
+    LoseReplyAfter(BoxFuture<'static, ()>),
     Reply(u16, Bytes),
     /// Replies with this body and status 200, after a pause.
     Late(Duration, Bytes),
@@ -121,7 +123,7 @@ impl StandIn {
                 tokio::time::sleep(*pause).await;
                 Some(Response::new(body.clone()))
             }
-            Act::After(wait) => {
+            Act::After(wait) | Act::LoseReplyAfter(wait) => {
                 let wait = std::mem::replace(wait, Box::pin(async {}));
                 Some(tokio::spawn(wait.then(|()| fetch::send(onward))).await??)
             }
@@ -130,7 +132,7 @@ impl StandIn {
         let reply_bytes = reply.as_ref().map_or(0, |reply| reply.body().len());
         self.seen.lock().unwrap().push(Seen { connection, request, reply_bytes });
         match (act, &mut reply) {
-            (Act::LoseReply, _) | (_, None) => bail!("hanging up"),
+            (Act::LoseReply | Act::LoseReplyAfter(_), _) | (_, None) => bail!("hanging up"),
             (Act::Alter(alter), Some(reply)) => alter(reply),
             (Act::Ticket(ticket), Some(reply)) => {
                 reply.headers_mut().insert(REFUND_HEADER, ticket.to_string().parse()?);

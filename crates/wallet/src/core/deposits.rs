@@ -151,6 +151,12 @@ impl Deposits {
         self.others_codes_until = self.others_codes_until.max(self.searched.epoch);
     }
 
+    /// Whether that would take more leaves than a call should wait for.
+    pub fn has_many_to_search(&self) -> bool {
+        let searched = self.searched.frontier.size();
+        self.tracker.frontier().size().saturating_sub(searched) > limits::ROUTINE_LEAVES
+    }
+
     /// Whether a code made this epoch or the last is still unfunded.
     pub fn expects_one(&self) -> bool {
         self.offered.iter().any(|(opened, _)| opened + 1 >= self.epoch())

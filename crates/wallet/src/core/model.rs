@@ -349,6 +349,8 @@ pub struct World {
     pub most_opened: usize,
     /// Its spends look to other copies like those of 0.3.0.
     pub spends_unmarked: bool,
+    /// As in a large tree. It is still told of every deposit.
+    pub may_miss_a_deposit: bool,
 }
 
 impl World {
@@ -377,6 +379,7 @@ impl World {
             lies: 0,
             most_opened: usize::MAX,
             spends_unmarked: false,
+            may_miss_a_deposit: false,
         }
     }
 
@@ -490,6 +493,7 @@ impl World {
             schedule: schedule.clone(),
             leaves: deposits.iter().map(|(ticket, amount)| (*ticket, money(*amount))).collect(),
             works_ahead: self.works_ahead,
+            may_miss_a_deposit: self.may_miss_a_deposit,
             may_cross: self.may_cross_in == Some(schedule.of(self.epoch)),
         }
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::Money;
@@ -29,11 +30,14 @@ pub(crate) struct Leases {
 #[derive(Default)]
 struct Table {
     leased: BTreeMap<LaneId, Use>,
+    /// The locked file of each. It is empty unless another process has taken the lane over.
+    locks: BTreeMap<LaneId, File>,
     /// The calls that need a lane, by reserve and then in order of arrival.
     queue: BTreeMap<(Money, u64), Queued>,
     arrivals: u64,
     forecast: Forecast,
     reported_at: Option<Millis>,
+    takeover_at: Option<Millis>,
 }
 
 /// What a call in the queue asks for, and since when.
@@ -57,7 +61,6 @@ struct Queued {
 pub(crate) struct Lease {
     lane_leases: Arc<Leases>,
     lane: LaneId,
-    lock: Option<File>,
 }
 
 /// A call's place among those that need a lane.
@@ -69,6 +72,11 @@ pub(crate) struct Place {
     key: (Money, u64),
     turn: Arc<Notify>,
     changes: watch::Receiver<()>,
+}
+
+fn is_due(last: &mut Option<Millis>, period: Duration) -> bool {
+    last.take_if(|at| elapsed(*at, now()) > period);
+    last.is_none().then(|| *last = Some(now())).is_some()
 }
 
 impl Table {
@@ -138,9 +146,12 @@ impl Leases {
 
     /// True for one caller now and then, so that a long queue is reported once.
     pub fn is_due_news(&self) -> bool {
-        let reported_at = &mut self.table.lock().reported_at;
-        reported_at.take_if(|at| elapsed(*at, now()) > limits::QUEUE_NEWS);
-        reported_at.is_none().then(|| *reported_at = Some(now())).is_some()
+        is_due(&mut self.table.lock().reported_at, limits::QUEUE_NEWS)
+    }
+
+    /// Likewise, so that it asks about another process's spend once.
+    pub fn is_due_a_takeover(&self) -> bool {
+        is_due(&mut self.table.lock().takeover_at, limits::SILENCE)
     }
 
     pub fn join_queue(self: &Arc<Self>, wish: Wish) -> Result<Place> {
@@ -184,8 +195,30 @@ impl Leases {
     }
 
     pub fn lease(self: &Arc<Self>, lane: LaneId, lock: File, busy: Busy, reserve: Money) -> Lease {
-        self.table.lock().leased.insert(lane, Use { busy, reserve, since: now(), left: None });
-        Lease { lane_leases: self.clone(), lane, lock: Some(lock) }
+        let mut table = self.table.lock();
+        table.leased.insert(lane, Use { busy, reserve, since: now(), left: None });
+        table.locks.insert(lane, lock);
+        Lease { lane_leases: self.clone(), lane }
+    }
+
+    /// Whether another process has the lane. Call while the state is locked.
+    pub fn is_elsewhere(&self, lane: LaneId) -> Result<bool> {
+        let is_own = self.table.lock().leased.contains_key(&lane);
+        Ok(!is_own && self.try_lock(lane)?.is_none())
+    }
+
+    /// Frees a lane that another process has, and leaves word of that in the file which it has locked.
+    /// Call while the state is locked.
+    pub fn take_over(&self, lane: LaneId) -> Result<()> {
+        let path = self.lock_path(lane);
+        let file = open_private(&path)?;
+        std::fs::remove_file(&path).and_then(|()| file.set_len(1)).map_err(failed("free", &path))
+    }
+
+    /// Whether another process has done that to a lane of this one's.
+    pub fn is_taken_over(&self, lane: LaneId) -> bool {
+        let table = self.table.lock();
+        table.locks.get(&lane).is_some_and(|lock| lock.metadata().is_ok_and(|it| it.len() > 0))
     }
 
     /// A lane's id is never used again, so its lock can go with it.
@@ -233,7 +266,7 @@ impl Drop for Lease {
     fn drop(&mut self) {
         let mut table = self.lane_leases.table.lock();
         // Unlock explicitly: a child process forked meanwhile shares the open file.
-        let _ = self.lock.take().map(|lock| lock.unlock());
+        let _ = table.locks.remove(&self.lane).map(|lock| lock.unlock());
         let ended = table.leased.remove(&self.lane).expect("a lane is leased once");
         table.forecast.ended(ended, now());
         drop(table);

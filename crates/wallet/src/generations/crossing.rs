@@ -52,7 +52,10 @@ pub(crate) async fn catch_up(wallet: &Wallet, fee: Money) -> Result<()> {
     wallet.ledger.find_dropped_paths().await?;
     let fall_behind = move |state: &mut State| {
         state.lanes.catch_up_to_cross(&scene);
-        state.deposits.ask_for(Rescan::Everything);
+        // Every wallet crosses at once, so a long search waits for a sign of another copy.
+        if !scene.may_miss_a_deposit {
+            state.deposits.ask_for(Rescan::Everything);
+        }
         Ok(())
     };
     home.state.change(fall_behind).await?;

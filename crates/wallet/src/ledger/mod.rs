@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use self::codes::Codes;
 use self::heads::frontier;
 use crate::clock::now;
-use crate::core::deposits::{Deposits, Mark, Pass};
+use crate::core::deposits::{Deposits, Mark, Pass, Rescan};
 use crate::core::heads::{Checkpoint, Fallback, Heads, Standing, Window, to_hex};
 use crate::core::{after, elapsed};
 use crate::disk::identity::Identity;
@@ -220,7 +220,9 @@ impl Ledger {
             0 => false,
             // A smaller tree of the same epoch may just be a gateway's that lags.
             size if size > head.size => {
-                before.deposits.was_contradicted || head.epoch > before.deposits.epoch()
+                before.deposits.was_contradicted
+                    || head.epoch > before.deposits.epoch()
+                    || before.head.is_none() && self.has_an_own_deposit(head).await?
             }
             _ => match heads::read_tree(&self.home.gateways, head, read).await {
                 Ok(theirs) => self.update(&Tracker::starting_at(theirs), head, &[]).await.is_ok(),
@@ -241,6 +243,19 @@ impl Ledger {
             Ok(true)
         };
         self.home.state.change(leave).await
+    }
+
+    /// Reads all of the tree of `head`. If that is from before the wallet was made and has a deposit of
+    /// its own, it is not the tree that the wallet was made at.
+    async fn has_an_own_deposit(&self, head: &Head) -> Result<bool> {
+        let Identity { deployment, created, .. } = &*self.home.identity;
+        let mut blank =
+            Deposits::new(&Mark { epoch: created.epoch, frontier: Frontier::default() });
+        blank.ask_for(Rescan::Everything);
+        let (codes, _) =
+            Codes::of(&self.home, blank.pass(head, deployment, created.epoch), &blank).await;
+        let read = self.update(&blank.tracker, head, &codes.commitments()).await?;
+        Ok(read.deposits().next().is_some())
     }
 
     /// One pass to the newest head. Returns the number of deposits found and whether another pass

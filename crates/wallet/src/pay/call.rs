@@ -13,6 +13,7 @@ use super::closing::{clear_doubts, close};
 use super::deliver::{IfRunning, Outcome, Signed, spend};
 use super::jobs::{self, Next};
 use super::patience::{Patience, Tally};
+use super::takeover;
 use crate::clock::now;
 use crate::core::delivery::{Call, Move, Verdict};
 use crate::core::lanes::{Demand, LaneId, Purpose, Scene, Settled, Step, Totals};
@@ -254,6 +255,7 @@ impl<'a> Payer<'a> {
                         home.options
                             .say(format_args!("calls waiting for money to come free: {queue}"));
                     }
+                    takeover::consider(wallet, fee, began.elapsed());
                     place.park().await;
                 }
                 Next::Nothing => {

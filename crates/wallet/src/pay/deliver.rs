@@ -19,7 +19,7 @@ use super::watch::Watch;
 use super::{caps, jobs, settlement};
 use crate::clock::now;
 use crate::core::delivery::{Delivery, Heard};
-use crate::core::lanes::{Draft, Lanes, Purpose, Settled, Step, lane_of};
+use crate::core::lanes::{Attempt, Draft, Lanes, Purpose, Settled, Step, lane_of};
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::history::Remarks;
@@ -146,9 +146,11 @@ impl<'a> Signed<'a> {
         let (path, digest) =
             (self.request.path().to_owned(), self.request.digest(&home.identity.id));
         let (model, cap) = (self.request.model(), home.options.max_day);
+        let leases = home.lane_leases.clone();
         let begin = move |state: &mut State| {
             state.check_not_halted()?;
-            Ok(caps::allows(cap, state, &draft, now())
+            Ok(!leases.is_taken_over(lane_of(draft.ticket))
+                && caps::allows(cap, state, &draft, now())
                 && state.lanes.begin(&draft, claim, (&path, model, digest), now()))
         };
         home.state.change(begin).await
@@ -305,7 +307,26 @@ impl Courier<'_> {
             Some(sent.claim.salt),
             Remarks::default(),
         );
-        Ok(Ok(Outcome::Settled(settled.await?.0, Some(self.delivery()))))
+        let mut settled = settled.await?.0;
+        if settled.own.is_none() && wallet.home.lane_leases.is_taken_over(lane_of(sent.ticket)) {
+            settled.own = Some(self.collected_elsewhere(ticket)?);
+        }
+        Ok(Ok(Outcome::Settled(settled, Some(self.delivery()))))
+    }
+
+    /// The attempt and the charge, for a refund ticket that another process may have taken in first.
+    /// It must not pass for another copy's, or the call would be paid for again.
+    fn collected_elsewhere(&self, ticket: RefundTicket) -> Result<(Attempt, Money)> {
+        let Signed { wallet, request, draft, sent: Sent { claim, .. }, .. } = &self.signed;
+        let about = (request.path(), request.model(), request.digest(&wallet.home.identity.id));
+        match ticket.refund.salt == claim.salt {
+            true => Ok((
+                Attempt::of(draft, *claim, about, now()),
+                claim.reserve.saturating_sub(ticket.refund.amount),
+            )),
+            // It may be an earlier spend of this call, which nothing records any more.
+            false => Err(Error::Unsettled),
+        }
     }
 
     /// Whether the owner's consent covers a gateway's own `rates`, which later offers then name.

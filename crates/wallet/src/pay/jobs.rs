@@ -13,6 +13,7 @@ use super::answer::Answer;
 use super::deliver::{IfRunning, Outcome, spend};
 use super::patience::{Patience, Tally};
 use super::settlement::{self, absorb};
+use super::takeover;
 use crate::clock::now;
 use crate::core::lanes::{
     Busy, Filed, Job, LaneId, Lanes, Plan, Purpose, Scene, Settled, Start, Step, Traced, lane_of,
@@ -55,6 +56,7 @@ pub(crate) fn scene(wallet: &Wallet, state: &State, fee: Money) -> Scene {
         schedule: state.schedule.clone(),
         leaves: if generation == 0 { Vec::new() } else { state.deposits.leaves() },
         works_ahead: wallet.ledger.is_scheduled() && wallet.home.options.parallel,
+        may_miss_a_deposit: state.deposits.has_many_to_search(),
         may_cross: wallet.crossing.is_ready_in(generation),
     }
 }
@@ -82,7 +84,7 @@ fn lease(
     }
     let mut scene = scene(wallet, state, fee);
     for lane in state.lanes.sent() {
-        if !scene.busy.contains_key(&lane) && wallet.home.lane_leases.try_lock(lane)?.is_none() {
+        if !scene.busy.contains_key(&lane) && wallet.home.lane_leases.is_elsewhere(lane)? {
             scene.busy.insert(lane, Busy::Elsewhere);
         }
     }
@@ -142,7 +144,10 @@ pub(crate) async fn work_through(
                     Err(cause) => failure = Some(patience.endure(cause).await?),
                 }
             }
-            Next::Wait => drop(timeout(limits::POLL, changes.changed()).await),
+            Next::Wait => {
+                takeover::consider(wallet, fee, progressed.elapsed());
+                let _ = timeout(limits::POLL, changes.changed()).await;
+            }
             Next::Pay { .. } | Next::Nothing => {
                 let passed_over = failure.is_some()
                     && wallet.home.state.snapshot().await?.lanes.failed_since(since);
@@ -236,7 +241,7 @@ pub(crate) async fn built_in(
 }
 
 /// The first and the last epoch to search.
-fn epochs_of(wallet: &Wallet, search: Filed, scene: &Scene) -> (Epoch, Epoch) {
+pub(super) fn epochs_of(wallet: &Wallet, search: Filed, scene: &Scene) -> (Epoch, Epoch) {
     match search {
         Filed::Between(first, last) => (first, last),
         Filed::Since(born) => {

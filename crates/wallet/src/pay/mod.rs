@@ -15,6 +15,7 @@ pub mod patience;
 mod pool;
 pub mod proofs;
 pub mod settlement;
+mod takeover;
 mod unread;
 mod watch;
 pub mod withdraw;

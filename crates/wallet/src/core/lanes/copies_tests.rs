@@ -69,6 +69,7 @@ fn two_copies_of_any_age_destroy_no_money_through_any_faults() {
         let lifetime = [3, 4, 8, 1000][seed as usize / 2 % 4];
         let switches = seed.is_multiple_of(2);
         let mut world = World::new(seed, lifetime);
+        world.may_miss_a_deposit = seed.is_multiple_of(5);
         world.deposit(DOLLAR);
         run_in(
             &mut world,
@@ -423,4 +424,28 @@ fn two_copies_that_each_lost_track_of_other_money_send_to_different_gates() {
         // The first may have sent two fees to a meeting ticket that the second takes.
         assert!(lost <= 2 * FEE + 1 && charged < 30 * FEE, "{lost} is lost after {rounds} rounds");
     }
+}
+
+/// Known issue: a copy that knows all of the money goes to no meeting, and neither does 0.3.0.
+#[test]
+#[should_panic(expected = "money is sent to a ticket that is spent or has been sent some")]
+fn a_late_deposit_keeps_out_of_the_gate_that_a_stopped_copy_has_sent_to() {
+    let mut world = funded(10 * DOLLAR);
+    let (too_old, lane) = (world.backup(), holding(&world, 10 * DOLLAR));
+    for epoch in [2, 200, 400] {
+        world.epoch = epoch;
+        renew(&mut world, lane);
+    }
+    world.store.forget_before(30);
+    world.switch();
+    world.start(Goal::Upkeep);
+    while !world.lanes.lanes.values().any(Lane::is_gate) {
+        world.round(true);
+    }
+    put_back(&mut world, &too_old);
+    tend(&mut world);
+    world.lanes.accept_loss();
+    // Together they fit only the old deposit's gate.
+    (0..2).for_each(|_| world.fund_a_code_of(400, 3 * DOLLAR));
+    tend(&mut world);
 }

@@ -128,13 +128,16 @@ impl Lanes {
         }
     }
 
-    /// Whether credit has expired here that another copy may have kept alive. Dust expires in every copy.
+    /// Whether another copy may have a deposit of its own, or have kept credit alive that has expired
+    /// here. Dust expires in every copy.
     pub fn may_miss_a_lane(&self, scene: &Scene) -> bool {
         let totals = self.totals(scene.epoch, scene.lifetime);
         let left = self.lanes.values().filter(|lane| lane.left_behind);
         let left = left.filter(|lane| !lane.is_expired(scene.epoch, scene.lifetime));
         let left: u64 = left.map(Lane::value).sum();
-        self.lost_track || totals.expired + totals.unresolved > left + 2 * scene.fee.nanos()
+        scene.may_miss_a_deposit
+            || self.lost_track
+            || totals.expired + totals.unresolved > left + 2 * scene.fee.nanos()
     }
 
     /// The money that may have to wait for credit that is out of reach: that of ended generations, for

@@ -152,7 +152,7 @@ impl Lanes {
         }
     }
 
-    fn source_of(&self, held: &Lane) -> Option<&Lane> {
+    pub(super) fn source_of(&self, held: &Lane) -> Option<&Lane> {
         let source = held.held_for?;
         self.lanes.get(&lane_of(source)).filter(|lane| lane.ticket == source && !lane.is_lead)
     }

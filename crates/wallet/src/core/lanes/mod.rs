@@ -292,6 +292,8 @@ pub(crate) struct Scene {
     pub leaves: Vec<(TicketId, Money)>,
     /// This process has done [`Job::CatchUp`] in this generation.
     pub may_cross: bool,
+    /// Many leaves have not been searched for deposits that another copy may have made.
+    pub may_miss_a_deposit: bool,
 }
 
 impl Scene {
@@ -540,10 +542,13 @@ impl Lanes {
     }
 
     /// Lanes with a spend out that the wallet sent itself, so that some process may be waiting for it.
+    /// The largest come first.
     pub fn sent(&self) -> impl Iterator<Item = LaneId> {
         let sent =
             |lane: &&Lane| lane.live_attempts().any(|attempt| attempt.purpose != Purpose::Signed);
-        self.lanes.values().filter(sent).map(Lane::id)
+        let mut lanes = Vec::from_iter(self.lanes.values().filter(sent));
+        lanes.sort_by_key(|lane| lane.value());
+        lanes.into_iter().rev().map(Lane::id)
     }
 
     /// Whether some lane's shard has been unreachable since then, and not reached after.

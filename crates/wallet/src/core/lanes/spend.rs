@@ -71,6 +71,31 @@ impl Draft {
     }
 }
 
+impl Attempt {
+    /// A proof of `draft` that is about to leave.
+    pub fn of(
+        draft: &Draft,
+        claim: Claim,
+        (path, model, digest): (&str, Option<String>, Element),
+        now: Millis,
+    ) -> Self {
+        Self {
+            claim,
+            purpose: draft.purpose,
+            path: path.to_owned(),
+            model,
+            digest,
+            named: Some(draft.named).filter(|named| *named != claim.epoch),
+            gate: draft.gate(),
+            then_hold: None,
+            at: now,
+            refused: false,
+            never_arrived: false,
+            earlier: Vec::new(),
+        }
+    }
+}
+
 /// The news in a refund ticket.
 #[derive(Debug, Default)]
 pub(crate) struct Settled {
@@ -170,7 +195,7 @@ impl Lanes {
         &mut self,
         draft: &Draft,
         claim: Claim,
-        (path, model, digest): (&str, Option<String>, Element),
+        request: (&str, Option<String>, Element),
         now: Millis,
     ) -> bool {
         // A lane that is not caught up may hide a transfer to this very ticket.
@@ -190,21 +215,8 @@ impl Lanes {
         if lane.attempts.len() == limits::ATTEMPTS {
             lane.fold_an_attempt();
         }
-        let (purpose, path) = (draft.purpose, path.to_owned());
-        lane.attempts.push(Attempt {
-            claim,
-            purpose,
-            path,
-            model,
-            digest,
-            named: Some(draft.named).filter(|named| *named != claim.epoch),
-            gate: draft.gate(),
-            then_hold: None,
-            at: now,
-            refused: false,
-            never_arrived: false,
-            earlier: Vec::new(),
-        });
+        let purpose = draft.purpose;
+        lane.attempts.push(Attempt::of(draft, claim, request, now));
         (lane.look, lane.left_behind) = (None, false);
         if purpose.is_call() || purpose == Purpose::Renew {
             let gives_way = purpose == Purpose::Call && draft.works_ahead;
@@ -327,6 +339,7 @@ impl Lanes {
         sent: Option<Salt>,
         now: Millis,
     ) -> Result<Settled, Mismatch> {
+        let is_routine_pass = self.is_routine_pass;
         let Some(lane) = self.at(spent) else { return Ok(Settled::default()) };
         let refund = ticket.refund;
         // The epoch says whose key signed it, and an earlier generation's may have been stolen.
@@ -342,7 +355,8 @@ impl Lanes {
             }
         };
         let just_sent = sent == Some(refund.salt);
-        let fell_behind = own.is_none() && !lane.unchecked && !lane.ends_with(refund.amount);
+        let is_unexpected = !lane.unchecked || is_routine_pass;
+        let fell_behind = own.is_none() && is_unexpected && !lane.ends_with(refund.amount);
         let unchecked = lane.unchecked && !just_sent;
         let used_at =
             if own.as_ref().is_none_or(|own| own.0.purpose.is_call()) { now } else { lane.used_at };

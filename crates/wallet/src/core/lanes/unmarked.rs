@@ -18,11 +18,9 @@ impl Lane {
         self.is_unmarked && self.incoming.is_none() && self.attempts.is_empty()
     }
 
-    /// A merge's source is issued before its target, and is not held itself.
+    /// A merge's source is issued before its target.
     fn could_be_the_source_of(&self, target: &Lane) -> bool {
-        self.id() != target.id()
-            && self.born <= target.born
-            && !(self.held_for.is_some() || self.is_gate() || self.paid_out)
+        self.id() != target.id() && self.born <= target.born && !(self.is_gate() || self.paid_out)
     }
 }
 
@@ -65,7 +63,9 @@ impl Lanes {
         // that only the smaller is at risk, and only until it has been spent too.
         let order = |it: &Lane| (it.is_suspect(), it.born, Reverse(it.value()), it.id());
         let goes_first = |source: &Lane| {
+            // One that is held for an unspent ticket sends nothing, and may be waiting for `lane`.
             source.may_send
+                && self.source_of(source).is_none()
                 && source.could_be_the_source_of(lane)
                 && (source.value() >= scene.fee.nanos() || source.may_be_claimed())
                 && order(source) < order(lane)

@@ -1,0 +1,54 @@
+//! Taking a lane from a process that has been suspended with a spend out.
+//!
+//! Such a process runs no timer, so it keeps its lock although the store has long settled that spend.
+//! When it resumes, it saves no more spends of that lane, and still reads the answer that it paid for.
+
+use std::time::Duration;
+
+use quietmeter_protocol::Money;
+use tokio::time::sleep;
+
+use super::jobs;
+use crate::disk::state::State;
+use crate::error::Result;
+use crate::limits;
+use crate::net::gateways::{Found, Sought};
+use crate::wallet::Wallet;
+
+/// Call while waiting for a lane, with how long that has `lasted`. It holds up nothing.
+pub(crate) fn consider(wallet: &Wallet, fee: Money, lasted: Duration) {
+    if lasted > limits::SILENCE && wallet.home.lane_leases.is_due_a_takeover() {
+        tokio::spawn(take_over(wallet.clone(), fee));
+    }
+}
+
+/// Asks about one spend only, since a batch would show that its nullifiers have one owner (P2).
+async fn take_over(wallet: Wallet, fee: Money) -> Result<()> {
+    let own = wallet.clone();
+    let largest = move |state: &State| {
+        let scene = jobs::scene(&own, state, fee);
+        for lane in state.lanes.sent() {
+            if own.home.lane_leases.is_elsewhere(lane)? {
+                return Ok(state.lanes.look_up(lane, &scene).map(|it| (lane, it, scene)));
+            }
+        }
+        Ok(None)
+    };
+    let found = wallet.home.state.look(move |state| largest(state)).await?;
+    let Some((lane, (ticket, generation, search), scene)) = found else { return Ok(()) };
+    let nullifier = wallet.home.identity.secret.nullifier(ticket);
+    let sought = Sought { nullifier, generation: scene.name_of(generation) };
+    let epochs = jobs::epochs_of(&wallet, search, &scene);
+    if !matches!(wallet.home.gateways.look_up(sought, epochs).await?, Found::Settled { .. }) {
+        return Ok(());
+    }
+    // A process that is running collects its own refund, with the counts for its history.
+    sleep(limits::UNREAD_TIME).await;
+    let leases = wallet.home.lane_leases.clone();
+    let take =
+        move |state: &State| match state.lanes.is_next(ticket) && leases.is_elsewhere(lane)? {
+            true => leases.take_over(lane),
+            false => Ok(()),
+        };
+    wallet.home.state.look(move |state| take(state)).await
+}

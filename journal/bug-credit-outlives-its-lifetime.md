@@ -1,0 +1,12 @@
+# An altered wallet can park credit past its lifetime
+
+**Still open.** Noted in the threat model before 0.3.0 by the model that developed the wallet. `money_cannot_be_sent_to_a_lane_that_opens_in_a_far_off_epoch` shows it, and is expected to fail.
+
+A transfer may name a lane that opens in any later epoch, and that lane's lifetime begins only then. No rule outside the statement can stop that:
+
+- When the money is sent, its target is inside the sealed state. A gateway sees the same eight inputs as for any split.
+- When it is spent, the proof shows only that the lane was born between `floor` and `epoch`. The age of the transfer is not among the inputs, and an honest new lane proves the same.
+- Refund tickets cannot be made to age by signing them otherwise, since the refund key is a constant of the statement.
+
+So a fix is a new constraint, with new keys for every wallet and gateway. What can be done without one is done by a rotation. A transfer is read under the key of the lane that takes it in, so from the next switch on parked money
+can only pass through a gate of its owner's deposits. It is never spent twice, and never exceeds what was deposited.

@@ -1,0 +1,17 @@
+# A suspended call kept its lane
+
+`suspended-call-blocks-wallet` was left over from [the fix for unread answers](bug-unread-answer-blocks-wallet.md), and named by the model that made that fix.
+
+**How it showed.** A `wallet call` was stopped, as by Ctrl-Z, with the wallet's only lane. Its call was settled at once, and the next call still waited until it was resumed.
+
+**Cause.** A lane is leased by a file lock, and only its holder gave that up.
+
+**Fix.** A process that has waited 10 s looks up the spend of the largest lane that another one holds. If that is settled, and 5 s later still uncollected, it removes the lock's file and leaves a mark in it.
+The lane is then like one whose process was killed. The holder reads that mark under the state's lock, and saves no more spends of the lane.
+
+Removing the file alone would be worse than the bug. A holder whose connection broke meanwhile gets its refund ticket a second time, finds no attempt left for it, takes it for another copy's,
+and pays for the call again. It now knows its own spend by the salt, and otherwise reports the call as unsettled.
+
+**Tests.** `a_suspended_call_gives_up_its_lane_and_keeps_its_answer` fails without the takeover. `a_call_whose_refund_another_process_has_collected_is_not_paid_again` fails without the second part.
+
+**Cost.** A process that waits behind another's long call looks that call up every 10 s. A process that is stopped before its spend is accepted still keeps its lane, and one that is stopped in a save keeps the whole directory.
