@@ -240,14 +240,13 @@ class Check:
                 verdict == (200 if age < 64 else "stale_root"),
                 f"age {age} got {verdict} at {gateway}",
             )
-        seen_at = grouped(r["seen"], lambda seen: seen["node"])
-        for it in (it for it in honest if it["code"] == "stale_root"):
-            if after := next((seen for seen in seen_at[it["gateway"]] if seen["sent"] > it["ended"]), None):
+        for it in honest:
+            for height, _, _, epoch, _ in it.get("held", []):
                 spend = spend_of(it["spend"])
                 require(
-                    "16 the last 64 roots",
-                    after["height"] - spend.height >= 64 or after["epoch"] - spend.epoch >= 2,
-                    f"{spend[:3]} was stale at {after}",
+                    "16 no fresh root is called stale",
+                    height - spend.height >= 64 or epoch - spend.epoch >= 2,
+                    f"{spend[:3]} was stale at {it['gateway']}, at height {height} of epoch {epoch}",
                 )
 
     def majorities(self):
@@ -764,12 +763,17 @@ def plants(r):
     def edit(field, old, **new):
         return {field: [item | new if item is old else item for item in r[field]]}
 
+    newest = {
+        nullifier: max(spend_of(it["spend"]).epoch for it in tries)
+        for nullifier, tries in grouped(r["spends"], lambda it: spend_of(it["spend"]).nullifier).items()
+    }
     served = next(
         it
         for it in reversed(r["spends"])
         if it["wallet"] == "signer"
         and it["whole"]
         and it["ticket"]
+        and spend_of(it["spend"]).epoch == newest[spend_of(it["spend"]).nullifier]
         and spend_of(it["spend"]).reserve - ticket_of(it["ticket"]).refund > BASE_FEE
     )
     run, raw, mine = (
@@ -799,7 +803,7 @@ def plants(r):
         end=run["at"] + 0.01,
     )
     deposit, seen = (
-        next(it for it in r["deposits"] if it["answered"]),
+        next(it for it in r["deposits"] if it["answered"] and it["results"][0]["status"] != "refused"),
         next(it for it in r["seen"] if it["node"].startswith("gateway")),
     )
 
@@ -840,6 +844,7 @@ def plants(r):
             more("spends", later | dict(status=404, code="not_spent")),
         ),
         ("16 the last 64 roots", more("roots", (63, "planted", "stale_root"))),
+        ("16 no fresh root is called stale", edit("spends", served, held=[(0, b"", 0, 0, 0)])),
         (
             "18 a root is everywhere in 3 s",
             more("seen", seen | dict(node="relay-9", sent=deposit["answered"] + 3.1, size=0)),
@@ -914,9 +919,13 @@ def plants(r):
             and "quietmeter-cost" in it["headers"]
         )
         ran, lull = base.runs[call["tag"]][0], r["lulls"][0]
+        before_any_fault = dict(sent=-100, ended=-99)
         yield from [
             ("49 a request is charged once", history("ann", dict(kind="call", amount=price(ran)))),
-            ("50 a request runs again only after a full refund", more("runs", ran | dict(number=999999))),
+            (
+                "50 a request runs again only after a full refund",
+                more("runs", ran | dict(number=999999)) | edit("calls", call, **before_any_fault),
+            ),
             (
                 "51 a call that may be retried is free and over",
                 edit("calls", call, headers={"x-should-retry": "true"}),
@@ -925,7 +934,7 @@ def plants(r):
             ("53 calls end", {"hanging": [-1]}),
             ("57 no honest fault looks like a cheat", edit("calls", call, code="provider_inconsistent")),
             ("58 wallets pay again", more("lulls", lull | dict(unpaid={"planted"}))),
-            ("67 no call is refused", edit("calls", call, status=503, note="")),
+            ("67 no call is refused", edit("calls", call, status=503, note="", **before_any_fault)),
             ("77 the cluster heals by itself", more("lulls", lull | dict(healthy=None, after="planted"))),
             ("52 a receipt gives the cost", edit("calls", call, receipt=dict(cost=1))),
             ("60 a day's cap holds", history("capped", dict(kind="call", amount=CAP + BASE_FEE))),

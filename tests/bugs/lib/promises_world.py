@@ -640,9 +640,9 @@ class World:
             None,
         )
 
-    def heads(self, name):
+    def heads(self, name, which="heads"):
         """Each as (height, root, size, epoch, generation), oldest first."""
-        got = ask(self.at(name), OWN + "heads", patience=1)
+        got = ask(self.at(name), OWN + which, patience=1)
         raw = got["raw"] if got["status"] == 200 and got["clean"] else b""
         return [
             (h, r, s, e, g)
