@@ -177,6 +177,15 @@ impl LedgerClient {
         self.follow(ask, update).await
     }
 
+    /// Waits, for as long as it takes, for a newer head than `known`. It hears of one when gateways do.
+    pub async fn next_head(&self, known: Option<&Head>) -> Head {
+        let update = |_: Option<&Head>, answer| match answer {
+            Success::Heads { newest, .. } => Ok(newest),
+            _ => Err(Error::Mismatch),
+        };
+        *self.next(known, |known| Request::WatchHeads(known.copied()), &update).await
+    }
+
     async fn follow<T: Send + Sync + 'static>(
         &self,
         ask: fn(Option<&T>) -> Request,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quietmeter_ledger_client::LedgerClient;
-use quietmeter_ledger_client::message::{FIRST_FORMAT, Request, Success};
+use quietmeter_ledger_client::message::FIRST_FORMAT;
 use quietmeter_protocol::{Chain, Epoch, Schedule};
 use quietmeter_shardmap::{Command, DiskMark, MarkReport, Member, NodeId, ShardMap};
 use tokio::sync::{mpsc, watch};
@@ -117,18 +117,13 @@ async fn send_reports(client: LedgerClient, mut unsent: mpsc::Receiver<Command>)
     }
 }
 
-/// Hears of a new epoch as soon as gateways do, so that a restore can learn it from here (S15).
+/// Hears of a new epoch as soon as gateways do, so that it takes their claims, and a restore can
+/// learn it from here (S15).
 async fn follow_epoch(client: LedgerClient, epoch: watch::Sender<Epoch>) {
     let mut known = None;
     loop {
-        match client.call(&Request::WatchHeads(known)).await {
-            Ok(Success::Heads { newest, .. }) => {
-                known = Some(newest);
-                epoch
-                    .send_if_modified(|told| std::mem::replace(told, newest.epoch) != newest.epoch);
-            }
-            Ok(_) => {}
-            Err(_) => tokio::time::sleep(LEDGER_RETRY).await,
-        }
+        let newest = client.next_head(known.as_ref()).await;
+        known = Some(newest);
+        epoch.send_if_modified(|told| std::mem::replace(told, newest.epoch) != newest.epoch);
     }
 }
