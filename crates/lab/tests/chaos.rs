@@ -56,3 +56,11 @@ fn the_refund_key_is_rotated_amid_faults() {
     let report = chaos("--duration 10s --faults rotations");
     assert!(report["fault_kinds"].to_string().contains("Rotate"), "{report}");
 }
+
+/// This seed begins with a cut link between a gateway and a store node. A hung disk and a silent link follow.
+#[test]
+fn a_survived_fault_refuses_no_call_and_costs_no_charge() {
+    let report = chaos("--duration 40s --faults survived");
+    assert!(report["fault_kinds"]["CutLink(Gateway, Store)"].as_u64() > Some(0), "{report}");
+    assert!(report["beside_survived"].as_u64() > Some(0), "{report}");
+}

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use quietmeter::operator::Operator;
 use quietmeter_deploy::Node;
 use quietmeter_simulated_backend::Behaviour;
-use quietmeter_wallet::{Balance, Request, Setup, Wallet};
+use quietmeter_wallet::{Balance, Entry, Request, Setup, Wallet};
 use serde_json::Value;
 use tokio::time::Instant;
 
@@ -91,6 +91,10 @@ impl HonestWallet {
         self.expired = expired;
         tally.charged = (std::mem::replace(&mut self.balance, balance) - balance).into();
         Ok(tally)
+    }
+
+    pub async fn history(&self) -> Result<Vec<Entry>> {
+        Ok(self.wallet.history().await?)
     }
 
     async fn ask(&self, body: &str) -> Result<Vec<u8>> {

@@ -10,6 +10,7 @@ mod reopen;
 mod restore;
 mod revoke;
 mod rotate;
+mod survived;
 
 use std::collections::HashSet;
 use std::process;
@@ -41,6 +42,8 @@ const TAKES_EFFECT: Duration = Duration::from_millis(300);
 pub enum Scope {
     /// Every fault that is within the budget
     All,
+    /// One fault at a time, of those that must refuse no call and cost no charge
+    Survived,
     /// One relay at a time. No call through another may fail
     Relays,
     /// One backend of the pool at a time. Only the calls that it was running may fail
@@ -217,10 +220,7 @@ impl Faults {
                     sleep(REPLACE_AFTER + Duration::from_secs(5)).await;
                 }
                 Kind::Drain => {
-                    let ledger = &self.cluster.operator.ledger;
-                    let node =
-                        ledger.status().await?.map.node_named(name).context("not a member")?;
-                    ledger.change_map(Command::Drain(node)).await?;
+                    self.drain(name).await?;
                     return Ok(Some(name.clone()));
                 }
                 _ => {
@@ -380,6 +380,12 @@ impl Faults {
                 history.record(Event::Trouble(format!("{name} gave up an intact file")));
             }
         }
+    }
+
+    async fn drain(&self, name: &str) -> Result<()> {
+        let ledger = &self.cluster.operator.ledger;
+        let node = ledger.status().await?.map.node_named(name).context("not a member")?;
+        Ok(ledger.change_map(Command::Drain(node)).await.map(drop)?)
     }
 
     async fn add(&self, name: &str) -> Result<()> {

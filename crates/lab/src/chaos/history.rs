@@ -1,6 +1,7 @@
 //! The record of a run: what clients sent and got back, what the backend ran, and the faults.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
@@ -13,7 +14,7 @@ use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Claim, Epoch, Head, Height, Nullifier, RefundTicket, Voucher};
 use serde::{Deserialize, Serialize};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// Since the run began. Every time in a history comes from one clock.
 pub type Micros = u64;
@@ -25,6 +26,17 @@ pub type Mark = u64;
 pub struct Span {
     pub from: Micros,
     pub to: Micros,
+}
+
+impl Span {
+    pub fn overlaps(self, other: Self) -> bool {
+        self.from <= other.to && other.from <= self.to
+    }
+
+    /// With the same end.
+    pub fn earlier_by(self, time: Micros) -> Self {
+        Self { from: self.from.saturating_sub(time), ..self }
+    }
 }
 
 /// Amounts are nano-dollars.
@@ -39,6 +51,10 @@ pub enum Event {
         base_fee: u64,
         before: Totals,
     },
+    /// The run has the machine to itself.
+    Alone,
+    /// The lab's threads or the disk stood still.
+    Stall(Span),
     Offer(Offer),
     Exchange(Exchange),
     /// The backend's counts, for the marks where they have changed.
@@ -56,6 +72,7 @@ pub enum Event {
     /// A gateway's list of heads. `unseen` are those that it had not listed before.
     Window {
         gateway: String,
+        span: Span,
         listed: usize,
         newest: Head,
         unseen: Vec<Head>,
@@ -72,14 +89,18 @@ pub enum Event {
         /// How far its balance fell.
         charged: u128,
         /// The part of all its falls so far that it calls expired.
-        #[serde(default)]
         expired: u64,
     },
-    /// A call of the real wallet ended in an error. The proxy would tell an SDK to retry a transient one.
+    /// A charge in the real wallet's own history, and when it got that ticket.
+    WalletCharge {
+        unix_ms: u64,
+        amount: u64,
+    },
+    /// A call of the real wallet ended in an error.
     WalletFailed {
         span: Span,
         cause: String,
-        is_transient: bool,
+        failing: Failing,
     },
     Fault {
         at: Micros,
@@ -91,8 +112,14 @@ pub enum Event {
         span: Span,
         gateway: Option<String>,
     },
-    /// The cluster was healthy and nothing was done to it, apart from any relay that was `Down`.
+    /// The cluster was healthy and nothing was done to it, apart from any relay that was `Down`, any
+    /// backend that died, and what was `Survived`.
     Calm(Span),
+    /// From just before a fault that must refuse no call until the cluster was at rest again.
+    Survived {
+        span: Span,
+        loss: Loss,
+    },
     /// A relay was dead, frozen or cut off.
     Down {
         span: Span,
@@ -118,6 +145,28 @@ pub enum Event {
     Trouble(String),
 }
 
+/// What a survived fault takes away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    Nothing,
+    /// It takes no calls, and those that it was running are refunded.
+    Gateway(String),
+    /// A gateway that lacks the last root cannot learn it.
+    Ledger,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failing {
+    /// The proxy would tell an SDK to retry.
+    Transient,
+    /// The call ran or may have, and its answer is missing.
+    Lost,
+    /// No fault excuses it, as when a funded wallet says that it lacks funds.
+    Final,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub mark: Mark,
@@ -128,10 +177,8 @@ pub struct Offer {
     /// False for the built-in route.
     pub for_backend: bool,
     /// Whether the request tells the backend to fail.
-    #[serde(default)]
     pub asks_to_fail: bool,
     /// The last epoch of its generation, if it was made after that had ended.
-    #[serde(default)]
     pub last_epoch: Option<Epoch>,
 }
 
@@ -145,6 +192,13 @@ pub struct Exchange {
     pub ask: Ask,
     pub answer: Ending,
     pub ticket: Option<RefundTicket>,
+}
+
+impl fmt::Display for Exchange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { span, gateway, ask, answer, .. } = self;
+        write!(f, "{gateway} answered {ask:?} with {answer:?}, {span:?}")
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -210,9 +264,7 @@ pub struct Totals {
     pub spends: u64,
     pub charged: u128,
     pub open_claims: u64,
-    #[serde(default)]
     pub paid_out: u128,
-    #[serde(default)]
     pub redeemed: u128,
 }
 

@@ -41,7 +41,51 @@ pub enum Kind {
     },
     /// A majority of a shard's disks is lost, which is over the budget, and the operator reopens it.
     Reopen,
+    KillOne(NodeRole),
+    PauseOne(NodeRole),
+    /// One node, from all the others.
+    CutOff(NodeRole),
+    KillLedger,
+    /// Between two nodes, both ways.
+    CutLink(NodeRole, NodeRole),
+    /// The open connections between two nodes fall silent for good, and new ones work.
+    SilenceLink(NodeRole, NodeRole),
+    /// A store node's syncs do not return.
+    HangDisk,
+    /// One store node is drained, and another is killed while the seats move.
+    CrashDuringMove,
 }
+
+/// Each comes alone, and must refuse no call. The last may do so for a few seconds.
+pub const SURVIVED: [Kind; 24] = {
+    use Kind::*;
+    [
+        KillOne(Store),
+        CutLink(Gateway, Store),
+        HangDisk,
+        SilenceLink(Gateway, Store),
+        KillOne(Gateway),
+        PauseOne(Store),
+        CutOff(Store),
+        CutLink(Store, Store),
+        SilenceLink(Store, Store),
+        CutLink(Store, Ledger),
+        FillDisks(Store),
+        Wipe(Store),
+        RollBack(Store),
+        FlipBits(Store),
+        KillOne(Ledger),
+        PauseOne(Ledger),
+        CutOff(Ledger),
+        CutLink(Gateway, Ledger),
+        SilenceLink(Gateway, Ledger),
+        CutLink(Ledger, Ledger),
+        FillDisks(Ledger),
+        Wipe(Ledger),
+        KillLedger,
+        CrashDuringMove,
+    ]
+};
 
 const FREE: [Kind; 13] = {
     use Kind::*;

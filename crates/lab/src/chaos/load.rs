@@ -22,6 +22,8 @@ const LAST_TRIES: usize = 40;
 
 pub struct Load {
     pub client: Arc<Client>,
+    /// The share of calls that mostly last longer than a claim's lease.
+    pub long_calls: f64,
     pub stop: CancellationToken,
     /// In the order of settling.
     pub spent: Mutex<Vec<Arc<Spent>>>,
@@ -58,7 +60,7 @@ impl Load {
         lane: &mut Lane,
         offers: &mut Vec<Paid>,
     ) -> Result<Option<RefundTicket>> {
-        let (client, wish) = (&self.client, draw_wish());
+        let (client, wish) = (&self.client, draw_wish(self.long_calls));
         offers.push(client.offer(lane, wish)?.context("a new ticket has a floor")?);
         let one = client.ways.any();
         let other = client.ways.other_than(one);
@@ -151,10 +153,9 @@ impl Load {
     }
 }
 
-fn draw_wish() -> Wish {
-    let (stream, directive) = match rand::random_range(0..100) {
-        // Mostly longer than a claim's lease.
-        0 => (true, "pace=500ms"),
+fn draw_wish(long_calls: f64) -> Wish {
+    let (stream, directive) = match rand::random_range(1..100) {
+        _ if rand::random_bool(long_calls) => (true, "pace=500ms"),
         1..3 => (false, "fail=drop"),
         3..5 => (true, "break=5"),
         5..30 => (true, "pace=10ms"),

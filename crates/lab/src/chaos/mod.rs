@@ -11,6 +11,7 @@ mod network;
 mod payouts;
 mod report;
 mod search;
+mod stalls;
 mod watch;
 mod ways;
 
@@ -24,7 +25,7 @@ use anyhow::{Context, Result, ensure};
 use quietmeter::local::{LocalCluster, Program, Shape};
 use quietmeter::operator::Operator;
 use quietmeter_deploy::{Cluster, Credit, Store, Topology};
-use quietmeter_wallet::Error as WalletError;
+use quietmeter_wallet::{Entry, Error as WalletError, Event as WalletEvent};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -35,7 +36,7 @@ use crate::{Lane, Mint, eventually};
 use client::Client;
 pub use disk::set_full as set_disk_full;
 use faults::{Faults, Scope};
-use history::{Event, Recorder};
+use history::{Event, Failing, Recorder};
 use load::Load;
 use network::Network;
 use payouts::Payouts;
@@ -78,6 +79,9 @@ pub struct Args {
     /// What is struck
     #[arg(long, value_enum, default_value_t = Scope::All, conflicts_with = "cluster")]
     faults: Scope,
+    /// Nothing else runs on this machine, so every deadline is checked, and no call may be `overloaded`
+    #[arg(long)]
+    alone: bool,
     /// Gateways and relays serve TLS
     #[arg(long, conflicts_with = "cluster")]
     tls: bool,
@@ -154,12 +158,23 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
         (operator.cluster.deployment.lifetime(), watch::audit(&operator).await?);
     let (version, base_fee) = (history::VERSION, client.base_fee.nanos());
     history.record(Event::Begin { version, unix_ms, lifetime, base_fee, before });
+    if args.alone {
+        history.record(Event::Alone);
+    }
 
     let (stop, watch) = (CancellationToken::new(), Arc::new(Watch::new(client.clone())));
-    let load = Arc::new(Load { client: client.clone(), stop: stop.clone(), spent: <_>::default() });
+    // Only a call that outlasts its lease can lose its charge to a survived fault.
+    let long_calls = if matches!(args.faults, Scope::Survived) { 0.2 } else { 0.01 };
+    let load = Arc::new(Load {
+        client: client.clone(),
+        long_calls,
+        stop: stop.clone(),
+        spent: <_>::default(),
+    });
     let (mut watchers, mut callers) = (JoinSet::new(), JoinSet::new());
     watch.read_ledger().await;
     watchers.spawn(watch.clone().follow_ledger());
+    watchers.spawn(stalls::watch(history.clone(), &directory.join("probe"))?);
     for gateway in 0..client.ways.gateways.len() {
         watchers.spawn(watch.clone().follow_gateway(gateway));
     }
@@ -192,6 +207,7 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
                 faults.run(&history, &watch, end).await
             }
             Scope::Reopen => faults.run_with_reopening(&history, &watch, &load, end).await,
+            Scope::Survived => faults.run_survived(&history, args.seed, end).await,
             Scope::Backends => faults.run_on_backends(&history, end).await,
             Scope::Relays => faults.run_on_relays(&history, end).await,
         }
@@ -211,6 +227,11 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
         struck.and(paid)?;
         let paid = pay_honestly(&mut wallet, Instant::now() + 3 * GAP, &history).await?;
         ensure!(paid > 0, "the real wallet cannot pay after healing");
+        for Entry { at, event, amount, .. } in wallet.history().await? {
+            if matches!(event, WalletEvent::Call { .. } | WalletEvent::Fee { .. }) {
+                history.record(Event::WalletCharge { unix_ms: at, amount });
+            }
+        }
         let callers = timeout(HEALS_WITHIN, callers.join_all()).await;
         callers.context("a caller never got its answer")?.into_iter().collect::<Result<()>>()?;
         load.replay_all().await;
@@ -282,14 +303,23 @@ async fn pay_honestly(wallet: &mut HonestWallet, end: Instant, history: &Recorde
     history.record(Event::Wallet { paid, charged: tally.charged, expired: wallet.expired });
     for Failure { began, ended, cause } in wallet.failures.drain(..) {
         let span = history.between(began.into_std(), ended.into_std());
-        let is_transient = cause.downcast_ref().is_some_and(WalletError::is_transient);
-        if !is_transient && matches!(cause.downcast_ref(), Some(WalletError::Refused(_))) {
-            history.record(Event::Trouble(format!("the real wallet gave up for good: {cause}")));
-        }
-        history.record(Event::WalletFailed { span, cause: cause.to_string(), is_transient });
+        let failing = failing(&cause);
+        history.record(Event::WalletFailed { span, cause: cause.to_string(), failing });
     }
     tally.wrong.into_keys().for_each(|wrong| history.record(Event::Trouble(wrong)));
     Ok(paid)
+}
+
+fn failing(cause: &anyhow::Error) -> Failing {
+    use WalletError::{AnswerLost, InDoubt, Interrupted, MayHaveRun, Unsettled};
+    match cause.downcast_ref::<WalletError>() {
+        Some(error) if error.is_transient() => Failing::Transient,
+        // Any error but the wallet's own is the backend's.
+        Some(AnswerLost(_) | InDoubt(_) | Interrupted(_) | MayHaveRun | Unsettled) | None => {
+            Failing::Lost
+        }
+        Some(_) => Failing::Final,
+    }
 }
 
 /// Waits until `status` is healthy and no seat is about to move.

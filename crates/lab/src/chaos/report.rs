@@ -26,6 +26,11 @@ pub struct Report {
     sealed: usize,
     sealed_in_calm: usize,
     keys_in_calm: BTreeSet<u64>,
+    /// Requests beside a survived fault, and those of them that nothing excused from being served.
+    beside_survived: usize,
+    held_beside_survived: usize,
+    /// How often the machine stood still.
+    stalls: usize,
     deposits: usize,
     epochs: u32,
     /// Calls that ran the backend and were charged nothing.
@@ -70,11 +75,10 @@ impl Report {
                 Event::Payout(Cashing::Served(_)) => count(&mut report.payouts, "Served"),
                 Event::Payout(Cashing::Resumed) => count(&mut report.payouts, "Resumed"),
                 Event::Wallet { paid, .. } => report.real_proofs += paid,
-                Event::WalletFailed { span, cause, is_transient } => {
+                Event::WalletFailed { span, cause, failing } => {
                     let [from, to] = [span.from, span.to].map(|at| at / 1_000_000);
-                    let kind = if *is_transient { "transient" } else { "final" };
                     report.real_failed += 1;
-                    report.real_failures.push(format!("{from} to {to} s, {kind}: {cause}"));
+                    report.real_failures.push(format!("{from} to {to} s, {failing:?}: {cause}"));
                 }
                 Event::Ledger { span, head } => {
                     (report.seconds, report.epochs) = (span.to / 1_000_000, head.epoch);
@@ -86,6 +90,7 @@ impl Report {
             }
         }
         (report.faults, report.deposits) = (report.fault_kinds.values().sum(), funded.len());
+        report.stalls = index.stalls.len();
         report.sent_in_outages = index.sent_in_outages().count();
         for story in index.stories.values() {
             let settled = story.settled();
@@ -110,6 +115,11 @@ impl Report {
                 };
                 count(&mut report.answers, &answer);
                 report.sealed += usize::from(exchange.key.is_some());
+                if index.survived.iter().any(|(fault, _)| fault.overlaps(exchange.span)) {
+                    report.beside_survived += 1;
+                    let is_held = index.is_well(exchange.span, Some(&exchange.gateway));
+                    report.held_beside_survived += usize::from(is_held);
+                }
                 if index.is_sealed_in_calm(exchange) {
                     report.sealed_in_calm += 1;
                     report.keys_in_calm.extend(exchange.key);
@@ -148,6 +158,11 @@ impl fmt::Display for Report {
             "sealed      {} requests, {calm} of them in a calm, under {keys} keys",
             self.sealed
         )?;
+        if self.beside_survived > 0 {
+            let (all, held) = (self.beside_survived, self.held_beside_survived);
+            writeln!(f, "survived    {all} requests, {held} of which had to be served")?;
+        }
+        writeln!(f, "stalls      {}", self.stalls)?;
         writeln!(f, "deposits    {}", self.deposits)?;
         writeln!(f, "faults      {} ({})", self.faults, list(&self.fault_kinds))?;
         writeln!(f, "answers     {}", list(&self.answers))?;

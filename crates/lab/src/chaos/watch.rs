@@ -74,6 +74,7 @@ impl Watch {
             sleep(POLL).await;
             let request = http::Request::get(HEADS_PATH).body(<_>::default()).expect("it is valid");
             let (request, mut reply) = (Prepared::Direct(gateway, request), None);
+            let asked = history.now();
             _ = timeout(PATIENCE, ways.send(request, Reading::Promptly, &mut reply)).await;
             let Some(reply) = reply.filter(|it| it.is_whole && it.status.is_success()) else {
                 continue;
@@ -94,6 +95,7 @@ impl Watch {
             let listed = heads.iter().map(|head| head.height).collect::<HashSet<_>>().len();
             history.record(Event::Window {
                 gateway: node.name.to_string(),
+                span: history.since(asked),
                 listed,
                 newest,
                 unseen,

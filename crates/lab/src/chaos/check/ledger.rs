@@ -21,7 +21,7 @@ fn heads(index: &Index<'_>, findings: &mut Findings) {
     for event in index.events {
         let (source, newest, others) = match event {
             Event::Ledger { head, .. } => ("the ledger", head, &[][..]),
-            Event::Window { gateway, listed, newest, unseen } => {
+            Event::Window { gateway, listed, newest, unseen, .. } => {
                 let is_full = *listed as u64 >= newest.height.min(ROOTS);
                 let evidence = || format!("{gateway} listed {listed} roots at {newest:?}");
                 findings.require(is_full, Promise::RootWindow, evidence);
@@ -82,15 +82,21 @@ fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, payouts: &Sums, finding
     let mut in_doubt: u128 = doubtful.iter().map(|it| u128::from(it.highest_charge())).sum();
     let mut spends = before.spends + charges.clone().count() as u64;
     let mut charged = before.charged + payouts.charged + charges.map(u128::from).sum::<u128>();
-    let mut dust = 0;
+    let (mut dust, mut wallet_in_doubt) = (0, 0);
     for event in index.events {
         if let Event::Wallet { expired, .. } = event {
             dust = *expired;
         }
         match event {
-            Event::Wallet { charged: more, .. } if !index.windows.is_empty() => in_doubt += more,
             Event::Wallet { paid, charged: more, .. } => {
-                (spends, charged) = (spends + paid, charged + more)
+                spends += if index.windows.is_empty() { *paid } else { 0 };
+                charged += more;
+            }
+            // The wallet does not say when it sent a spend, so any later one may lie in the window.
+            &Event::WalletCharge { unix_ms, amount }
+                if index.windows.iter().any(|it| it.from <= index.time_of(unix_ms)) =>
+            {
+                wallet_in_doubt += u128::from(amount);
             }
             Event::Audit(totals) => after = Some(totals),
             _ => {}
@@ -102,7 +108,8 @@ fn audit(index: &Index<'_>, codes: &HashMap<&str, Code>, payouts: &Sums, finding
     // A crossing leaves behind a lane of two base fees or less. No other credit may expire.
     let is_dust = dust <= 2 * index.base_fee * index.switches.len() as u64;
     findings.require(is_dust, Promise::AuditExact, || format!("the real wallet let {dust} expire"));
-    let charged = charged.saturating_sub(dust.into());
+    let charged = charged.saturating_sub(u128::from(dust) + wallet_in_doubt);
+    in_doubt += wallet_in_doubt;
     // The real wallet also spends on renewals and cancellations, which only its balance shows.
     let is_exact = (charged..=charged + in_doubt).contains(&after.charged)
         && after.spends >= spends

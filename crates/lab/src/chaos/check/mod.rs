@@ -1,5 +1,6 @@
 //! Holds a history against the promises. It calls no server code: it only compares what was recorded.
 
+mod calm;
 mod ledger;
 mod payouts;
 mod spends;
@@ -7,16 +8,12 @@ mod spends;
 mod tests;
 
 use std::collections::HashMap;
-use std::time::Duration;
 
 use quietmeter_protocol::{Epoch, Head, Nullifier, RefundTicket};
 use serde::Serialize;
 
 pub use self::spends::shows_forgetting;
-use super::history::{Ask, Ending, Event, Exchange, Mark, Micros, Offer, Span, Totals, micros};
-
-/// How long a relay may take to find its gateways again, and their newest key.
-const RELAY_WITHIN: Micros = micros(Duration::from_secs(3));
+use super::history::{Ask, Ending, Event, Exchange, Loss, Mark, Micros, Offer, Span, Totals};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -24,6 +21,10 @@ pub enum Promise {
     RunsOnce,
     NeedsMajority,
     RightAnswer,
+    /// No call is turned away or dropped, unless there is a fault that is not survived.
+    NoRefusal,
+    /// The same for the real wallet, which also never gives up for good.
+    WalletPays,
     /// Sealed calls reach a gateway and come back, whatever other relays do and as keys turn over.
     RelayServes,
     /// A backend's death fails only the calls that it was running.
@@ -31,6 +32,7 @@ pub enum Promise {
     RevokedStaysOut,
     RootWindow,
     RootInTime,
+    TicketInTime,
     OneTicket,
     RightTicket,
     RightCharge,
@@ -75,6 +77,7 @@ pub fn all(index: &Index<'_>) -> Vec<Violation> {
         }
     }
     spends::check(index, &mut findings);
+    calm::check(index, &mut findings);
     let payouts = payouts::check(index, &mut findings);
     ledger::check(index, &payouts, &mut findings);
     findings.0
@@ -128,6 +131,12 @@ impl Story<'_> {
         self.exchanges.iter().find_map(|it| Some((it.span.to, it.ticket?)))
     }
 
+    /// From its first request until its first ticket.
+    fn life(&self) -> Option<Span> {
+        let from = self.exchanges.iter().map(|it| it.span.from).min()?;
+        Some(Span { from, to: self.settled()?.0 })
+    }
+
     /// The offer whose every field the ticket signs.
     fn winner(&self) -> Option<&Offer> {
         let refund = self.settled()?.1.refund;
@@ -158,14 +167,22 @@ fn was_served(exchange: &Exchange) -> bool {
 pub struct Index<'a> {
     events: &'a [Event],
     pub lifetime: Epoch,
+    began_unix_ms: u64,
+    is_alone: bool,
+    /// Whether the faults were the lab's own, so that it knows of each.
+    knows_faults: bool,
     base_fee: u64,
     before: Totals,
     offers: HashMap<Mark, &'a Offer>,
     pub stories: HashMap<Nullifier, Story<'a>>,
     /// One after another, so they are in order by both ends of their spans.
     ledger: Vec<(Span, Head)>,
+    /// Each head that was newer than any before, and when it was first seen.
+    shown: Vec<(Micros, Head)>,
     outages: Vec<(Span, Option<&'a str>)>,
     calms: Vec<Span>,
+    pub survived: Vec<(Span, &'a Loss)>,
+    pub stalls: Vec<Span>,
     switches: Vec<Epoch>,
     downs: Vec<(Span, &'a str)>,
     backend_deaths: Vec<Span>,
@@ -176,11 +193,10 @@ pub struct Index<'a> {
 impl<'a> Index<'a> {
     pub fn new(events: &'a [Event]) -> Self {
         let mut index = Self { events, ..Self::default() };
-        let mut began_unix_ms = 0;
         for event in events {
             match event {
                 &Event::Begin { lifetime, base_fee, before, unix_ms, .. } => {
-                    began_unix_ms = unix_ms;
+                    index.began_unix_ms = unix_ms;
                     (index.lifetime, index.base_fee, index.before) = (lifetime, base_fee, before);
                 }
                 Event::Offer(offer) => {
@@ -202,24 +218,40 @@ impl<'a> Index<'a> {
                         }
                     }
                 }
-                Event::Ledger { span, head } => index.ledger.push((*span, *head)),
+                Event::Ledger { span, head } => {
+                    index.ledger.push((*span, *head));
+                    index.shown.push((span.to, *head));
+                }
+                Event::Window { span, newest, .. } => index.shown.push((span.to, *newest)),
                 Event::Outage { span, gateway } => index.outages.push((*span, gateway.as_deref())),
                 // Callers that learn of a switch at the same moment each record it.
                 Event::Switch(epoch) if !index.switches.contains(epoch) => {
                     index.switches.push(*epoch)
                 }
                 Event::Calm(span) => index.calms.push(*span),
+                Event::Survived { span, loss } => index.survived.push((*span, loss)),
+                Event::Stall(span) => index.stalls.push(*span),
+                Event::Alone => index.is_alone = true,
+                Event::Fault { .. } => index.knows_faults = true,
                 Event::Down { span, relay } => index.downs.push((*span, relay)),
                 Event::BackendDied(span) => index.backend_deaths.push(*span),
                 &Event::Reopened { remembers_before_unix_ms, lost_at } => {
-                    let from = remembers_before_unix_ms.saturating_sub(began_unix_ms) * 1000;
+                    let from = index.time_of(remembers_before_unix_ms);
                     index.windows.push(Span { from, to: lost_at });
                 }
                 _ => {}
             }
         }
         index.stories.values_mut().for_each(|it| it.exchanges.sort_by_key(|it| it.span.to));
+        index.shown.sort_by_key(|(at, _)| *at);
+        index.shown.dedup_by(|(_, next), (_, kept)| {
+            (next.height, next.epoch) <= (kept.height, kept.epoch)
+        });
         index
+    }
+
+    fn time_of(&self, unix_ms: u64) -> Micros {
+        unix_ms.saturating_sub(self.began_unix_ms) * 1000
     }
 
     fn story_of(&mut self, mark: Mark) -> Option<&mut Story<'a>> {
@@ -245,9 +277,8 @@ impl<'a> Index<'a> {
         self.windows.iter().filter(is_inside).map(|it| it.to)
     }
 
-    /// Whether nothing was wrong throughout, apart from relays and backends.
-    fn is_calm(&self, from: Micros, to: Micros) -> bool {
-        self.calms.iter().any(|calm| calm.from <= from && to <= calm.to)
+    fn backend_died_in(&self, span: Span) -> bool {
+        self.backend_deaths.iter().any(|death| death.overlaps(span))
     }
 
     /// No node can have known a newer head than this at `time`.
@@ -255,20 +286,9 @@ impl<'a> Index<'a> {
         self.ledger.get(self.ledger.partition_point(|(span, _)| span.from < time)).map(|it| it.1)
     }
 
-    /// This head was published by `time`.
-    fn ledger_before(&self, time: Micros) -> Option<Head> {
-        self.ledger[..self.ledger.partition_point(|(span, _)| span.to <= time)]
-            .last()
-            .map(|it| it.1)
-    }
-
-    /// Whether a sealed call met only nodes that had been well for 3 s, and stayed so until its end.
-    pub fn is_sealed_in_calm(&self, exchange: &Exchange) -> bool {
-        let (from, to) = (exchange.span.from.saturating_sub(RELAY_WITHIN), exchange.span.to);
-        let was_down = |(down, relay): &(Span, &str)| {
-            *relay == exchange.gateway && down.from <= to && from <= down.to
-        };
-        exchange.key.is_some() && self.is_calm(from, to) && !self.downs.iter().any(was_down)
+    /// The newest head that the ledger or any gateway had shown by `time`.
+    fn published_by(&self, time: Micros) -> Option<Head> {
+        self.shown[..self.shown.partition_point(|(at, _)| *at <= time)].last().map(|it| it.1)
     }
 
     /// Each offer that was sent during an outage, and until that ended only to gateways in it.

@@ -5,12 +5,13 @@ use std::time::Duration;
 use quietmeter_protocol::Epoch;
 use quietmeter_protocol::api::Code;
 
-use super::super::history::{Ask, Ending, Exchange, Micros, Offer, Span, micros};
+use super::super::history::{Ask, Ending, Exchange, Micros, Offer, micros};
 use super::{Findings, Index, Promise, Story, was_served};
 
 // Stated here again, so that a change to the servers' constants cannot move what is checked.
 const ROOTS: u64 = 64;
-const ROOT_WITHIN: Micros = micros(Duration::from_secs(3));
+/// A gateway that was paused may find out this late that a backend has dropped its connections.
+const NOTICES_WITHIN: Micros = micros(Duration::from_secs(30));
 
 pub(super) fn check(index: &Index<'_>, findings: &mut Findings) {
     for (nullifier, story) in &index.stories {
@@ -42,23 +43,35 @@ fn acceptance(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(boo
         let has_run = story.ran.contains_key(&offer.mark);
         let is_real = has_run || !story.sends(offer.mark).any(is_answered);
         require(is_real, Promise::RightAnswer, "it was answered, yet the backend never ran it");
-        let is_charged = story.winner().is_some_and(|winner| winner.mark == offer.mark)
-            && story.charge() > Some(index.base_fee);
-        require(has_run || !is_charged, Promise::RightCharge, "a call that never ran was charged");
+        if story.winner().is_some_and(|winner| winner.mark == offer.mark) {
+            charge(index, story, offer, require);
+        }
     }
-    let is_kept = story.charge() != Some(0) || !was_answered_in_calm(index, story);
-    require(is_kept, Promise::RightCharge, "it was refunded in full without a fault");
     // Every lane keeps asking until it has a ticket or its credit has expired.
     require(story.settled().is_some(), Promise::NoStrandedRefund, "it never got a ticket");
 }
 
-/// Whether nothing was wrong from the spend's first try until a whole answer came with its ticket (S5).
-fn was_answered_in_calm(index: &Index<'_>, story: &Story<'_>) -> bool {
-    let began = story.exchanges.iter().map(|it| it.span.from).min();
-    let is_paid =
-        |it: &Exchange| was_served(it) && it.answer == Ending::Whole && it.ticket.is_some();
-    let ended = story.exchanges.iter().find(|it| is_paid(it)).map(|it| it.span.to);
-    began.zip(ended).is_some_and(|(from, to)| index.is_calm(from, to))
+/// What the offer that got the ticket may cost, whether or not its answer arrived.
+fn charge(
+    index: &Index<'_>,
+    story: &Story<'_>,
+    offer: &Offer,
+    require: &mut impl FnMut(bool, Promise, &str),
+) {
+    let (Some(charge @ 1..), Some(life)) = (story.charge(), story.life()) else { return };
+    let (has_run, unrun) = (story.ran.contains_key(&offer.mark), index.base_fee - 1);
+    // A request that is written to a dying backend costs the base fee, and a cut stream an estimate.
+    let life = life.earlier_by(NOTICES_WITHIN);
+    let may_be_cut = !index.knows_faults || index.backend_died_in(life);
+    let mut require = |holds, what| require(holds, Promise::RightCharge, what);
+    if !has_run {
+        let is_fair = charge == unrun || charge == index.base_fee && may_be_cut;
+        return require(is_fair, "a call that never ran was charged as if it had");
+    }
+    let is_forgotten = index.forgettings(story) > 0;
+    require(charge > unrun || is_forgotten, "a call that ran was charged as if it had not");
+    let most = if offer.asks_to_fail { index.base_fee } else { offer.price };
+    require(charge <= most || may_be_cut, "it cost more than all of its work");
 }
 
 fn ticket(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(bool, Promise, &str)) {
@@ -92,14 +105,10 @@ fn answer(
     exchange: &Exchange,
     require: &mut impl FnMut(bool, Promise, &str),
 ) {
-    let Exchange { span, gateway, ask, answer, ticket, .. } = exchange;
+    let Exchange { span, ask, answer, ticket, .. } = exchange;
     let mut require = |holds: bool, promise: Promise| {
         if !holds {
-            require(
-                false,
-                promise,
-                &format!("{gateway} answered {ask:?} with {answer:?}, {span:?}"),
-            );
+            require(false, promise, &exchange.to_string());
         }
     };
     let may_forget = span.to >= index.remembered_until(story);
@@ -119,25 +128,15 @@ fn answer(
             };
             require(offer.for_backend && index.switches.iter().any(ends_it), Promise::RightAnswer);
         }
-        (Ask::Pay(mark), Ending::Refused(Code::RootUnknown)) => {
-            require(!is_overdue(index, index.offers[mark], exchange), Promise::RootInTime);
-        }
-        (Ask::Pay(mark), Ending::Refused(Code::BackendFailed)) => {
-            let died = |death: &Span| span.from <= death.to && death.from <= span.to;
-            let has_cause = index.offers[mark].asks_to_fail
-                || index.backend_deaths.iter().any(died)
-                || !index.is_calm(span.from, span.to);
-            require(has_cause, Promise::PoolServes);
-        }
-        (_, Ending::Whole | Ending::Part) => {}
-        (_, Ending::Lost | Ending::Outer(_)) => {
-            require(!index.is_sealed_in_calm(exchange), Promise::RelayServes);
-        }
+        // These, and the refusals below, are wrong only in a calm.
+        (Ask::Pay(_), Ending::Refused(Code::BackendFailed)) => {}
+        (_, Ending::Lost | Ending::Outer(_)) => {}
         (_, Ending::Refused(code)) => {
             use Code::{InProgress, Overloaded, RateLimited, RootUnknown, ShardUnavailable};
             let honest = [InProgress, Overloaded, RateLimited, RootUnknown, ShardUnavailable];
             require(honest.contains(code), Promise::RightAnswer);
         }
+        (_, Ending::Whole | Ending::Part) => {}
         (_, Ending::Garbled(_)) => require(false, Promise::RightAnswer),
     }
 }
@@ -167,12 +166,4 @@ fn must_be_known(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> b
 fn is_fresh(index: &Index<'_>, offer: &Offer, exchange: &Exchange) -> bool {
     let head = index.ledger_after(exchange.span.to);
     head.is_some_and(|it| it.height < offer.height + ROOTS && it.epoch <= offer.claim.epoch + 1)
-}
-
-/// Whether a healthy cluster had had its 3 s to spread the offer's head. A fault may cost time.
-fn is_overdue(index: &Index<'_>, offer: &Offer, exchange: &Exchange) -> bool {
-    let since = exchange.span.from.saturating_sub(ROOT_WITHIN);
-    let head = index.ledger_before(since);
-    head.is_some_and(|head| head.height >= offer.height && head.epoch >= offer.claim.epoch)
-        && index.is_calm(since, exchange.span.to)
 }

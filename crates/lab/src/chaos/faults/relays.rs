@@ -65,10 +65,7 @@ impl Faults {
             Kind::CutRelayFromCallers => vec![CALLERS.to_owned()],
             _ => Vec::new(),
         };
-        for other in others {
-            let both_ways = [(relay.clone(), other.clone()), (other, relay.clone())];
-            self.network.cuts.send_modify(|cuts| cuts.extend(both_ways));
-        }
+        others.iter().for_each(|other| self.network.cut(&relay, other));
         match kind {
             Kind::KillRelay => self.kill(&relay),
             Kind::PauseRelay => self.cluster.process(&relay).signal(Signal::STOP),

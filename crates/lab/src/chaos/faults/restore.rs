@@ -7,7 +7,6 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use quietmeter_deploy::NodeRole::{Ledger, Store};
 use quietmeter_deploy::{Bundle, Cluster};
-use quietmeter_shardmap::Command as Change;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::sleep;
@@ -44,9 +43,7 @@ impl Faults {
         if self.random.random() {
             self.kill(&leaver);
         }
-        let ledger = &self.cluster.operator.ledger;
-        let node = ledger.status().await?.map.node_named(&leaver).context("not a member")?;
-        ledger.change_map(Change::Drain(node)).await?;
+        self.drain(&leaver).await?;
         self.wait(0.0, 8.0).await;
 
         let ledgers = self.names(&[Ledger]);

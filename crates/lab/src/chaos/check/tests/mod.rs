@@ -1,5 +1,7 @@
 //! A sound history passes, and each way of doctoring it breaks the promise that it should.
 
+mod calm;
+
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Claim, Element, Money, Refund, Root};
 
@@ -9,6 +11,7 @@ use super::*;
 
 const SECOND: Micros = 1_000_000;
 const RESERVE: u64 = 1000;
+const BASE_FEE: u64 = 10;
 const PRICE: u64 = 70;
 const EPOCH: Epoch = 5;
 const HEIGHT: u64 = 100;
@@ -87,7 +90,7 @@ fn funded(index: u64) -> Standing {
 }
 
 fn window(listed: usize, newest: Head) -> Event {
-    Event::Window { gateway: "a".into(), listed, newest, unseen: Vec::new() }
+    Event::Window { gateway: "a".into(), span: at(1), listed, newest, unseen: Vec::new() }
 }
 
 const AUDIT: Totals = Totals {
@@ -104,7 +107,7 @@ const AUDIT: Totals = Totals {
 fn sound(served: Option<RefundTicket>) -> Vec<Event> {
     let before = Totals::default();
     vec![
-        Event::Begin { version: VERSION, unix_ms: 0, lifetime: 30, base_fee: 1, before },
+        Event::Begin { version: VERSION, unix_ms: 0, lifetime: 30, base_fee: BASE_FEE, before },
         Event::Ledger { span: at(1), head: head(HEIGHT, EPOCH) },
         window(64, head(HEIGHT, EPOCH)),
         deposit(2, "one", funded(7)),
@@ -245,6 +248,53 @@ fn the_charge_is_the_price_of_the_offer_that_ran() {
     assert_eq!(broken(&sound(ticket(1, PRICE))), [RightCharge]);
 }
 
+/// One offer, whose caller hears nothing and then looks its ticket up.
+fn unanswered(charge: u64, runs: u32, more: &[Event]) -> Vec<Promise> {
+    let mut history = sound(None);
+    let found =
+        exchange(15, Ask::LookUp(offer(0).claim.nullifier), Ending::Whole, ticket(0, charge));
+    history.splice(6..9, [exchange(10, Ask::Pay(0), Ending::Part, None), found]);
+    match runs {
+        0 => history[6] = exchange(10, Ask::Pay(0), Ending::Lost, None),
+        _ => history.push(ran(11, 0, runs)),
+    }
+    history.push(Event::Fault { at: 0, kind: "Kill".into(), nodes: Vec::new() });
+    history.push(Event::Audit(Totals { charged: charge.into(), ..AUDIT }));
+    broken(&[&history, more].concat())
+}
+
+#[test]
+fn a_charge_says_truly_whether_the_call_ran() {
+    assert_eq!(unanswered(BASE_FEE - 1, 0, &[]), []);
+    assert_eq!(unanswered(BASE_FEE - 1, 1, &[]), [RightCharge]);
+    assert_eq!(unanswered(BASE_FEE, 1, &[]), []);
+    assert_eq!(unanswered(BASE_FEE, 0, &[]), [RightCharge]);
+    assert_eq!(unanswered(BASE_FEE, 0, &[Event::BackendDied(at(10))]), []);
+    assert_eq!(unanswered(BASE_FEE - 2, 0, &[]), [RightCharge]);
+}
+
+#[test]
+fn a_stopped_call_costs_no_more_than_the_finished_one() {
+    assert_eq!(unanswered(PRICE, 1, &[]), []);
+    assert_eq!(unanswered(PRICE + 1, 1, &[]), [RightCharge]);
+}
+
+#[test]
+fn a_reopening_excuses_only_the_real_wallets_later_charges() {
+    let audited = |second: u64, charged: u64| {
+        with([
+            Event::Reopened { remembers_before_unix_ms: 20_000, lost_at: 25 * SECOND },
+            Event::Wallet { paid: 1, charged: 30, expired: 0 },
+            Event::WalletCharge { unix_ms: second * 1000, amount: 30 },
+            Event::Audit(Totals { charged: charged.into(), ..AUDIT }),
+        ])
+    };
+    assert_eq!(audited(21, PRICE), []);
+    assert_eq!(audited(21, PRICE + 30), []);
+    assert_eq!(audited(19, PRICE + 30), []);
+    assert_eq!(audited(19, PRICE), [AuditExact]);
+}
+
 #[test]
 fn only_a_fault_makes_a_whole_answer_free() {
     let free = |calm| {
@@ -314,8 +364,8 @@ fn the_audit_is_the_sum_of_the_tickets() {
     );
     let lost = |expired: u64| Event::Wallet { paid: 0, charged: expired.into(), expired };
     let switch = || Event::Switch(EPOCH + 1);
-    assert_eq!(with([switch(), lost(2)]), []);
-    assert_eq!(with([switch(), switch(), lost(3)]), [AuditExact]);
+    assert_eq!(with([switch(), lost(2 * BASE_FEE)]), []);
+    assert_eq!(with([switch(), switch(), lost(2 * BASE_FEE + 1)]), [AuditExact]);
     assert_eq!(with([lost(1)]), [AuditExact]);
     let mut unaudited = sound(ticket(0, PRICE));
     unaudited.pop();

@@ -1,0 +1,29 @@
+# Making the checks demand service, and not only safety
+
+The checks passed while about 200 bugs were there. They demanded a charge, an answer or a deadline only when nothing at all was wrong,
+though [Faults](../docs/faults.md) promises those through single faults too. A model read them for such excuses, and a model made these changes.
+
+## Chaos
+
+`--faults survived` deals 24 single faults and counts the whole run as calm. It is a scope of its own so that the old seeds keep their faults, and because the usual
+episodes almost never hold one survived fault alone. The rules are in [the lab](../docs/lab.md#chaos). Each has a test that doctors a sound history.
+Its first run found [a bug](bug-frozen-leader-hides-epoch.md).
+
+- With one long call in a hundred, the nodes of 0.3.0 passed a cut link, which is known to make their calls free. Only a call that outlasts its lease shows that, so this scope makes a fifth of them long.
+- A root was overdue only if a gateway refused it, but callers mostly prove under a root that some gateway has just shown. So the gateways' own lists are now checked.
+  They are held against each other too, since the lab's own reads of the ledger stop for 10 s when its leader is frozen.
+- A measured stall excuses the rules about time. It cannot see one starved core, and a gateway says `overloaded` after 250 ms, so that rule and the deadlines need `--alone`.
+
+Still excused: the lab signs the newest head for `restore`, which no operator can. It presents every voucher, and rolls back only a minority of disks.
+
+## tests/reconcile
+
+Each call is now held against the faults that it overlapped, and so is each command that failed. The base fee for a call that never ran is no longer accepted.
+Two pauses of 90 s show that calls end. A first limit of 20 s for every other call was wrong, since calls wait while their wallet crosses to a new key.
+On 0.3.0 it now finds calls that hang at a frozen relay, final errors for calls that never ran, a `renew` that renews too little, and a command that gives a false reason.
+It still has one route and no expiry, which `tests/bugs/promises` covers.
+
+## tests/bugs/promises
+
+A wallet's history does not say which request a charge was for, and a call that was charged as unrun is paid again and then does run. So that charge is checked by counting:
+the wallet's other spends must account for all of its runs. For a signed spend the ticket shows it directly.
