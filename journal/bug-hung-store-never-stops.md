@@ -6,6 +6,6 @@ Suspected by a model that tested the core, from reading the code.
 
 **Fix.** A minute after it was told to stop, the process ends as a crash would. A shorter wait could cost a slow disk its clean stop.
 
-**Test.** `a_node_whose_sync_hangs_still_ends_when_it_is_told_to`.
+**Test.** `a_node_whose_sync_hangs_still_ends_when_it_is_told_to`, which fails without the fix.
 
 **Cost.** None.

@@ -18,6 +18,6 @@ Found by two models, which tested the operator's tools (`old-store-ousts-replace
 **What remains.** Two machines with one address cannot be told apart. An old machine with an empty disk looks like a new one, so it waits, and the ledger counts the node as up meanwhile.
 
 **Tests.** `crates/sim/tests/scenes/tenancy.rs` has the cases and their honest neighbours, and `planted.toml` puts three mistakes back, each of which fails them. The simulator's processes now live through a failed sync, and none may ask to follow a later incarnation than its own.
-`a_replaced_machine_that_boots_again_leaves_the_name_to_its_replacement` and `a_replaced_process_whose_disk_comes_back_leaves_the_name_to_its_replacement` use real sockets and files.
+`a_replaced_machine_that_boots_again_leaves_the_name_to_its_replacement` and `a_replaced_process_whose_disk_comes_back_leaves_the_name_to_its_replacement` use real sockets and files, and fail without the fix too.
 
 **Cost.** On an empty disk at a new address, a node copies nothing before `node add`.

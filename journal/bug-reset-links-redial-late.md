@@ -6,6 +6,6 @@ Suspected by a model that tested the core, from reading the code.
 
 **Fix.** For 6 s after a link is lost, a refused dial is repeated within 250 ms.
 
-**Test.** `refused_dials_are_repeated_soon_for_as_long_as_a_cut_is_borne`.
+**Test.** `refused_dials_are_repeated_soon_for_as_long_as_a_cut_is_borne`, which fails without the fix.
 
 **Cost.** A node that has just died gets about twenty more dials from each peer and gateway.

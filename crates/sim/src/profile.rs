@@ -216,7 +216,6 @@ impl Profile {
                     fault_gap: 800,
                     outage: 40_000,
                     call: 20,
-                    epoch: 1_000_000,
                     lost: dice.pick(&[0, 25]),
                     ambush: 50,
                     benching: true,

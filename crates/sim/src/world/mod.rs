@@ -169,8 +169,11 @@ impl World {
         } else if self.profile.is_mild() || self.dice.percent(80) {
             self.wait_for("the shards to open", Self::serves)?;
         }
-        for event in [Event::Work, Event::Fault, Event::NextEpoch] {
-            self.schedule(0, event);
+        self.schedule(0, Event::Work);
+        self.schedule(0, Event::Fault);
+        // A rising horizon has every replica make a full round, which leaves a survivor nothing to miss.
+        if self.profile.weather != Weather::Collapse {
+            self.schedule(0, Event::NextEpoch);
         }
         let end = self.now + self.profile.duration;
         while self.now < end {
