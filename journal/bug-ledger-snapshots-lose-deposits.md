@@ -20,6 +20,10 @@ The gateways then still have the heads and tiles that the restore needs.
 The script cannot pass as written, since it expects a halted node to answer on its billing port.
 
 **What is left.** If every gateway has restarted too, or no root, checkpoint or epoch came after the snapshot, no process holds anything that could show it.
-With a `root_interval` under half a second, a deposit can be published before a gateway is heard. The halt then comes after that one root.
+A gateway that is cut off when the ledger starts halts it only later.
 
-**Cost.** One more request in the ledger's format 3, and six small messages a second for each gateway with three ledger nodes. It is not on a call's path.
+**A wrong guess**, shown by a later tester's `rolled-back-ledger-serves-before-halting`, was that the wait for the first root left the gateways time enough. Requests that wait at the door
+are served at once. In 5 of 6 runs a voucher was redeemed again, and deposits took the lost indexes, after which `restore` refused the node's file. So a node now holds back
+whatever moves or judges money until 2 s after it is first current, unless its history has only just begun. The test now has a deposit waiting, and restores from the halted node's own file.
+
+**Cost.** One more request in the ledger's format 3, and six small messages a second for each gateway with three ledger nodes. A deposit or payout that reaches a node in its first 2 s waits for their end. Nothing is on a call's path.

@@ -93,6 +93,7 @@ impl Replica {
 
     /// As [`Self::current`], and a majority has worked out the same.
     pub async fn agreed(&self) -> Result<Arc<Applied>, Failure> {
+        self.hear_witnesses().await?;
         let current = self.current().await?;
         self.agree(current.index()).await.map(|()| current)
     }

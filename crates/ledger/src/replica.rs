@@ -1,6 +1,6 @@
 //! A node that votes: writes through the leader, and reads that are known to be current.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use openraft::async_runtime::WatchReceiver;
@@ -16,8 +16,8 @@ use crate::clock::Clock;
 use crate::depose::Doubts;
 use crate::disk::{Applied, Disk};
 use crate::limits::{
-    LEAST_DEPOSITS, LONGEST_WRITE, PEER_CALL, READY_LASTS, SYNCS_PER_WRITE, WAITING_CHANGES,
-    WAITING_DEPOSITS,
+    HEARING, LEAST_DEPOSITS, LONGEST_WRITE, PEER_CALL, READY_LASTS, SYNCS_PER_WRITE,
+    WAITING_CHANGES, WAITING_DEPOSITS,
 };
 use crate::marks::MarkQueue;
 use crate::node::Node;
@@ -39,6 +39,9 @@ pub struct Replica {
     applied: watch::Receiver<Arc<Applied>>,
     /// When this node last knew that it had applied all that was committed.
     confirmed: Mutex<Option<Instant>>,
+    /// When gateways will have had their chance to show that the disks have gone back. It is set when
+    /// the node is first current.
+    hearing_ends: OnceLock<Instant>,
     waiting_deposits: Semaphore,
     waiting_changes: Semaphore,
 }
@@ -47,6 +50,9 @@ impl Replica {
     pub async fn start(node: &Node, applied: Applied) -> anyhow::Result<Self> {
         let clock = Clock::new(applied.state.time, Instant::now()).into();
         node.peers.history.get_or_init(|| applied.state.history);
+        // Nobody can hold a head of a history that has only just begun.
+        let hearing_ends =
+            if applied.index() == 0 { Instant::now().into() } else { OnceLock::new() };
         let (publish, applied) = watch::channel(Arc::new(applied));
         let agreement = Arc::<Agreement>::default();
         let machine = Machine::new(node.disk.clone(), publish, agreement.clone());
@@ -64,6 +70,7 @@ impl Replica {
             changing_members: Default::default(),
             applied,
             confirmed: Mutex::default(),
+            hearing_ends,
             waiting_deposits: Semaphore::new(WAITING_DEPOSITS),
             waiting_changes: Semaphore::new(WAITING_CHANGES),
         })
@@ -101,7 +108,19 @@ impl Replica {
         let applied = applied.await.ok_or_else(|| unavailable("catching up with the leader"))?;
         let mut confirmed = self.confirmed.lock();
         *confirmed = confirmed.max(Some(known));
+        self.hearing_ends.get_or_init(|| known + HEARING);
         Ok(applied)
+    }
+
+    /// A node that has just started must not act on money before a witness could have halted it.
+    pub async fn hear_witnesses(&self) -> Result<(), Failure> {
+        if self.hearing_ends.get().is_none() {
+            self.current().await?;
+        }
+        if let Some(end) = self.hearing_ends.get().filter(|end| **end > Instant::now()) {
+            tokio::time::sleep_until((*end).into()).await;
+        }
+        Ok(())
     }
 
     pub fn was_current_within(&self, age: Duration) -> bool {
@@ -128,6 +147,9 @@ impl Replica {
 
     /// Commits `change`, by way of the leader.
     pub async fn propose(&self, change: Change) -> Result<Outcome, Failure> {
+        if change.moves_money() {
+            self.hear_witnesses().await?;
+        }
         let Some(leader) = self.leader()? else { return self.commit(change).await };
         let answer =
             self.peers.call(&leader, PeerRequest::Propose(change), self.write_limit()).await;
@@ -154,8 +176,7 @@ impl Replica {
         if !self.was_current_within(READY_LASTS) {
             self.current().await?;
         }
-        let moves_money =
-            matches!(change, Change::Deposit(_) | Change::PaidDeposit(_) | Change::Payouts(_));
+        let moves_money = change.moves_money();
         // Retries would push out of the log the entries by which a returning node can settle it.
         if moves_money && self.agreement.is_disputed() {
             return Err(unavailable(DISPUTED));

@@ -95,6 +95,10 @@ impl Change {
         Self::Notices(checked.chain().clone(), checked.schedule().clone())
     }
 
+    pub fn moves_money(&self) -> bool {
+        matches!(self, Self::Deposit(_) | Self::PaidDeposit(_) | Self::Payouts(_))
+    }
+
     /// The first format that has this change. It is not committed until the ledger is in that one.
     pub fn format(&self) -> Format {
         match self {

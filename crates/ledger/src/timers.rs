@@ -32,7 +32,10 @@ pub async fn publish_roots(node: &Node, replica: &Replica) {
                 break;
             }
             let is_due = tree.size() > head.size && replica.raft.is_leader();
-            if is_due && replica.agree(applied.index()).await.is_ok() {
+            if is_due
+                && replica.hear_witnesses().await.is_ok()
+                && replica.agree(applied.index()).await.is_ok()
+            {
                 let publish =
                     Change::Publish { after: height, size: tree.size(), root: tree.root() };
                 // Whatever the outcome, the state says what is left to do.

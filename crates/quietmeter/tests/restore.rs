@@ -436,13 +436,20 @@ async fn a_ledger_whose_disks_all_go_back_halts_and_is_restored_from_one_of_them
     testbed.operator.ledger.deposit(lost).await?;
     save_heads(&testbed).await?;
     copy_disks(&mut testbed, true)?;
+    // It is at the door when the ledger opens, and would take the lost deposit's index.
+    let (ledger, next) = (testbed.operator.ledger.clone(), deposit(&testbed, 2));
+    let waiting = tokio::spawn(async move { while ledger.deposit(next).await.is_err() {} });
     until_status_says(&testbed, "put back to an earlier state").await?;
     let refuses = async || {
         let ledger = testbed.operator.ledger.clone().with_patience(Duration::from_secs(2));
         Ok(ledger.head().await.err())
     };
     eventually("no majority serves", refuses).await?;
+    assert!(!waiting.is_finished());
+    waiting.abort();
 
+    LEDGERS.iter().for_each(|name| testbed.process(name).kill());
+    copy_dir(&testbed.process("ledger-0").data_dir.clone(), &testbed.scratch("ledger-0"))?;
     lose_ledger(&mut testbed)?;
     let (file, gateway) = (testbed.scratch("ledger-0/ledger.redb"), testbed.gateways()[0].clone());
     restore(&mut testbed, &file, &[&"--gateway", &gateway], &[])?;
