@@ -118,10 +118,15 @@ One file for each bug, or for several with one cause: who found it, how it showe
 
 - [Private ports listened on every interface](bug-admin-on-public-address.md)
 - [A provider could alter the state in another copy's refund ticket](bug-altered-state-of-a-copys-spend.md)
+- [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](bug-audit-counts-lapsed-payouts.md)
+- [A second upgrade took true disks for outdated ones](bug-back-then-upgrade-shuts-store.md)
 - [A backend's reload failed calls that it never read](bug-backend-reload-fails-calls.md)
 - [A restored wallet withdrew again, or printed another payout's voucher](bug-backup-withdraws-again.md)
+- [Bad files on two nodes shut shards that had none](bug-bad-files-shut-other-shards.md)
 - [A mistyped port meant port 80](bug-bad-port-means-80.md)
+- [`balance` ties a wallet's first call to its deposit](bug-balance-shows-first-ticket.md). Not wholly fixed
 - [The shipped balancer dropped paid replies and listed headers](bug-balancer-drops-listed-header.md)
+- [A stalled log reader hung calls](bug-blocked-stderr-hangs-calls.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](bug-busy-http2-backend.md)
 - [A backend that said it was busy was paid for the prompt](bug-busy-notice-charged-for-prompt.md)
 - [Reported tokens were billed twice](bug-cache-billed-twice.md)
@@ -132,7 +137,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Failures were billed as work, and work as failure](bug-charged-for-nothing.md)
 - [The checkout both refunded and funded a payment, or did neither](bug-checkout-old-orders.md)
 - [A head said what only the reply's end could know](bug-chunked-estimate-not-marked.md)
+- [An altered wallet can park credit past its lifetime](bug-credit-outlives-its-lifetime.md). Not wholly fixed
+- [A rotation had every wallet read the whole tree](bug-crossing-reads-whole-tree.md)
 - [Ctrl-C missed a command with a process group of its own](bug-ctrl-c-misses-command.md)
+- [One cut link stalled a drain for five minutes](bug-cut-link-stalls-drain.md)
 - [Half a reply arrived as a whole one, and a 204 arrived with a body](bug-cut-reply-looks-whole.md)
 - [A reply that an orderly close had cut looked whole](bug-dead-backend-stream-ends-well.md)
 - [A dead shard was a final error behind a relay](bug-dead-shard-final-error.md)
@@ -152,6 +160,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [With five replicas, shards stayed shut beside a working majority](bug-five-replicas-two-benched-stay-shut.md)
 - [An answer in an unexpected shape was nearly free](bug-free-embeddings.md)
 - [A job whose units were not reported cost the base fee](bug-free-transcription.md)
+- [A frozen ledger node hid new epochs from store nodes](bug-frozen-leader-hides-epoch.md)
 - [A GET with a body made one caller get another's answer](bug-get-body-swaps-answers.md)
 - [A sound compressed reply was lost, and charged in full](bug-gzip-piece-breaks-reply.md)
 - [A provider could tag an app in two steps, or have it send an uncleaned body](bug-header-tag-in-two-steps.md)
@@ -160,15 +169,18 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The wallet gave calls up by the clock](bug-hiccup-pays-for-nothing.md)
 - [Callers who paid nothing took a gateway past its memory](bug-http2-memory.md)
 - [A node whose disk hung counted as healthy](bug-hung-disk-is-never-benched.md)
+- [A store node whose sync hung did not end on SIGTERM](bug-hung-store-never-stops.md)
 - [A provider got an app's user ids past the wallet](bug-identity-fields-by-other-path.md)
 - [Gateways and relays said that they were ready when they could not serve](bug-idle-gateway-ready-without-store.md)
 - [`provision` took a PEM file with which the gateway could not start](bug-indented-pem.md)
 - [`--instead-of` forgot the first voucher, paid twice, or took the whole balance](bug-instead-of-pays-twice.md)
 - [A pause for unsteady keys looked like a final error](bug-key-breaks-look-final.md)
 - [A caller could read the backend's key](bug-key-shows-in-pieces.md)
+- [A large request aborted a gateway that could start no thread](bug-large-request-needs-a-thread.md)
 - [A ledger node on a narrow link never got a large entry](bug-large-request-strands-ledger-node.md)
 - [A relay that was 2 s behind threw away paid answers](bug-late-relay-loses-calls.md)
 - [A late void destroyed a good voucher](bug-late-void-destroys-voucher.md)
+- [A pause could end a lease, and a repeat could prolong one](bug-leases-after-pauses-and-repeats.md)
 - [A ledger node with a new address never rejoined](bug-ledger-address-change.md)
 - [Nodes exited over a passing shortage](bug-ledger-exits-on-failing-sync.md)
 - [A few restarts of the ledger stopped every running wallet](bug-ledger-restarts-stop-wallets.md)
@@ -189,6 +201,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The gateway and its backend read one request differently](bug-nested-repeated-key.md)
 - [A gateway that restarted with the ledger got the sealing keys replaced](bug-new-gateway-spoils-key-return.md)
 - [A new model's prompts went to the default backend](bug-new-model-goes-to-wrong-backend.md)
+- [A seat that is moving needs the ledger to vote again](bug-newcomer-needs-ledger-to-vote.md). Not wholly fixed
 - [A wallet could go back one root and no more](bug-no-fallback-after-two-roots.md)
 - [A crossing used up a gate that other money needed](bug-old-backup-burns-gate.md)
 - [An old backup counted one payout twice](bug-old-backup-counts-payout-twice.md)
@@ -196,6 +209,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An old `wallet` file changed or erased the owner's relay or proxy](bug-old-file-drops-chosen-relay.md)
 - [A call waited for a payout as if it were a running call](bug-old-gateway-payout-hangs-call.md)
 - [A wallet that had ever withdrawn could not cross a switch while the ledger was down](bug-old-payout-needs-ledger.md). Not wholly fixed
+- [A replaced store process took its name back](bug-old-store-ousts-replacement.md)
 - [One crash while a seat moved shut shards until that node returned](bug-one-crash-during-drain-shuts-shards.md)
 - [One cut link had a running call refunded](bug-one-cut-link-makes-calls-free.md)
 - [Another API's request was taken for a model's](bug-other-api-taken-for-model.md)
@@ -208,6 +222,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Two commands took the wrong branch when run a second time](bug-prices-differ-needs-secrets.md)
 - [`provision` took settings on which no gateway starts](bug-provision-takes-unusable-settings.md)
 - [How the proxy's connections ended](bug-proxy-cut-reply-looks-whole.md)
+- [One proof that was raced at dozens of gateways ran nowhere](bug-race-runs-nowhere.md)
 - [`redeem` said "nothing changed" of what it had just done](bug-redeem-says-nothing-changed.md)
 - [Across a rotation and a restore, a payout was neither paid nor returned](bug-redemption-lost.md)
 - [After a stall of the store, repeating `withdraw` took the money twice](bug-refused-payout-made-twice.md)
@@ -222,7 +237,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The worse of two copies of the state won](bug-repair-undoes-newer-state.md)
 - [After a restore, a voucher was both refunded and paid](bug-replayed-voucher-paid-twice.md). Not wholly fixed
 - [The wallet guessed where a reply came from](bug-reply-without-ticket-dropped.md)
+- [After a cut that reset connections, a gateway dialled up to 1 s late](bug-reset-links-redial-late.md)
 - [`restore` as root left files that the node could not open](bug-restore-as-root-locks-node-out.md)
+- [A restore beside one benched seat and one empty disk leaves shards shut](bug-restore-beside-bench-stays-shut.md). Not wholly fixed
 - [A restore funded deposits that had been refused](bug-restore-funds-refused.md)
 - [A restore by the manual signed heads that contradicted earlier ones](bug-restore-misses-held-head.md)
 - [After a restore, a relay served the lost tree](bug-restore-relay-old-tiles.md)
@@ -232,6 +249,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`revoke` succeeded while the revoked gateway went on selling](bug-revoked-gateway-goes-on.md)
 - [A private root with no basicConstraints was refused](bug-root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](bug-rotate-now-reuses-seed.md)
+- [Old generations and old deposits outgrew memory, or were forgotten](bug-rotations-outgrow-memory.md)
+- [Changes to `[[round_trips]]` never reached the ledger](bug-round-trips-never-reach-ledger.md)
 - [A route that became free ran again and again](bug-route-made-free-runs-again.md)
 - [A reply that was packed twice passed unread](bug-rpc-batch-misanswered-gateway.md)
 - [A JSON-RPC reply under the wrong type kept the wallet's ids](bug-rpc-reply-mislabelled.md)
@@ -240,7 +259,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Any user of the machine could spend through `wallet run`](bug-run-open-to-other-users.md)
 - [A spend that ran was called `not_spent`](bug-run-spend-called-unspent.md)
 - [A cut reply had SDKs pay twice](bug-sdk-pays-twice-for-cut-reply.md)
-- [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md)
+- [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md). Not wholly fixed
 - [Only one of several choices was billed](bug-second-choice-is-free.md). Not wholly fixed
 - [The gateway's check of the rates was both too lax and too strict](bug-second-price-rise-paid-unseen.md)
 - [A restored wallet withdrew again for a reference from `--instead-of`](bug-second-reference-withdraws-again.md)
@@ -269,8 +288,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [One message from a store node expired all credit, or spoilt every later restore](bug-store-sets-epoch.md)
 - [Stored amounts pair one wallet's calls](bug-stored-amounts-pair-calls.md). Not wholly fixed
 - [A replaced store process came back and ousted its replacement](bug-superseded-store-fights-back.md)
+- [A suspended call kept its lane](bug-suspended-call-blocks-wallet.md)
 - [A gateway that thawed ran calls that had been refunded](bug-thawed-gateway-runs-cancelled-call.md)
-- [Two copies sent to one gate](bug-two-copies-one-gate.md)
+- [Two copies sent to one gate](bug-two-copies-one-gate.md). Not wholly fixed
 - [Two store nodes on outdated disks let spends run twice](bug-two-old-disks-run-twice.md)
 - [A job with no report: failed and charged, or finished and free](bug-unknown-failure-costs-max-units.md). Not wholly fixed
 - [A copy destroyed the money in a merge that 0.3.0 made](bug-unmarked-merge-lost.md). Not wholly fixed

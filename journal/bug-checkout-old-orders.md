@@ -30,6 +30,7 @@ Two tests cover it, and both failed on the code before.
 
 **A case that it missed:** `checkout-misses-failed-part-refund`, which the same tester met in 4 of 638 random orders. A partial refund lowered the deposit and then failed, and a funded order was
 only ever checked for too little money. It is now checked for too much as well, which is refunded, and named while that fails. Its test failed on the code before.
+That in turn caused `slow-webhook-refunds-twice`, found by the next tester: a slow request held its old figure against an order that another had funded for less. The figure is now read again before any such refund, and a test overtakes a request.
 
 **What lost.** Refunding a payment whose order is unknown pays twice if it had been funded. Reading the status of the new refund misses one that fails days later,
 and Stripe repeats its first answer for a day. Whether `amount_refunded` falls again after a failed refund is not in the SDK's text, so the list of refunds is read.

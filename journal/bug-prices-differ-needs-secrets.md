@@ -21,3 +21,5 @@ each seen to fail without its fix.
 Script: `dev-sends-key-to-new-backend`, found by a later tester of the operator's tools. A new `--backend` was sent the last one's API key. A resume also undid `payouts off`, and
 `--simulate` was taken in silence beside a real backend. A key is now kept only for the URLs that had it, payouts are turned on only at the founding, and that flag is refused.
 Test: `a_resume_sends_no_key_to_a_new_backend_and_leaves_payouts_off`, seen to fail without the fix. A directory of 0.2.0 now needs `payouts on` once.
+
+That left payouts off if the first start was interrupted after the founding (`interrupted-dev-has-no-payouts`, found by the next tester). An empty file now marks a first start until it has finished. Only the script shows that.

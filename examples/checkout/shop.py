@@ -121,6 +121,9 @@ class Shop:
                 kept = self.note_kept(order, intent_id, charge)
             order = order if kept else self.orders.change(order, state="returned")
         if order.state == "funded" and kept > order.cents:
+            # Another request may have funded it on later figures than this one's.
+            kept = self.note_kept(order, intent_id, charge)
+        if order.state == "funded" and kept > order.cents:
             # A refund that had lowered the deposit has failed.
             rest = kept - order.cents
             once = f"refund-{order.id}-{rest}"

@@ -7,12 +7,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quietmeter_deploy::{Cluster, NodeRole, Topology, parse_duration};
+use quietmeter_deploy::{Cluster, NodeRole, Topology, files, parse_duration};
 use quietmeter_protocol::{Checkout, Epoch, Provider};
 
 use crate::local::{self, LocalCluster, Program, Shape};
 use crate::output::{note, print};
 use crate::process;
+
+/// An empty file that is there until a new cluster has had its payouts turned on.
+const FIRST_START: &str = ".first-start";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -82,12 +85,16 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
         Topology::read(&topology).inspect_err(|_| drop(std::fs::remove_file(&topology)))?;
     }
 
-    let is_new = !Cluster::open(&directory).is_ok_and(|it| it.is_founded());
+    let first_start = directory.join(FIRST_START);
+    if !Cluster::open(&directory).is_ok_and(|it| it.is_founded()) {
+        files::write(&first_start, "")?;
+    }
     let mut cluster = LocalCluster::launch(&directory, program)?;
     if let Some(started) = stop.run_until_cancelled(cluster.until_serving()).await {
         started?;
-        if is_new {
+        if first_start.exists() {
             cluster.operator.open_payouts().await?;
+            std::fs::remove_file(first_start)?;
         }
         for relay in cluster.urls(NodeRole::Relay) {
             note(format_args!("wallets will call through the relay at {relay}"));

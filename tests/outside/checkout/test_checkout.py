@@ -16,6 +16,8 @@ from pathlib import Path
 
 import checkout
 import requests
+import shop
+import stripe
 from ledger import Ledger, Unavailable
 from mock_stripe import MockStripe
 from orders import Orders
@@ -57,7 +59,8 @@ class Shop(unittest.TestCase):
         cls.stack.callback(mock.shutdown)
         cls.database = cls.directory / "orders.db"
         cls.command = [sys.executable, checkout.__file__, "--cluster", cls.cluster, "--orders", cls.database]
-        cls.command += ["--stripe", f"http://127.0.0.1:{mock.port}", "--listen", "127.0.0.1:0"]
+        cls.stripe_url = f"http://127.0.0.1:{mock.port}"
+        cls.command += ["--stripe", cls.stripe_url, "--listen", "127.0.0.1:0"]
         cls.start_service()
 
     @classmethod
@@ -223,6 +226,22 @@ class Payments(Shop):
         self.stripe.refunds.clear()
         self.tool("reconcile")
         self.assertEqual(self.refunded(intent), 400)
+
+    def test_a_request_with_old_figures_refunds_nothing_of_an_order_that_another_has_funded(self):
+        code = self.code()
+        intent, _ = self.pay(self.session(code))
+        client = stripe.StripeClient("sk_test_mock", base_addresses={"api": self.stripe_url})
+        slow = shop.Shop(Orders(self.database), self.ledger, client)
+        decide = slow.decide
+
+        def overtaken(*arguments):
+            self.stripe.refund(intent, 100)
+            self.deliver(self.stripe.events[-1])
+            return decide(*arguments)
+
+        slow.decide = overtaken
+        slow.settle(intent)
+        self.assertEqual((self.funded(code), self.refunded(intent)), (4 * DOLLAR, 100))
 
     def test_a_refund_while_a_deposit_waits_lowers_it_or_is_reported(self):
         for has_arrived in (False, True):
