@@ -9,7 +9,8 @@ though [Faults](../docs/faults.md) promises those through single faults too. A m
 episodes almost never hold one survived fault alone. The rules are in [the lab](../docs/lab.md#chaos). Each has a test that doctors a sound history.
 Its first run found [a bug](bug-frozen-leader-hides-epoch.md).
 
-- With one long call in a hundred, the nodes of 0.3.0 passed a cut link, which is known to make their calls free. Only a call that outlasts its lease shows that, so this scope makes a fifth of them long.
+- The nodes of 0.3.0 first passed a cut link, which is known to make their calls free. That takes a call that outlasts its lease and a replica that was never asked.
+  With `--distance 40ms` and 500 lanes they failed in one run of two. So this scope makes a fifth of the calls long, and its test runs at that distance.
 - A root was overdue only if a gateway refused it, but callers mostly prove under a root that some gateway has just shown. So the gateways' own lists are now checked.
   They are held against each other too, since the lab's own reads of the ledger stop for 10 s when its leader is frozen.
 - A measured stall excuses the rules about time. It cannot see one starved core, and a gateway says `overloaded` after 250 ms, so that rule and the deadlines need `--alone`.

@@ -57,10 +57,11 @@ fn the_refund_key_is_rotated_amid_faults() {
     assert!(report["fault_kinds"].to_string().contains("Rotate"), "{report}");
 }
 
-/// This seed begins with a cut link between a gateway and a store node. A hung disk and a silent link follow.
+/// This seed begins with a cut link between a gateway and a store node. A hung disk and a silent link
+/// follow. At this distance a gateway asks only the nearest replicas, which is the harder case.
 #[test]
 fn a_survived_fault_refuses_no_call_and_costs_no_charge() {
-    let report = chaos("--duration 40s --faults survived");
+    let report = chaos("--duration 40s --faults survived --distance 40ms");
     assert!(report["fault_kinds"]["CutLink(Gateway, Store)"].as_u64() > Some(0), "{report}");
     assert!(report["beside_survived"].as_u64() > Some(0), "{report}");
 }
