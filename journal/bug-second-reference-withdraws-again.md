@@ -18,4 +18,10 @@ Where the payee is not known, `withdraw` stops and offers `--new` if the amount 
 
 **Cost.** An optional field in the look-up's reply, and optional fields in the wallet's state. A wallet that met a redeemed payout without that field, as behind gateways of 0.3.0, needs `--new` for `all` or for that amount.
 
-**Limit.** A backup from between the two references takes the payout for its own, and makes a new one for the second reference if that voucher is not yet redeemed.
+**A backup from between the two references** took the payout for its own, and made a new one for the second reference while that voucher was unredeemed. A wallet that finds itself restored or moved now treats
+its open payouts as another copy's. The first test above has that case, and was seen to fail without it. The cost is a `--new` for `all` or that amount while such a payout is open.
+`balance --catch-up` does not do this, since every void calls for it.
+
+**Still open.** A disk snapshot from between the two references still makes a new payout, if the command is repeated without `--instead-of` before the voucher is redeemed. A second reference spends nothing and nothing stores it,
+so that snapshot cannot be told from a wallet whose owner wants a second payout of the same amount. Asking every such owner for `--new` would break plain use. Billing pays the reference once, and the other voucher's money returns when it is voided.
+The test `a_snapshot_from_between_two_references_withdraws_nothing_more` is expected to fail.

@@ -23,7 +23,10 @@ async fn a_restored_wallet_knows_a_payout_by_its_second_reference() -> Result<()
     let second = instead_of(&cli, "0.10", "r-1", "typo").await?;
 
     assert_eq!(withdraw(&early, "0.10", "typo").await?, first);
-    fails(withdraw(&early, "0.10", "r-1").await, "add --new");
+    for copy in [&early, &between] {
+        fails(withdraw(copy, "0.10", "r-1").await, "add --new");
+    }
+    assert_eq!(withdraw(&between, "0.10", "typo").await?, first);
     redeem(&testbed, &second).await?;
     for copy in [&late, &between, &early] {
         for amount in ["0.10", "all"] {
@@ -68,4 +71,21 @@ async fn a_snapshot_finds_a_payout_from_a_deposit_that_it_never_saw() -> Result<
     assert_eq!(withdraw(&cli, "0.40", "r-1").await?, voucher);
     assert_eq!(testbed.operator.audit().await?.paid_out, (40 * CENT).into());
     Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "one reference has two payouts")]
+async fn a_snapshot_from_between_two_references_withdraws_nothing_more() {
+    let paid_out = async {
+        let testbed = paying().await?;
+        let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+        withdraw(&cli, "0.10", "typo").await?;
+        let put_back = snapshot(&testbed, &cli)?;
+        instead_of(&cli, "0.10", "r-1", "typo").await?;
+        put_back()?;
+        // It may print that voucher, or stop and ask.
+        let _ = withdraw(&cli, "0.10", "r-1").await;
+        anyhow::Ok(testbed.operator.audit().await?.paid_out)
+    };
+    assert_eq!(paid_out.await.unwrap(), (10 * CENT).into(), "one reference has two payouts");
 }

@@ -77,6 +77,9 @@ impl State {
     /// Has everything looked up before the next spend, since another copy may have moved on.
     pub fn fall_behind(&mut self, rescan: Rescan) {
         self.lanes.fall_behind();
+        if matches!(rescan, Rescan::SinceCopied) {
+            self.lanes.doubt_references();
+        }
         self.deposits.ask_for(rescan);
     }
 

@@ -151,6 +151,9 @@ impl Lanes {
             let lane = self.holding(begun.ticket).filter(|lane| lane.is_provable(scene));
             return lane.map_or(Plan::Nothing, pay);
         }
+        if let Some(lane) = self.expired_witness(since, scene) {
+            return Job::Look { lane: lane.id() }.into();
+        }
         let (lanes, amount, gathered) =
             (self.payable(scene), amount.nanos(), self.most_gathered(scene));
         let exact = lanes.iter().filter(|lane| lane.is_exact() && lane.value() == amount);
@@ -179,6 +182,14 @@ impl Lanes {
     pub fn witness(&self, scene: &Scene) -> Option<TicketId> {
         let lanes = self.payable(scene).into_iter().filter(|lane| lane.is_worth_moving(scene));
         lanes.min_by_key(|lane| (lane.used_at, lane.id())).map(|lane| lane.ticket)
+    }
+
+    /// A lane that may have been the witness of a payout which a snapshot has missed, and has expired
+    /// since. It cannot be spent, so it is looked up. That shows no later call, as it will pay for none.
+    fn expired_witness(&self, since: Millis, scene: &Scene) -> Option<&Lane> {
+        let is_unasked = |lane: &&Lane| lane.look.is_none_or(|look| look.at < since);
+        let expired = self.with_status(Status::Expired, scene);
+        expired.filter(|lane| lane.is_worth_moving(scene)).find(is_unasked)
     }
 
     /// Puts a spend of `witness` before the payout in `plan`, unless gathering it has spent that.

@@ -35,7 +35,7 @@ pub(in crate::core::lanes) struct PayoutNotes {
     /// A gateway has said that it was paid out, and has not shown that. All of it counts as pending.
     pub is_rumoured: bool,
     pub(super) claim: Option<EmptyClaim>,
-    /// Another copy made it, and may have given it references that this one has not heard of.
+    /// Another copy made it or has had it, and may have given it references that this one has not heard of.
     pub(super) is_anothers: bool,
     paid_to: Option<PaidTo>,
     /// The epoch in which a gateway last answered about it.
@@ -97,6 +97,14 @@ impl Lanes {
         self.tidy_up();
         let payout = is_news.then(|| PayoutNews::Made(self.payee_of(ticket), amount));
         Some(Settled { payout, fell_behind, ..Settled::default() })
+    }
+
+    /// For a backup. The wallet that it was taken from may have given its payouts more references, which
+    /// spends nothing and so leaves no trace.
+    pub fn doubt_references(&mut self) {
+        let is_named =
+            |lane: &&mut Lane| self.withdrawals.iter().any(|it| it.ticket == lane.ticket);
+        self.lanes.values_mut().filter(is_named).for_each(|lane| lane.payout.is_anothers = true);
     }
 
     /// Saves a gateway's word of whom `ticket` has paid. It is not signed, and moves no money: a lie can

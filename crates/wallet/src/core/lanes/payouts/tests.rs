@@ -269,3 +269,49 @@ fn a_deposit_near_its_end_is_paid_out_from_a_new_ticket_if_the_amount_leaves_a_f
         assert_eq!((lanes.withdrawn(), can_prove), (paid, asks_for_all));
     }
 }
+
+/// What a backup with an open payout shows as withdrawn, if it is put back `age` epochs later.
+fn withdrawn_after_a_void(age: u32) -> u64 {
+    let (mut world, _) = with_a_payout(12, 40 * CENT, false);
+    let backup = world.backup();
+    for _ in 0..age {
+        (world.epoch, world.now) = (world.epoch + 1, world.now + 10_000_000);
+        world.store.forget_before(world.epoch.saturating_sub(world.lifetime + 2));
+        run(&mut world, Goal::Upkeep);
+    }
+    assert_eq!((world.store.lapses, world.lanes.withdrawn()), (1, 0));
+    world.restore(&backup);
+    world.lanes.fall_behind();
+    let check = Goal::Check(world.now);
+    run(&mut world, check);
+    world.lanes.withdrawn()
+}
+
+#[test]
+#[should_panic(expected = "a voided payout is shown as withdrawn")]
+fn a_backup_of_any_age_learns_that_its_payout_was_voided() {
+    assert_eq!(withdrawn_after_a_void(11), 0);
+    assert_eq!(withdrawn_after_a_void(16), 0, "a voided payout is shown as withdrawn");
+}
+
+#[test]
+fn a_snapshot_finds_a_payout_from_a_lane_that_it_takes_for_expired() {
+    // A look-up would void one that billing has not redeemed.
+    let redeemed = |seed| {
+        let mut world = World::new(seed, 12);
+        world.deposit(DOLLAR);
+        (world.epoch, world.now) = (world.epoch + 5, world.now + 10_000_000);
+        world.deposit(5 * DOLLAR);
+        let snapshot = world.lanes.clone();
+        withdraw(&mut world, 1, DOLLAR);
+        world.lanes = snapshot;
+        world.store.ticket(*world.store.payouts.keys().next().unwrap()).map(|_| world)
+    };
+    for age in 8..12 {
+        let mut world = (0..).find_map(redeemed).unwrap();
+        (world.epoch, world.now) = (world.epoch + age, world.now + 10_000_000);
+        withdraw(&mut world, 2, CENT);
+        let found = Vec::from_iter(world.lanes.found_payouts().map(|it| it.amount));
+        assert_eq!(found, [money(DOLLAR)], "at an age of {age}");
+    }
+}
