@@ -12,3 +12,5 @@ Every command that collects refunds asks about such a payout again, even in the 
 **Tests.** `a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due`, and in the model `a_payout_that_was_not_voided_is_asked_about_again_in_the_same_epoch`. Both were seen to fail without the fix.
 
 **Cost.** While the ledger is down, `renew` also fails for such a payout that was redeemed, since nobody can say so. It has renewed the rest by then.
+
+The cluster test at first failed in two of four runs. It waited for the gateways to show the due epoch, while the wallet learns it from the relay, a moment later. It now waits for the relay too.

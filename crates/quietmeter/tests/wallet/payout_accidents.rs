@@ -5,7 +5,8 @@ use std::time::Duration;
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Credit, NodeRole};
 use quietmeter_ledger_client::VoucherRefusal;
-use quietmeter_protocol::api::{PAYOUT_PATH, REFUNDS_PATH};
+use quietmeter_protocol::SignedHead;
+use quietmeter_protocol::api::{HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH};
 use serde_json::json;
 
 use super::payouts::{
@@ -319,8 +320,16 @@ async fn a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due() -> Result
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     eventually("a payout", async || Ok(withdraw(&cli, "1", "r-1").await.ok())).await?;
     let due = testbed.head().await?.epoch + 8;
-    eventually("half a lifetime", async || Ok((testbed.head().await?.epoch >= due).then_some(())))
-        .await?;
+    // The wallet learns the epoch from the relay, which follows the gateways.
+    let url = format!("{}{HEADS_PATH}", testbed.urls(NodeRole::Relay)[0]);
+    let deployment = &testbed.operator.cluster.deployment;
+    let verify = |bytes: &[u8]| SignedHead::verify(bytes, &deployment.id(), &deployment.head_key);
+    eventually("half a lifetime", async || {
+        let heads = fetch::get(&url).await?.into_body();
+        let mut heads = heads.chunks(SignedHead::BYTES).flat_map(verify);
+        Ok(heads.any(|it| it.head().epoch >= due).then_some(()))
+    })
+    .await?;
     until_gateways_are_current(&testbed).await?;
     kill_the_ledger(&mut testbed);
     fails(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
