@@ -11,9 +11,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use quietmeter::fetch;
 use quietmeter::local::Shape;
-use quietmeter_deploy::{Bundle, Tls, files};
+use quietmeter_deploy::{Tls, files};
 use quietmeter_lab::{Billing, Testbed, chat, eventually};
-use quietmeter_store_client::{ClaimOutcome, StoreClient};
 use quietmeter_transport::{Authority, Role};
 
 const DAY: Duration = Duration::from_hours(24);
@@ -75,17 +74,7 @@ async fn a_failed_audit_shows_until_one_passes_and_a_backup_is_noted() -> Result
     let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
     assert!(succeeds(&testbed, &["audit"])?);
 
-    // A charge that no deposit stands behind, written with a gateway's bundle.
-    let bundle = Bundle::open(&testbed.operator.cluster.bundle_path("gateway-0"))?;
-    let (credentials, store_key) = (bundle.credentials()?, *bundle.store_key()?);
-    let maps = testbed.operator.ledger.watch_map().await;
-    let store =
-        StoreClient::start(quietmeter_store_client::Config { credentials, maps, store_key })?;
-    let mut lane = testbed.lanes(1).await?.remove(0);
-    let claim = testbed.spend(&mut lane, &chat("minted")).await?.claim;
-    let claim = quietmeter_protocol::Claim { reserve: "1500".parse()?, ..claim };
-    let ClaimOutcome::Won(claimed) = store.claim(claim).await? else { panic!("it is fresh") };
-    claimed.settle(claim.reserve).await?;
+    common::mint(&testbed).await?;
     assert!(!succeeds(&testbed, &["audit"])?);
     let failed = "the last audit found more charged than deposited";
     assert!(!until_status_says(&testbed, failed).await?);

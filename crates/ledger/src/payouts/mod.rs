@@ -164,6 +164,9 @@ pub struct Payouts {
     /// During a restore's pause: no redemption of an earlier generation than this has been forgotten.
     #[serde(skip_serializing_if = "Option::is_none")]
     whole_before: Option<Generation>,
+    /// A restore may have lost gateways' voids of this generation, so payouts stay off while it lasts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    off_during: Option<Generation>,
 }
 
 impl Payouts {
@@ -203,8 +206,15 @@ impl Payouts {
 
     /// Whether a restore may have lost voids that billing knows nothing of. Their vouchers would be
     /// paid although their wallets have had the money back, unless a switch makes them lapse (W6).
+    /// Payouts that are off pay nothing, so they can resume and wait for it.
     pub fn awaits_a_switch(&self, now: Now) -> bool {
-        self.pause == Some(Pause::Restored) && now.has_old_payouts
+        let can_stay_off = self.daily_limit.is_none() && self.can_be_kept_off();
+        self.pause == Some(Pause::Restored) && now.has_old_payouts && !can_stay_off
+    }
+
+    /// A ledger that 0.3.0 has restored may still have nodes of 0.3.0, which would turn payouts on.
+    fn can_be_kept_off(&self) -> bool {
+        self.whole_before.is_some()
     }
 
     /// Whether a gateway's void of an open payout would be taken.
@@ -401,6 +411,14 @@ impl Payouts {
     fn set(&mut self, setting: PayoutSetting, now: Now) -> Result<(), String> {
         let held = self.redemptions();
         match setting {
+            PayoutSetting::On { .. } if self.off_during == Some(now.generation) => {
+                return Err(
+                    "the ledger was restored under a refund key that is over half a lifetime \
+                     old, so it may have forgotten voids, and would pay those vouchers: run \
+                     `quietmeter rotate`, and turn payouts on after the switch"
+                        .into(),
+                );
+            }
             PayoutSetting::On { daily_limit } => self.daily_limit = Some(daily_limit),
             PayoutSetting::Off => self.daily_limit = None,
             PayoutSetting::Resume { .. } if self.pause != Some(Pause::Restored) => {
@@ -421,7 +439,13 @@ impl Payouts {
                      have billing replay the rest"
                 ));
             }
-            PayoutSetting::Resume { .. } => self.pause = None,
+            PayoutSetting::Resume { .. } => {
+                if now.has_old_payouts && self.can_be_kept_off() {
+                    // `serve` has seen them off, but they may have been turned on since.
+                    (self.daily_limit, self.off_during) = (None, Some(now.generation));
+                }
+                self.pause = None;
+            }
         }
         Ok(())
     }

@@ -228,3 +228,24 @@ fn a_restored_ledger_that_has_all_of_an_ended_generation_replays_no_more_of_it()
         assert_eq!(rig.replay(stub(1, 4, "1", "b")), Ok(Redemption::Redeemed));
     }
 }
+
+#[test]
+fn payouts_that_are_off_resume_under_an_old_key_and_stay_off_until_a_switch() {
+    let (mut rig, voided) = (Rig::open(), stub(0, 1, "1", "a"));
+    rig.0.note_whole_generations(rig.2);
+    rig.0.pause(Pause::Restored);
+    rig.2.has_old_payouts = true;
+    assert!(rig.0.awaits_a_switch(rig.2));
+    let mut turned_on_meanwhile = rig.clone();
+    rig.set(PayoutSetting::Off).unwrap();
+    assert!(!rig.0.awaits_a_switch(rig.2));
+    let on = PayoutSetting::On { daily_limit: Money::MAX };
+    for rig in [&mut rig, &mut turned_on_meanwhile] {
+        rig.set(PayoutSetting::Resume { redemptions: Some(0) }).unwrap();
+        assert!(rig.set(on).is_err());
+        assert_eq!((rig.0.pause, rig.redeem(voided)), (None, Err(VoucherRefusal::Off)));
+        rig.2.generation = 1;
+        rig.set(on).unwrap();
+        assert_eq!(rig.redeem(voided), Err(VoucherRefusal::Lapsed));
+    }
+}

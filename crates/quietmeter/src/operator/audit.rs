@@ -75,7 +75,7 @@ impl Operator {
             [voids_before, voids_after].map(|voids| made.saturating_sub(current(&voids.amounts)));
         // The two differ only if a void came while the store was read, which may have missed its payout.
         let redeemed = current(&before.redeemed);
-        Ok(Audit {
+        let audit = Audit {
             deposited: ledger.deposited,
             charged: epochs.values().map(|totals| totals.charged).sum(),
             paid_out: ended + redeemed.min(most).max(least),
@@ -84,7 +84,9 @@ impl Operator {
             deposits: ledger.deposits,
             spends: epochs.values().map(|totals| totals.spends).sum(),
             epochs,
-        })
+        };
+        self.remember_audit(audit.check().is_ok());
+        Ok(audit)
     }
 
     /// A ledger of version 0.2.0 has redeemed nothing and noted no date, and cannot be asked.

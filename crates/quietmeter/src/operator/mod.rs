@@ -8,6 +8,7 @@ mod lag;
 mod members;
 mod page;
 mod payouts;
+mod precautions;
 mod reopen;
 mod revoke;
 mod rotate;

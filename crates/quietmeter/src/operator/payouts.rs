@@ -1,5 +1,6 @@
 //! `quietmeter redeem` and `quietmeter payouts` (W3, W4, W6).
 
+use std::collections::HashSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
 
@@ -146,11 +147,13 @@ impl PayoutsCommand {
             }
             Self::Off(at) => (at, PayoutSetting::Off),
             Self::Resume { at, redemptions, voids } => {
-                at.operator()?.check_voids(voids).await?;
-                (at, PayoutSetting::Resume { redemptions })
+                return print(Standing::from(at.operator()?.resume(redemptions, voids).await?));
             }
         };
-        print(Standing::from(at.operator()?.ledger.set_payouts(setting).await?))
+        let operator = at.operator()?;
+        let status = operator.ledger.set_payouts(setting).await?;
+        operator.remember_daily_limit(status.daily_limit);
+        print(Standing::from(status))
     }
 }
 
@@ -163,11 +166,17 @@ impl Operator {
         Ok(())
     }
 
+    async fn resume(&self, redemptions: Option<u64>, voids: Option<u64>) -> Result<PayoutStatus> {
+        let status = self.ledger.payouts().await?;
+        if status.pause == Some(Pause::Restored) {
+            self.check_voids(voids).await?;
+            self.take_precautions_again(status.daily_limit).await?;
+        }
+        Ok(self.ledger.set_payouts(PayoutSetting::Resume { redemptions }).await?)
+    }
+
     /// A restored ledger would pay a voucher whose void it has forgotten.
     async fn check_voids(&self, billings: Option<u64>) -> Result<()> {
-        if self.ledger.payouts().await?.pause != Some(Pause::Restored) {
-            return Ok(());
-        }
         match (billings, self.ledger.voids().await?.by_billing) {
             (None, held @ 1..) => bail!(
                 "the restored ledger knows of {held} voids, and would pay any other voucher that was \
@@ -203,12 +212,14 @@ impl Operator {
             true => self.ledger.replay_voids(&vouchers).await?,
             false => self.ledger.replay(&vouchers).await?,
         };
+        // `resume` counts payouts, and one may be on several lines.
+        let taken = vouchers.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
+        let taken = taken.map(|(voucher, _)| voucher.id().0).collect::<HashSet<_>>().len();
         let refusal = |(line, verdict): (&usize, Verdict)| {
             verdict.err().map(|why| format!("{} was not taken: {why}", place(*line)))
         };
         let refusals: Vec<_> = lines.iter().zip(verdicts).filter_map(refusal).collect();
-        let (taken, new) =
-            (vouchers.len() - refusals.len(), closed().await?.saturating_sub(before));
+        let new = closed().await?.saturating_sub(before);
         print(format!("replayed {taken} vouchers, of which the ledger lacked {new}"))?;
         ensure!(refusals.is_empty(), "{}", refusals.join("\n"));
         Ok(())

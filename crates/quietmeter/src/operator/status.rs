@@ -95,7 +95,9 @@ impl Operator {
             Page::of_all(topology),
             ledger.offer_notices(&nothing)
         );
-        let mut attention = [gateways::concerns(&pages), upkeep::concerns(&pages)].concat();
+        let mut attention =
+            [gateways::concerns(&pages), upkeep::concerns(&pages, self.has_seen_audit_fail())]
+                .concat();
         attention.extend(self.certificate_concerns(&pages).unwrap_or_else(|error| {
             vec![note(format!("{error:#}"), "Until that is mended, certificates go unchecked.")]
         }));

@@ -19,18 +19,20 @@ const DAMAGE: [&str; 3] = [
     "quietmeter_ledger_damage_total",
 ];
 
-pub fn concerns(pages: &[Page]) -> Vec<Concern> {
+/// `has_seen_audit_fail` counts while payouts are paused, when a restored ledger has yet to be told.
+pub fn concerns(pages: &[Page], has_seen_audit_fail: bool) -> Vec<Concern> {
     let mut concerns = Vec::new();
     // Every ledger node has these figures. The leader's are the newest, but its page may be missing.
     let ledger = pages.iter().filter(|it| it.figure("quietmeter_ledger_audit_failed").is_some());
     let shows = |page: &Page, gauge| page.figure(gauge) == Some(1.0);
     let rank = |it: &&Page| (shows(it, "quietmeter_ledger_leader"), shows(it, "quietmeter_ready"));
     if let Some(page) = ledger.max_by_key(rank) {
-        if shows(page, "quietmeter_ledger_audit_failed") {
+        let is_paused = shows(page, "quietmeter_ledger_payouts_paused");
+        if shows(page, "quietmeter_ledger_audit_failed") || is_paused && has_seen_audit_fail {
             let problem = "the last audit found more charged than deposited".into();
             concerns.push(degraded(problem, "Follow AuditFailed in docs/runbook.md."));
         }
-        if shows(page, "quietmeter_ledger_payouts_paused") {
+        if is_paused {
             let problem = "payouts are paused since a restore or a reopening".into();
             concerns.push(note(problem, "Follow PayoutsPaused in docs/runbook.md."));
         }
@@ -90,7 +92,9 @@ mod tests {
         let node = Node::new(name.clone(), NodeRole::Ledger, name, address.clone(), address);
         let problems = |figures: &str| {
             let text = format!("quietmeter_ledger_{figures}\nquietmeter_ledger_audit_failed 0\n");
-            Vec::from_iter(concerns(&[Page { node: &node, text }]).into_iter().map(|it| it.problem))
+            Vec::from_iter(
+                concerns(&[Page { node: &node, text }], false).into_iter().map(|it| it.problem),
+            )
         };
         for quiet in ["backup_age_seconds 172800", "audit_failed 0", "damage_total 2"] {
             assert_eq!(problems(quiet), [""; 0]);

@@ -25,3 +25,21 @@ pub async fn until_gateways_are_current(testbed: &Testbed) -> Result<()> {
     }
     Ok(())
 }
+
+/// Fails the audit, by a charge that no deposit stands behind, written with a gateway's bundle.
+#[allow(dead_code, reason = "not every suite needs it")]
+pub async fn mint(testbed: &Testbed) -> Result<()> {
+    use quietmeter_store_client::{ClaimOutcome, StoreClient};
+    let bundle =
+        quietmeter_deploy::Bundle::open(&testbed.operator.cluster.bundle_path("gateway-0"))?;
+    let (credentials, store_key) = (bundle.credentials()?, *bundle.store_key()?);
+    let maps = testbed.operator.ledger.watch_map().await;
+    let store =
+        StoreClient::start(quietmeter_store_client::Config { credentials, maps, store_key })?;
+    let mut lane = testbed.lanes(1).await?.remove(0);
+    let claim = testbed.spend(&mut lane, &quietmeter_lab::chat("minted")).await?.claim;
+    let claim = quietmeter_protocol::Claim { reserve: "1500".parse()?, ..claim };
+    let ClaimOutcome::Won(claimed) = store.claim(claim).await? else { panic!("it is fresh") };
+    claimed.settle(claim.reserve).await?;
+    Ok(())
+}

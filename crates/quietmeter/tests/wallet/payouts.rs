@@ -66,6 +66,13 @@ pub async fn restore_ledger_restarting(
     backup: &str,
     roles: &[NodeRole],
 ) -> Result<()> {
+    start_restored(testbed, backup, roles).await?;
+    testbed.until_healthy().await?;
+    Ok(())
+}
+
+/// The same, with no wait for the cluster's health.
+pub async fn start_restored(testbed: &mut Testbed, backup: &str, roles: &[NodeRole]) -> Result<()> {
     let topology = testbed.operator.cluster.topology.clone();
     let names =
         |role: &NodeRole| Vec::from_iter(topology.with_role(*role).map(|it| it.name.to_string()));
@@ -87,7 +94,6 @@ pub async fn restore_ledger_restarting(
         testbed.process(name).kill();
         testbed.process(name).start()?;
     }
-    testbed.until_healthy().await?;
     Ok(())
 }
 

@@ -1,0 +1,89 @@
+//! The operator's steps for payouts after a restore of the ledger.
+
+use std::time::Duration;
+
+use quietmeter::local::Shape;
+use quietmeter_deploy::{Credit, NodeRole};
+
+use super::payouts::{fails, operator, paying, redeem, restore_ledger, start_restored, withdraw};
+use super::*;
+
+const RESUME: [&str; 4] = ["payouts", "resume", "--redemptions", "0"];
+
+async fn back_up(testbed: &Testbed) -> Result<String> {
+    let file = testbed.scratch("ledger.backup").display().to_string();
+    operator(testbed, &["backup", &file]).await.map(|_| file)
+}
+
+#[tokio::test]
+async fn a_restore_undoes_no_stricter_setting_of_payouts() -> Result<()> {
+    let mut testbed = paying().await?;
+    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    let voucher = withdraw(&cli, "0.40", "r-1").await?;
+    let backup = back_up(&testbed).await?;
+    for (setting, refusal) in [
+        (&["payouts", "off"][..], "payouts are off"),
+        (&["payouts", "on", "--daily-limit", "0.10"], "limit"),
+    ] {
+        operator(&testbed, setting).await?;
+        restore_ledger(&mut testbed, &backup).await?;
+        operator(&testbed, &RESUME).await?;
+        fails(redeem(&testbed, &voucher).await, refusal);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_replay_counts_a_repeated_voucher_once() -> Result<()> {
+    let mut testbed = paying().await?;
+    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    let (paid, voided) =
+        (withdraw(&cli, "0.40", "r-1").await?, withdraw(&cli, "0.30", "r-2").await?);
+    let (backup, file) = (back_up(&testbed).await?, testbed.scratch("vouchers.txt"));
+    restore_ledger(&mut testbed, &backup).await?;
+    for (voucher, flags) in [(paid, &[][..]), (voided, &["--voids"])] {
+        std::fs::write(&file, voucher.repeat(2))?;
+        let replay = [&["payouts", "replay", file.to_str().unwrap()], flags].concat();
+        let said = operator(&testbed, &replay).await?;
+        assert!(said.starts_with("replayed 1 "), "{said}");
+    }
+    operator(&testbed, &["payouts", "resume", "--redemptions", "1", "--voids", "1"]).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn unused_payouts_resume_without_a_rotation_however_old_the_key() -> Result<()> {
+    let credit = Credit { epoch: Duration::from_secs(4), lifetime: 4, ..Credit::default() };
+    let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    eventually("half a lifetime", async || Ok((testbed.head().await?.epoch > 2).then_some(())))
+        .await?;
+    let backup = back_up(&testbed).await?;
+    restore_ledger(&mut testbed, &backup).await?;
+    let said = operator(&testbed, &RESUME).await?;
+    assert!(said.contains("are off") && !said.contains("paused"), "{said}");
+    let on = ["payouts", "on", "--daily-limit", "1"];
+    fails(operator(&testbed, &on).await, "quietmeter rotate");
+    operator(&testbed, &["rotate", "--now"]).await?;
+    operator(&testbed, &on).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_failed_audit_outlasts_a_restore() -> Result<()> {
+    let mut testbed = paying().await?;
+    let backup = back_up(&testbed).await?;
+    common::mint(&testbed).await?;
+    fails(operator(&testbed, &["audit"]).await, "more was charged");
+    start_restored(&mut testbed, &backup, &[NodeRole::Store]).await?;
+    let until_it_shows = async |is_paused: bool| {
+        let shows = async || {
+            let said = testbed.operator.status().await.to_string();
+            let is_it = said.contains("last audit") && said.contains("are paused") == is_paused;
+            Ok(is_it.then_some(()))
+        };
+        eventually("status shows the failed audit", shows).await
+    };
+    until_it_shows(true).await?;
+    eventually("payouts resume", async || Ok(operator(&testbed, &RESUME).await.ok())).await?;
+    until_it_shows(false).await
+}
