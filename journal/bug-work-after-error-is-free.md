@@ -12,3 +12,13 @@ Images and speech know a notice. For a model, the list is turned round: short JS
 **Tests.** In the meter, `an_error_in_one_part_does_not_make_the_rest_of_the_work_free`, `a_notice_in_place_of_images_or_speech_costs_the_base_fee`, and new cases of `a_job_that_fails_in_its_stream_costs_no_units` and `a_models_notice_costs_the_base_fee_in_any_shape`. All were seen to fail without the fix.
 
 **Cost.** A model's true answer of up to 1 KiB, with no counts and under an unknown name, goes for the base fee, as in 0.3.0. A job that logs over 1 KiB and then fails with unusual members still costs its price.
+
+## What that fix got wrong
+
+Scripts: `long-pages-before-error-are-free`, `failed-job-with-long-reason-is-charged` and `answer-before-done-is-free`, found by the next tester. Seven pages of 24 kB and one failed page
+were free. A failure with a reason of 140 bytes, or with three heartbeats after it, cost its full price. A last event with 9 kB under `result` was taken for a remark.
+
+**Cause.** The amounts were not real. The walker cuts each value to 128 bytes, so that was the most that any text counted for, and a number of events stood in for the rest.
+
+**Fix.** The walker says how much it cut, and one amount, 1 KiB, now decides all three. Heartbeats and events that repeat the failure count for nothing.
+New cases in three tests of `failures.rs` were seen to fail without it. Work of under 1 KiB that follows an error, with none but an error's names, is free.

@@ -9,11 +9,12 @@ use crate::notice::{is_among, is_of_an_error};
 
 /// So many of one event's remarks are told apart.
 const REMARKS: usize = 16;
-const GOOD: &str = "complete completed done end finished ok ready succeeded success successful";
+const GOOD: &str =
+    "complete completed done end finished ok ready stop succeeded success successful";
 const DENIALS: &str = "cannot never no not t unable";
 /// Members that hold a part of the answer, or follow only a whole one.
 const CONTENT: &str =
-    "audio choices content delta image output response text token transcript usage";
+    "answer audio choices content delta image output response summary text token transcript usage";
 
 #[derive(Default)]
 pub(crate) struct LastWords {
@@ -57,6 +58,11 @@ impl LastWords {
             event.has_news |= is_prose && !self.earlier.contains(&remark);
             event.remarks.push(remark);
         }
+    }
+
+    /// The latest event is too long for a remark.
+    pub fn take_answer(&mut self) {
+        self.latest.has_content = true;
     }
 
     pub fn leave_doubt(&self) -> bool {

@@ -2,21 +2,20 @@
 
 use crate::last_words::LastWords;
 use crate::notice::{NOTICE_BYTES, is_bad_state, is_of_an_error, sounds_bad};
-use crate::walk::TOKEN_BYTES;
 
 /// The types of event that end a whole job. Any other, such as `upload.completed`, may end a step.
 const LAST_TYPES: [&[u8]; 5] =
     [b"job.completed", b"job.done", b"task.completed", b"task.done", b"transcript.text.done"];
-/// So many brief events may close a stream after its error. More are work, whatever they hold.
-const CLOSING_EVENTS: u8 = 2;
+/// A number, a date or an id that begins with a digit is no longer than this.
+const FIGURE_BYTES: usize = 40;
 
 #[derive(Default)]
 pub(crate) struct Outcome {
     /// The latest document's number.
     document: u64,
     event: Event,
-    /// Before that event: how many have followed an error, if no work has.
-    since_error: Option<u8>,
+    /// Before that event: the bytes of words that have followed an error, if no work has.
+    since_error: Option<usize>,
     /// Before that event: the bytes of text and lists, which unlike figures of progress are work.
     work: usize,
     /// Something, anywhere, may mean a failure. That is too little to give a fixed job away.
@@ -39,9 +38,20 @@ struct Event {
     has_error_member: bool,
     /// It has a member that an error has no need of.
     has_more: bool,
-    /// Its message or plain text is too long for a closing word.
-    is_long: bool,
+    /// It gives a failure as the job's state.
+    is_bad: bool,
+    /// The bytes of all its values but for its type and its figures, and those of them that are work.
+    words: usize,
     work: usize,
+    /// Whether the latest value counts as each.
+    latest: (bool, bool),
+}
+
+impl Event {
+    fn count(&mut self, bytes: usize) {
+        self.words += bytes * usize::from(self.latest.0);
+        self.work += bytes * usize::from(self.latest.1);
+    }
 }
 
 fn names_an_error(name: &[u8]) -> bool {
@@ -51,6 +61,7 @@ fn names_an_error(name: &[u8]) -> bool {
 impl Outcome {
     /// Takes the start of a line that holds no JSON.
     pub fn take_line(&mut self, line: &[u8]) {
+        self.event.latest = (false, false);
         if line.is_empty() {
             return self.end_event();
         }
@@ -66,8 +77,8 @@ impl Outcome {
             return;
         }
         self.event.has_data = true;
-        self.event.work += text.len();
-        self.event.is_long |= line.len() >= TOKEN_BYTES || self.event.work >= TOKEN_BYTES;
+        self.event.latest = (true, true);
+        self.event.count(text.len());
         // Amid documents, plain text is a remark and no answer.
         if self.has_documents() {
             self.last_words.next_event();
@@ -97,14 +108,15 @@ impl Outcome {
         let is_more = at.starts_with(b"/message/") || !is_of_an_error(first);
         event.has_more |= is_more;
         let Some(text) = text else { return };
-        let is_figure = text.first().is_some_and(u8::is_ascii_digit) && !is_item;
-        if (is_more || first == b"message") && !is_figure {
-            event.work += text.len();
-        }
-        event.is_long |= at == b"/message" && text.len() >= TOKEN_BYTES;
+        let is_figure =
+            text.first().is_some_and(u8::is_ascii_digit) && text.len() <= FIGURE_BYTES && !is_item;
+        let is_type = matches!(at, b"/type" | b"/object" | b"/event");
+        event.latest = (!is_figure && !is_type, !is_figure && (is_more || first == b"message"));
+        event.count(text.len());
+        event.is_bad |= first == last && is_bad_state(last, text);
         let says_something = !matches!(text, b"" | b"0" | b"false");
         event.has_error_member |= first == b"error" && says_something;
-        event.is_error |= matches!(at, b"/type" | b"/object" | b"/event") && names_an_error(text);
+        event.is_error |= is_type && names_an_error(text);
         self.last_words.take(first, last, text);
         self.has_ended |= at == b"/type" && LAST_TYPES.contains(&text);
         let is_trouble = matches!(first, b"detail" | b"error" | b"errors");
@@ -115,28 +127,35 @@ impl Outcome {
         }
     }
 
+    /// Takes the length of what was cut off the latest line or value.
+    pub fn take_rest(&mut self, bytes: usize) {
+        self.event.count(bytes);
+        if self.event.work > NOTICE_BYTES && self.event.has_more {
+            self.last_words.take_answer();
+        }
+    }
+
     fn end_event(&mut self) {
-        self.since_error = self.events_since_error();
+        self.since_error = self.words_since_error();
         self.work += std::mem::take(&mut self.event).work;
     }
 
     /// After real work, an event with more than an error is about one part of the job, which the
     /// caller can arrange to fail.
-    fn events_since_error(&self) -> Option<u8> {
-        let Event { is_error, has_error_member, has_more, is_long, .. } = self.event;
+    fn words_since_error(&self) -> Option<usize> {
+        let Event { is_error, has_error_member, has_more, is_bad, words, .. } = self.event;
         let is_of_the_job = (is_error || self.document == 1) && self.work <= NOTICE_BYTES;
         if (is_error || has_error_member) && (!has_more || is_of_the_job) {
             return Some(0);
         }
-        if !self.event.has_data || self.event.is_ping {
+        if !self.event.has_data || self.event.is_ping || (is_bad && !has_more) {
             return self.since_error;
         }
-        let since = self.since_error.filter(|it| *it < CLOSING_EVENTS && !has_more && !is_long);
-        since.map(|it| it + 1)
+        self.since_error.map(|it| it + words).filter(|it| *it <= NOTICE_BYTES && !has_more)
     }
 
     pub fn ends_in_error(&self) -> bool {
-        self.events_since_error().is_some()
+        self.words_since_error().is_some()
     }
 
     /// Whether a stream has said that it is over, and its last words leave no doubt.

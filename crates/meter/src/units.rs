@@ -204,7 +204,11 @@ struct Found {
 
 impl Found {
     fn take(&mut self, document: u64, at: &[u8], value: Value, counts_items: bool) {
-        let text = if let Value::Scalar(text) = value { Some(text) } else { None };
+        let text = match value {
+            Value::Scalar(text) => Some(text),
+            Value::Compound => None,
+            Value::Rest(bytes) => return self.outcome.take_rest(bytes),
+        };
         if at == LINE {
             return self.outcome.take_line(text.unwrap_or_default());
         }

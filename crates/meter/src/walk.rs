@@ -21,6 +21,8 @@ pub(crate) enum Value<'a> {
     Compound,
     /// A number, `true` or `false`, or what stands between a string's quotes. Null is left out.
     Scalar(&'a [u8]),
+    /// Follows a scalar that was cut, with the bytes that it lost.
+    Rest(usize),
 }
 
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub(crate) struct Walker {
     /// Objects and lists that are open beyond [`DEPTH`].
     too_deep: usize,
     token: Vec<u8>,
+    /// The bytes for which it had no room.
+    cut: usize,
     place: Place,
     /// How many documents have begun.
     documents: u64,
@@ -69,8 +73,9 @@ impl Walker {
                         Self { documents: self.documents, has_other_text: true, ..Self::default() };
                 }
                 (Place::Skipping, b'\n') => {
-                    found(self.documents, LINE, Value::Scalar(&self.token));
+                    self.report(LINE, &mut found);
                     self.token.clear();
+                    self.cut = 0;
                     (self.place, self.is_after_line) = (Place::Between, true);
                 }
                 (Place::Skipping, _) => {
@@ -168,6 +173,14 @@ impl Walker {
     fn keep(&mut self, bytes: &[u8]) {
         let room = TOKEN_BYTES - self.token.len();
         self.token.extend_from_slice(&bytes[..bytes.len().min(room)]);
+        self.cut += bytes.len().saturating_sub(room);
+    }
+
+    fn report(&self, at: &[u8], found: &mut impl FnMut(u64, &[u8], Value)) {
+        found(self.documents, at, Value::Scalar(&self.token));
+        if self.cut > 0 {
+            found(self.documents, at, Value::Rest(self.cut));
+        }
     }
 
     fn end_token(&mut self, found: &mut impl FnMut(u64, &[u8], Value)) {
@@ -181,9 +194,10 @@ impl Walker {
                 }
             }
         } else if self.too_deep == 0 {
-            found(self.documents, &self.pointer, Value::Scalar(&self.token));
+            self.report(&self.pointer, found);
         }
         self.token.clear();
+        self.cut = 0;
         self.place = Place::Between;
     }
 }

@@ -32,6 +32,9 @@ fn a_job_that_fails_in_its_stream_costs_no_units() {
         "event: error\n".to_owned() + &data(json!({"message": "oom", "retryable": true})),
         "event: job.failed\n".to_owned() + &data(json!({"job": {"id": 7, "error": "oom"}})),
         data(json!({"type": "error", "event_id": "e1", "error": "oom"})) + &data("bye"),
+        data(json!({"error": "oom"}))
+            + &data(json!({"status": "failed", "message": "why ".repeat(999)})),
+        data(json!({"error": "oom"})) + &data(json!({"type": "ping"})).repeat(999),
     ] {
         for (request, label) in [("{}", EVENTS), ("{}", "text/plain"), (r#"{"n":5}"#, EVENTS)] {
             let reply = format!("{STEP}{failure}{DONE}");
@@ -55,6 +58,10 @@ fn an_error_in_one_part_does_not_make_the_rest_of_the_work_free() {
         assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{pages}{last}{DONE}")), 5, "{page}");
     }
     assert_eq!(units(r#"{"n":5}"#, EVENTS, &(error.to_owned() + &data(text.repeat(99)))), 5);
+    for start in ["Page", "1. Page"] {
+        let page = data(json!({"text": start.to_owned() + &text.repeat(99)}));
+        assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{page}{last}{DONE}")), 5, "{start}");
+    }
 }
 
 #[test]
@@ -111,6 +118,10 @@ fn a_stream_that_closes_with_unknown_words_costs_no_units() {
         (data("gave up"), 0),
         (data(json!({"status": "Completed"})), 100),
         (data(json!({"done": true})), 100),
+        (data(json!({"result": "gave up"})), 0),
+        (data(json!({"result": "It was about money. ".repeat(99)})), 100),
+        (data(json!({"answer": "It was about money."})), 100),
+        (data(json!({"finish_reason": "stop"})), 100),
         (data(json!({"note": "here it is", "film": "https://a.example/1.mp4"})), 100),
         (data(json!({"text": "I gave up"})), 100),
         (data(json!({"used": "60.0s"})), 100),
