@@ -102,6 +102,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Fuzzing, bad input and installation](fuzzing.md). How the targets get past checksums, and what they found.
 - [Running the tests side by side](overlapping-tests.md). Nextest, with one test for each core.
 - [A newcomer's trial of the manual](newcomer.md). What a first deployment and the runbook stumbled on, and the words that were changed.
+- [Making the checks strict](stricter-checks.md). What chaos, the reconciliation and the outside checker no longer excuse.
 - [Does anything keep growing?](soak.md). Real processes through many lifetimes of credit.
 - [Getting the load tool out of its own figures](load-tool.md). Why the tool was late, and how that was removed.
 - [The baseline, and how load is measured](baseline.md). Waits count from when a call was due.
@@ -205,6 +206,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A wallet could go back one root and no more](bug-no-fallback-after-two-roots.md)
 - [A crossing used up a gate that other money needed](bug-old-backup-burns-gate.md)
 - [An old backup counted one payout twice](bug-old-backup-counts-payout-twice.md)
+- [An old backup shows a voided payout as withdrawn](bug-old-backup-shows-voided-payout.md). Not wholly fixed
 - [An old `wallet` file brought back a relay that was dropped under 0.3.0](bug-old-file-brings-dropped-relay.md)
 - [An old `wallet` file changed or erased the owner's relay or proxy](bug-old-file-drops-chosen-relay.md)
 - [A call waited for a payout as if it were a running call](bug-old-gateway-payout-hangs-call.md)
@@ -225,6 +227,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [One proof that was raced at dozens of gateways ran nowhere](bug-race-runs-nowhere.md)
 - [`redeem` said "nothing changed" of what it had just done](bug-redeem-says-nothing-changed.md)
 - [Across a rotation and a restore, a payout was neither paid nor returned](bug-redemption-lost.md)
+- [A refill over a thin link is slow, but ends](bug-refill-over-thin-link.md)
 - [After a stall of the store, repeating `withdraw` took the money twice](bug-refused-payout-made-twice.md)
 - [A stall between relay and gateway lost paid answers](bug-relay-stall-loses-paid-answers.md)
 - [Relayed calls used up a gateway's descriptors](bug-relayed-calls-use-up-descriptors.md)
@@ -235,6 +238,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`reopen` forgot calls from before the time that it printed](bug-reopen-window-too-short.md)
 - [A ledger that had lost roots left wallets dead](bug-repair-keeps-lost-tree.md)
 - [The worse of two copies of the state won](bug-repair-undoes-newer-state.md)
+- [A replay printed a number that `resume` refused](bug-replay-counts-repeats.md)
 - [After a restore, a voucher was both refunded and paid](bug-replayed-voucher-paid-twice.md). Not wholly fixed
 - [The wallet guessed where a reply came from](bug-reply-without-ticket-dropped.md)
 - [After a cut that reset connections, a gateway dialled up to 1 s late](bug-reset-links-redial-late.md)
@@ -244,7 +248,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A restore by the manual signed heads that contradicted earlier ones](bug-restore-misses-held-head.md)
 - [After a restore, a relay served the lost tree](bug-restore-relay-old-tiles.md)
 - [A restore took skipped epochs for time that had passed](bug-restore-resets-daily-limit.md)
+- [A restore turned payouts back on, and forgot a failed audit](bug-restore-turns-payouts-on.md)
 - [A third restore within 71 minutes never ended](bug-restore-version-falls.md)
+- [Four restores in an hour stop running wallets](bug-restores-stop-wallets.md). Not wholly fixed
 - [One `revoke` with a wrong date spoiled the name's next certificates](bug-revoke-with-fast-clock.md)
 - [`revoke` succeeded while the revoked gateway went on selling](bug-revoked-gateway-goes-on.md)
 - [A private root with no basicConstraints was refused](bug-root-without-constraints-refused.md)
@@ -262,7 +268,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md). Not wholly fixed
 - [Only one of several choices was billed](bug-second-choice-is-free.md). Not wholly fixed
 - [The gateway's check of the rates was both too lax and too strict](bug-second-price-rise-paid-unseen.md)
-- [A restored wallet withdrew again for a reference from `--instead-of`](bug-second-reference-withdraws-again.md)
+- [A restored wallet withdrew again for a reference from `--instead-of`](bug-second-reference-withdraws-again.md). Not wholly fixed
 - [A repeated `renew` passed over a lane whose call had long ended](bug-second-renew-skips-lane.md)
 - [The secret alone lost a young deposit that was merged into an old lane](bug-secret-misses-young-deposit.md)
 - [`serve` exited if it started offline after a change of key](bug-serve-exits-after-rotation.md)
@@ -273,7 +279,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A leader that was slow, or whose clock had stopped, kept the lead](bug-slow-leader-stops-ledger.md)
 - [Deposits failed when every ledger node's disk was slow](bug-slow-ledger-disks-stop-deposits.md)
 - [`balance` called a wrong figure current](bug-snapshot-balance.md)
-- [A disk snapshot withdrew again](bug-snapshot-withdraws-again.md)
+- [A snapshot missed a payout from a lane that it took for expired](bug-snapshot-with-expired-lane-withdraws-again.md)
+- [A disk snapshot withdrew again](bug-snapshot-withdraws-again.md). Not wholly fixed
 - [Behind a proxy that buffers, a slow upload never arrived](bug-socks-upload-never-arrives.md)
 - [A request that had run was sent again, or the app was told to send it again](bug-spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](bug-spent-ticket-called-unspent.md)
@@ -298,6 +305,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An unread answer kept its lane](bug-unread-answer-blocks-wallet.md)
 - [A body that the backend left unread failed the next caller's call](bug-unread-post-fails-next-call.md)
 - [The app was told that a call ran which no backend saw](bug-unrun-call-reported-as-run.md)
+- [A restore demanded a rotation of a cluster that never had payouts](bug-unused-payouts-force-rotation.md)
 - [`provision` wrote a setting on which 0.2.0 could not start](bug-upgrade-bundle-stops-old-ledger.md)
 - [An upload silently lost its type](bug-upload-loses-type.md)
 - [Large uploads made a gateway close a relay's shared connection](bug-uploads-drop-relay-link.md)
