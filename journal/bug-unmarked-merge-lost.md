@@ -15,7 +15,7 @@ an old renewal from a new one.
 ## Fix
 
 [Salts now carry a mark](bug-altered-state-of-a-copys-spend.md), which tells them apart. A ticket is a *suspect* only if another copy's spend issued it, and that spend has no mark,
-sent nothing, and was charged as a built-in call is. A suspect with no transfer is held for every ticket that could be its source.
+sent nothing, left something in its lane, and was charged as a built-in call is. A suspect with no transfer is held for every ticket that could be its source.
 
 - Those that the wallet knows, and that are no younger, are spent first. A late second half then finds its own ticket spent.
 - While credit is out of reach the suspect waits, as money does for a gate: for a newer state, `--accept-loss`, or the last quarter of its lifetime.
@@ -35,8 +35,27 @@ if its ticket had a transfer that catching up has yet to meet. Seed 57193 caught
 A copy that meets a suspect pays a base fee for each other lane, once. A backup that is too old cannot pay from a lane that 0.3.0 last renewed until its owner has
 given up the rest. No wallet that is the only copy is affected.
 
+## The guess was wrong for every crossing
+
+A model that tested this fix read that every spend in an ended generation names that generation's last epoch. So "two suspects of one epoch", which had been described as a rare case, is the usual one
+in a crossing. It also noted that the random test excused such losses and put no bound on them.
+
+Of two such suspects the wallet spent the larger first, to put only the smaller at risk. But a crossing always merges the smaller lane into the larger, so that was the target nearly every time.
+In a generation's last epoch, once that has ended, the smaller now goes first. Sizes are compared in steps of 128 base fees, with the larger first within a step, since the first half's fee makes the target the smaller of two
+lanes that were equal. Comparing each pair with a tolerance would be more exact, but is no order, and three lanes could wait for each other.
+
+| Runs that lose a merge, where every merge is unmarked and any spend may be held up | Larger first | Now |
+|---|---|---|
+| 10,000 with changes of key | 184 | 28 |
+| 10,000 without | 48 | 48 |
+
+`a_copy_takes_the_smaller_of_two_suspects_for_the_source_of_a_crossings_merge` fails without this. The random test now fails if over one run in 100 loses, as it did with the old order.
+
+The price is a refill, which goes from the larger lane to the smaller. If 0.3.0 began one in the last epoch before a change of key, and its second half is held up across that change, the guess is now the wrong one. The table counts these too.
+
 ## What no rule can mend
 
 **Still open.** If source and target are both suspects of one epoch, the store shows the same whichever is the target, and 0.3.0 sets no time by which a second half must come.
-One must be spent first. The wallet takes the larger, and the other straight after. So the smaller is lost if it is the source and its half arrives between the two.
-`an_unmarked_merge_survives_a_copy_that_cannot_tell_its_source_from_its_target` shows that, and is expected to fail. The random test excuses just this case, and met it in 1,034 of 100,000 runs, in which every merge is unmarked and any spend may be held up. Nor can this release stop a copy that still runs 0.3.0 from spending a target.
+One must be spent first, and the other follows straight after. If the first was the target and the second half arrives between the two, what it moves is lost.
+`an_unmarked_merge_survives_a_copy_that_cannot_tell_its_source_from_its_target` shows that, and is expected to fail.
+Nor can this release [stop a copy that still runs 0.3.0](bug-old-copy-destroys-new-merge.md) from spending a target.

@@ -45,7 +45,7 @@ pub enum Error {
          no longer knows how that credit was spent. Put back a newer `state` or `state.spare` as \
          `state`, and do not delete the files named `state.kept-*`. If there is none, or the credit \
          just went unused, `quietmeter wallet repair --accept-loss` counts it as expired, and frees \
-         any credit that is waiting to move to a new refund key",
+         any credit that is waiting for it",
         Dollars((*.0).into())
     )]
     OutOfReach(u64),

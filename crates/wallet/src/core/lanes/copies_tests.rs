@@ -295,7 +295,9 @@ fn unmarked_merges_are_lost_only_where_source_and_target_look_alike() {
         assert!(!is_whole || balance + pending + expired == alive, "money has vanished");
         is_whole
     });
-    println!("a merge was lost in {} runs", runs.iter().filter(|is_whole| !**is_whole).count());
+    let lost = runs.iter().filter(|is_whole| !**is_whole).count();
+    println!("a merge was lost in {lost} runs");
+    assert!(lost <= runs.len() / 100, "the excuse covers {lost} of {} runs", runs.len());
 }
 
 /// Makes spends as 0.3.0 does.
@@ -309,15 +311,26 @@ fn unmarked<T>(world: &mut World, spend: impl FnOnce(&mut World) -> T) -> T {
 /// What is lost if a copy makes a call while the second half of an unmarked merge is on its way. That
 /// arrives once the copy has made so many `spends`. The source was last renewed in the epoch `renewed`.
 fn lost_of_an_unmarked_merge(amounts: [u64; 2], renewed: Option<Epoch>, spends: u64) -> u64 {
-    let mut world = funded(amounts[0]);
-    world.deposit(amounts[1]);
-    let ([source, target], backup) = (amounts.map(|it| holding(&world, it)), world.backup());
-    let late = unmarked(&mut world, |world| {
+    lost_of_an_unmarked_merge_after(amounts, spends, |world, source| {
         if let Some(epoch) = renewed {
             world.epoch = epoch;
             renew(world, source);
         }
         world.epoch = 2;
+    })
+}
+
+/// The same after any `prelude`, which is given the source.
+fn lost_of_an_unmarked_merge_after(
+    amounts: [u64; 2],
+    spends: u64,
+    prelude: impl FnOnce(&mut World, LaneId),
+) -> u64 {
+    let mut world = funded(amounts[0]);
+    world.deposit(amounts[1]);
+    let ([source, target], backup) = (amounts.map(|it| holding(&world, it)), world.backup());
+    let late = unmarked(&mut world, |world| {
+        prelude(world, source);
         let hold = turn(world, Step::Hold { target, source }).hold.unwrap();
         begun(world, Step::Merge(hold), 1)
     });
@@ -346,6 +359,50 @@ fn a_call_from_a_copy_between_the_halves_of_an_unmarked_merge_destroys_nothing()
             }
         }
     }
+}
+
+#[test]
+fn a_copy_takes_the_smaller_of_two_suspects_for_the_source_of_a_crossings_merge() {
+    // The second pair is equal once the source has paid for its renewal.
+    for amounts in [[DOLLAR, 10 * DOLLAR], [DOLLAR + FEE, DOLLAR]] {
+        for spends in 0..4 {
+            let lost = lost_of_an_unmarked_merge_after(amounts, spends, |world, source| {
+                world.switch();
+                renew(world, source);
+            });
+            assert_eq!(lost, 0, "of {amounts:?}, after {spends} spends");
+        }
+    }
+}
+
+#[test]
+fn a_payout_that_has_come_back_is_not_taken_for_half_of_a_merge() {
+    let (mut world, backup, _, lane) = too_old(100 * DOLLAR, DOLLAR);
+    // No payout's salt has the mark of other spends.
+    let payout = unmarked(&mut world, |world| begun(world, Step::PayOut { lane }, 1));
+    assert!(world.store.claim(&payout, world.epoch));
+    world.store.settle(payout.draft.ticket, 0);
+    put_back(&mut world, &backup);
+    small_call(&mut world);
+    assert_eq!((world.paid, world.totals().out_of_reach), (1, 100 * DOLLAR));
+}
+
+/// Known issue: 0.3.0 opens every state that a proof can seal, and ignores the hold in it.
+#[test]
+#[should_panic(expected = "money is sent to a ticket that is spent or has been sent some")]
+fn a_merge_survives_a_copy_that_still_runs_a_release_without_holds() {
+    let mut world = funded(10 * DOLLAR);
+    world.deposit(DOLLAR);
+    let (source, target) = (holding(&world, 10 * DOLLAR), holding(&world, DOLLAR));
+    let backup = world.backup();
+    let hold = turn(&mut world, Step::Hold { target, source }).hold.unwrap();
+    let late = begun(&mut world, Step::Merge(hold), 1);
+    put_back(&mut world, &backup);
+    let (spent, ticket, mut state) = world.store.ticket(hold.target.previous().unwrap()).unwrap();
+    state.to = None;
+    world.lanes.settle((spent, ticket, state), None, world.now).unwrap();
+    small_call(&mut world);
+    world.store.claim(&late, world.epoch);
 }
 
 /// Known issue: one of the two must be spent first, and nothing shows which is the target.
@@ -382,12 +439,14 @@ fn a_lane_that_may_be_an_unmarked_target_pays_once_the_rest_is_given_up_or_befor
         unmarked(&mut world, |world| renew(world, young));
         put_back(&mut world, &backup);
         small_call(&mut world);
+        assert_eq!(world.lanes.awaited_from_a_newer_state(&world.scene()), Some(100 * DOLLAR));
         match accepts_the_loss {
             true => world.lanes.accept_loss(),
             false => world.epoch += 300,
         }
         small_call(&mut world);
         assert_eq!((world.short, world.paid), (1, 1));
+        assert_eq!(world.lanes.awaited_from_a_newer_state(&world.scene()), None);
     }
 }
 

@@ -103,6 +103,9 @@ impl Order {
 
     /// Why money that the wallet has cannot be withdrawn just now.
     pub fn held_up(&self, lanes: &Lanes, scene: &Scene) -> Error {
+        if let Some(out_of_reach) = lanes.awaited_from_a_newer_state(scene) {
+            return Error::OutOfReach(out_of_reach);
+        }
         let tied_up = Dollars(lanes.tied_up(scene).into());
         Error::NoVoucher(match lanes.failed_since(self.since) {
             true => format!("the provider's store cannot be reached, which holds up {tied_up}"),
