@@ -14,4 +14,4 @@ and pays for the call again. It now knows its own spend by the salt, and otherwi
 
 **Tests.** `a_suspended_call_gives_up_its_lane_and_keeps_its_answer` fails without the takeover. `a_call_whose_refund_another_process_has_collected_is_not_paid_again` fails without the second part.
 
-**Cost.** A process that waits behind another's long call looks that call up every 10 s. A process that is stopped before its spend is accepted still keeps its lane, and one that is stopped in a save keeps the whole directory.
+**Cost.** A process that waits behind another's long call looks that call up every 10 s. A long answer is still cut off once it has lain unread for 60 s, as any caller's is. The manual promised all of it, until a model that tested this fix got 213 kB of 1 MB after 85 s. A process that is stopped in a save keeps the whole directory. One that is stopped before it sends is [a bug of its own](bug-suspended-proof-blocks-wallet.md).

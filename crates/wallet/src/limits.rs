@@ -77,6 +77,8 @@ pub const UNSENT_BYTES: u32 = 32 << 10;
 pub const PACKET_BYTES: usize = 400;
 /// An answer that is not read for this long no longer keeps its lane from other calls.
 pub const UNREAD_TIME: Duration = Duration::from_secs(5);
+/// How often a process that has a lane shows that it is not suspended.
+pub const PULSE: Duration = Duration::from_secs(1);
 /// The mean pause between two look-ups while catching up.
 pub const CATCH_UP_PACE: Duration = Duration::from_millis(5);
 

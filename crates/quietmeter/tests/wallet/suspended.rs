@@ -10,15 +10,27 @@ use tokio::sync::oneshot;
 use super::stand_in::{Act, StandIn};
 use super::*;
 
-/// Suspends a call whose spend is on its way, lets that run, pays for another call, and resumes the first.
-async fn resumed_after_another_call(loses_its_reply: bool) -> Result<std::process::Output> {
+/// What becomes of the spend while its process is suspended.
+#[derive(PartialEq)]
+enum Fate {
+    Answered,
+    ReplyLost,
+    HeldUp,
+}
+
+/// Suspends a call whose spend is on its way, pays for another call, and resumes the first.
+async fn resumed_after_another_call(fate: Fate) -> Result<std::process::Output> {
     let testbed = common::start(Shape::default()).await;
     let (gateway, cli) = (&testbed.gateways()[0], Cli(testbed.scratch("w")));
     let stand_in = StandIn::to(gateway).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
-    let ((arrived, has_arrived), (go_on, goes_on)) = (oneshot::channel(), oneshot::channel());
+    let ((arrived, has_arrived), (go_on, goes_on)) = (oneshot::channel(), oneshot::channel::<()>());
     let held = async { (_, _) = (arrived.send(()), goes_on.await) }.boxed();
-    stand_in.next_spend(if loses_its_reply { Act::LoseReplyAfter(held) } else { Act::After(held) });
+    stand_in.next_spend(if fate == Fate::ReplyLost {
+        Act::LoseReplyAfter(held)
+    } else {
+        Act::After(held)
+    });
 
     let mut first = cli.command(&["call", CHAT, "--data", &chat("[sim mark=first]")]);
     let first = first.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
@@ -30,9 +42,12 @@ async fn resumed_after_another_call(loses_its_reply: bool) -> Result<std::proces
     kill_process(process, Signal::STOP)?;
     waitpid(Some(process), WaitOptions::UNTRACED)?;
     state.unlock()?;
-    go_on.send(()).unwrap();
-    tokio::time::timeout(Duration::from_secs(120), cli.call("second")).await??;
+    let holding_up = (fate == Fate::HeldUp).then_some(go_on);
+    let patience = Duration::from_secs(if fate == Fate::HeldUp { 40 } else { 120 });
+    let second = tokio::time::timeout(patience, cli.call("second")).await;
+    drop(holding_up);
     kill_process(process, Signal::CONT)?;
+    second.expect("the lane is kept")?;
 
     let output = first.wait_with_output().await?;
     assert_eq!(testbed.runs("first").await?, 1);
@@ -41,14 +56,42 @@ async fn resumed_after_another_call(loses_its_reply: bool) -> Result<std::proces
 
 #[tokio::test]
 async fn a_suspended_call_gives_up_its_lane_and_keeps_its_answer() -> Result<()> {
-    let output = resumed_after_another_call(false).await?;
+    let output = resumed_after_another_call(Fate::Answered).await?;
     assert!(output.status.success(), "{output:?}");
     Ok(())
 }
 
 #[tokio::test]
 async fn a_call_whose_refund_another_process_has_collected_is_not_paid_again() -> Result<()> {
-    let output = resumed_after_another_call(true).await?;
+    let output = resumed_after_another_call(Fate::ReplyLost).await?;
     assert!(String::from_utf8(output.stderr)?.contains("was charged"));
     Ok(())
+}
+
+/// Known issue: the spend may yet arrive, and its process must then learn what became of it.
+#[tokio::test]
+#[should_panic(expected = "the lane is kept")]
+async fn a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane() {
+    resumed_after_another_call(Fate::HeldUp).await.unwrap();
+}
+
+/// The test stands for a process that was suspended in its proof: it has the lane's lock, and does nothing.
+#[tokio::test]
+async fn a_process_that_is_suspended_before_it_sends_gives_up_its_lane() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    cli.call("first").await?;
+    let mut locks = Vec::new();
+    for entry in std::fs::read_dir(cli.0.join("locks"))? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(|name| u128::from_str_radix(name, 16).is_ok()) {
+            let lock = std::fs::File::open(entry.path())?;
+            lock.lock()?;
+            locks.push(lock);
+        }
+    }
+    tokio::time::timeout(Duration::from_secs(120), cli.call("second")).await??;
+    assert_eq!(locks.len(), 1);
+    assert!(locks[0].metadata()?.len() > 0, "its holder is not told");
+    assert_books_balance(&testbed, &wallet).await
 }

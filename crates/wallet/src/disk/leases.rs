@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use quietmeter_protocol::Money;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 use crate::clock::now;
 use crate::core::forecast::{Expected, Forecast, Use};
@@ -31,7 +32,7 @@ pub(crate) struct Leases {
 struct Table {
     leased: BTreeMap<LaneId, Use>,
     /// The locked file of each. It is empty unless another process has taken the lane over.
-    locks: BTreeMap<LaneId, File>,
+    locks: BTreeMap<LaneId, Arc<File>>,
     /// The calls that need a lane, by reserve and then in order of arrival.
     queue: BTreeMap<(Money, u64), Queued>,
     arrivals: u64,
@@ -61,6 +62,7 @@ struct Queued {
 pub(crate) struct Lease {
     lane_leases: Arc<Leases>,
     lane: LaneId,
+    pulse: JoinHandle<()>,
 }
 
 /// A call's place among those that need a lane.
@@ -77,6 +79,15 @@ pub(crate) struct Place {
 fn is_due(last: &mut Option<Millis>, period: Duration) -> bool {
     last.take_if(|at| elapsed(*at, now()) > period);
     last.is_none().then(|| *last = Some(now())).is_some()
+}
+
+/// Shows other processes that the holder of `lock` is running, however slow its work is.
+async fn pulse(lock: Arc<File>) {
+    loop {
+        sleep(limits::PULSE).await;
+        // Without it the lane may be taken over, which costs no more than a proof.
+        let _ = lock.set_modified(SystemTime::now());
+    }
 }
 
 impl Table {
@@ -195,16 +206,27 @@ impl Leases {
     }
 
     pub fn lease(self: &Arc<Self>, lane: LaneId, lock: File, busy: Busy, reserve: Money) -> Lease {
+        let lock = Arc::new(lock);
+        let pulse = tokio::spawn(pulse(lock.clone()));
         let mut table = self.table.lock();
         table.leased.insert(lane, Use { busy, reserve, since: now(), left: None });
         table.locks.insert(lane, lock);
-        Lease { lane_leases: self.clone(), lane }
+        Lease { lane_leases: self.clone(), lane, pulse }
     }
 
     /// Whether another process has the lane. Call while the state is locked.
     pub fn is_elsewhere(&self, lane: LaneId) -> Result<bool> {
         let is_own = self.table.lock().leased.contains_key(&lane);
         Ok(!is_own && self.try_lock(lane)?.is_none())
+    }
+
+    /// A time that keeps changing while the other process that has the lane is running. `None` if there
+    /// is no such process. Call while the state is locked.
+    pub fn sign_of_life(&self, lane: LaneId) -> Result<Option<SystemTime>> {
+        let path = self.lock_path(lane);
+        let modified =
+            || path.metadata().and_then(|it| it.modified()).map_err(failed("read", &path));
+        self.is_elsewhere(lane)?.then(modified).transpose()
     }
 
     /// Frees a lane that another process has, and leaves word of that in the file which it has locked.
@@ -264,6 +286,7 @@ impl Place {
 
 impl Drop for Lease {
     fn drop(&mut self) {
+        self.pulse.abort();
         let mut table = self.lane_leases.table.lock();
         // Unlock explicitly: a child process forked meanwhile shares the open file.
         let _ = table.locks.remove(&self.lane).map(|lock| lock.unlock());
@@ -278,5 +301,29 @@ impl Drop for Place {
     fn drop(&mut self) {
         self.step_aside();
         self.lane_leases.table.lock().queue.remove(&self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_running_holder_of_a_lane_shows_signs_of_life() -> Result<()> {
+        let dir = tempfile::tempdir().unwrap();
+        let [holder, other] = [(); 2].map(|()| Arc::new(Leases::new(Files::at(dir.path()))));
+        std::fs::create_dir_all(holder.lock_path(1).parent().unwrap()).unwrap();
+        let lock = holder.try_lock(1)?.unwrap();
+        let same_file = lock.try_clone().unwrap();
+        let lease = holder.lease(1, lock, Busy::Paying, Money::ZERO);
+        for _ in 0..3 {
+            same_file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            assert_eq!(other.sign_of_life(1)?, Some(SystemTime::UNIX_EPOCH));
+            sleep(limits::UNREAD_TIME / 2).await;
+            assert!(other.sign_of_life(1)? > Some(SystemTime::UNIX_EPOCH));
+        }
+        drop(lease);
+        assert_eq!(other.sign_of_life(1)?, None);
+        Ok(())
     }
 }

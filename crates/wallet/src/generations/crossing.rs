@@ -45,7 +45,7 @@ pub(crate) async fn catch_up(wallet: &Wallet, fee: Money) -> Result<()> {
     if crossing.reported.lock().replace(Instant::now()).is_none() {
         home.options.say(format_args!(
             "the provider has changed its refund key. Moving to the new one, for about two base fees \
-             a lane and two a deposit: {}",
+             a lane and two to five a deposit: {}",
             describe(remainder)
         ));
     }

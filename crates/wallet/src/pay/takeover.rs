@@ -1,14 +1,19 @@
-//! Taking a lane from a process that has been suspended with a spend out.
+//! Taking a lane from a process that has been suspended.
 //!
-//! Such a process runs no timer, so it keeps its lock although the store has long settled that spend.
+//! Such a process runs no timer, so it keeps its lock although it has sent nothing, or the store has
+//! long settled its spend.
 //! When it resumes, it saves no more spends of that lane, and still reads the answer that it paid for.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
 
+use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
 use tokio::time::sleep;
 
 use super::jobs;
+use crate::core::lanes::lane_of;
+use crate::disk::leases::Leases;
 use crate::disk::state::State;
 use crate::error::Result;
 use crate::limits;
@@ -18,12 +23,35 @@ use crate::wallet::Wallet;
 /// Call while waiting for a lane, with how long that has `lasted`. It holds up nothing.
 pub(crate) fn consider(wallet: &Wallet, fee: Money, lasted: Duration) {
     if lasted > limits::SILENCE && wallet.home.lane_leases.is_due_a_takeover() {
-        tokio::spawn(take_over(wallet.clone(), fee));
+        tokio::spawn(take_untouched(wallet.clone()));
+        tokio::spawn(take_settled(wallet.clone(), fee));
     }
 }
 
+/// A holder that is merely slow keeps its lanes, or two such would take them from each other for ever.
+async fn take_untouched(wallet: Wallet) -> Result<()> {
+    let leases = wallet.home.lane_leases.clone();
+    let before = wallet.home.state.look(move |state| signs_of_life(&leases, state)).await?;
+    if before.is_empty() {
+        return Ok(());
+    }
+    sleep(limits::UNREAD_TIME).await;
+    let leases = wallet.home.lane_leases.clone();
+    let take = move |state: &State| {
+        let after = signs_of_life(&leases, state)?;
+        before.intersection(&after).try_for_each(|(ticket, _)| leases.take_over(lane_of(*ticket)))
+    };
+    wallet.home.state.look(move |state| take(state)).await
+}
+
+/// Those of the other processes that have a lane, and have saved no spend of its ticket.
+fn signs_of_life(leases: &Leases, state: &State) -> Result<BTreeSet<(TicketId, SystemTime)>> {
+    let sign = |ticket| Ok(leases.sign_of_life(lane_of(ticket))?.map(|time| (ticket, time)));
+    state.lanes.untouched().map(sign).filter_map(Result::transpose).collect()
+}
+
 /// Asks about one spend only, since a batch would show that its nullifiers have one owner (P2).
-async fn take_over(wallet: Wallet, fee: Money) -> Result<()> {
+async fn take_settled(wallet: Wallet, fee: Money) -> Result<()> {
     let own = wallet.clone();
     let largest = move |state: &State| {
         let scene = jobs::scene(&own, state, fee);

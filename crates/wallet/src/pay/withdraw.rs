@@ -103,8 +103,12 @@ impl Wallet {
             match jobs::next(self, fee, move |state, scene| Ok(plan(&state.lanes, scene))).await? {
                 Next::Pay { lane, lease: _lease, .. } => {
                     let (step, payee) = (Step::PayOut { lane }, order.payee.clone());
+                    let leases = self.home.lane_leases.clone();
                     let assign =
-                        self.home.state.change(move |it| Ok(it.lanes.assign(&payee, lane, sum)));
+                        self.home.state.change(move |it| match leases.is_taken_over(lane) {
+                            true => Ok(None),
+                            false => Ok(it.lanes.assign(&payee, lane, sum)),
+                        });
                     if let Some(ticket) = assign.await? {
                         self.pay_out((step, ticket), fee, sum, order.payee.clone()).await?;
                     }

@@ -551,6 +551,11 @@ impl Lanes {
         lanes.into_iter().rev().map(Lane::id)
     }
 
+    /// The tickets of which no spend has been saved.
+    pub fn untouched(&self) -> impl Iterator<Item = TicketId> {
+        self.lanes.values().filter(|lane| lane.attempts.is_empty()).map(|lane| lane.ticket)
+    }
+
     /// Whether some lane's shard has been unreachable since then, and not reached after.
     pub fn failed_since(&self, since: Millis) -> bool {
         self.lanes.values().any(|lane| lane.failed_at >= Some(since))

@@ -1,0 +1,20 @@
+# A call that was suspended in its proof kept its lane
+
+`suspended-proof-blocks-wallet` was found by a model that tested [the fix for suspended calls](bug-suspended-call-blocks-wallet.md).
+
+**How it showed.** A `wallet call` was stopped, as by Ctrl-Z, before it had saved a spend. The next call waited until it was resumed.
+
+**Cause.** A waiting process took over only a lane whose spend was settled.
+
+**Fix.** A process sets the time of each lock that it holds once a second. One that has waited 10 s watches the locks of the tickets with no saved spend, and takes over those that stand still for 5 s.
+That includes a merge's other lane. The holder already saved no spend of such a lane, and now also gives it no payee. It plans again when it resumes.
+
+Taking every such lane after a fixed time would be simpler. But two processes whose proofs each take longer than that would then take it from each other for ever.
+
+**Tests.** `a_process_that_is_suspended_before_it_sends_gives_up_its_lane` does what the script does with a lock of its own, and fails without the fix. `a_running_holder_of_a_lane_shows_signs_of_life` checks the other side.
+
+**Cost.** A timer for each leased lane, and one system call for each second that it is held.
+
+**Still open.** A process that is stopped after saving a spend and before that arrives keeps its lane until it is resumed or ended. It may yet send that spend, and must then learn what became of it,
+which the state no longer says once another process has closed the ticket.
+So does one whose ticket has an earlier spend that never arrived. No fix was built. `a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane` shows it, and is expected to fail.
