@@ -31,6 +31,6 @@ Only another statement could change that, and the old program would not use it.
 ## What was done
 
 The manual and the changelog say what such a copy can do, and to upgrade every copy first. Part of the loss in these runs may have been the other way round, a new copy's
-[wrong guess about an old merge](bug-unmarked-merge-lost.md#the-guess-was-wrong-for-every-crossing), and that is mended.
+[wrong guess about an old merge](bug-unmarked-merge-lost.md#the-guess-was-wrong-for-every-crossing), which is now rarer. A run after that change still lost $8 in two of six such pairs, and nothing in six where both were upgraded.
 
 `a_merge_survives_a_copy_that_still_runs_a_release_without_holds` shows the bug in the model, and is expected to fail.
