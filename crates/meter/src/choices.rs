@@ -88,16 +88,13 @@ impl Choices {
         let (last_choice, last_count, last_events) = self.latest;
         let follows_another = choice != last_choice && last_count > 0;
         let is_first_at_finish = meaning.is_finish && before == 0;
-        // A count of the whole call leaps while no output flows only by hidden tokens, which are
-        // believed if it has matched the events until then.
-        let leaps = is_first_at_finish
+        // A count of the whole call does not leap while no output flows.
+        self.are_apart |= is_first_at_finish
             && follows_another
             && events == last_events
             && *slot(&mut self.has_spoken, choice)
             && count.saturating_sub(last_count) > limits::SPARE_EVENTS;
-        let matching = events..=events + events / 4;
-        self.are_apart |= leaps && !matching.contains(&last_count);
-        // Having kept up with the events, it does not fall behind by most of another choice.
+        // Nor, having kept up with the events, does it fall behind by most of another choice.
         self.are_apart |= is_first_at_finish
             && follows_another
             && last_count >= last_events
@@ -115,11 +112,10 @@ impl Choices {
         let falls_short = count < last_count || count < events / 4 * 3;
         self.are_apart |=
             !covers_all && (falls_short || (stands_still && (has_output || is_hidden_piece)));
-        let exceeds_events = count > *matching.end();
-        self.may_be_apart =
-            !self.are_apart && (leaps || (stands_still && is_first_at_finish && exceeds_events));
+        let exceeds_events = count > events + events / 4;
+        self.may_be_apart = !self.are_apart && stands_still && is_first_at_finish && exceeds_events;
         if is_first_at_finish && follows_another && self.counting != Some(Counting::Apart) {
-            self.counting = match (self.are_apart, exceeds_events || leaps) {
+            self.counting = match (self.are_apart, exceeds_events) {
                 (true, _) => falls_short.then_some(Counting::Apart),
                 (false, true) => Some(Counting::Unclear),
                 (false, false) => Some(Counting::Together),

@@ -142,14 +142,39 @@ fn counts_of_the_whole_call_are_not_added_up_over_its_choices() {
     }
 }
 
+fn text(index: u64) -> String {
+    data(json!({"choices": [{"index": index, "delta": {"content": "a"}}]}))
+}
+
+fn both(events: usize) -> String {
+    (text(0) + &text(1)).repeat(events)
+}
+
+fn finish(index: u64, output: u64) -> String {
+    let usage = json!({"prompt_tokens": 9, "completion_tokens": output});
+    data(json!({"choices": [{"index": index, "finish_reason": "stop"}], "usage": usage}))
+}
+
+/// The output that is billed for two choices of 100 events, which finish with these counts.
+fn billed_for(first: u64, second: u64) -> u64 {
+    let stream = both(100) + &finish(0, first) + &finish(1, second) + DONE;
+    played(tariff(CHAT, &asking("", json!({"n": 2}))), &stream).1.tokens.output
+}
+
+#[test]
+#[should_panic(expected = "billed twice")]
+fn a_whole_calls_count_that_leaps_by_hidden_tokens_is_billed_once() {
+    assert_eq!(billed_for(200, 240), 240, "billed twice");
+}
+
+#[test]
+#[should_panic(expected = "a choice is free")]
+fn own_counts_that_rise_by_a_few_tokens_are_added_up() {
+    assert_eq!(billed_for(400, 410), 810, "a choice is free");
+}
+
 #[test]
 fn counts_at_each_finish_are_added_up_where_they_cannot_be_the_whole_calls() {
-    let text = |index: u64| data(json!({"choices": [{"index": index, "delta": {"content": "a"}}]}));
-    let both = |events| (text(0) + &text(1)).repeat(events);
-    let finish = |index: u64, output: u64| {
-        let usage = json!({"prompt_tokens": 9, "completion_tokens": output});
-        data(json!({"choices": [{"index": index, "finish_reason": "stop"}], "usage": usage}))
-    };
     for (start, last, basis, output) in [
         (both(20) + &finish(0, 20) + &text(1).repeat(180), 200, Basis::Reported, 220),
         (both(20) + &finish(0, 20) + &text(1).repeat(100), 200, Basis::Reported, 220),
@@ -161,8 +186,9 @@ fn counts_at_each_finish_are_added_up_where_they_cannot_be_the_whole_calls() {
         (both(20) + &finish(0, 40) + &text(1).repeat(180), 220, Basis::Reported, 220),
         // Two tokens to an event or four: nothing tells.
         (both(50) + &finish(0, 200), 200, Basis::Estimated, 200),
-        // A total that the second choice's hidden tokens join, or two tokens to an event.
-        (both(100) + &finish(0, 200), 240, Basis::Estimated, 240),
+        // The first choice's own count happens to be near the number of all events.
+        (both(38) + &text(1).repeat(19) + &finish(0, 100), 150, Basis::Reported, 250),
+        (both(40) + &text(1).repeat(20) + &finish(0, 100), 150, Basis::Reported, 250),
     ] {
         let stream = start + &finish(1, last) + DONE;
         let charge = played(tariff(CHAT, &asking("", json!({"n": 2}))), &stream).1;
