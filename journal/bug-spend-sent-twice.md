@@ -12,7 +12,7 @@ a reading of the code. All testers were models.
 
 A request that really crosses the close of an idle connection is now lost. To make that rare, the gateway peeks at a kept socket in the kernel before it uses it. It used to trust the runtime, which hears of a close late on a busy thread.
 
-**Considered and dropped.** Bytes that are still unacknowledged after the peer's close would be a real proof. Reading that count needs `unsafe`, and a TLS alert adds to it. It was [taken up later](bug-backend-reload-fails-calls.md), which removed most of the cost below.
+**Considered and dropped.** Bytes that are still unacknowledged after the peer's close looked like a real proof. Reading that count needs `unsafe`, and a TLS alert adds to it. It was [tried later](bug-backend-reload-fails-calls.md), and turned out to be no proof.
 
 **Tests.** `a_request_that_was_written_whole_is_neither_sent_nor_advised_again`. Two tests in `pools.rs` pinned the wrong advice, and now require `false`. The unit test of a missed request now uses one that is cut while it is written.
 

@@ -63,7 +63,7 @@ pub const BACKEND_TIME: Duration = Duration::from_secs(600);
 pub const FAIL_OVER_TIME: Duration = Duration::from_secs(2);
 /// Gunicorn closes idle connections after 2 s, and model servers after 5.
 pub const POOLED_TIME: Duration = Duration::from_millis(1500);
-/// How long a request is kept in case its backend turns it away unread, or has closed already.
+/// How long a request is kept in case its backend turns it away unread.
 pub const CROSSING_TIME: Duration = Duration::from_secs(1);
 /// A request with more than this in its target and headers shares no connection to a backend.
 pub const SHARED_HEAD_BYTES: usize = 2 << 10;

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use quietmeter_protocol::api::UNITS_HEADER;
 use rustix::net::{RecvFlags, Shutdown};
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use tokio_util::either::Either;
 
 use super::head::LONG_HEAD;
@@ -63,11 +63,6 @@ impl Wire {
             }
         }
         self.unread.starts_with(prefix)
-    }
-
-    /// Whether what has arrived begins as a reply with this `status` does.
-    pub fn has_status(&self, status: &[u8; 3]) -> bool {
-        self.unread.get("HTTP/1.1 ".len()..).is_some_and(|it| it.starts_with(status))
     }
 
     /// How many bytes have arrived and are not consumed.
@@ -219,22 +214,11 @@ impl Wire {
     }
 
     /// Whether the peer has sent nothing since its last message, not even a close. It asks the kernel,
-    /// since a busy thread's runtime hears of a close late.
+    /// since a busy thread's runtime hears of a close late, and a request that crosses one is lost.
     pub fn is_quiet(&mut self) -> bool {
         self.look();
         let peeked = rustix::net::recv(self.tcp(), &mut [0], RecvFlags::PEEK);
         self.unread.is_empty() && !self.is_broken && peeked == Err(rustix::io::Errno::AGAIN)
-    }
-
-    /// After the peer has said that it closes: whether it did so without the last bytes that were written.
-    ///
-    /// Its words acknowledged all that had reached it. A peer that has closed only its own side may
-    /// still take the rest, and then acknowledges that, so the count holds only once it has reset.
-    /// A reset alone shows nothing, since it can overtake the acknowledgement of what was read.
-    pub async fn was_written_too_late(&self, deadline: Instant) -> bool {
-        let is_missing = || socket::is_all_acknowledged(self.tcp()) == Some(false);
-        let reset = timeout_at(deadline, self.tcp().ready(Interest::ERROR));
-        !self.is_broken && is_missing() && matches!(reset.await, Ok(Ok(_))) && is_missing()
     }
 
     /// Closes it with a reset behind the close, which the peer reads as an ordinary end. Otherwise

@@ -236,7 +236,7 @@ impl Link {
             Way::Own(wire) => {
                 let is_last = may_pass_for_a_request(&head.method, body);
                 let head = backend.head(head, is_json, body.len(), is_last);
-                let written = write(wire, head, body, &mut tried.is_sent).await;
+                let written = write(wire, head, body).await;
                 let reuse = |is_whole: bool| match is_whole && !is_last {
                     true => Reuse::after(body, is_json),
                     false => Reuse::Never,
@@ -271,13 +271,12 @@ fn may_pass_for_a_request(method: &str, body: &[u8]) -> bool {
     begins_with_a_method || (!body.is_empty() && matches!(method, "GET" | "DELETE"))
 }
 
-/// Writes a request, and says whether all of it left. `None` means that the backend closed before it had
-/// all, and gave no answer. `is_sent` is set for the wait that shows this.
+/// Writes a request, and says whether all of it left. `None` means that the backend closed before that,
+/// and said nothing. Once all has left, no close, reset or missing acknowledgement shows that it has not run.
 async fn write(
     mut wire: Wire,
     mut start: Vec<u8>,
     body: &[u8],
-    is_sent: &mut bool,
 ) -> Result<Option<(Wire, bool)>, Fault> {
     let (early, rest) = body.split_at(body.len().min(limits::SMALL_BODY_BYTES));
     start.extend_from_slice(early);
@@ -287,11 +286,7 @@ async fn write(
         written = wire.write_request(rest, is_refusal).await;
     }
     match written {
-        Ok(true) => {
-            *is_sent = true;
-            Ok((!has_crossed_a_close(&mut wire).await).then_some((wire, true)))
-        }
-        Ok(false) => Ok(Some((wire, false))),
+        Ok(is_whole) => Ok(Some((wire, is_whole))),
         Err(Fault::TimedOut) => Err(Fault::TimedOut),
         // A backend that refuses a long body and closes has still sent a reply that is worth reading.
         Err(_) => {
@@ -299,14 +294,6 @@ async fn write(
             Ok((wire.unread() > 0).then_some((wire, false)))
         }
     }
-}
-
-/// A close that crosses a request comes within a round trip, so that need not be kept for longer.
-async fn has_crossed_a_close(wire: &mut Wire) -> bool {
-    let deadline = || Instant::now() + limits::CROSSING_TIME;
-    // Some servers send a 408 before they close an idle connection.
-    let closes = wire.fill(deadline()).await == Err(Fault::Closed) || wire.has_status(b"408");
-    closes && Box::pin(wire.was_written_too_late(deadline())).await
 }
 
 impl Sent {
@@ -376,27 +363,19 @@ mod tests {
         assert!(matches!(send_to(read_all).await, Ok(Some(_))));
     }
 
-    #[cfg(target_os = "linux")]
-    #[tokio::test]
-    async fn a_request_that_crosses_a_close_is_missed() {
-        for last_words in ["", "HTTP/1.1 408 Request Timeout\r\n\r\n"] {
-            let (link, mut socket) = connected().await;
-            socket.write_all(last_words.as_bytes()).await.unwrap();
-            drop(socket);
-            assert!(matches!(send(link, b"job").await, Ok(None)), "{last_words}");
-        }
-    }
-
     /// Node.js runs a request that comes after `socket.end()`.
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn a_request_that_is_read_after_half_a_close_is_not_missed() {
         let (link, mut socket) = connected().await;
         socket.shutdown().await.unwrap();
-        // The acknowledgement then comes after the close has been seen, as it does from afar.
+        // The reset then overtakes the acknowledgement, as it does from afar.
         socket.set_quickack(false).unwrap();
-        assert!(matches!(send(link, b"job").await, Ok(Some(_))));
-        assert!(socket.read(&mut [0; 999]).await.unwrap() > 0);
+        let (sent, ()) = tokio::join!(biased; send(link, b"job"), async move {
+            assert!(socket.read(&mut [0; 999]).await.unwrap() > 0);
+            socket.set_zero_linger().unwrap();
+        });
+        assert!(matches!(sent, Ok(Some(_))));
     }
 
     #[tokio::test]
