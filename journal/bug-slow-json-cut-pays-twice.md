@@ -5,7 +5,7 @@ The third showed when `calls_share_a_few_kept_connections_and_an_unread_answer_h
 
 **JSON on a slow line.** A reply of 1 MB that took over 3 s and was then cut reached the app as a 200 and a reset. The proxy holds JSON to its end only if it has a `Content-Length`, and a gateway never sends one
 where the ticket is a trailer. So the gateway now says `Quietmeter-Answer: sized` if its backend declared a length. JSON-RPC is held whatever it declares, since its ids need the whole reply anyway.
-Behind a gateway of 0.3.0 only [the refusal of the repeat](bug-unnumbered-retry-pays-twice.md) guards it.
+Behind a gateway of 0.3.0 only [the refusal of the repeat](bug-unnumbered-retry-pays-twice.md) guards it. That hold timed apps out, and [was taken back](bug-held-json-times-app-out.md) with its header and its test.
 
 **Small events.** A paused app got 7 to 11 MB of a stream of 14 MB in events of 100 bytes. Reading ahead counted each piece as at least 256 bytes. The pieces now go into one pipe of 16 MiB, which counts bytes alone.
 

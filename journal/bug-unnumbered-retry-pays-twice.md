@@ -21,4 +21,4 @@ The headers that a route lists count, so a download that is resumed with `Range`
 **Tests.** `a_client_that_does_not_number_its_tries_does_not_pay_again` failed before the fix. `a_try_is_like_the_last_under_a_new_boundary_and_not_with_another_range` covers the comparison.
 
 **Cost.** An app that means to repeat a cut call gets one 410 first. A request is kept until its reply ends, and is no longer hashed unless something was cut.
-A client that repeats after an explicit `answer_lost`, or after its own time limit, still pays again.
+A client that repeats after its own time limit still pays again. [A later fix](bug-held-json-times-app-out.md) covers one that repeats after a 502.

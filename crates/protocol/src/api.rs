@@ -104,10 +104,8 @@ pub const TOKENS_HEADER: &str = "quietmeter-tokens";
 pub const ANSWER_HEADER: &str = "quietmeter-answer";
 /// Its value if the gateway had the whole answer first,
 pub const WHOLE: &str = "whole";
-/// if it passes the answer on as it arrives,
+/// and if it passes the answer on as it arrives.
 pub const OPEN: &str = "open";
-/// and if it does so with one whose backend has declared a length.
-pub const SIZED: &str = "sized";
 /// How the line that gives them in an event stream begins, just before the refund ticket's.
 pub const TOKENS_COMMENT: &str = ": quietmeter-tokens ";
 /// Tells a balancer the sector of a request that shows no spend, as a number.

@@ -200,8 +200,10 @@ pub const LINGER_TIME: Duration = Duration::from_secs(10);
 /// What the proxy holds of a whole reply, so that its head can give the cost, or an error if it is cut.
 /// It also reads this far ahead of an app.
 pub const HELD_REPLY_BYTES: usize = 16 << 20;
-/// How long it holds JSON of no declared length, which may be a stream.
-pub const HELD_STREAM_TIME: Duration = Duration::from_secs(3);
+/// How long it holds one that is still arriving. Some apps give up after 5 s of silence.
+pub const HELD_REPLY_TIME: Duration = Duration::from_secs(3);
+/// A whole reply of less than this is held until its refund ticket has come, however late that is.
+pub const SHORT_REPLY_BYTES: usize = 64 << 10;
 /// Credit is low below this fraction of what the wallet held after its last deposit,
 pub const LOW_SHARE: u64 = 10;
 /// or below so many reserves of the last call.

@@ -9,7 +9,7 @@ use futures_util::future::OptionFuture;
 use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{
-    ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, OPEN, SIZED, TOKENS_HEADER,
+    ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, OPEN, TOKENS_HEADER,
 };
 use tokio::time::{sleep_until, timeout_at};
 
@@ -303,7 +303,7 @@ impl<C: Caller> Forward<'_, C> {
         let mut headers = std::mem::take(&mut answer.head.headers);
         let has_own_caching = headers.iter().any(|(name, _)| *name == UNBUFFERED[0].0);
         headers.extend_from_slice(&UNBUFFERED[has_own_caching.into()..]);
-        headers.push(header(ANSWER_HEADER, if answer.length().is_some() { SIZED } else { OPEN }));
+        headers.push(header(ANSWER_HEADER, OPEN));
         let head = ReplyHead { status: answer.head.status, headers: &headers, ticket };
         self.caller.begin(head, ending);
     }

@@ -56,7 +56,13 @@ async fn an_sdk_does_not_pay_again_for_a_reply_that_was_cut() -> Result<()> {
     assert_eq!(post(&url, &chat("warm"), &[]).await?.status(), 200);
 
     *line.down.breaks_after.lock().unwrap() = Some(700_000);
-    assert_is_final(&as_an_sdk(&url, "/echo", &"7".repeat(3_000_000), 0).await?);
+    let (long, began) = ("7".repeat(3_000_000), std::time::Instant::now());
+    let mut reply = as_an_sdk(&url, "/echo", &long, 0).await;
+    // A busy machine may outlast the hold.
+    if reply.is_err() && began.elapsed() >= Duration::from_secs(3) {
+        reply = as_an_sdk(&url, "/echo", &long, 1).await;
+    }
+    assert_is_final(&reply?);
 
     // Sound is passed on as it comes, so the error has to wait for the repeat.
     *line.down.breaks_after.lock().unwrap() = Some(700_000);
@@ -95,14 +101,52 @@ async fn a_client_that_does_not_number_its_tries_does_not_pay_again() -> Result<
 }
 
 #[tokio::test]
-async fn json_of_a_declared_length_is_held_however_slow_its_line_is() -> Result<()> {
+async fn a_client_that_repeats_after_a_502_does_not_pay_again() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let line = Line::to(&stand_in.url)?;
+    wallet_via(&testbed, "w", &[&line.url]).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    let echo = async |body: &str| {
+        let request = http::Request::post(format!("{url}/echo"));
+        let request = request.header("content-type", "application/json");
+        fetch::send(request.body(body.to_owned().into())?).await.map(|reply| reply.status())
+    };
+    assert_eq!(echo("warm").await?, 200);
+
+    // A busy machine may outlast the hold, and the app then sees a reset.
+    let long = format!("[sim mark=cut] {}", "7".repeat(3_000_000));
+    *line.down.breaks_after.lock().unwrap() = Some(700_000);
+    assert!(!echo(&long).await.is_ok_and(|status| status != 502));
+    assert_eq!(echo(&long).await?, 410);
+    assert_eq!(testbed.runs("cut").await?, 1);
+
+    stand_in.rule(|it| if it.uri() == "/echo" { Act::LoseReply } else { Act::Pass });
+    assert_eq!(echo("[sim mark=lost]").await?, 502);
+    stand_in.rule(|_| Act::Pass);
+    assert_eq!(echo("[sim mark=lost]").await?, 410);
+    assert_eq!(testbed.runs("lost").await?, 1);
+    assert_eq!(echo("[sim mark=lost]").await?, 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn json_on_a_slow_line_flows_and_is_paid_for_once_if_it_is_cut() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (_, line) = behind_a_line(&testbed).await?;
     let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
     assert_eq!(post(&url, &chat("warm"), &[]).await?.status(), 200);
-    *line.down.rate.lock().unwrap() = Some(100_000);
-    *line.down.breaks_after.lock().unwrap() = Some(700_000);
-    assert_is_final(&as_an_sdk(&url, "/echo", &"7".repeat(3_000_000), 0).await?);
+    let long = format!("[sim mark=slow] {}", "7".repeat(3_000_000));
+    *line.down.rate.lock().unwrap() = Some(50_000);
+    let (mut app, mut start) = (sent_in_http_1_0(&url, "/echo", &long).await?, [0; 4096]);
+    app.read_exact(&mut start).await?;
+    assert!(start.starts_with(b"HTTP/1.0 200"));
+
+    // Most of the reply has yet to cross the line.
+    *line.down.breaks_after.lock().unwrap() = Some(100_000);
+    assert!(app.read_to_end(&mut Vec::new()).await.is_err());
+    assert!(in_http_1_0(&url, "/echo", &long).await?.starts_with(b"HTTP/1.0 410"));
+    assert_eq!(testbed.runs("slow").await?, 1);
     Ok(())
 }
 

@@ -38,9 +38,18 @@ async fn a_slow_free_call_is_sent_once() -> Result<()> {
     Ok(())
 }
 
-/// The balancer sends each sector to one gateway, and anything else to one that answers.
 #[tokio::test]
 async fn a_free_call_gets_past_a_gateway_that_is_frozen_behind_a_balancer() -> Result<()> {
+    gets_past_a_silent_gateway(|| Act::Freeze).await
+}
+
+#[tokio::test]
+async fn a_free_call_gets_past_a_gateway_that_its_balancer_cannot_reach() -> Result<()> {
+    gets_past_a_silent_gateway(|| Act::Reply(504, "<html>".into())).await
+}
+
+/// The balancer sends each sector to one gateway, and anything else to one that answers.
+async fn gets_past_a_silent_gateway(for_a_ping: fn() -> Act) -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let balancer = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&balancer.url]).await?;
@@ -52,7 +61,7 @@ async fn a_free_call_gets_past_a_gateway_that_is_frozen_behind_a_balancer() -> R
         } else if sector.is_none() || sector != frozen.as_ref() {
             return Act::Pass;
         }
-        Act::Freeze
+        if request.uri() == MODEL { Act::Freeze } else { for_a_ping() }
     });
     assert_eq!(timeout(AT_LAST, wallet.call(&model()?)).await??.status, 200);
     Ok(())

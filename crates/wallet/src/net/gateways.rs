@@ -250,10 +250,15 @@ impl Gateways {
         }
     }
 
-    /// Ends unless the gateway that `hop` has for `sector` is silent. Any reply or refusal will do.
+    /// Ends unless the gateway that `hop` has for `sector` is silent, or a balancer says that it is.
+    /// Any other reply or refusal will do: a gateway that is being stopped still finishes its calls.
     pub async fn ping(&self, hop: &Hop, sector: Sector) {
-        if let (Ok(channel), Ok(ping)) = (self.connect(hop, 0).await, get(PING_PATH)) {
-            let _ = channel.send_in(sector, ping).await;
+        while let (Ok(channel), Ok(ping)) = (self.connect(hop, 0).await, get(PING_PATH)) {
+            let status = channel.send_in(sector, ping).await.map(|reply| reply.status());
+            if status != Ok(StatusCode::GATEWAY_TIMEOUT) {
+                return;
+            }
+            tokio::time::sleep(limits::SILENCE / 2).await;
         }
     }
 

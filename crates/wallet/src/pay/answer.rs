@@ -6,9 +6,7 @@ use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, StatusCode};
 use quietmeter_meter::Tokens;
-use quietmeter_protocol::api::{
-    ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, SIZED, TOKENS_HEADER, WHOLE,
-};
+use quietmeter_protocol::api::{ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, TOKENS_HEADER, WHOLE};
 use quietmeter_protocol::{Money, RefundTicket};
 
 use crate::clock::now;
@@ -75,8 +73,6 @@ pub struct Answer {
     remarks: Remarks,
     /// The gateway had all of the reply before it sent any, so the refund ticket is close behind.
     is_whole: bool,
-    /// Its backend has declared a length, which the gateway's own framing hides.
-    is_sized: bool,
     is_a_models: bool,
     /// Keeps the lane of a paid call until its refund is saved.
     lease: Option<WhileRead>,
@@ -114,8 +110,6 @@ impl Answer {
                 tokens: said(TOKENS_HEADER).and_then(Tokens::parse),
             },
             is_whole: said(ANSWER_HEADER) == Some(WHOLE.as_bytes()),
-            is_sized: said(ANSWER_HEADER) == Some(SIZED.as_bytes())
-                || reply.head.headers.contains_key(CONTENT_LENGTH),
             status: reply.head.status,
             filter: is_event_stream(&reply.head.headers).then(TicketFilter::default),
             cap: CapWatch::new(&reply.head.headers),
@@ -237,15 +231,19 @@ impl Answer {
         self.is_a_models && is_event_stream(&self.headers)
     }
 
-    /// How long a proxy should read on before it sends the head. That head can then give the cost, and
-    /// a reply that breaks off can be an error, where a broken connection would have an SDK pay again.
-    pub(crate) fn holding_time(&self) -> Option<Duration> {
-        if self.is_free() || !self.is_whole && !is_json(&self.headers) {
+    /// How long a proxy should read on before it sends the head, once it has `bytes` of the body.
+    /// That head can then give the cost, and a reply that breaks off can be an error. But the app
+    /// hears nothing meanwhile, and one that gives up has paid for nothing.
+    pub(crate) fn holding_time(&self, bytes: usize) -> Option<Duration> {
+        let is_a_document = self.is_whole || is_json(&self.headers);
+        if self.is_free() || !is_a_document || bytes >= limits::HELD_REPLY_BYTES {
             return None;
         }
-        // Some APIs stream under the type of a document. JSON-RPC is held for its ids anyway.
-        let may_be_a_stream = !self.is_whole && !self.is_sized && self.restorer.is_none();
-        Some(if may_be_a_stream { limits::HELD_STREAM_TIME } else { limits::LONGEST_SILENCE })
+        // A short, whole reply waits for the store and not for the line. JSON-RPC is held for its
+        // ids anyway.
+        let is_short = self.is_whole && bytes < limits::SHORT_REPLY_BYTES;
+        let is_held_to_its_end = is_short || self.restorer.is_some();
+        Some(if is_held_to_its_end { limits::LONGEST_SILENCE } else { limits::HELD_REPLY_TIME })
     }
 
     pub(crate) fn receipt_so_far(&self) -> Option<Receipt> {

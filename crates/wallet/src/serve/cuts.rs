@@ -1,8 +1,9 @@
-//! Paid replies that broke off after their head had left.
+//! Paid answers that were lost, and the repeats that follow them.
 //!
-//! The proxy can then only drop the connection. Many clients take that for a network error and send
+//! Once a head has left, the proxy can only drop the connection. Many clients take that for a network error and send
 //! the request again, which would pay again. So the next request that is like it gets the error that
 //! the first could not get. The vendors' SDKs number their tries, which tells a repeat from a new call.
+//! Other clients also repeat after a 502, so theirs is expected after any lost answer.
 
 use std::collections::VecDeque;
 

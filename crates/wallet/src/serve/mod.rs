@@ -182,20 +182,28 @@ impl Handler {
         if self.cuts.is_repeat(&this) {
             return Err(Refusal::of_a_repeat(number.is_some()));
         }
-        match self.wallet.call(&request).await {
+        let refusal = match self.wallet.call(&request).await {
             Ok(answer) => {
                 // The app has the start of a model's stream, and its user may well ask anew at once.
                 let is_guarded = !answer.is_free() && !answer.is_a_models_stream();
-                let cut = is_guarded.then(|| (self.cuts.clone(), this));
+                let cut = is_guarded.then(|| (self.cuts.clone(), this.clone()));
                 let note_cut = move || cut.iter().for_each(|(cuts, this)| cuts.note(this()));
-                self.pass_on(answer, note_cut).await.map_err(refuse)
+                match self.pass_on(answer, note_cut).await {
+                    Ok(response) => return Ok(response),
+                    Err(cause) => refuse(cause),
+                }
             }
-            Err(cause) if is_json_rpc(&request) => Err(refuse(cause).for_json_rpc()),
-            Err(cause) => Err(refuse(cause)),
+            Err(cause) if is_json_rpc(&request) => refuse(cause).for_json_rpc(),
+            Err(cause) => refuse(cause),
+        };
+        // Only a client that numbers its tries heeds `x-should-retry`.
+        if number.is_none() && refusal.is_of_a_lost_answer() {
+            self.cuts.note(this());
         }
+        Err(refusal)
     }
 
-    /// Passes each piece on as it arrives, unless the reply is [held](Answer::is_worth_holding). If the
+    /// Passes each piece on as it arrives, unless the reply is [held](Answer::holding_time). If the
     /// app hangs up, dropping the answer hangs up too. `on_cut` is called as the app's connection is broken.
     async fn pass_on(
         &self,
@@ -203,9 +211,9 @@ impl Handler {
         on_cut: impl Fn() + Send + 'static,
     ) -> Result<Response<Body>> {
         let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
-        let until = answer.holding_time().map(|time| Instant::now() + time);
-        while let Some(until) = until.filter(|_| bytes < limits::HELD_REPLY_BYTES && !has_ended) {
-            let Ok(chunk) = timeout_at(until, next_chunk(&mut answer)).await else { break };
+        let began = Instant::now();
+        while let Some(time) = answer.holding_time(bytes).filter(|_| !has_ended) {
+            let Ok(chunk) = timeout_at(began + time, next_chunk(&mut answer)).await else { break };
             let chunk = chunk?;
             (bytes, has_ended) = (bytes + chunk.as_ref().map_or(0, Bytes::len), chunk.is_none());
             held.extend(chunk.map(|chunk| Ok(Frame::data(chunk))));

@@ -11,6 +11,7 @@ use crate::error::Error;
 use crate::wallet::Wallet;
 
 const REASON_BYTES: usize = 1024;
+const ANSWER_LOST: &str = "answer_lost";
 
 pub(super) struct Refusal {
     status: StatusCode,
@@ -24,13 +25,18 @@ impl Refusal {
         Self { status, code: code.into(), message: message.to_owned(), retryable: false }
     }
 
-    /// For a request that repeats one whose reply was cut. A client that does not number its tries
+    /// For a request that repeats one whose answer was lost. A client that does not number its tries
     /// knows no `x-should-retry` either, and would try once more after any 5xx.
     pub fn of_a_repeat(is_numbered: bool) -> Self {
         let status = if is_numbered { StatusCode::BAD_GATEWAY } else { StatusCode::GONE };
-        let message = "this repeats a paid call whose answer broke off, so it was not sent. \
+        let message = "this repeats a paid call whose answer was lost, so it was not sent. \
                        Sending it once more pays again";
-        Self::new(status, "answer_lost", message)
+        Self::new(status, ANSWER_LOST, message)
+    }
+
+    /// Whether the call ran or may have, so that a repeat would run and pay again.
+    pub fn is_of_a_lost_answer(&self) -> bool {
+        self.code == ANSWER_LOST
     }
 
     /// The SDKs retry 409, 429 and 5xx unless they are told not to, and each retry is a new payment.
@@ -81,7 +87,7 @@ impl Refusal {
             | Error::MayHaveRun
             | Error::InDoubt(_)
             | Error::Unsettled
-            | Error::Interrupted(_) => (502, json!("answer_lost")),
+            | Error::Interrupted(_) => (502, json!(ANSWER_LOST)),
             Error::KeyBreaks => (503, json!("provider_inconsistent")),
             Error::Fork(..)
             | Error::RivalNotices(_)
