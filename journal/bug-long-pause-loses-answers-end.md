@@ -11,6 +11,8 @@ After an orderly close, Linux gives up a socket that nobody holds.
 
 It asks about that one socket through `sock_diag`. `wallet run` now does the same to learn whose a keyless connection is. It had read all of `/proc/net/tcp` each time, which takes the kernel alone 0.2 s beside 42,000 sockets.
 The trap is that a look-up which finds no connection describes the listener at that address, so the far port is checked.
+Another, which a model found in testing: a look-up that names no device misses a socket that is bound to one, so `curl --interface lo` was asked for the key. It now names the loopback device.
+`a_socket_that_is_bound_to_the_loopback_device_has_its_owner` failed without that.
 
 **Set aside.** Waiting until the app closes would let idle pools keep the proxy's 2,048 places for ever. hyper's `without_shutdown` would allow a wait before the close, but it is not clear that it flushes.
 

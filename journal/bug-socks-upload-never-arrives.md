@@ -13,3 +13,7 @@ Script: `socks-upload-never-arrives`, found by a model that tested the clients.
 **Test.** `an_upload_whose_progress_a_proxy_hides_is_not_begun_again` failed without the fix.
 
 **Cost.** Through a proxy, a large request that meets a frozen gateway behind a balancer is offered again after up to 130 s.
+
+**Still open.** A model that tested this found another cost, `proxied-call-waits-for-silent-relay`: a call of 100 kB whose relay falls silent takes 30 s in place of 12, though a second relay is healthy.
+Heeding the relay's pings during the allowance would mend it, and bring this bug back. A ping waits in the proxy behind the upload, so a slow line and a silent relay look the same on that connection.
+A probe on a second connection might tell them apart, but on a full uplink it is late too. It was not built.

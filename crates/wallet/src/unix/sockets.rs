@@ -23,7 +23,8 @@ impl SocketState {
             source_port: near.port(),
             destination_address: far.ip().to_canonical(),
             destination_port: far.port(),
-            interface_id: 0,
+            // The loopback device. It finds a socket that is bound to that, and any unbound one.
+            interface_id: 1,
             // Any.
             cookie: [0xff; 8],
         };
@@ -84,5 +85,14 @@ mod tests {
         assert!(!is_owned(own, SocketAddr::new(own.ip(), 1)));
         drop(app);
         assert!(!is_owned(peer, own));
+    }
+
+    #[tokio::test]
+    async fn a_socket_that_is_bound_to_the_loopback_device_has_its_owner() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (own, app) = (listener.local_addr().unwrap(), tokio::net::TcpSocket::new_v4().unwrap());
+        app.bind_device(Some(b"lo")).unwrap();
+        let app = app.connect(own).await.unwrap();
+        assert!(SocketState::of(app.local_addr().unwrap(), own).unwrap().is_own_users);
     }
 }
