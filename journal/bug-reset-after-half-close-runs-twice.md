@@ -10,6 +10,6 @@ Script: `reset-after-half-close-runs-twice`. Found by a tester of the gateway's 
 
 **Why no narrower rule.** A server that had closed wholly and one that closed half, read and aborted leave the gateway's socket in the same state. Their resets differ in an acknowledgement number, which the kernel does not pass on. Timing is no proof either, since a read can take microseconds.
 
-**Test.** `a_request_that_is_read_after_half_a_close_is_not_missed`, whose backend now resets once it has read.
+**Test.** `a_request_that_is_read_after_half_a_close_is_not_missed`, whose backend now resets once it has read. It was seen to fail without the fix.
 
 **Cost.** A call that crosses a backend's reload again gets a final 502 and pays the base fee. That is the lesser harm.

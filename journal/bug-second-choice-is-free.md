@@ -19,7 +19,7 @@ Script: `second-choice-is-free`. Found by a tester of the meter's fixes, a model
 
 **A leap was too little proof.** A later tester saw a total of 200, for 200 events, go to 240 at the second finish, and be billed as 440. Hidden tokens do that. So a leap from a count that matched the events was made unclear too. That was undone when the next tester saw two choices with their own counts, 100 and 150 after 95 events, billed as 150.
 The two streams have one shape, so one of them is billed wrongly. Several tokens to an event are plain use. A total leaps only if hidden tokens are counted after the last output of every choice, which is far rarer, since reasoning comes first.
-The tester's counts are now a case of the meter's test. `a_whole_calls_count_that_leaps_by_hidden_tokens_is_billed_once` is expected to fail, and so is `own_counts_that_rise_by_a_few_tokens_are_added_up`, for a rise of 16 or less, which is no leap.
+The tester's counts are now a case of the meter's test, seen to fail before. `a_whole_calls_count_that_leaps_by_hidden_tokens_is_billed_once` is expected to fail, and so is `own_counts_that_rise_by_a_few_tokens_are_added_up`, for a rise of 16 or less, which is no leap.
 
 **Set aside.** Weighing the text: a caller can choose text that weighs little, and padding that weighs much would bill an honest caller twice.
 
