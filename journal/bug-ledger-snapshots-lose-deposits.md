@@ -26,4 +26,8 @@ A gateway that is cut off when the ledger starts halts it only later.
 are served at once. In 5 of 6 runs a voucher was redeemed again, and deposits took the lost indexes, after which `restore` refused the node's file. So a node now holds back
 whatever moves or judges money until 2 s after it is first current, unless its history has only just begun. The test now has a deposit waiting, and restores from the halted node's own file.
 
+**That was not whole either**, as the next tester's `rolled-back-ledger-outlasts-its-hearing` showed in 6 of 17 rollbacks. If the leader halted first, the others could not judge a head until
+they had elected another, by when their 2 s were over. And one silent node held a gateway's next poll of the others back for 4 s. A node now remembers a head that it could not judge, and moves no money
+until it has passed that head. Nor does it agree to a leader's state meanwhile, since one deposit in six runs still got through a leader that no gateway could reach. Gateways poll without waiting for answers. Only the script shows these.
+
 **Cost.** One more request in the ledger's format 3, and six small messages a second for each gateway with three ledger nodes. A deposit or payout that reaches a node in its first 2 s waits for their end. Nothing is on a call's path.

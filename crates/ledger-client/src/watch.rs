@@ -6,12 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use quietmeter_protocol::{
     Deployment, Generation, Head, Height, Notices, ROOT_WINDOW, Root, SignedHead,
 };
 use quietmeter_shardmap::ShardMap;
 use tokio::sync::watch;
+use tokio::time::MissedTickBehavior;
 
 use crate::client::attempt;
 use crate::limits::{ATTEMPT, LAST_RETRY, WITNESS_POLL};
@@ -138,18 +141,25 @@ impl LedgerClient {
 
     /// A ledger whose disks have all gone back to an earlier state can learn of that only from outside.
     async fn bear_witness(&self, heads: watch::Receiver<Arc<Heads>>) {
-        let mut history = None;
+        let (mut history, mut answers) = (None, FuturesUnordered::new());
+        let mut polls = tokio::time::interval(WITNESS_POLL);
+        polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let head = heads.borrow().newest().to_bytes().to_vec().into();
-            let request = Request::Witness { history, head };
-            let nodes = self.members.connections();
-            let ask = |node| attempt(node, &request, ATTEMPT);
-            for answer in join_all(nodes.iter().map(ask)).await {
-                if let Ok(Success::History(theirs)) = answer {
-                    history = Some(theirs);
+            tokio::select! {
+                // It waits for no answer, so that a silent node keeps no other from hearing.
+                _ = polls.tick() => {
+                    let head = Bytes::from(heads.borrow().newest().to_bytes().to_vec());
+                    for node in self.members.connections().iter().cloned() {
+                        let request = Request::Witness { history, head: head.clone() };
+                        answers.push(async move { attempt(&node, &request, ATTEMPT).await });
+                    }
+                }
+                Some(answer) = answers.next() => {
+                    if let Ok(Success::History(theirs)) = answer {
+                        history = Some(theirs);
+                    }
                 }
             }
-            tokio::time::sleep(WITNESS_POLL).await;
         }
     }
 

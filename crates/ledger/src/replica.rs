@@ -8,6 +8,7 @@ use openraft::{LogIdOptionExt, ReadPolicy};
 use parking_lot::Mutex;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{Peer, Phase};
+use quietmeter_protocol::Head;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
@@ -42,6 +43,8 @@ pub struct Replica {
     /// When gateways will have had their chance to show that the disks have gone back. It is set when
     /// the node is first current.
     hearing_ends: OnceLock<Instant>,
+    /// The newest head of this history that a witness has shown before this node had it.
+    pub shown: Mutex<Option<Head>>,
     waiting_deposits: Semaphore,
     waiting_changes: Semaphore,
 }
@@ -71,6 +74,7 @@ impl Replica {
             applied,
             confirmed: Mutex::default(),
             hearing_ends,
+            shown: Mutex::default(),
             waiting_deposits: Semaphore::new(WAITING_DEPOSITS),
             waiting_changes: Semaphore::new(WAITING_CHANGES),
         })
@@ -119,6 +123,16 @@ impl Replica {
         }
         if let Some(end) = self.hearing_ends.get().filter(|end| **end > Instant::now()) {
             tokio::time::sleep_until((*end).into()).await;
+        }
+        self.account_for_shown().await
+    }
+
+    /// A node that had no majority when it was shown a head could not judge it then.
+    pub async fn account_for_shown(&self) -> Result<(), Failure> {
+        let Some(head) = *self.shown.lock() else { return Ok(()) };
+        if !self.applied().state.has_passed(&head) && !self.current().await?.state.has_passed(&head)
+        {
+            return Err(unavailable("a gateway has shown a head that the ledger no longer has"));
         }
         Ok(())
     }
@@ -177,6 +191,9 @@ impl Replica {
             self.current().await?;
         }
         let moves_money = change.moves_money();
+        if moves_money {
+            self.account_for_shown().await?;
+        }
         // Retries would push out of the log the entries by which a returning node can settle it.
         if moves_money && self.agreement.is_disputed() {
             return Err(unavailable(DISPUTED));

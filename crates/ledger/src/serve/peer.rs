@@ -70,7 +70,11 @@ pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerRespon
         PeerRequest::SealingKeys(request) => {
             PeerAnswer::SealingKeys(replica().map(|_| node.keys.answer(&request))?)
         }
-        PeerRequest::Mark(index) => PeerAnswer::Mark(replica()?.mark(index).await),
+        PeerRequest::Mark(index) => {
+            // The leader may be out of the gateways' reach, and confirms nothing without this answer.
+            replica()?.account_for_shown().await?;
+            PeerAnswer::Mark(replica()?.mark(index).await)
+        }
         PeerRequest::Suspect(term) => PeerAnswer::Seconded(replica()?.second(term).await),
         PeerRequest::Heard => PeerAnswer::Heard(node.heard.list()),
     })

@@ -6,6 +6,7 @@ use quietmeter_transport::Identity;
 
 use crate::node::Node;
 use crate::peers::refused;
+use crate::state::order;
 
 /// Halts the node if this very history has signed `head`, and a majority does not have it. A restore
 /// begins another history, so the heads that it was told to forget halt nothing.
@@ -15,6 +16,10 @@ pub async fn answer(node: &Node, caller: &Identity, history: Option<u64>, head: 
     let head = *signed.map_err(refused)?.head();
     let mut applied = replica.applied();
     if !applied.state.has_passed(&head) && history == Some(applied.state.history) {
+        {
+            let mut shown = replica.shown.lock();
+            *shown = shown.iter().copied().chain([head]).max_by_key(order);
+        }
         // The caller may have its head from a node that is ahead of this one.
         applied = replica.current().await?;
         if !applied.state.has_passed(&head) {
