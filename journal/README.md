@@ -103,6 +103,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Running the tests side by side](overlapping-tests.md). Nextest, with one test for each core.
 - [A newcomer's trial of the manual](newcomer.md). What a first deployment and the runbook stumbled on, and the words that were changed.
 - [Making the checks strict](stricter-checks.md). What chaos, the reconciliation and the outside checker no longer excuse.
+- [Tests without their fixes](tests-without-fixes.md). Which tests were seen to fail once their fix was taken out.
 - [Does anything keep growing?](soak.md). Real processes through many lifetimes of credit.
 - [Getting the load tool out of its own figures](load-tool.md). Why the tool was late, and how that was removed.
 - [The baseline, and how load is measured](baseline.md). Waits count from when a call was due.
@@ -121,7 +122,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A provider could alter the state in another copy's refund ticket](bug-altered-state-of-a-copys-spend.md)
 - [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](bug-audit-counts-lapsed-payouts.md)
 - [A second upgrade took true disks for outdated ones](bug-back-then-upgrade-shuts-store.md)
-- [A backend's reload failed calls that it never read](bug-backend-reload-fails-calls.md)
+- [A backend's reload failed calls that it never read](bug-backend-reload-fails-calls.md). Not wholly fixed
 - [A restored wallet withdrew again, or printed another payout's voucher](bug-backup-withdraws-again.md)
 - [Bad files on two nodes shut shards that had none](bug-bad-files-shut-other-shards.md)
 - [A mistyped port meant port 80](bug-bad-port-means-80.md)
@@ -159,6 +160,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A healthy ledger refused deposits when over 32 came at once](bug-few-deposits-at-once-refused.md)
 - [A name whose first address was silent was never reached](bug-first-address-silent.md)
 - [With five replicas, shards stayed shut beside a working majority](bug-five-replicas-two-benched-stay-shut.md)
+- [A back-up answered the ping for a gateway that was cut off](bug-free-call-hangs-behind-balancer.md). Not wholly fixed
 - [An answer in an unexpected shape was nearly free](bug-free-embeddings.md)
 - [A job whose units were not reported cost the base fee](bug-free-transcription.md)
 - [A frozen ledger node hid new epochs from store nodes](bug-frozen-leader-hides-epoch.md)
@@ -167,6 +169,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A provider could tag an app in two steps, or have it send an uncleaned body](bug-header-tag-in-two-steps.md)
 - [A provider could tag a wallet with a header](bug-header-tag.md)
 - [Followers deposed a healthy leader that had once restarted](bug-healthy-leader-deposed.md)
+- [Holding JSON timed apps out, and a 502 had curl pay twice](bug-held-json-times-app-out.md)
 - [The wallet gave calls up by the clock](bug-hiccup-pays-for-nothing.md)
 - [Callers who paid nothing took a gateway past its memory](bug-http2-memory.md)
 - [A node whose disk hung counted as healthy](bug-hung-disk-is-never-benched.md)
@@ -207,6 +210,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A crossing used up a gate that other money needed](bug-old-backup-burns-gate.md)
 - [An old backup counted one payout twice](bug-old-backup-counts-payout-twice.md)
 - [An old backup shows a voided payout as withdrawn](bug-old-backup-shows-voided-payout.md). Not wholly fixed
+- [A copy that still runs 0.3.0 destroys a new copy's merge](bug-old-copy-destroys-new-merge.md). Not wholly fixed
 - [An old `wallet` file brought back a relay that was dropped under 0.3.0](bug-old-file-brings-dropped-relay.md)
 - [An old `wallet` file changed or erased the owner's relay or proxy](bug-old-file-drops-chosen-relay.md)
 - [A call waited for a payout as if it were a running call](bug-old-gateway-payout-hangs-call.md)
@@ -241,6 +245,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A replay printed a number that `resume` refused](bug-replay-counts-repeats.md)
 - [After a restore, a voucher was both refunded and paid](bug-replayed-voucher-paid-twice.md). Not wholly fixed
 - [The wallet guessed where a reply came from](bug-reply-without-ticket-dropped.md)
+- [A reset after half a close ran a call twice](bug-reset-after-half-close-runs-twice.md)
 - [After a cut that reset connections, a gateway dialled up to 1 s late](bug-reset-links-redial-late.md)
 - [`restore` as root left files that the node could not open](bug-restore-as-root-locks-node-out.md)
 - [A restore beside one benched seat and one empty disk leaves shards shut](bug-restore-beside-bench-stays-shut.md). Not wholly fixed
@@ -251,6 +256,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A restore turned payouts back on, and forgot a failed audit](bug-restore-turns-payouts-on.md)
 - [A third restore within 71 minutes never ended](bug-restore-version-falls.md)
 - [Four restores in an hour stop running wallets](bug-restores-stop-wallets.md). Not wholly fixed
+- [A payout that had come back locked a backup's money](bug-returned-payout-locks-backup.md)
 - [One `revoke` with a wrong date spoiled the name's next certificates](bug-revoke-with-fast-clock.md)
 - [`revoke` succeeded while the revoked gateway went on selling](bug-revoked-gateway-goes-on.md)
 - [A private root with no basicConstraints was refused](bug-root-without-constraints-refused.md)
@@ -281,7 +287,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`balance` called a wrong figure current](bug-snapshot-balance.md)
 - [A snapshot missed a payout from a lane that it took for expired](bug-snapshot-with-expired-lane-withdraws-again.md)
 - [A disk snapshot withdrew again](bug-snapshot-withdraws-again.md). Not wholly fixed
-- [Behind a proxy that buffers, a slow upload never arrived](bug-socks-upload-never-arrives.md)
+- [Behind a proxy that buffers, a slow upload never arrived](bug-socks-upload-never-arrives.md). Not wholly fixed
 - [A request that had run was sent again, or the app was told to send it again](bug-spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](bug-spent-ticket-called-unspent.md)
 - [`status` and `node` went by the topology where the ledger knows better](bug-status-dead-member.md)
@@ -296,6 +302,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Stored amounts pair one wallet's calls](bug-stored-amounts-pair-calls.md). Not wholly fixed
 - [A replaced store process came back and ousted its replacement](bug-superseded-store-fights-back.md)
 - [A suspended call kept its lane](bug-suspended-call-blocks-wallet.md)
+- [A call that was suspended in its proof kept its lane](bug-suspended-proof-blocks-wallet.md). Not wholly fixed
 - [A gateway that thawed ran calls that had been refunded](bug-thawed-gateway-runs-cancelled-call.md)
 - [Two copies sent to one gate](bug-two-copies-one-gate.md). Not wholly fixed
 - [Two store nodes on outdated disks let spends run twice](bug-two-old-disks-run-twice.md)

@@ -31,3 +31,49 @@ The new medians of server CPU (2% higher for both loads) and of the relay's for 
 new runs fall well outside it on both sides. The p99 of short calls is outside it, at 26.5 ms against 21.0 to 21.2, and over the goal of 25: the two slow runs
 are the two new ones in which the host held cores back, but four runs cannot rule out the fixes as the cause. For chat, the relay's CPU and the p99
 are just below the old range, by too little to call a gain.
+
+## The next 37 commits
+
+These too were timed together: `ca9b4a6` (old) against `9000d68` (new), in turn, three times each with no warm-up run, on the same kind of machine.
+The sealed loads are the two commands above. The others are:
+
+```sh
+quietmeter-lab bench --workload crates/lab/workloads/new-tls.toml --rate 4000 --duration 5s --json
+taskset -c 8-31 quietmeter-lab bench --workload crates/lab/workloads/paced-new-tls.toml --rate 450 --duration 10s --json
+taskset -c 4-7 quietmeter-lab wallet --cpus 0-3 --only stream,sequence target/release/quietmeter   # beside the line above
+quietmeter-lab bench --workload per-call.toml --rate 4000 --duration 5s --json
+```
+
+`per-call.toml` is `sealed.toml` with `backend_http2 = false`, and `rpc_calls = [1, 1]` in place of `answer_tokens`. It ran on a copy of each lab binary
+in whose built-in sample prices `/rpc` was changed to a `per-call` route at $0.001. Each figure is a median, with the range of all runs.
+
+| Load | Commit | Server, µs a call | Relay, µs | p99, ms |
+|---|---|---:|---:|---:|
+| Short, sealed | Old | 922 (827 to 1,055) | 185 (161 to 196) | 21.0 (20.6 to 22.1) |
+| | New | 1,000 (944 to 1,063) | 188 (175 to 189) | 21.6 (20.5 to 22.0) |
+| Short, direct | Old | 1,121 (1,086 to 1,256) | | 23.9 (23.3 to 27.3) |
+| | New | 1,110 (1,062 to 1,278) | | 23.9 (23.8 to 28.2) |
+| Chat, sealed | Old | 3,535 (3,231 to 3,940) | 4,009 (3,690 to 4,265) | 25.7 (24.7 to 25.7) |
+| | New | 3,718 (3,338 to 3,784) | 4,147 (3,806 to 4,159) | 26.9 (24.4 to 27.0) |
+| Chat, direct | Old | 6,850 (6,787 to 7,397) | | 24.7 (24.6 to 25.6) |
+| | New | 7,191 (6,680 to 7,236) | | 24.6 (24.3 to 25.0) |
+| `per-call` over HTTP/1.1, sealed | Old | 948 (895 to 958) | 174 (171 to 182) | 20.7 (20.2 to 21.1) |
+| | New | 1,128 (1,076 to 1,244) | 196 (181 to 198) | 22.9 (22.4 to 23.8) |
+
+| Through `wallet serve`, on four cores | Old | New |
+|---|---:|---:|
+| 320 short calls from eight apps: CPU for each, ms | 184 (180 to 194) | 193 (177 to 218) |
+| Their rate, calls a second | 18.3 (17.5 to 18.7) | 17.6 (15.4 to 19.2) |
+| 40 calls in turn to a backend that takes 400 ms: median wait for payment, ms | 5.7 (4.2 to 6.1) | 5.0 (3.9 to 5.5) |
+| The longest of those waits, ms | 293 (276 to 310) | 291 (276 to 351) |
+
+In every run of `bench`, `failed` and `wrong` were 0, and none was void. Cores were held back for 4.3, 1.4 and 1.2 s in the old runs, and for 11.8, 2.2 and 1.6 s in the new.
+The first new run had the worst `per-call` figures for the server and p99, and the wallet's highest CPU.
+
+The one clear cost is on the `per-call` route, where a call with a body now opens a new connection to the backend. Server CPU is 180 µs (19%) higher and p99 2.2 ms higher,
+and neither range meets the old one. The relay's median there is also above the old range, by 12% over the old median, though the ranges overlap.
+
+The other medians of CPU, the wallet's included, are inside the old ranges: 8% higher for short sealed calls, 1% lower for direct ones, and 5% higher for both chats and for the wallet.
+Three runs cannot rule out a cost of that size. The p99 of sealed chat is above the old range in two new runs and below it in the third, and both medians miss the goal of 25.
+
+Not timed: a backend that is far away or behind TLS, where each new connection also costs round trips and a handshake. Nor were the highest rate, overload, faults, memory, a processor with IFMA, or any one fix alone.
