@@ -51,6 +51,8 @@ in whose built-in sample prices `/rpc` was changed to a `per-call` route at $0.0
 |---|---|---:|---:|---:|
 | Short, sealed | Old | 922 (827 to 1,055) | 185 (161 to 196) | 21.0 (20.6 to 22.1) |
 | | New | 1,000 (944 to 1,063) | 188 (175 to 189) | 21.6 (20.5 to 22.0) |
+| The same, six more runs each | Old | 1,260 (1,122 to 1,611) | 232 (210 to 271) | 24.9 (21.9 to 26.6) |
+| | New | 1,301 (977 to 1,707) | 244 (182 to 270) | 23.4 (21.2 to 48.4) |
 | Short, direct | Old | 1,121 (1,086 to 1,256) | | 23.9 (23.3 to 27.3) |
 | | New | 1,110 (1,062 to 1,278) | | 23.9 (23.8 to 28.2) |
 | Chat, sealed | Old | 3,535 (3,231 to 3,940) | 4,009 (3,690 to 4,265) | 25.7 (24.7 to 25.7) |
@@ -69,11 +71,12 @@ in whose built-in sample prices `/rpc` was changed to a `per-call` route at $0.0
 
 In every run of `bench`, `failed` and `wrong` were 0, and none was void. Cores were held back for 4.3, 1.4 and 1.2 s in the old runs, and for 11.8, 2.2 and 1.6 s in the new.
 The first new run had the worst `per-call` figures for the server and p99, and the wallet's highest CPU.
+The six further runs came later, on a fresh machine of that kind whose timings were slower and varied more. Cores were held back for 0.2 to 6.7 s in each, and longest in the one with a p99 of 48.4 ms.
 
-The one clear cost is on the `per-call` route, where a call with a body now opens a new connection to the backend. Server CPU is 180 µs (19%) higher and p99 2.2 ms higher,
-and neither range meets the old one. The relay's median there is also above the old range, by 12% over the old median, though the ranges overlap.
+The clearest cost is on the `per-call` route, where a call with a body now opens a new connection to the backend. Server CPU is 180 µs (19%) higher and p99 2.2 ms higher,
+and neither range meets the old one. The relay's median there is 12% higher and outside the old range, though the ranges overlap.
 
-The other medians of CPU, the wallet's included, are inside the old ranges: 8% higher for short sealed calls, 1% lower for direct ones, and 5% higher for both chats and for the wallet.
-Three runs cannot rule out a cost of that size. The p99 of sealed chat is above the old range in two new runs and below it in the third, and both medians miss the goal of 25.
+The other medians of CPU, the wallet's included, are inside the old ranges. The server's is 8% higher for short sealed calls (3% in the further runs), 1% lower for direct ones, and 5% higher for both chats, as is the wallet's.
+These runs cannot rule out a cost of that size. The p99 of sealed chat is above the old range in two new runs and below it in the third, and both medians miss the goal of 25.
 
 Not timed: a backend that is far away or behind TLS, where each new connection also costs round trips and a handshake. Nor were the highest rate, overload, faults, memory, a processor with IFMA, or any one fix alone.

@@ -149,7 +149,8 @@ impl LedgerClient {
                 // It waits for no answer, so that a silent node keeps no other from hearing.
                 _ = polls.tick() => {
                     let head = Bytes::from(heads.borrow().newest().to_bytes().to_vec());
-                    for node in self.members.connections().iter().cloned() {
+                    for node in self.members.connections().iter() {
+                        let node = node.clone();
                         let request = Request::Witness { history, head: head.clone() };
                         answers.push(async move { attempt(&node, &request, ATTEMPT).await });
                     }
