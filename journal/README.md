@@ -150,7 +150,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`deposit` said "nothing changed" of what it had just done](bug-deposit-says-nothing-changed.md)
 - [With 1.4 s between all regions, no deposit is funded](bug-distant-regions-have-no-ledger.md). Not wholly fixed
 - [A draining relay cut the end off a paid answer](bug-drain-cuts-slow-reader.md)
-- [A wallet that was renewed early lost its unredeemed payout](bug-early-wallet-loses-voucher.md)
+- [A wallet that was renewed early lost its unredeemed payout](bug-early-wallet-loses-voucher.md). Not wholly fixed
 - [An emptied wallet never asked about its unredeemed voucher](bug-emptied-wallet-loses-voucher.md)
 - [Exact reserves linked a wallet's calls](bug-exact-reserve-links-calls.md)
 - [A failed job, or one that reported 3 units, cost the whole reserve](bug-failed-job-costs-max-units.md)

@@ -20,3 +20,5 @@ A wallet that misses the date can still hand in its voucher until the next rotat
 The script now renews by the date that `balance` gives, in place of a fixed one.
 
 **Cost.** The wallet does not ask about a young payout, so it also gives that date for one that has been redeemed. `Balance` has a new field.
+
+**Still open.** A second reader found the changed script weaker than the first, which renews at a fixed, early date and still loses the voucher. That one is kept as `early-renewal-loses-voucher`.
