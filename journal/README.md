@@ -300,6 +300,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A store node exited on a passing disk fault](bug-store-exits-when-volume-drops-out.md)
 - [One message from a store node expired all credit, or spoilt every later restore](bug-store-sets-epoch.md)
 - [Stored amounts pair one wallet's calls](bug-stored-amounts-pair-calls.md). Not wholly fixed
+- [A flood of HTTP/2 streams took a gateway past its memory](bug-streams-outgrow-their-count.md)
 - [A replaced store process came back and ousted its replacement](bug-superseded-store-fights-back.md)
 - [A suspended call kept its lane](bug-suspended-call-blocks-wallet.md)
 - [A call that was suspended in its proof kept its lane](bug-suspended-proof-blocks-wallet.md). Not wholly fixed

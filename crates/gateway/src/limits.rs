@@ -187,7 +187,7 @@ pub const TLS_BYTES: usize = 16 << 10;
 pub const HANDSHAKE_BYTES: usize = 48 << 10;
 /// What HTTP/2 adds, and what each of its streams is counted as.
 pub const MULTIPLEXED_BYTES: usize = 768 << 10;
-pub const STREAM_BYTES: usize = CONNECTION_BYTES;
+pub const STREAM_BYTES: usize = 18 << 10;
 /// What the proving key of an old generation is counted as, until it has been read.
 pub const PROVING_KEY_BYTES: usize = 16 << 20;
 /// What unpacking a reply adds.

@@ -152,3 +152,18 @@ impl Caller for Exchange {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The allocator rounds up by as much as a quarter, and a stream has a buffer beside its task.
+    #[test]
+    fn a_stream_is_counted_as_no_less_than_it_takes() {
+        fn task_bytes<'a, F>(_: impl Fn(&'a Context, Holder, Fields, Stream) -> F) -> usize {
+            size_of::<F>()
+        }
+        let takes = task_bytes(serve) * 5 / 4 + limits::UNCOUNTED_BYTES;
+        assert!(takes <= limits::STREAM_BYTES, "{takes}");
+    }
+}
