@@ -21,4 +21,4 @@ The script now renews by the date that `balance` gives, in place of a fixed one.
 
 **Cost.** The wallet does not ask about a young payout, so it also gives that date for one that has been redeemed. `Balance` has a new field.
 
-**Still open.** A second reader found the changed script weaker than the first, which renews at a fixed, early date and still loses the voucher. That one is kept as `early-renewal-loses-voucher`.
+A second reader found the changed script weaker than the first, which renews at a fixed, early date and still lost the voucher. That took [a fix of its own](bug-early-renewal-loses-voucher.md), which joins the last two ways.

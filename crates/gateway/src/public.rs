@@ -12,7 +12,8 @@ use quietmeter_meter::PriceTable;
 use quietmeter_mirror::Following;
 use quietmeter_protocol::api::{self, Code};
 use quietmeter_protocol::{
-    Deployment, Epoch, Generation, Notices, Nullifier, SignedHead, Statement,
+    Counterfoil, Deployment, Epoch, Generation, Notices, Nullifier, RefundReply, SignedHead,
+    Statement,
 };
 use quietmeter_seal::OpeningKey;
 use tokio::sync::watch;
@@ -20,6 +21,7 @@ use tokio::sync::watch;
 use crate::call::Unfit;
 use crate::front::{Caller, ReplyHead};
 use crate::http::{Header, RequestHead, header};
+use crate::load::holder::Holder;
 use crate::load::quota::Quota;
 use crate::load::source::Source;
 use crate::refusal::{JSON, NO_STORE, Refusal};
@@ -150,15 +152,7 @@ impl Public {
             }
             target => {
                 let question = target.strip_prefix(api::REFUNDS_PATH).ok_or_else(unknown)?;
-                let (nullifier, epochs, generation) = parse_look_up(question).ok_or_else(|| {
-                    let form = "ask for <nullifier in hex>?epoch=<last>, and perhaps &from=<first> and &generation=<number>";
-                    Refusal::new(Code::InvalidRequest, form)
-                })?;
-                let not_spent =
-                    || Refusal::new(Code::NotSpent, "no such spend is filed in those epochs");
-                let found =
-                    gateway.refunds.find(generation, nullifier, epochs, caller.holder()).await?;
-                let found = found.ok_or_else(not_spent)?;
+                let found = look_up(gateway, question, caller.holder()).await?;
                 ticket = Some(found.refund_ticket);
                 (FRESH_JSON, serde_json::to_vec(&found).expect("it is plain data").into())
             }
@@ -195,6 +189,31 @@ impl Public {
             Refusal::new(Code::RootUnknown, "this gateway cannot reach the ledger for that tile")
         })
     }
+}
+
+async fn look_up(
+    gateway: &Gateway,
+    question: &str,
+    holder: &Holder,
+) -> Result<RefundReply, Refusal> {
+    let invalid = || {
+        let form = "ask for <nullifier in hex>?epoch=<last>, and perhaps &from=<first>, &generation=<number> and last &counterfoil=<text>";
+        Refusal::new(Code::InvalidRequest, form)
+    };
+    let (question, counterfoil) = question
+        .split_once("&counterfoil=")
+        .map_or((question, None), |(rest, it)| (rest, Some(it)));
+    let (nullifier, epochs, generation) = parse_look_up(question).ok_or_else(invalid)?;
+    if let Some(text) = counterfoil {
+        let counterfoil =
+            text.parse().ok().filter(|it: &Counterfoil| it.payout().nullifier == nullifier);
+        return gateway
+            .refunds
+            .find_by(&counterfoil.ok_or_else(invalid)?, generation, holder)
+            .await;
+    }
+    let found = gateway.refunds.find(generation, nullifier, epochs, holder).await?;
+    found.ok_or_else(|| Refusal::new(Code::NotSpent, "no such spend is filed in those epochs"))
 }
 
 /// That of an old generation is read for each caller, and counted against it.

@@ -31,6 +31,8 @@ pub enum PayoutQuestion {
     /// The page of redemptions that ends before this position.
     RedeemedBefore(u64),
     Recall(SignedRecap),
+    /// As `Close`, for a payout that is too old for a refund of its own epoch (W8).
+    Renew(Unpaid),
 }
 
 impl PayoutQuestion {
@@ -46,6 +48,7 @@ impl PayoutQuestion {
             | Self::Backup(_) => 2,
             Self::Void(..)
             | Self::Close(_)
+            | Self::Renew(_)
             | Self::Remind(_)
             | Self::RedeemedBefore(_)
             | Self::Recall(_)
@@ -147,6 +150,8 @@ pub struct Closure {
     pub fate: Fate,
     /// If it was redeemed.
     pub paid_to: Option<PaidTo>,
+    /// The epoch that its refund ticket must name, if that is not the payout's own (W8).
+    pub renewed_in: Option<Epoch>,
     pub signed: SignedFate,
 }
 
@@ -169,7 +174,7 @@ pub struct Voids {
 /// What has become of a voucher's id. Only `Open` ever changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
-    /// It may yet be redeemed, or a restored ledger cannot tell.
+    /// It may yet be redeemed, or a restored ledger cannot tell, or only its [`Closure`] can.
     Open,
     Redeemed,
     /// Its generation ended first, or it was voided.
@@ -254,7 +259,16 @@ impl LedgerClient {
 
     /// Voids the payout if it is open and the ledger allows that. `None` if it stays open. Gateways only.
     pub async fn close(&self, payout: Unpaid) -> Result<Option<Closure>, Error> {
-        match self.ask_payouts(PayoutQuestion::Close(payout)).await? {
+        self.closure(PayoutQuestion::Close(payout)).await
+    }
+
+    /// The same, where a void gives its refund a new epoch.
+    pub async fn renew(&self, payout: Unpaid) -> Result<Option<Closure>, Error> {
+        self.closure(PayoutQuestion::Renew(payout)).await
+    }
+
+    async fn closure(&self, question: PayoutQuestion) -> Result<Option<Closure>, Error> {
+        match self.ask_payouts(question).await? {
             PayoutAnswer::Closed(closed) => Ok(closed),
             _ => Err(Error::Mismatch),
         }

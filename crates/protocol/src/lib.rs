@@ -4,6 +4,7 @@
 //! without building the proof system. `docs/protocol.md` specifies the formats.
 
 pub mod api;
+mod counterfoil;
 mod deployment;
 mod deposit_code;
 mod digest;
@@ -23,6 +24,7 @@ mod typed;
 mod voucher;
 mod wire;
 
+pub use counterfoil::Counterfoil;
 pub use deployment::{Deployment, DeploymentId};
 pub use deposit_code::DepositCode;
 pub use digest::{FORWARDED_HEADERS, request_digest, request_digest_with};

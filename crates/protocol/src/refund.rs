@@ -42,6 +42,16 @@ impl Refund {
             &self.epoch.to_le_bytes(),
         ])
     }
+
+    pub(crate) fn read(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            nullifier: Nullifier(reader.element("nullifier")?),
+            salt: reader.u64(),
+            state: reader.element("state")?,
+            amount: reader.money("refund")?,
+            epoch: reader.u32(),
+        })
+    }
 }
 
 /// Its text form ([`fmt::Display`], [`FromStr`], serde) is the base64url that travels in HTTP.
@@ -61,14 +71,7 @@ impl RefundTicket {
     /// Checks the encoding only. The signature is `quietmeter-credit`'s to check.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::open(bytes, VERSION, Self::BYTES)?;
-        let refund = Refund {
-            nullifier: Nullifier(reader.element("nullifier")?),
-            salt: reader.u64(),
-            state: reader.element("state")?,
-            amount: reader.money("refund")?,
-            epoch: reader.u32(),
-        };
-        Ok(Self { refund, signature: reader.bytes() })
+        Ok(Self { refund: Refund::read(&mut reader)?, signature: reader.bytes() })
     }
 }
 

@@ -10,15 +10,15 @@ use sha2::{Digest, Sha256};
 use crate::typed::{is_blank, without_blanks};
 use crate::wire::{Reader, from_base64, to_base64};
 use crate::{
-    DecodeError, DeploymentId, Document, Element, Epoch, Generation, HeadKey, Money, Nullifier,
-    RefundTicket, Salt,
+    Counterfoil, DecodeError, DeploymentId, Document, Element, Epoch, Generation, HeadKey, Money,
+    Nullifier, Refund, RefundTicket, Salt,
 };
 
 /// Every payout is a whole number of cents, so its amount does not show a wallet's exact charges.
 pub const PAYOUT_UNIT: Money = Money::from_nanos(10_000_000).expect("it is in range");
 
 /// The ages, in epochs, at which a look-up of an unredeemed payout voids it (W6). Its refund is credit
-/// of the payout's epoch, so any later it would come too late to be renewed.
+/// of the payout's epoch, so any later it takes a [`Counterfoil`], and a refund of a new epoch (W8).
 pub fn void_ages(lifetime: Epoch) -> Range<Epoch> {
     lifetime.div_ceil(2)..lifetime
 }
@@ -91,6 +91,9 @@ pub struct PayoutRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PayoutReply {
     pub voucher: Voucher,
+    /// Gateways of 0.3.0 give none.
+    #[serde(default)]
+    pub counterfoil: Option<Counterfoil>,
 }
 
 /// What a gateway says while it takes payouts.
@@ -106,6 +109,8 @@ pub struct PayoutClaim {
     pub salt: Salt,
     pub state: Element,
     pub epoch: Epoch,
+    #[serde(default)]
+    pub counterfoil: Option<Counterfoil>,
 }
 
 /// The answer to a look-up that has found a refund ticket.
@@ -173,6 +178,16 @@ impl VoucherKey {
     pub fn id(&self, nullifier: Nullifier) -> VoucherId {
         let keyed = Sha256::new_with_prefix(b"quietmeter voucher id").chain_update(self.seed);
         VoucherId(keyed.chain_update(nullifier.0.as_bytes()).finalize().into())
+    }
+
+    /// For a payout that the store has decided, as the refund of its whole amount.
+    pub fn counterfoil(&self, payout: Refund) -> Counterfoil {
+        Counterfoil::new(&self.seed, payout)
+    }
+
+    /// Whether `counterfoil` is one of this key's, unchanged.
+    pub fn has_made(&self, counterfoil: &Counterfoil) -> bool {
+        self.counterfoil(counterfoil.payout()) == *counterfoil
     }
 
     /// Signing is deterministic, so every gateway gives the same voucher.

@@ -315,7 +315,7 @@ async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them(
         assert_eq!((called.0, cashed.0, number % 3 > 0), (Some(Code::PaidOut), None, true));
         let larger = cash(Claim { reserve: "900".parse()?, salt: 1, ..claim }).await?;
         assert_eq!(larger, cashed, "the amount is the record's");
-        let PayoutReply { voucher } = serde_json::from_slice(&cashed.1)?;
+        let PayoutReply { voucher, .. } = serde_json::from_slice(&cashed.1)?;
         paid_out += u128::from(voucher.amount().nanos());
     }
     assert_eq!(testbed.operator.audit().await?.paid_out, paid_out);

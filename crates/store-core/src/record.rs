@@ -86,11 +86,6 @@ impl Payout {
         self.0.amount
     }
 
-    /// What to sign once its voucher has been redeemed (W3).
-    pub fn redeemed(&self) -> Refund {
-        Refund { amount: Money::ZERO, ..self.0 }
-    }
-
     /// What to sign once its voucher can never be redeemed (W3).
     pub fn lapsed(&self) -> Refund {
         self.0

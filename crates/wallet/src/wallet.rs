@@ -67,6 +67,9 @@ pub struct Balance {
     pub pending: u64,
     /// Payouts that have not lapsed.
     pub withdrawn: u64,
+    /// The part of that which may have lapsed or been voided after all. The provider has forgotten those
+    /// payouts, and this copy of the wallet has nothing to remind it with.
+    pub withdrawn_in_doubt: u64,
     /// Credit that went unused for longer than its lifetime, or is too small to move to a new refund key.
     pub expired: u64,
     /// The reserves of spends whose refunds were not collected before their lanes expired. Each was
@@ -92,7 +95,7 @@ pub struct Balance {
     pub exhaustive: bool,
 }
 
-/// When the wallet must run, or lose a payout that nobody redeems. Times are seconds of Unix time.
+/// When the wallet must run to be sure of a payout that nobody redeems. Times are seconds of Unix time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Reclaim {
     /// An earlier renewal does nothing for it.
@@ -373,6 +376,7 @@ impl Wallet {
             balance: totals.balance,
             pending: totals.pending,
             withdrawn: state.lanes.withdrawn(),
+            withdrawn_in_doubt: state.lanes.withdrawn_in_doubt(),
             expired: totals.expired,
             unresolved: totals.unresolved,
             out_of_reach: totals.out_of_reach,

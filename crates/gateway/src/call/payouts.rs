@@ -3,8 +3,7 @@
 use quietmeter_ledger_client::{LedgerClient, PayoutStatus};
 use quietmeter_protocol::api::{Code, PAYOUT_PATH};
 use quietmeter_protocol::{
-    Generation, Money, PAYOUT_UNIT, PayoutOffer, PayoutReply, PayoutRequest, Spend, Voucher,
-    request_digest,
+    Generation, Money, PAYOUT_UNIT, PayoutOffer, PayoutReply, PayoutRequest, Spend, request_digest,
 };
 use quietmeter_store_client::LookUp;
 use tokio::sync::Mutex;
@@ -56,9 +55,7 @@ pub async fn answer(
         ("POST", Some(spend)) => {
             // It pays no fee, so a source that sends little else goes behind those who do.
             holder.source().wasted();
-            serde_json::to_vec(&PayoutReply {
-                voucher: pay(gateway, request, spend?, holder).await?,
-            })
+            serde_json::to_vec(&pay(gateway, request, spend?, holder).await?)
         }
         _ => return Err(invalid("a payout is a POST with a spend, and a GET has none")),
     };
@@ -87,7 +84,7 @@ async fn pay(
     Request { head, body, memory, .. }: Request,
     spend: Box<Spend>,
     holder: &Holder,
-) -> Result<Voucher, Refusal> {
+) -> Result<PayoutReply, Refusal> {
     if body.len() > limits::PAYOUT_BODY_BYTES {
         return Err(invalid("a payout's body names its payee, and nothing else"));
     }
@@ -123,7 +120,9 @@ async fn pay(
     holder.turn().await;
     match found {
         LookUp::PaidOut(payout) => {
-            Ok(era.voucher_key.sign(&gateway.id, payout.nullifier(), payout.amount(), payee))
+            let key = &era.voucher_key;
+            let voucher = key.sign(&gateway.id, payout.nullifier(), payout.amount(), payee);
+            Ok(PayoutReply { voucher, counterfoil: Some(key.counterfoil(payout.lapsed())) })
         }
         LookUp::Settled(refund) => Err(refunds.already_spent(generation, &refund)),
         LookUp::InProgress | LookUp::NotFound => Err(Refusal::in_progress()),

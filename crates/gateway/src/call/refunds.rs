@@ -12,13 +12,13 @@ use quietmeter_ledger_client::{Fate, LedgerClient, Unpaid, Window};
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
-    Claim, Deployment, DeploymentId, Epoch, Generation, Nullifier, PayoutClaim, Refund,
-    RefundReply, RefundTicket, void_ages,
+    Claim, Counterfoil, Deployment, DeploymentId, Epoch, Generation, Money, Nullifier, PayoutClaim,
+    Refund, RefundReply, RefundTicket, void_ages,
 };
 use quietmeter_store_client::{Claimed, LookUp, Payout, Urgency, wide};
 use tokio::sync::watch;
 
-use self::fates::Fates;
+use self::fates::{Ending, Fates, IfOpen};
 use super::Unfit;
 use super::signer::Signer;
 use crate::generations::{Era, Eras};
@@ -135,6 +135,21 @@ impl Refunds {
         }
     }
 
+    /// The same for a payout that the store may have forgotten (W8).
+    pub async fn find_by(
+        &self,
+        counterfoil: &Counterfoil,
+        generation: Option<Generation>,
+        holder: &Holder,
+    ) -> Result<RefundReply, Refusal> {
+        let payout = counterfoil.payout();
+        let generation = generation.unwrap_or_else(|| self.generation_of(payout.epoch));
+        if !self.era(generation)?.voucher_key.has_made(counterfoil) {
+            return Err(Refusal::new(Code::InvalidRequest, "no gateway has made that counterfoil"));
+        }
+        Box::pin(self.ticket_of(generation, payout, IfOpen::Renew, holder)).await
+    }
+
     /// A payout's ticket, which it has only once the ledger has closed its id (W1, W3). Asking for
     /// that of an old one closes it (W6).
     pub async fn close(
@@ -143,25 +158,46 @@ impl Refunds {
         payout: Payout,
         holder: &Holder,
     ) -> Result<RefundReply, Refusal> {
-        let (id, _room) =
-            (self.era(generation)?.voucher_key.id(payout.nullifier()), self.room(holder)?);
-        let Refund { salt, state, epoch, .. } = payout.lapsed();
+        // A wallet of 0.3.0 would refuse a refund of another epoch.
+        self.ticket_of(generation, payout.lapsed(), IfOpen::Leave, holder).await
+    }
+
+    /// `payout` is the refund of its whole amount.
+    async fn ticket_of(
+        &self,
+        generation: Generation,
+        payout: Refund,
+        if_expired: IfOpen,
+        holder: &Holder,
+    ) -> Result<RefundReply, Refusal> {
+        let (key, _room) = (&self.era(generation)?.voucher_key, self.room(holder)?);
+        let Refund { nullifier, salt, state, amount, epoch } = payout;
         let (today, current) = {
             let window = self.window.borrow();
             (window.newest().epoch, window.generation())
         };
-        let is_old = self.void_ages.contains(&today.saturating_sub(epoch));
-        let (fate, paid_to) =
-            match self.fates.of(Unpaid { id, generation, amount: payout.amount() }, is_old).await {
-                Ok(fate) => fate,
-                // It is true whatever the ledger knows, and no crossing waits for more than that.
-                Err(_) if generation == current => (Fate::Open, None),
-                Err(_) => return Err(Refusal::no_ledger()),
-            };
+        let if_open = match today.saturating_sub(epoch) {
+            age if age >= self.void_ages.end => if_expired,
+            age if age >= self.void_ages.start => IfOpen::Void,
+            _ => IfOpen::Leave,
+        };
+        let Ending { fate, paid_to, renewed_in } = match self
+            .fates
+            .of(Unpaid { id: key.id(nullifier), generation, amount }, if_open)
+            .await
+        {
+            Ok(ending) => ending,
+            // It is true whatever the ledger knows, and no crossing waits for more than that.
+            Err(_) if generation == current => Fate::Open.into(),
+            Err(_) => return Err(Refusal::no_ledger()),
+        };
         let refund = match fate {
-            Fate::Open => return Err(Refusal::paid_out(PayoutClaim { salt, state, epoch })),
-            Fate::Redeemed => payout.redeemed(),
-            Fate::Lapsed => payout.lapsed(),
+            Fate::Open => {
+                let counterfoil = Some(key.counterfoil(payout));
+                return Err(Refusal::paid_out(PayoutClaim { salt, state, epoch, counterfoil }));
+            }
+            Fate::Redeemed => Refund { amount: Money::ZERO, ..payout },
+            Fate::Lapsed => Refund { epoch: renewed_in.unwrap_or(epoch), ..payout },
         };
         Ok(RefundReply { refund_ticket: self.sign(generation, &refund)?, paid_to })
     }

@@ -153,7 +153,7 @@ impl Payouts {
         } else if path == BUILT_IN_PATH {
             self.note(Cashing::Served(nullifier));
         } else if path == PAYOUT_PATH {
-            let PayoutReply { voucher } = serde_json::from_slice(&reply.body)?;
+            let PayoutReply { voucher, .. } = serde_json::from_slice(&reply.body)?;
             self.note(Cashing::Voucher(nullifier, voucher.clone()));
             heard.voucher = Some(voucher);
         }

@@ -1,4 +1,4 @@
-//! The replicated rules for redeeming and voiding vouchers (W3, W4, W6, W7). No clock, socket or disk.
+//! The replicated rules for redeeming and voiding vouchers (W3, W4, W6 to W8). No clock, socket or disk.
 //!
 //! The redemptions and voids only grow, so they lie beside the state as the deposits do. `serve` checks a voucher's signature before
 //! anything of it enters the log.
@@ -16,7 +16,7 @@ use quietmeter_ledger_client::message::Format;
 use quietmeter_ledger_client::{
     Fate, Pause, PayoutSetting, Redemption, Unpaid, Verdict, Voids, VoucherRefusal,
 };
-use quietmeter_protocol::{Generation, Money, PaidTo, Voucher, VoucherId};
+use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -24,6 +24,8 @@ const HOUR_MS: u64 = 3_600_000;
 const HOURS: u64 = 24;
 /// Gateways show no voucher, so a stolen one could otherwise fill the disks.
 const OLD_VOIDS_A_DAY: u128 = 10_000;
+/// Marks a gateway's void whose refund has a new epoch.
+const RENEWED: [u8; 12] = [2; 12];
 const UNFINISHED_RESTORE: &str = "finish the ledger's restore first: see `quietmeter status`";
 
 /// All that the ledger keeps of a voucher. None of it names a deposit or a call.
@@ -32,7 +34,7 @@ pub struct Stub {
     pub id: VoucherId,
     generation: Generation,
     amount: Money,
-    /// The hash of [`PaidTo`]. A void has its [`Voider::mark`] here.
+    /// The hash of [`PaidTo`]. A void has its [`Voider::mark`] here, or [`RENEWED`] and an epoch.
     payee: [u8; 16],
 }
 
@@ -56,9 +58,25 @@ impl From<Stub> for Unpaid {
 }
 
 impl Stub {
+    fn void(voider: Voider, &Unpaid { id, generation, amount }: &Unpaid) -> Self {
+        Self { id, generation, amount, payee: voider.mark() }
+    }
+
+    fn renewal(unpaid: &Unpaid, epoch: Epoch) -> Self {
+        let mark = [&RENEWED[..], &epoch.to_le_bytes()].concat();
+        let payee = mark.try_into().expect("it is as long as a hash");
+        Self { payee, ..Self::void(Voider::Gateway, unpaid) }
+    }
+
     /// `None` for a redemption.
     fn voider(&self) -> Option<Voider> {
-        [Voider::Billing, Voider::Gateway].into_iter().find(|it| it.mark() == self.payee)
+        let marked =
+            [Voider::Billing, Voider::Gateway].into_iter().find(|it| it.mark() == self.payee);
+        marked.or(self.renewed_in().map(|_| Voider::Gateway))
+    }
+
+    fn renewed_in(&self) -> Option<Epoch> {
+        Some(Epoch::from_le_bytes(self.payee.strip_prefix(&RENEWED)?.try_into().ok()?))
     }
 }
 
@@ -119,6 +137,8 @@ pub enum Entry {
     Remind(Vec<Stub>),
     /// A total that an earlier history signed.
     Recall(Ended),
+    /// A gateway's void, whose refund is credit of this epoch.
+    Renew(Unpaid, Epoch),
 }
 
 impl Entry {
@@ -126,7 +146,11 @@ impl Entry {
     pub fn format(&self) -> Format {
         match self {
             Self::Redeem(_) | Self::Replay(_) | Self::Set(_) => 2,
-            Self::Void(..) | Self::ReplayVoids(_) | Self::Remind(_) | Self::Recall(_) => 3,
+            Self::Void(..)
+            | Self::ReplayVoids(_)
+            | Self::Remind(_)
+            | Self::Recall(_)
+            | Self::Renew(..) => 3,
         }
     }
 }
@@ -224,7 +248,14 @@ impl Payouts {
             && last_day(&self.recent_voids, now) < OLD_VOIDS_A_DAY
     }
 
-    /// A gateway signs a payout's refund ticket by this, so only `Open` may ever change.
+    /// Whether it may have a new epoch too. A void that a restore has lost would give one payout two
+    /// refund tickets of different epochs, and each could be spent.
+    pub fn takes_renewals(&self, now: Now) -> bool {
+        self.takes_old_voids(now) && self.off_during != Some(now.generation)
+    }
+
+    /// A gateway signs a payout's refund ticket by this, so only `Open` may ever change. One of 0.3.0
+    /// would sign a renewed payout's old epoch, so only [`Self::closed`] tells of those.
     pub fn fate(
         &self,
         generation: Generation,
@@ -233,6 +264,7 @@ impl Payouts {
         stubs: &impl Stubs,
     ) -> io::Result<Fate> {
         Ok(match stubs.stub(id, self.tally.count)? {
+            Some(stub) if stub.renewed_in().is_some() => Fate::Open,
             Some(stub) if stub.voider().is_some() => Fate::Lapsed,
             Some(_) => Fate::Redeemed,
             None if generation < self.first_unended(now) => Fate::Lapsed,
@@ -248,11 +280,10 @@ impl Payouts {
         now: Now,
         stubs: &impl Stubs,
     ) -> io::Result<Option<(Fate, Stub)>> {
-        let lapse = Stub { id, generation, amount: Money::ZERO, payee: Voider::Gateway.mark() };
-        Ok(match self.fate(generation, &id, now, stubs)? {
-            Fate::Open => None,
-            fate => Some((fate, stubs.stub(&id, self.tally.count)?.unwrap_or(lapse))),
-        })
+        let lapse = Stub::void(Voider::Gateway, &Unpaid { id, generation, amount: Money::ZERO });
+        let stub = stubs.stub(&id, self.tally.count)?;
+        let stub = stub.or((generation < self.first_unended(now)).then_some(lapse));
+        Ok(stub.map(|it| (if it.voider().is_some() { Fate::Lapsed } else { Fate::Redeemed }, it)))
     }
 
     /// Whether a reminder of `stub` would be recorded. A gateway can have any made-up id called lapsed,
@@ -304,15 +335,18 @@ impl Payouts {
                 Vec::new()
             }
             Entry::Set(setting) => return Ok(self.set(*setting, now).map(|()| Vec::new())),
-            Entry::Void(voider, unpaid) => vec![self.void(*voider, unpaid, now, stubs)?],
+            Entry::Void(voider, unpaid) => {
+                vec![self.void(&Stub::void(*voider, unpaid), now, stubs)?]
+            }
+            Entry::Renew(unpaid, epoch) => {
+                vec![self.void(&Stub::renewal(unpaid, *epoch), now, stubs)?]
+            }
             Entry::Remind(all) => {
                 let mut verdicts = Vec::new();
                 for stub in all {
                     if self.has_forgotten(stub, now, stubs)? {
                         verdicts.push(match stub.voider() {
-                            Some(voider) => {
-                                self.record_void(voider, &(*stub).into(), now, stubs)?
-                            }
+                            Some(_) => self.record_void(stub, now, stubs)?,
                             None => self.record(stub, now, stubs)?,
                         });
                     }
@@ -320,10 +354,10 @@ impl Payouts {
                 verdicts
             }
             Entry::ReplayVoids(all) => {
-                let replay = |unpaid| match self.repeated_void(unpaid, stubs)? {
+                let replay = |unpaid: &Unpaid| match self.repeated_void(&unpaid.id, stubs)? {
                     Some(repeat) => Ok(repeat),
                     None if self.pause == Some(Pause::Restored) => {
-                        self.record_void(Voider::Billing, unpaid, now, stubs)
+                        self.record_void(&Stub::void(Voider::Billing, unpaid), now, stubs)
                     }
                     None => Ok(Err(VoucherRefusal::NotReplaying)),
                 };
@@ -360,29 +394,24 @@ impl Payouts {
         Ok(Ok(Redemption::Redeemed))
     }
 
-    fn void(
-        &mut self,
-        voider: Voider,
-        unpaid: &Unpaid,
-        now: Now,
-        stubs: &mut impl AppendStubs,
-    ) -> io::Result<Verdict> {
-        if let Some(repeat) = self.repeated_void(unpaid, stubs)? {
+    fn void(&mut self, void: &Stub, now: Now, stubs: &mut impl AppendStubs) -> io::Result<Verdict> {
+        if let Some(repeat) = self.repeated_void(&void.id, stubs)? {
             return Ok(repeat);
         }
-        Ok(Err(match voider {
+        Ok(Err(match void.voider() {
             // It may have been redeemed since the backup.
             _ if self.pause == Some(Pause::Restored) => VoucherRefusal::Paused,
-            _ if unpaid.generation < now.generation => VoucherRefusal::Lapsed,
-            _ if unpaid.generation > now.generation => VoucherRefusal::InvalidVoucher,
-            Voider::Gateway if !self.takes_old_voids(now) => VoucherRefusal::DailyLimit,
-            _ => return self.record_void(voider, unpaid, now, stubs),
+            _ if void.generation < now.generation => VoucherRefusal::Lapsed,
+            _ if void.generation > now.generation => VoucherRefusal::InvalidVoucher,
+            Some(Voider::Gateway) if !self.takes_old_voids(now) => VoucherRefusal::DailyLimit,
+            _ if void.renewed_in().is_some() && !self.takes_renewals(now) => VoucherRefusal::Off,
+            _ => return self.record_void(void, now, stubs),
         }))
     }
 
     /// Only billing's own are `Voided`, so that its count of those is the ledger's.
-    fn repeated_void(&self, unpaid: &Unpaid, stubs: &impl Stubs) -> io::Result<Option<Verdict>> {
-        Ok(stubs.stub(&unpaid.id, self.tally.count)?.map(|first| match first.voider() {
+    fn repeated_void(&self, id: &VoucherId, stubs: &impl Stubs) -> io::Result<Option<Verdict>> {
+        Ok(stubs.stub(id, self.tally.count)?.map(|first| match first.voider() {
             Some(Voider::Billing) => Ok(Redemption::Voided),
             Some(Voider::Gateway) => Err(VoucherRefusal::Lapsed),
             None => Err(VoucherRefusal::TooLate),
@@ -391,16 +420,15 @@ impl Payouts {
 
     fn record_void(
         &mut self,
-        voider: Voider,
-        &Unpaid { id, generation, amount }: &Unpaid,
+        void: &Stub,
         now: Now,
         to: &mut impl AppendStubs,
     ) -> io::Result<Verdict> {
-        to.append_stub(&mut self.tally, &Stub { id, generation, amount, payee: voider.mark() })?;
-        *self.voids.amounts.entry(generation).or_default() += u128::from(amount.nanos());
-        match voider {
-            Voider::Billing => self.voids.by_billing += 1,
-            Voider::Gateway => {
+        to.append_stub(&mut self.tally, void)?;
+        *self.voids.amounts.entry(void.generation).or_default() += u128::from(void.amount.nanos());
+        match void.voider() {
+            Some(Voider::Billing) => self.voids.by_billing += 1,
+            _ => {
                 self.voids.by_age += 1;
                 add_to_day(&mut self.recent_voids, 1, now);
             }

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{
-    Closure, Fate, Pause, PayoutAnswer, SignedFate, SignedRecap, Unpaid, Verdict,
+    Closure, Pause, PayoutAnswer, SignedFate, SignedRecap, Unpaid, Verdict,
 };
 use quietmeter_protocol::{Deployment, Document, PaidTo};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::serve::{fate, propose};
+use super::serve::propose;
 use super::{Ended, Entry, Stub, Voider};
 use crate::disk::Reading;
 use crate::limits::LEAVES_PER_MESSAGE;
@@ -27,15 +27,29 @@ struct Recap {
 }
 
 /// Anyone who knows a payout's nullifier can bring this about, so what would fail stays out of the log.
-pub async fn close_for_gateway(node: &Node, payout: Unpaid) -> Result<Option<Closure>, Failure> {
-    let (state, entry) =
-        (&node.replica()?.current().await?.state, Entry::Void(Voider::Gateway, payout));
-    if state.format >= entry.format()
-        && state.added.payouts.takes_old_voids(state.now())
-        && fate(node, payout.generation, payout.id).await? == Fate::Open
-    {
-        propose(node, entry).await?;
+pub async fn close_for_gateway(
+    node: &Node,
+    payout: Unpaid,
+    renews: bool,
+) -> Result<Option<Closure>, Failure> {
+    if let closed @ Some(_) = closure(node, payout).await? {
+        return Ok(closed);
     }
+    let state = &node.replica()?.current().await?.state;
+    let (payouts, now) = (&state.added.payouts, state.now());
+    let (entry, is_taken) = match renews {
+        // A wallet that has yet to see this epoch can spend credit of the one before.
+        true => (Entry::Renew(payout, state.head().epoch - 1), payouts.takes_renewals(now)),
+        false => (Entry::Void(Voider::Gateway, payout), payouts.takes_old_voids(now)),
+    };
+    if !is_taken || state.format < entry.format() {
+        return Ok(None);
+    }
+    propose(node, entry).await?;
+    closure(node, payout).await
+}
+
+async fn closure(node: &Node, payout: Unpaid) -> Result<Option<Closure>, Failure> {
     let agreed = node.replica()?.agreed().await?;
     let read =
         move |disk: &Reading| agreed.state.added.payouts.closed(payout, agreed.state.now(), disk);
@@ -45,6 +59,7 @@ pub async fn close_for_gateway(node: &Node, payout: Unpaid) -> Result<Option<Clo
             .voider()
             .is_none()
             .then_some(PaidTo { id: stub.id.0, payee_hash: stub.payee }),
+        renewed_in: stub.renewed_in(),
         signed: SignedFate(sign(node, Document::Fate, &stub)),
     }))
 }

@@ -22,7 +22,9 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     use PayoutQuestion::*;
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
-        Fate(..) | Close(_) | Remind(_) | RedeemedBefore(_) | Recall(_) => role == Role::Gateway,
+        Fate(..) | Close(_) | Renew(_) | Remind(_) | RedeemedBefore(_) | Recall(_) => {
+            role == Role::Gateway
+        }
         Check(_) | Redeem(_) | Replay(_) | Void(..) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
         }
@@ -37,7 +39,10 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
             PayoutAnswer::Fate(fate(node, generation, id).await?)
         }
         PayoutQuestion::Close(payout) => {
-            PayoutAnswer::Closed(close_for_gateway(node, payout).await?)
+            PayoutAnswer::Closed(close_for_gateway(node, payout, false).await?)
+        }
+        PayoutQuestion::Renew(payout) => {
+            PayoutAnswer::Closed(close_for_gateway(node, payout, true).await?)
         }
         PayoutQuestion::Remind(fates) => PayoutAnswer::Vouchers(remind(node, fates).await?),
         PayoutQuestion::RedeemedBefore(position) => redeemed_before(node, position).await?,
@@ -71,11 +76,7 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
 }
 
 /// A stale state could call an id lapsed that was redeemed just before the switch.
-pub(super) async fn fate(
-    node: &Node,
-    generation: Generation,
-    id: VoucherId,
-) -> Result<Fate, Failure> {
+async fn fate(node: &Node, generation: Generation, id: VoucherId) -> Result<Fate, Failure> {
     let agreed = node.replica()?.agreed().await?;
     let read = move |disk: &Reading| {
         agreed.state.added.payouts.fate(generation, &id, agreed.state.now(), disk)

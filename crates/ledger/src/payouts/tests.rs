@@ -249,3 +249,33 @@ fn payouts_that_are_off_resume_under_an_old_key_and_stay_off_until_a_switch() {
         assert_eq!(rig.redeem(voided), Err(VoucherRefusal::Lapsed));
     }
 }
+
+#[test]
+fn a_payout_is_renewed_once_and_only_if_it_never_had_a_refund_ticket() {
+    let (mut rig, [open, paid, voided]) = (Rig::open(), [1, 2, 3].map(|it| stub(0, it, "1", "a")));
+    let renewed_in = |rig: &mut Rig, stub: Stub, epoch| {
+        rig.apply(Entry::Renew(stub.into(), epoch)).unwrap();
+        rig.0.closed(stub.into(), rig.2, &rig.1).unwrap().and_then(|(_, it)| it.renewed_in())
+    };
+    rig.2.has_old_payouts = true;
+    rig.redeem(paid).unwrap();
+    rig.void(Voider::Gateway, voided).unwrap();
+    let backup = rig.clone();
+    for epoch in [400, 401] {
+        let found = [open, paid, voided].map(|it| renewed_in(&mut rig, it, epoch));
+        assert_eq!(found, [Some(400), None, None]);
+    }
+    assert_eq!((rig.redeem(open), rig.0.voids.by_age), (Err(VoucherRefusal::Lapsed), 2));
+    rig.2.generation = 1;
+    assert_eq!(rig.fate(open), Fate::Open, "a gateway of 0.3.0 would sign the old epoch");
+
+    let mut restored = backup;
+    restored.0.note_whole_generations(restored.2);
+    restored.0.pause(Pause::Restored);
+    let mut reminded = restored.clone();
+    reminded.apply(Entry::Remind(rig.1)).unwrap();
+    assert_eq!(renewed_in(&mut reminded, open, 402), Some(400));
+    assert_eq!(renewed_in(&mut restored, open, 402), None);
+    restored.set(PayoutSetting::Resume { redemptions: Some(1) }).unwrap();
+    assert_eq!(renewed_in(&mut restored, open, 402), None, "it may have forgotten a void");
+}

@@ -356,6 +356,36 @@ async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout() -> Result<()>
     Ok(())
 }
 
+#[tokio::test]
+async fn a_payout_that_the_store_has_forgotten_comes_back_and_a_backup_learns_that() -> Result<()> {
+    let testbed = with_a_lifetime_of(4).await?;
+    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    let mut vouchers = Vec::new();
+    for (amount, payee) in [("0.60", "r-1"), ("0.30", "r-2")] {
+        let made = async || Ok(withdraw(&cli, amount, payee).await.ok());
+        vouchers.push(eventually("a payout", made).await?);
+    }
+    redeem(&testbed, &vouchers[1]).await?;
+    let (backup, forgotten) =
+        (backup_of(&testbed, &cli, "backup")?, testbed.head().await?.epoch + 7);
+    eventually("the store has forgotten", async || {
+        Ok((testbed.head().await?.epoch >= forgotten).then_some(()))
+    })
+    .await?;
+    // An epoch may turn under any command.
+    eventually("a renewal", async || Ok(cli.run(&["renew"]).await.ok())).await?;
+    eventually("a paid call", async || Ok(cli.call("with the payout").await.ok())).await?;
+    fails(redeem(&testbed, &vouchers[0]).await, "lapsed");
+    assert_eq!(testbed.operator.audit().await?.paid_out, (30 * CENT).into());
+    for copy in [&cli, &backup] {
+        // It fails for the backup, whose last $0.10 is out of reach.
+        let shown = copy.command(&["balance", "--json"]).output().await?.stdout;
+        let shown: Value = serde_json::from_slice(&shown)?;
+        assert_eq!([&shown["withdrawn"], &shown["withdrawn_in_doubt"]], [30 * CENT, 0]);
+    }
+    Ok(())
+}
+
 /// When the gateways lose what they hold in memory.
 #[derive(Clone, Copy, PartialEq)]
 enum Restart {

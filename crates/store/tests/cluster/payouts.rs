@@ -1,6 +1,6 @@
 //! A payout's flag: who can set it, where it is counted, and who is shown it (W1, W5).
 
-use quietmeter_protocol::{Claim, Money};
+use quietmeter_protocol::Claim;
 use quietmeter_shardmap::Layout;
 use quietmeter_store_client::{ClaimOutcome, LookUp, StoreClient, Unavailable};
 use quietmeter_store_core::{Locator, Question, ReplicaAnswer, Request, Terms};
@@ -30,7 +30,7 @@ async fn a_ticket_is_served_or_paid_out_and_the_audit_keeps_them_apart() {
     assert_eq!(pay_out(&gateway, served).await, LookUp::Settled(refund));
 
     let LookUp::PaidOut(payout) = pay_out(&gateway, cashed).await else { panic!("it is fresh") };
-    assert_eq!((payout.amount(), payout.redeemed().amount), (cashed.reserve, Money::ZERO));
+    assert_eq!(payout.amount(), cashed.reserve);
     cluster.stop_stores(&[0, 1, 2]).await;
     (0..3).for_each(|index| cluster.start_store(index));
     cluster.until_caught_up().await;

@@ -45,6 +45,12 @@ fn print_balance(balance: Balance, deployment: &Deployment, json: bool) -> anyho
     if balance.withdrawn > 0 {
         print(format_args!("withdrawn {}", Dollars(balance.withdrawn.into())))?;
     }
+    if balance.withdrawn_in_doubt > 0 {
+        let amount = Dollars(balance.withdrawn_in_doubt.into());
+        print(format_args!(
+            "of which {amount} may not have been paid: only billing can still tell"
+        ))?;
+    }
     if balance.expired > 0 {
         print(format_args!("expired {}", Dollars(balance.expired.into())))?;
     }
@@ -71,7 +77,7 @@ fn print_balance(balance: Balance, deployment: &Deployment, json: bool) -> anyho
 
 pub(super) fn deadline(Reclaim { from, until }: Reclaim) -> String {
     let (from, until) = (time(from), time(until));
-    format!("a payout expires {until}, unless it is redeemed, or `renew` runs from {from} on")
+    format!("a payout may expire {until}, unless it is redeemed, or `renew` runs from {from} on")
 }
 
 pub(super) fn show_status(status: &Status, json: bool) -> anyhow::Result<()> {

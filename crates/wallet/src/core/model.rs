@@ -75,6 +75,8 @@ pub struct Store {
     /// The digest and the amount of each payout that has not lapsed.
     pub payouts: BTreeMap<TicketId, (Element, u64)>,
     pub lapses: usize,
+    /// Payouts from before this are kept only for their counterfoils to find.
+    horizon: Epoch,
 }
 
 impl Store {
@@ -247,8 +249,9 @@ impl Store {
             Filed::Between(first, last) => first..=last,
             Filed::Since(born) => born..=now,
         };
-        let is_found =
-            |Claim { epoch, floor, .. }| epochs.contains(&epoch) && self.schedule.of(floor) == of;
+        let is_found = |Claim { epoch, floor, .. }| {
+            epochs.contains(&epoch) && epoch >= self.horizon && self.schedule.of(floor) == of
+        };
         self.records.get(&id).filter(|record| is_found(record.message.claim))
     }
 
@@ -257,7 +260,8 @@ impl Store {
     }
 
     pub fn forget_before(&mut self, horizon: Epoch) {
-        self.records.retain(|_, record| record.message.claim.epoch >= horizon);
+        self.records.retain(|_, it| it.message.claim.epoch >= horizon || it.is_paid_out);
+        self.horizon = self.horizon.max(horizon);
     }
 
     /// Each running spend, with its reserve and whether it is a paid call.
@@ -677,7 +681,9 @@ impl World {
             return;
         }
         self.close_payout(ticket);
-        match self.store.find(ticket, generation, search, scene.epoch) {
+        let forgotten =
+            self.look_up_by_counterfoil(ticket, scene).then(|| &self.store.records[&ticket]);
+        match forgotten.or(self.store.find(ticket, generation, search, scene.epoch)) {
             _ if lose => self.lanes.unreachable(ticket, self.now),
             None => {
                 self.lanes.payout_not_found(ticket, scene);
@@ -775,6 +781,7 @@ impl World {
             let voucher = key.sign(&DeploymentId([0; 32]), nullifier, amount, payee(number));
             self.lanes.keep_voucher(ticket, &voucher);
             self.lanes.paid_out(ticket, None, (self.epoch, self.now));
+            self.give_counterfoil(ticket);
             return None;
         }
         if is_paid_out && signed.is_none() {

@@ -14,8 +14,8 @@ use quietmeter_protocol::api::{
     SECTOR_HEADER,
 };
 use quietmeter_protocol::{
-    Deployment, DeploymentId, Epoch, Generation, Nullifier, PaidTo, PayoutClaim, RefundReply,
-    RefundTicket, Sector,
+    Counterfoil, Deployment, DeploymentId, Epoch, Generation, Nullifier, PaidTo, PayoutClaim,
+    RefundReply, RefundTicket, Sector,
 };
 use quietmeter_seal::{SealingKey, key_period};
 use tokio::time::{sleep, timeout};
@@ -120,6 +120,13 @@ pub(crate) struct Sought {
     pub nullifier: Nullifier,
     /// `None` until the first switch, since a gateway of 0.2.0 knows of none.
     pub generation: Option<Generation>,
+}
+
+impl Sought {
+    fn target(self, (first, last): (Epoch, Epoch)) -> String {
+        let generation = self.generation.map_or(String::new(), |it| format!("&generation={it}"));
+        format!("{REFUNDS_PATH}{}?epoch={last}&from={first}{generation}", self.nullifier.0)
+    }
 }
 
 /// What the store knows about a nullifier.
@@ -415,12 +422,28 @@ impl Gateways {
     pub async fn look_up_besides(
         &self,
         suspect: Option<&Hop>,
-        Sought { nullifier, generation }: Sought,
-        (first, last): (Epoch, Epoch),
+        sought: Sought,
+        epochs: (Epoch, Epoch),
     ) -> Result<Found> {
-        let generation = generation.map_or(String::new(), |it| format!("&generation={it}"));
-        let target =
-            &format!("{REFUNDS_PATH}{}?epoch={last}&from={first}{generation}", nullifier.0);
+        self.find(suspect, &sought.target(epochs)).await
+    }
+
+    /// Asks about a payout that the store may have forgotten (W8). `None` if gateways do not take its
+    /// counterfoil, as those of 0.3.0 do not.
+    pub async fn look_up_by(
+        &self,
+        sought: Sought,
+        counterfoil: Counterfoil,
+    ) -> Result<Option<Found>> {
+        let epoch = counterfoil.payout().epoch;
+        let target = format!("{}&counterfoil={counterfoil}", sought.target((epoch, epoch)));
+        match self.find(None, &target).await {
+            Err(cause) if cause.code() == Some(Code::InvalidRequest) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    async fn find(&self, suspect: Option<&Hop>, target: &str) -> Result<Found> {
         let ask = |gateway| async move {
             let reply = self.exchange(&gateway, get(target)?, limits::REFUSAL_BYTES).await?;
             if let Some(ticket) = ticket_in(reply.headers()) {

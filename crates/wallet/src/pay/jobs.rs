@@ -300,6 +300,11 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
     let generation = scene.name_of(generation);
     let sought = Sought { nullifier, generation };
     let found = async {
+        if let Some(counterfoil) = state.lanes.counterfoil_to_show(ticket, &scene)
+            && let Some(found) = wallet.home.gateways.look_up_by(sought, counterfoil).await?
+        {
+            return Ok(found);
+        }
         // Wide searches are rationed, and a spend that was just found is mostly soon followed.
         if let Filed::Since(born) = search
             && epochs.1 - epochs.0 > 1
@@ -313,6 +318,10 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
     };
     match found.await {
         Ok(Found::Settled(refund, paid_to)) => {
+            if state.lanes.is_renewal(ticket, refund.refund.epoch, &scene) {
+                let epoch = refund.refund.epoch;
+                wallet.home.state.note(move |lanes| lanes.was_renewed(ticket, epoch)).await?;
+            }
             if let Some(paid_to) = paid_to {
                 wallet.home.state.note(move |lanes| lanes.was_paid_to(ticket, paid_to)).await?;
             }
@@ -334,7 +343,7 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
                 .change(move |state| {
                     let scene = Scene { now: now(), ..scene };
                     if let Some(news) = state.lanes.payout_not_found(ticket, &scene) {
-                        settlement::record(&own, state, news);
+                        settlement::record(&own, state, ticket, news);
                     }
                     if let Some(lost) = state.lanes.not_spent(ticket, search, &scene) {
                         let parts =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{
-    Dollars, Generation, Money, PayoutClaim, Refund, RefundTicket, Salt, Voucher,
+    Dollars, Generation, Money, PayoutClaim, PayoutReply, Refund, RefundTicket, Salt,
 };
 use tokio::time::sleep;
 
@@ -57,8 +57,13 @@ pub(crate) async fn absorb(
     let key = wallet.home.refund_key(generation.unwrap_or(0)).await?;
     let (opened, own) = (wallet.home.identity.open(spent, &ticket, &key)?, wallet.clone());
     let Refund { salt, state, epoch, amount, .. } = ticket.refund;
-    let claim =
-        || empty_claim(&wallet.home.identity.secret, spent, &PayoutClaim { salt, state, epoch });
+    let claim = || {
+        empty_claim(
+            &wallet.home.identity.secret,
+            spent,
+            &PayoutClaim { salt, state, epoch, counterfoil: None },
+        )
+    };
     let emptied = (amount == Money::ZERO).then(claim).flatten();
     let fee_if_unmarked = match salts::is_marked(&wallet.home.identity.secret, spent, salt) {
         true => None,
@@ -97,19 +102,22 @@ pub(crate) async fn absorb(
     wallet.home.state.change(settle).await
 }
 
-/// Saves a gateway's word that `spent` was paid out, with the claim that it showed or the checked
+/// Saves a gateway's word that `spent` was paid out, with the claim that it showed or its reply with the checked
 /// voucher. `None` if that word proves nothing, and the ticket is still undecided.
 pub(crate) async fn paid_out(
     wallet: &Wallet,
     spent: TicketId,
     claim: Option<&PayoutClaim>,
-    voucher: Option<Voucher>,
+    reply: Option<PayoutReply>,
 ) -> Result<Option<Settled>> {
     let shown = claim.and_then(|claim| empty_claim(&wallet.home.identity.secret, spent, claim));
+    let counterfoil =
+        claim.and_then(|it| it.counterfoil).or(reply.as_ref().and_then(|it| it.counterfoil));
     let own = wallet.clone();
     let note = move |state: &mut State| {
-        voucher.iter().for_each(|voucher| state.lanes.keep_voucher(spent, voucher));
+        reply.iter().for_each(|reply| state.lanes.keep_voucher(spent, &reply.voucher));
         let settled = state.lanes.paid_out(spent, shown, (state.deposits.epoch(), now()));
+        counterfoil.into_iter().for_each(|it| state.lanes.keep_counterfoil(spent, it));
         if settled.is_none() {
             own.home.mention(UNPROVED.into());
             state.reconcile();
@@ -120,15 +128,17 @@ pub(crate) async fn paid_out(
 }
 
 /// Enters a payout or its lapse in the history.
-pub(crate) fn record(wallet: &Wallet, state: &mut State, news: PayoutNews) {
+pub(crate) fn record(wallet: &Wallet, state: &mut State, spent: TicketId, news: PayoutNews) {
     let (event, amount) = match news {
         PayoutNews::Made(payee, amount) => (Event::Payout { payee }, amount),
         PayoutNews::Lapsed(payee, amount) => {
-            let sum = Dollars(amount.into());
-            wallet
-                .home
-                .options
-                .say(format_args!("a payout has lapsed: its {sum} is back in the balance"));
+            let (sum, lifetime) =
+                (Dollars(amount.into()), wallet.home.identity.deployment.lifetime());
+            let fate = match state.lanes.has_outlived(spent, state.deposits.epoch(), lifetime) {
+                true => "had come back as credit that is past its lifetime by now",
+                false => "is back in the balance",
+            };
+            wallet.home.options.say(format_args!("a payout has lapsed: its {sum} {fate}"));
             (Event::Lapsed { payee }, amount)
         }
     };
@@ -137,7 +147,7 @@ pub(crate) fn record(wallet: &Wallet, state: &mut State, news: PayoutNews) {
 
 /// What the rest of the state must take from news of the ticket `spent`.
 fn follow_up(wallet: &Wallet, state: &mut State, spent: TicketId, settled: Settled) -> Settled {
-    settled.payout.iter().for_each(|news| record(wallet, state, news.clone()));
+    settled.payout.iter().for_each(|news| record(wallet, state, spent, news.clone()));
     if settled.fell_behind {
         wallet.home.options.say("another copy of this wallet has been spending: catching up");
         state.deposits.ask_for(Rescan::Everything);

@@ -256,13 +256,14 @@ impl Wallet {
         let cause = match spend(self, step, fee, &request, IfRunning::Wait).await {
             Outcome::Answered(reply, sent) => {
                 let generation = sent.generation.unwrap_or(0);
-                let voucher = self.read_voucher(reply).await?;
+                let reply = self.read_voucher(reply).await?;
+                let voucher = &reply.voucher;
                 if (voucher.generation(), voucher.amount(), voucher.payee())
                     != (generation, amount, &payee)
                 {
                     return Err(Error::NoVoucher("the gateway's is for something else".into()));
                 }
-                return settlement::paid_out(self, ticket, None, Some(voucher)).await.map(drop);
+                return settlement::paid_out(self, ticket, None, Some(reply)).await.map(drop);
             }
             Outcome::Settled(..) | Outcome::Overtaken => {
                 // A gateway also says that a ticket was paid out when the root is stale.
@@ -281,7 +282,7 @@ impl Wallet {
         }
     }
 
-    async fn read_voucher(&self, reply: Reply) -> Result<Voucher> {
+    async fn read_voucher(&self, reply: Reply) -> Result<PayoutReply> {
         let mut answer = Answer::new(self, reply, None).await;
         let read = async {
             let mut body = Vec::new();
@@ -295,14 +296,14 @@ impl Wallet {
         let bad = |cause: &str| Error::NoVoucher(format!("the gateway's answer {cause}"));
         let body = tokio::time::timeout(limits::READ_TIME, read).await;
         let body = body.ok().and_then(Result::ok).ok_or_else(|| bad("broke off"))?;
-        let PayoutReply { voucher } =
-            serde_json::from_slice(&body).map_err(|_| bad("holds none"))?;
+        let reply: PayoutReply = serde_json::from_slice(&body).map_err(|_| bad("holds none"))?;
+        let voucher = &reply.voucher;
         let mut key = self.home.notices(0).await?.voucher_key(voucher.generation());
         if key.is_none() {
             key = self.home.fetch_notices().await?.voucher_key(voucher.generation());
         }
         let is_signed = key.is_some_and(|key| voucher.verify(&self.home.identity.id, &key).is_ok());
-        is_signed.then_some(voucher).ok_or_else(|| bad("has a false signature"))
+        is_signed.then_some(reply).ok_or_else(|| bad("has a false signature"))
     }
 }
 

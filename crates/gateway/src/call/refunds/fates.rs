@@ -11,9 +11,9 @@ use std::time::Duration;
 use metrics::gauge;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::{
-    Error, Fate, LedgerClient, Pause, SignedFate, SignedRecap, Unpaid, Window,
+    Closure, Error, Fate, LedgerClient, Pause, SignedFate, SignedRecap, Unpaid, Window,
 };
-use quietmeter_protocol::PaidTo;
+use quietmeter_protocol::{Epoch, PaidTo};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -32,6 +32,27 @@ pub struct Fates {
     /// For when the ledger is down. An id that is not here may be anything.
     redeemed: Mutex<HashSet<[u8; 32]>>,
     recap: Mutex<Vec<SignedRecap>>,
+}
+
+/// What to have the ledger do with a payout that is still open, if it allows that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IfOpen {
+    Leave,
+    Void,
+    Renew,
+}
+
+/// A fate, and the rest of its [`Closure`] if the ledger has told that.
+pub struct Ending {
+    pub fate: Fate,
+    pub paid_to: Option<PaidTo>,
+    pub renewed_in: Option<Epoch>,
+}
+
+impl From<Fate> for Ending {
+    fn from(fate: Fate) -> Self {
+        Self { fate, paid_to: None, renewed_in: None }
+    }
 }
 
 /// Each once, or repeating one look-up would push all the others out.
@@ -57,21 +78,24 @@ impl Fates {
         Self { ledger, kept: Mutex::default(), redeemed: Mutex::default(), recap: Mutex::default() }
     }
 
-    /// With `is_old`, a payout that is still open is voided if the ledger allows that.
-    pub async fn of(&self, payout: Unpaid, is_old: bool) -> Result<(Fate, Option<PaidTo>), Error> {
+    pub async fn of(&self, payout: Unpaid, if_open: IfOpen) -> Result<Ending, Error> {
         let fate = match self.ledger.fate(payout.generation, payout.id).await {
             Err(_) if self.redeemed.lock().contains(&payout.id.0) => {
-                return Ok((Fate::Redeemed, None));
+                return Ok(Fate::Redeemed.into());
             }
             answer => answer?,
         };
-        if fate == Fate::Open && !is_old {
-            return Ok((fate, None));
-        }
+        let closed = match if_open {
+            IfOpen::Leave if fate == Fate::Open => return Ok(fate.into()),
+            IfOpen::Leave | IfOpen::Void => self.ledger.close(payout).await,
+            IfOpen::Renew => self.ledger.renew(payout).await,
+        };
         // A ledger of 0.3.0 neither voids nor signs, and its first answer stands.
-        let Ok(Some(closed)) = self.ledger.close(payout).await else { return Ok((fate, None)) };
-        self.kept.lock().add(closed.signed);
-        Ok((closed.fate, closed.paid_to))
+        let Ok(Some(Closure { fate, paid_to, renewed_in, signed })) = closed else {
+            return Ok(fate.into());
+        };
+        self.kept.lock().add(signed);
+        Ok(Ending { fate, paid_to, renewed_in })
     }
 
     /// Does its part at each switch and each restore, until it is dropped.

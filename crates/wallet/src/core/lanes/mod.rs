@@ -73,6 +73,9 @@ pub(crate) struct Lanes {
     /// The payouts whose lanes are gone, in nano-dollars.
     #[serde(default)]
     closed_payouts: u64,
+    /// The part of those whose fate the wallet never learnt.
+    #[serde(default)]
+    payouts_in_doubt: u64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     redeemed_elsewhere: Vec<RedeemedElsewhere>,
     /// Transfers met while catching up, whose targets have not been reached yet.

@@ -1,9 +1,10 @@
-//! Taking money out of the wallet (W1 to W3, W6).
+//! Taking money out of the wallet (W1 to W3, W6, W8).
 //!
 //! A payout spends a lane that holds exactly its amount, and gets no refund ticket while its voucher
 //! may be redeemed. The lane stays, worth nothing, so that it can be proved again. It is looked up
 //! only when that could bring its money back, since the provider knows whose payout it is.
 
+mod counterfoils;
 mod fate;
 #[cfg(test)]
 mod tests;
@@ -87,6 +88,11 @@ impl Lanes {
     pub fn withdrawn(&self) -> u64 {
         let open = self.lanes.values().filter(|lane| lane.paid_out);
         self.closed_payouts + open.map(Lane::funds).sum::<u64>()
+    }
+
+    /// The part of that which may have lapsed or been voided, and which nobody can be asked about.
+    pub fn withdrawn_in_doubt(&self) -> u64 {
+        self.payouts_in_doubt
     }
 
     /// What must come before any payout: catching up, crossing, and ending holds.

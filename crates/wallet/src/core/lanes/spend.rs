@@ -347,11 +347,12 @@ impl Lanes {
             return Err(Mismatch);
         }
         let was_searched_for = lane.funds() == 0 && spent.index() == 0 && !lane.is_lead;
+        let as_spent = lane.before_renewal(refund);
         let own = match lane.attempts.iter().find(|attempt| attempt.claim.salt == refund.salt) {
-            None => lane.folded_attempt(&refund, &state)?,
+            None => lane.folded_attempt(&as_spent, &state)?,
             Some(attempt) => {
                 let (Claim { state, reserve, .. }, epoch) = (attempt.claim, attempt.epoch_named());
-                Some((attempt.clone(), charge_in(&refund, state, reserve, epoch)?))
+                Some((attempt.clone(), charge_in(&as_spent, state, reserve, epoch)?))
             }
         };
         let just_sent = sent == Some(refund.salt);

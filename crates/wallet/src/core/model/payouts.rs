@@ -1,18 +1,18 @@
 //! What the model's gateways say of payouts, truly or not.
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Claim, Money, void_ages};
+use quietmeter_protocol::{Claim, Money, Refund, VoucherKey, void_ages};
 use rand::RngExt;
 
 use super::World;
-use crate::core::lanes::{EmptyClaim, Settled};
+use crate::core::lanes::{EmptyClaim, Scene, Settled};
 
 /// How gateways speak of payouts.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Gateways {
     #[default]
     Honest,
-    /// As those of 0.3.0, they show no claim and void nothing.
+    /// As those of 0.3.0, they show no claim, void nothing and know no counterfoils.
     Old,
     /// Honest, about payouts that a wallet of 0.3.0 has made, whose salts have no mark.
     OfAnOldWallet,
@@ -25,7 +25,38 @@ impl World {
     pub(super) fn say_paid_out(&mut self, ticket: TicketId) -> Option<Settled> {
         let claim = empty(self.store.records[&ticket].message.claim);
         let shown = (self.gateways != Gateways::Old).then_some(claim);
-        self.lanes.paid_out(ticket, shown, (self.epoch, self.now))
+        let settled = self.lanes.paid_out(ticket, shown, (self.epoch, self.now));
+        self.give_counterfoil(ticket);
+        settled
+    }
+
+    pub(super) fn give_counterfoil(&mut self, ticket: TicketId) {
+        let payout =
+            Refund::after(&self.store.records[&ticket].message.claim, Money::ZERO).unwrap();
+        if self.gateways != Gateways::Old {
+            self.lanes.keep_counterfoil(ticket, VoucherKey::new(0, [0; 32]).counterfoil(payout));
+        }
+    }
+
+    /// Whether the wallet shows one, and a gateway takes it. That renews a payout which is still open (W8).
+    pub(super) fn look_up_by_counterfoil(&mut self, ticket: TicketId, scene: &Scene) -> bool {
+        if self.gateways == Gateways::Old || self.lanes.counterfoil_to_show(ticket, scene).is_none()
+        {
+            return false;
+        }
+        let store = &mut self.store;
+        let record = store.records.get_mut(&ticket).unwrap();
+        if record.ticket.is_none() {
+            record.sign(&store.schedule, Money::ZERO);
+            record.ticket.as_mut().unwrap().refund.epoch = self.epoch - 1;
+            store.payouts.remove(&ticket);
+            store.lapses += 1;
+        }
+        let epoch = record.ticket.unwrap().refund.epoch;
+        if self.lanes.is_renewal(ticket, epoch, scene) {
+            self.lanes.was_renewed(ticket, epoch);
+        }
+        true
     }
 
     /// Whether a gateway has answered with a false `paid_out`. It echoes a claim of the wallet's own.

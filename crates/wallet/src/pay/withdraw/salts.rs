@@ -22,7 +22,7 @@ pub fn draw(secret: &WalletSecret, ticket: TicketId, epoch: Epoch, digest: Eleme
 pub fn empty_claim(
     secret: &WalletSecret,
     ticket: TicketId,
-    &PayoutClaim { salt, state, epoch }: &PayoutClaim,
+    &PayoutClaim { salt, state, epoch, .. }: &PayoutClaim,
 ) -> Option<EmptyClaim> {
     let marked = bytes(secret, ticket, (salt, epoch), Element::default());
     let is_marked = salt.to_le_bytes().starts_with(&marked[..NONCE_BYTES + HASH_BYTES]);
@@ -67,7 +67,7 @@ mod tests {
         let (own, ticket, digest) = (secret(1), TicketId::first(1, 2), Element::from(3));
         let claim = |by: &WalletSecret, salt, epoch, state| {
             let state = by.seal(ticket, salt, &state);
-            empty_claim(by, ticket, &PayoutClaim { salt, state, epoch })
+            empty_claim(by, ticket, &PayoutClaim { salt, state, epoch, counterfoil: None })
         };
         let (salt, zero) =
             (Salt::from_le_bytes(bytes(&own, ticket, (7, 5), digest)), State::default());

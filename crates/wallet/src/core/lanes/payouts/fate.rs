@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Epoch, Money, PaidTo, Payee, Salt, void_ages};
+use quietmeter_protocol::{Counterfoil, Epoch, Money, PaidTo, Payee, Salt, void_ages};
 use serde::{Deserialize, Serialize};
 
 use crate::core::lanes::{
@@ -40,6 +40,8 @@ pub(in crate::core::lanes) struct PayoutNotes {
     paid_to: Option<PaidTo>,
     /// The epoch in which a gateway last answered about it.
     asked_in: Epoch,
+    pub(super) counterfoil: Option<Counterfoil>,
+    pub(super) renewed_in: Option<Epoch>,
 }
 
 impl PayoutNotes {
@@ -83,7 +85,14 @@ impl Lanes {
         let (amount, by_a_copy) = (lane.funds(), is_news && !is_own);
         let (claim, is_anothers) =
             (lane.payout.claim.or(shown), lane.payout.is_anothers || by_a_copy);
-        lane.payout = PayoutNotes { claim, is_anothers, asked_in: epoch, ..PayoutNotes::default() };
+        let counterfoil = lane.payout.counterfoil;
+        lane.payout = PayoutNotes {
+            claim,
+            is_anothers,
+            counterfoil,
+            asked_in: epoch,
+            ..PayoutNotes::default()
+        };
         let fell_behind = by_a_copy && !lane.unchecked;
         self.news_in_pass |= by_a_copy;
         if fell_behind {
@@ -140,8 +149,10 @@ impl Lanes {
         (lane.unchecked, lane.look) = (false, Some(Look::at(scene.now)));
         lane.payout.asked_in = scene.epoch;
         // In an ended generation it would otherwise hold up the crossing for good.
-        if !lane.is_current(scene) || scene.epoch > lane.paid_in().saturating_add(scene.lifetime) {
-            self.closed_payouts += self.lanes.remove(&lane_of(ticket)).map_or(0, |it| it.funds());
+        if !lane.is_current(scene) || !lane.can_be_asked_about_in(scene.epoch, scene) {
+            let amount = self.lanes.remove(&lane_of(ticket)).map_or(0, |it| it.funds());
+            self.closed_payouts += amount;
+            self.payouts_in_doubt += amount;
         }
         self.tidy_up();
         None
@@ -185,8 +196,9 @@ impl Lanes {
         news
     }
 
-    /// The next epochs in which the wallet must run, or lose a payout that nobody has redeemed. Before
-    /// them a void would take a voucher out of billing's hold, and afterwards the store forgets it.
+    /// The next epochs in which the wallet must run to be sure of a payout that nobody has redeemed. Before
+    /// them a void would take a voucher out of billing's hold, and afterwards it comes back only while its
+    /// generation lasts.
     pub fn time_to_reclaim(&self, epoch: Epoch, lifetime: Epoch) -> Option<RangeInclusive<Epoch>> {
         let ages = void_ages(lifetime);
         let made = self.lanes.values().filter(|lane| lane.paid_out).map(Lane::paid_in);
@@ -246,7 +258,7 @@ impl Lanes {
                 && lane.is_current(scene)
                 // Once more after its lifetime, when the last answer may have been lost.
                 && lane.payout.asked_in < scene.epoch
-                && lane.payout.asked_in <= lane.paid_in().saturating_add(scene.lifetime)
+                && lane.can_be_asked_about_in(lane.payout.asked_in, scene)
                 && scene.epoch >= lane.paid_in().saturating_add(start(lane))
     }
 }
@@ -261,6 +273,10 @@ impl Lane {
     pub(in crate::core::lanes) fn has_sent(&self, salt: Salt) -> bool {
         let is_it = |(Earlier::Claim(it, ..) | Earlier::Salt(it)): &Earlier| *it == salt;
         self.attempts.iter().any(|it| it.claim.salt == salt || it.earlier.iter().any(is_it))
+    }
+
+    fn can_be_asked_about_in(&self, epoch: Epoch, scene: &Scene) -> bool {
+        self.payout.counterfoil.is_some() || epoch <= self.paid_in().saturating_add(scene.lifetime)
     }
 
     /// The epoch of its payout, or an earlier one where the wallet cannot be sure.

@@ -104,8 +104,18 @@ fn run(world: &mut World, goal: Goal) {
 
 /// A wallet with $1 and a payout of `amount`, which billing has redeemed or never will.
 fn with_a_payout(lifetime: u32, amount: u64, is_redeemed: bool) -> (World, (Lanes, Vec<TicketId>)) {
+    with_a_payout_from(Gateways::Honest, lifetime, amount, is_redeemed)
+}
+
+fn with_a_payout_from(
+    gateways: Gateways,
+    lifetime: u32,
+    amount: u64,
+    is_redeemed: bool,
+) -> (World, (Lanes, Vec<TicketId>)) {
     let attempt = |seed| {
         let mut world = World::new(seed, lifetime);
+        world.gateways = gateways;
         world.deposit(DOLLAR);
         let backup = world.backup();
         withdraw(&mut world, 1, amount);
@@ -146,6 +156,55 @@ fn a_wallet_that_keeps_to_its_deadlines_gets_an_unredeemed_payout_back() {
         }
         assert_eq!(world.totals().balance + world.store.charged, DOLLAR, "{lifetime}, {first_run}");
     }
+}
+
+#[test]
+fn an_unredeemed_payout_comes_back_however_early_its_wallet_renews_and_however_late_it_returns() {
+    for (lifetime, first_run) in (2..14).flat_map(|it| (0..it).map(move |age| (it, age))) {
+        // The second has no counterfoil until its first renewal.
+        for made_by in [Gateways::Honest, Gateways::Old] {
+            let mut world = with_a_payout_from(made_by, lifetime, 40 * CENT, false).0;
+            world.gateways = Gateways::Honest;
+            for epochs in [first_run, lifetime - 1, lifetime] {
+                (world.epoch, world.now) = (world.epoch + epochs, world.now + 10_000_000);
+                world.store.forget_before(world.epoch.saturating_sub(lifetime + 2));
+                let renew = Goal::Renew(world.now, world.epoch);
+                run(&mut world, renew);
+            }
+            assert_eq!(
+                world.totals().balance + world.store.charged,
+                DOLLAR,
+                "{lifetime}, {first_run}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_forgotten_payout_with_no_counterfoil_is_shown_as_in_doubt() {
+    for (made_by, in_doubt) in [(Gateways::Honest, 0), (Gateways::Old, DOLLAR)] {
+        let mut world = with_a_payout_from(made_by, 12, DOLLAR, true).0;
+        (world.gateways, world.epoch, world.now) = (Gateways::Honest, 20, world.now + 10_000_000);
+        world.store.forget_before(6);
+        run(&mut world, Goal::Upkeep);
+        assert_eq!((world.lanes.withdrawn(), world.lanes.withdrawn_in_doubt()), (DOLLAR, in_doubt));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the lapsed payout is lost")]
+fn a_payout_that_lapsed_at_a_switch_comes_back_to_a_wallet_that_renewed_early() {
+    let (mut world, _) = with_a_payout(12, 40 * CENT, false);
+    for (epochs, then_switches) in [(4, true), (10, false)] {
+        (world.epoch, world.now) = (world.epoch + epochs, world.now + 10_000_000);
+        let renew = Goal::Renew(world.now, world.epoch);
+        run(&mut world, renew);
+        if then_switches {
+            world.switch();
+        }
+    }
+    assert!(world.totals().balance > 50 * CENT, "the rest was renewed in time");
+    assert_eq!(world.totals().balance + world.store.charged, DOLLAR, "the lapsed payout is lost");
 }
 
 #[test]
@@ -288,7 +347,6 @@ fn withdrawn_after_a_void(age: u32) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "a voided payout is shown as withdrawn")]
 fn a_backup_of_any_age_learns_that_its_payout_was_voided() {
     assert_eq!(withdrawn_after_a_void(11), 0);
     assert_eq!(withdrawn_after_a_void(16), 0, "a voided payout is shown as withdrawn");
