@@ -20,6 +20,8 @@ struct Key {
     rest: Vec<u8>,
     /// It has only a bearer token's characters, so a piece that ends in `}` need not wait.
     is_token: bool,
+    /// How many of its characters are a `+`, which whoever reads it as a form turns into a space.
+    pluses: usize,
 }
 
 impl Mask {
@@ -32,6 +34,7 @@ impl Mask {
                 start: Finder::new(&trimmed[..trimmed.len() - rest.len()]).into_owned(),
                 rest: rest.into(),
                 is_token: key.as_bytes().iter().all(is_in_tokens),
+                pluses: key.matches('+').count(),
             }
         }))
     }
@@ -40,8 +43,8 @@ impl Mask {
         self.0.is_some()
     }
 
-    /// Overwrites each copy of the key in an error, whatever the key's length, also where JSON, a URL
-    /// or HTML has escaped its punctuation.
+    /// Overwrites each copy of the key in an error, whatever the key's length, also where a quoted
+    /// string, a URL or HTML has escaped its punctuation.
     pub fn error(&self, bytes: &mut [u8]) {
         let Some(Key { whole, start, rest, .. }) = &self.0 else { return };
         if whole.needle().len() > start.needle().len() + rest.len() {
@@ -62,12 +65,20 @@ impl Mask {
             return 0;
         };
         self.error(bytes);
-        let could_be_in_a_key = |byte: &&u8| match key.is_token {
-            true => is_in_tokens(byte) || b"\\%&#;".contains(byte),
-            false => byte.is_ascii_graphic(),
+        let mut spaces = 0..key.pluses;
+        let could_be_in_a_key = |at: &usize| match &bytes[..=*at] {
+            [.., b' '] => spaces.next().is_some(),
+            [.., byte] if !key.is_token => byte.is_ascii_graphic(),
+            [.., b'u' | b'x', b'{'] => true,
+            [before @ .., b'}'] => {
+                let digits = before.iter().rev().take_while(|it| it.is_ascii_hexdigit()).count();
+                matches!(before[..before.len() - digits], [.., b'u' | b'x', b'{'])
+            }
+            [.., byte] => is_in_tokens(byte) || b"\\%&#;".contains(byte),
+            [] => false,
         };
         let most = (SPELLING_BYTES * length(key)).next_multiple_of(HELD_BYTES);
-        bytes.iter().rev().take(most).take_while(could_be_in_a_key).count()
+        (0..bytes.len()).rev().take(most).take_while(could_be_in_a_key).count()
     }
 }
 
@@ -136,6 +147,14 @@ mod tests {
                 ("/", "%252F"),
                 ("/", "%5C%2F"),
                 ("=", "&amp;#x003D;"),
+                ("/", r"\u{2f}"),
+                ("=", r"\\u{003D}"),
+                ("+", r"\x{2b}"),
+                ("/", r"\U0000002f"),
+                ("/", r"\057"),
+                ("+", "%u002B"),
+                ("+", " "),
+                ("+", "%20"),
             ] {
                 let text = format!("a {} z\n", key.replace(plain, escape));
                 for step in 1..text.len() {
@@ -153,6 +172,15 @@ mod tests {
             let held = keys.map(|key| Mask::new(Some(key)).answer(&mut Vec::from(text)));
             assert_eq!(held[0], held[1], "{text}");
         }
+    }
+
+    #[test]
+    fn the_end_of_a_line_or_of_a_document_never_waits() {
+        let mask = Mask::new(Some("q8Zr/Tn4+Wm1xKd0="));
+        for text in ["a b c\n", r#"{"a": 2}"#, r#"{"u":{}}"#, "{2f}"] {
+            assert_eq!(mask.answer(&mut Vec::from(text)), 0, "{text}");
+        }
+        assert_eq!(mask.answer(&mut Vec::from("a b c")), "b c".len());
     }
 
     #[test]

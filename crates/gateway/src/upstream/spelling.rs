@@ -1,4 +1,4 @@
-//! Finds a text whose punctuation JSON, a URL or HTML has escaped, or one of them after another.
+//! Finds a text whose punctuation a quoted string, a URL or HTML has escaped, or one of them after another.
 
 /// How many times over a text may have been escaped.
 const LAYERS: usize = 3;
@@ -10,7 +10,7 @@ const ANY_MARK: u8 = 0;
 /// The length of the longest spelling of `wanted` that `text` begins with.
 pub fn spelled_length(text: &[u8], wanted: &[u8]) -> Option<usize> {
     if let (Some(first), Some(byte)) = (text.first(), wanted.first())
-        && first != byte
+        && !stands_for(*first, *byte)
         && !b"\\%&".contains(first)
     {
         return None;
@@ -18,11 +18,10 @@ pub fn spelled_length(text: &[u8], wanted: &[u8]) -> Option<usize> {
     // What looks like an escape may be a part of `wanted`, so every reading is followed.
     let mut ends = vec![0];
     for &byte in wanted {
-        let fits = |read: u8| read == byte || (read == ANY_MARK && byte.is_ascii_punctuation());
         let readings = |at: usize| {
             (0..=LAYERS).filter_map(move |layers| {
                 let mut rest = &text[at..];
-                fits(take(&mut rest, layers)?).then_some(text.len() - rest.len())
+                stands_for(take(&mut rest, layers)?, byte).then_some(text.len() - rest.len())
             })
         };
         ends = ends.into_iter().flat_map(readings).collect();
@@ -31,6 +30,13 @@ pub fn spelled_length(text: &[u8], wanted: &[u8]) -> Option<usize> {
         ends.first()?;
     }
     ends.pop()
+}
+
+/// Whoever reads a text as a form turns its `+` into a space.
+fn stands_for(read: u8, wanted: u8) -> bool {
+    read == wanted
+        || (read == ANY_MARK && wanted.is_ascii_punctuation())
+        || (read, wanted) == (b' ', b'+')
 }
 
 /// Takes the first character, with up to so many `layers` of escapes undone.
@@ -48,10 +54,15 @@ fn take(text: &mut &[u8], layers: usize) -> Option<u8> {
 /// What an escape stands for, if one begins with `first` and goes on with `rest`.
 fn unescape(first: u8, mut rest: impl Iterator<Item = u8>) -> Option<u8> {
     match first {
-        b'%' => number(&[rest.next()?, rest.next()?], 16),
+        b'%' => match rest.next()? {
+            b'u' => hex(rest.next()?, rest, 4),
+            digit => hex(digit, rest, 2),
+        },
         b'\\' => match rest.next()? {
-            b'u' => number(&[rest.next()?, rest.next()?, rest.next()?, rest.next()?], 16),
-            b'x' => number(&[rest.next()?, rest.next()?], 16),
+            b'x' => hex(rest.next()?, rest, 2),
+            b'u' => hex(rest.next()?, rest, 4),
+            b'U' => hex(rest.next()?, rest, 8),
+            digit @ (b'0' | b'1') => number(&[digit, rest.next()?, rest.next()?], 8),
             mark => Some(mark).filter(u8::is_ascii_punctuation),
         },
         b'&' => {
@@ -72,6 +83,18 @@ fn unescape(first: u8, mut rest: impl Iterator<Item = u8>) -> Option<u8> {
         }
         _ => None,
     }
+}
+
+/// So many hexadecimal digits, or any few in braces.
+fn hex(first: u8, mut rest: impl Iterator<Item = u8>, count: usize) -> Option<u8> {
+    let (mut digits, is_braced) = (vec![first], first == b'{');
+    while digits.len() < count && !is_braced {
+        digits.push(rest.next()?);
+    }
+    while is_braced && digits.last() != Some(&b'}') {
+        digits.push(rest.next().filter(|_| digits.len() <= ENTITY_BYTES)?);
+    }
+    number(if is_braced { &digits[1..digits.len() - 1] } else { &digits }, 16)
 }
 
 fn number(digits: &[u8], radix: u8) -> Option<u8> {
