@@ -292,3 +292,19 @@ async fn a_stream_that_is_answered_with_204_has_its_ticket_in_the_head_and_no_bo
         "{reply}"
     );
 }
+
+#[tokio::test]
+async fn nothing_follows_the_head_of_a_bodiless_reply_on_a_kept_connection() {
+    let stage = stage("http").await;
+    let mut caller = send_raw(&stage.gateway, "").await;
+    let (stream, head) =
+        (Call::model(CHAT, "", true), Call { method: "HEAD", ..Call::get("/v1/models/sim") });
+    for (call, status) in [(&stream, 204), (&stream, 304), (&head, 200), (&stream, 204)] {
+        let call = if call.method == "HEAD" { call.clone() } else { stage.rig.pay(call.clone()) };
+        caller.write_all(call.bytes().as_bytes()).await.unwrap();
+        let reply = STREAM_HEAD.replace("200", &status.to_string()) + &token();
+        stage.request().await.0.write_all(reply.as_bytes()).await.unwrap();
+        let head = read_until(&mut caller, "\r\n\r\n").await;
+        assert!(head.starts_with(&format!("HTTP/1.1 {status}")), "{head}");
+    }
+}

@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use quietmeter_gateway::{Backend, PublicTls};
 use quietmeter_testkit::until;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::client::{Call, connect_with_tls, read_until};
-use crate::rig::{BACKEND_KEY, Node, Rig};
+use crate::rig::{BACKEND_KEY, Node, Rig, soon};
 
 /// More than are dealt to one thread in a row.
 const CALLERS: usize = 20;
@@ -47,7 +47,12 @@ async fn calls_gather_on_one_thread(
             let text = format!("<{round}, {number}>");
             let call = Call::post("/rpc", serde_json::json!({"id": text, "method": "sim_ping"}));
             caller.write_all(rig.pay(call).bytes().as_bytes()).await.unwrap();
-            assert!(read_until(caller, &text).await.contains("HTTP/1.1 200"));
+            let head = read_until(caller, "\r\n\r\n").await;
+            assert!(head.starts_with("HTTP/1.1 200"), "{head}");
+            let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+            let mut body = vec![0; length.unwrap().parse().unwrap()];
+            soon(caller.read_exact(&mut body)).await.unwrap();
+            assert_eq!(serde_json::from_slice::<serde_json::Value>(&body).unwrap()["id"], text);
         }
         open.load(Relaxed) == 1
     })
