@@ -123,6 +123,10 @@ impl Cache {
             && self.tree.get().is_some_and(|tree| !tree.tiles.is_stuck())
     }
 
+    pub fn tree_bytes(&self) -> usize {
+        self.tree.get().map_or(0, |tree| tree.tiles.bytes())
+    }
+
     pub fn has_proving_keys(&self) -> bool {
         self.gateways.deployment().is_some_and(|it| self.generations.is_whole(it))
     }
@@ -223,8 +227,10 @@ impl Cache {
     }
 
     async fn fetch_heads(&self, link: &Arc<Link>, deployment: &Deployment) -> Result<()> {
+        let asked = Instant::now();
         let bytes = link.get(api::HEADS_PATH, ROOT_WINDOW * SignedHead::BYTES, limits::FETCH_TIME);
         let bytes = bytes.await?.context("a gateway serves no heads")?;
+        let took = asked.elapsed();
         let known = self.tree.get().map(|tree| tree.newest.borrow().clone());
         let heads = match known {
             Some(known) if known.bytes == bytes => known,
@@ -242,7 +248,7 @@ impl Cache {
         let mut view = self.view.lock();
         let is_news = view.offer_heads(heads.newest, Instant::now());
         if view.shows_heads(&heads.newest) {
-            *self.tiles.current.lock() = Arc::downgrade(link);
+            *self.tiles.current.lock() = (Arc::downgrade(link), took);
         }
         if is_news {
             metrics::gauge!("quietmeter_relay_root_height").set(heads.newest.height as f64);
@@ -327,17 +333,19 @@ fn check_heads(bytes: &[u8], known: Option<Heads>, deployment: &Deployment) -> R
 #[derive(Clone)]
 struct Tiles {
     gateways: Arc<Gateways>,
-    /// The last link on which the newest heads were seen. Any other gateway may lack their tiles.
-    current: Arc<Mutex<Weak<Link>>>,
+    /// The last link on which the newest heads were seen, and how long they took. Any other gateway may
+    /// lack their tiles.
+    current: Arc<Mutex<(Weak<Link>, Duration)>>,
 }
 
 impl Source for Tiles {
     async fn fetch(&self, id: TileId) -> Result<Bytes, String> {
-        let current = self.current.lock().upgrade().filter(|link| link.is_fit(false));
+        let (current, heads_took) = self.current.lock().clone();
+        let current = current.upgrade().filter(|link| link.is_fit(false));
         let link = current.or_else(|| self.gateways.choose(Wish::default()));
         let link = link.ok_or("no gateway answers")?;
         let path = format!("{}{id}", api::TILES_PATH);
-        let tile = link.get(&path, TileId::MAX_BYTES, limits::FETCH_TIME).await;
+        let tile = link.get(&path, TileId::MAX_BYTES, limits::TILE_TIME + 2 * heads_took).await;
         tile.map_err(|cause| format!("{cause:#}"))?.ok_or(format!("a gateway has no tile {id}"))
     }
 }

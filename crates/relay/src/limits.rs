@@ -35,7 +35,7 @@ pub const UNCOUNTED_BYTES: usize = 8 << 10;
 /// What TLS adds, and what it adds until its handshake is over.
 pub const TLS_BYTES: usize = 16 << 10;
 pub const HANDSHAKE_BYTES: usize = 64 << 10;
-/// What HTTP/1.1 adds: the library's two buffers, that of TLS, and two pieces of a reply.
+/// What HTTP/1.1 adds: the library's two buffers, one that is growing, and two pieces of a reply.
 pub const HTTP1_BYTES: usize = 3 * READ_BYTES + 2 * GATEWAYS.window as usize;
 /// What an open request is counted as, and the most that a page of the relay's own adds. A longer
 /// page is shared among all who read it.
@@ -109,7 +109,10 @@ pub const TICK: Duration = Duration::from_millis(250);
 pub const HEADS_GAP: Duration = Duration::from_millis(100);
 /// How often the sealing key, the prices and the list of relays are fetched.
 pub const DOCUMENTS_GAP: Duration = Duration::from_millis(500);
-pub const FETCH_TIME: Duration = Duration::from_secs(1);
+/// Nothing waits for one of those fetches, so a distant gateway can be given long.
+pub const FETCH_TIME: Duration = Duration::from_secs(5);
+/// Heads do wait for their tiles. A gateway has this long for one, beyond twice what its heads took.
+pub const TILE_TIME: Duration = Duration::from_secs(1);
 pub const LARGE_FETCH_TIME: Duration = Duration::from_secs(120);
 pub const DOCUMENT_BYTES: usize = 4 << 20;
 pub const PROVING_KEY_BYTES: usize = 64 << 20;

@@ -44,6 +44,22 @@ async fn it_is_not_ready_while_it_cannot_get_the_tiles_of_a_new_root() {
     soon(rig.ready.wait_for(|is_ready| *is_ready)).await.unwrap();
 }
 
+#[tokio::test]
+async fn it_follows_a_gateway_whose_answers_take_over_a_second() {
+    let rig = Rig::start(1).await;
+    let wallet = rig.wallet(1).await;
+    let heads = {
+        let mut provider = rig.provider.lock();
+        provider.distance = std::time::Duration::from_millis(1200);
+        provider.deposit(1);
+        provider.prices = provider.key.sign_prices(b"{ }");
+        provider.heads.clone()
+    };
+    until("the new head", async || wallet.get(api::HEADS_PATH).await.unwrap() == heads).await;
+    let prices = Ok(rig.provider.lock().prices.clone());
+    until("the new prices", async || wallet.get(api::SIGNED_PRICES_PATH).await == prices).await;
+}
+
 /// Waits until the relay has been through several more rounds of fetches.
 async fn more_rounds(rig: &Rig) {
     let rounds =

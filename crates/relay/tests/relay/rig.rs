@@ -5,8 +5,10 @@ use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use h2::client::{ResponseFuture, SendRequest};
 use h2::server::SendResponse;
 use h2::{RecvStream, SendStream};
@@ -21,6 +23,7 @@ use sha2::{Digest, Sha256};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 pub const PROVING_KEY: &[u8] = b"a proving key";
@@ -44,6 +47,8 @@ pub struct Provider {
     /// While this is set, the questions whether a gateway has caught up, which it does not answer.
     pub behind: Option<Vec<SendResponse<Bytes>>>,
     pub withholds_tiles: bool,
+    /// How long each page takes.
+    pub distance: Duration,
     height: u64,
 }
 
@@ -62,7 +67,8 @@ impl Provider {
         };
         let secret = KeySecret::generate(1, 99, &head_key, &deployment.id());
         let key = OpeningKey::new(&secret, &deployment.id(), &deployment.head_key).unwrap();
-        let (tree, heads, more, asked, behind, withholds_tiles, height) = Default::default();
+        let (tree, heads, more, asked, behind, withholds_tiles, distance, height) =
+            Default::default();
         let prices = key.sign_prices(b"{}");
         let mut provider = Self {
             deployment,
@@ -75,6 +81,7 @@ impl Provider {
             asked,
             behind,
             withholds_tiles,
+            distance,
             height,
         };
         provider.deposit(300);
@@ -179,8 +186,14 @@ impl Gateway {
                     provider.asked.push(request.uri().path().into());
                     let page = provider.page(request.uri().path());
                     let head = Response::builder().status(if page.is_some() { 200 } else { 404 });
-                    if let Ok(mut body) = respond.send_response(head.body(()).unwrap(), false) {
-                        _ = body.send_data(page.unwrap_or_default().into(), true);
+                    let answer = move || {
+                        if let Ok(mut body) = respond.send_response(head.body(()).unwrap(), false) {
+                            _ = body.send_data(page.unwrap_or_default().into(), true);
+                        }
+                    };
+                    match provider.distance {
+                        Duration::ZERO => answer(),
+                        far => drop(tokio::spawn(sleep(far).map(|()| answer()))),
                     }
                 };
                 if *states.borrow() == State::Running {
