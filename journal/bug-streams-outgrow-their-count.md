@@ -10,4 +10,4 @@ Nothing tied the figure to the code.
 **Fix.** A stream is counted as 18 KiB, and `a_stream_is_counted_as_no_less_than_it_takes` holds that figure against the task's real size. By that size, the old figure fails it.
 The flood test is unchanged, and peaked at 719 to 761 MiB in six runs.
 
-**Cost.** A third fewer streams fit in the same `memory`. A connection of HTTP/1.1 is still counted as 12 KiB, and has no such test.
+**Cost.** A third fewer streams fit in the same `memory`. [HTTP/1.1 and TLS](bug-tls-outgrows-its-count.md) had the same fault.

@@ -27,12 +27,12 @@ use crate::{Source, limits};
 /// So much of something, in sixteenths of which the budget's rules are stated.
 pub(crate) struct Stock {
     pub used: AtomicUsize,
-    limit: usize,
+    limit: AtomicUsize,
 }
 
 impl Stock {
     fn sixteenths(&self, count: usize) -> usize {
-        self.limit * count / 16
+        self.limit() * count / 16
     }
 
     /// Past this, room is taken back. What lies above is for small and new callers meanwhile.
@@ -45,7 +45,7 @@ impl Stock {
     }
 
     pub fn limit(&self) -> usize {
-        self.limit
+        self.limit.load(Relaxed)
     }
 
     /// What must go for `wanted` more to fit, with a margin that makes one search last a while.
@@ -57,6 +57,8 @@ impl Stock {
 
 /// All that callers may make one server hold. [`Budget::keep`] must be running.
 pub struct Budget<S> {
+    /// That of the whole process.
+    all_memory: usize,
     pub(crate) memory: Stock,
     pub(crate) connections: Stock,
     pub(crate) accounts: Mutex<Slab<Arc<Account<S>>>>,
@@ -69,6 +71,7 @@ pub struct Budget<S> {
     /// How many connections in a row were already waiting to be accepted.
     rush: AtomicUsize,
     held: Gauge,
+    held_limit: Gauge,
     evictions: [Counter; 2],
 }
 
@@ -76,10 +79,11 @@ impl<S: Source> Budget<S> {
     /// `memory` is for the whole process. The names of the metrics begin with `quietmeter_` and `role`.
     pub fn new(role: &str, memory: usize, connections: usize) -> Arc<Self> {
         let name = |metric| format!("quietmeter_{role}_{metric}");
-        let stock = |limit| Stock { used: 0.into(), limit };
+        let stock = |limit: usize| Stock { used: 0.into(), limit: limit.into() };
         let evictions = |paid| counter!(name("evictions_total"), "paid" => paid);
         let budget = Self {
-            memory: stock(memory / 16 * limits::COUNTED_SIXTEENTHS),
+            all_memory: memory,
+            memory: stock(0),
             connections: stock(connections),
             accounts: Mutex::default(),
             started: Instant::now(),
@@ -88,11 +92,18 @@ impl<S: Source> Budget<S> {
             is_hopeless: false.into(),
             rush: 0.into(),
             held: gauge!(name("held_bytes")),
+            held_limit: gauge!(name("held_bytes_limit")),
             evictions: ["false", "true"].map(evictions),
         };
         gauge!(name("connection_limit")).set(connections as f64);
-        gauge!(name("held_bytes_limit")).set(budget.memory.limit as f64);
+        budget.set_aside(0);
         budget.into()
+    }
+
+    fn set_aside(&self, bytes: usize) {
+        let limit = self.all_memory.saturating_sub(bytes) / 16 * limits::COUNTED_SIXTEENTHS;
+        self.memory.limit.store(limit, Relaxed);
+        self.held_limit.set(limit as f64);
     }
 
     /// Counts a new connection, which takes `bytes` for as long as it is open.
@@ -126,11 +137,11 @@ impl<S: Source> Budget<S> {
 
     /// How many connections are open beyond the limit, if it has been reached.
     pub fn connections_over(&self) -> Option<usize> {
-        self.connections.used.load(Relaxed).checked_sub(self.connections.limit)
+        self.connections.used.load(Relaxed).checked_sub(self.connections.limit())
     }
 
     fn is_full(&self) -> bool {
-        self.connections_over().is_some() || self.memory.used.load(Relaxed) >= self.memory.limit
+        self.connections_over().is_some() || self.memory.used.load(Relaxed) >= self.memory.limit()
     }
 
     /// Waits until one more connection fits. False if paid calls hold the room.
@@ -157,8 +168,9 @@ impl<S: Source> Budget<S> {
         self.is_short.notify_one();
     }
 
-    /// Takes room back whenever it runs short. It never returns.
-    pub async fn keep(&self) {
+    /// Takes room back whenever it runs short. It never returns. `tree_bytes` says what the copy of
+    /// the deposit tree takes by now.
+    pub async fn keep(&self, tree_bytes: impl Fn() -> usize) {
         let evictor = async {
             loop {
                 self.is_short.notified().await;
@@ -170,6 +182,7 @@ impl<S: Source> Budget<S> {
         };
         let tidy = async {
             loop {
+                self.set_aside(tree_bytes());
                 sleep(limits::TIDYING_PERIOD).await;
                 self.held.set(self.memory.used.load(Relaxed) as f64);
                 // Those who were too new to be closed may have lingered since.
@@ -187,7 +200,7 @@ impl<S: Source> Budget<S> {
         }
         let accounts: Vec<_> = self.accounts.lock().iter().map(|(_, it)| it.clone()).collect();
         let is_urgent = wanted > 0
-            || self.memory.used.load(Relaxed) >= self.memory.limit
+            || self.memory.used.load(Relaxed) >= self.memory.limit()
             || self.is_exhausted();
         let evictor = Evictor {
             accounts: &accounts,

@@ -8,15 +8,18 @@
 //! |---|---|
 //! | `budget` | The totals, and the search for room |
 //! | `holder` | One connection's or one request's share |
+//! | `tls` | What the buffers of a TLS connection take |
 //! | `victims` | Who gives way first |
 
 mod budget;
 mod holder;
 mod limits;
+mod tls;
 mod victims;
 
 pub use budget::Budget;
 pub use holder::{Holder, Memory, Paying};
+pub use tls::{Records, Tls};
 
 /// What a server remembers of one address. The holders of a source give way as one.
 pub trait Source: Send + Sync + 'static {

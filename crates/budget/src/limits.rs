@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-/// The part of the memory budget that callers may hold. The rest is for the process itself, the
-/// deposit tree, and what the allocator has yet to hand back.
+/// The part of the memory that callers may hold, of what the deposit tree leaves. The rest is for the
+/// process itself, and what the allocator has yet to hand back.
 pub const COUNTED_SIXTEENTHS: usize = 8;
 /// A connection whose unpaid streams outnumber its paid ones by more than this is read in turns, and
 /// begins no more while memory is short.
@@ -28,3 +28,9 @@ pub const MEMORY_POLL: Duration = Duration::from_millis(32);
 pub const CONNECTION_WAIT: Duration = Duration::from_secs(10);
 /// How often the budget looks for room without being asked.
 pub const TIDYING_PERIOD: Duration = Duration::from_millis(250);
+/// What rustls reads at once. It always has a buffer for that, which a connection's own count covers.
+pub const TLS_READ_BYTES: usize = 4 << 10;
+/// The most that it holds of what has come: a handshake message, and a record's text.
+pub const TLS_UNREAD_BYTES: usize = (64 + 16) << 10;
+/// The most that it holds of what the socket has not taken.
+pub const TLS_UNSENT_BYTES: usize = 64 << 10;

@@ -173,8 +173,9 @@ pub async fn run(
     tracing::info!(deployment = %id, "the gateway is listening");
 
     // Running calls may still need room while the gateway drains.
-    let budget = gateway.budget.clone();
-    let _keeper = AbortOnDropHandle::new(tokio::spawn(async move { budget.keep().await }));
+    let kept = gateway.clone();
+    let keeping = async move { kept.budget.keep(|| kept.public.tree_bytes()).await };
+    let _keeper = AbortOnDropHandle::new(tokio::spawn(keeping));
     let following = future::join5(
         future::join(
             gateway.stats.follow(gateway.public.shown.clone()),

@@ -180,11 +180,13 @@ pub const MESSAGE_BYTES: usize = 1024;
 
 /// What a connection is counted as, with its task, its backend's connection and its first
 /// [`UNCOUNTED_BYTES`] of each buffer.
-pub const CONNECTION_BYTES: usize = 12 << 10;
+pub const CONNECTION_BYTES: usize = 20 << 10;
 pub const UNCOUNTED_BYTES: usize = 2 << 10;
-/// What TLS adds, and what it adds until its handshake is over.
-pub const TLS_BYTES: usize = 16 << 10;
+/// What TLS adds beside its buffers, and what it adds until its handshake is over.
+pub const TLS_BYTES: usize = 12 << 10;
 pub const HANDSHAKE_BYTES: usize = 48 << 10;
+/// What it adds to a backend's connection in HTTP/1.1, which also keeps the backend's certificates.
+pub const BACKEND_TLS_BYTES: usize = 16 << 10;
 /// What HTTP/2 adds, and what each of its streams is counted as.
 pub const MULTIPLEXED_BYTES: usize = 768 << 10;
 pub const STREAM_BYTES: usize = 18 << 10;

@@ -101,6 +101,10 @@ impl Public {
         })
     }
 
+    pub fn tree_bytes(&self) -> usize {
+        self.mirror.bytes()
+    }
+
     pub async fn answer(
         &self,
         gateway: &Gateway,

@@ -41,6 +41,8 @@ pub trait Source: Send + Sync + 'static {
 /// The tiles, and the newest `Heads` that they are complete for. Dropping it ends the fetching.
 pub struct Following<Heads> {
     mirror: Arc<RwLock<Mirror>>,
+    /// How many deposits it has room for.
+    room: u64,
     covered: watch::Receiver<Option<Heads>>,
     /// That of the newest tiles, and that of the older ones.
     troubles: Arc<[Trouble; 2]>,
@@ -56,8 +58,8 @@ impl<Heads: Clone + Send + Sync + 'static> Following<Heads> {
         source: impl Source,
         memory: usize,
     ) -> Self {
-        let room = memory as u64 / MEMORY_SHARE / TileId::log_bytes(0, 1);
-        let mirror = Arc::new(RwLock::new(Mirror::new(KEPT_DEPOSITS.min(room))));
+        let room = KEPT_DEPOSITS.min(memory as u64 / MEMORY_SHARE / TileId::log_bytes(0, 1));
+        let mirror = Arc::new(RwLock::new(Mirror::new(room)));
         let (announce, covered) = watch::channel(None);
         let (moved, troubles) = (covered.clone(), Arc::<[Trouble; 2]>::default());
         let fetcher = Fetcher {
@@ -69,13 +71,18 @@ impl<Heads: Clone + Send + Sync + 'static> Following<Heads> {
         let task = tokio::spawn(async move {
             tokio::join!(fetcher.follow(heads, newest, announce), fetcher.fill_in(moved));
         });
-        Self { mirror, covered, troubles, _task: AbortOnDropHandle::new(task) }
+        Self { mirror, room, covered, troubles, _task: AbortOnDropHandle::new(task) }
     }
 
     /// The heads to show to wallets, or `None` before the first. They trail the newest by a fetch,
     /// so that a source which dies leaves no wallet with a root whose tiles nobody has.
     pub fn covered(&self) -> watch::Receiver<Option<Heads>> {
         self.covered.clone()
+    }
+
+    /// What the deposits' tiles take, once all that it has room for are here.
+    pub fn bytes(&self) -> usize {
+        TileId::log_bytes(0, self.mirror.read().size().min(self.room)) as usize
     }
 
     /// `None` for a tile that no head so far has, that is not fetched yet, or that is too old.

@@ -12,7 +12,7 @@ use crate::frame::{self, Code, Frame, LAST_ID};
 use crate::hpack::Decoder;
 use crate::limits::{
     BULK_QUEUE_BYTES, FIELDS_BYTES, FIRST_STREAMS, FIRST_WINDOW, FRAME_BYTES, LONG_SILENCE,
-    QUEUE_BYTES, RECALLED_BYTES, UNFLUSHED_BYTES, WIDEST_WINDOW, WINDOW_CHANGES, WORTH_WRITING,
+    QUEUE_BYTES, RECALLED_BYTES, WIDEST_WINDOW, WINDOW_CHANGES, WORTH_WRITING,
 };
 use crate::splice::{Outlet, Splice};
 use crate::{Error, Fields, Settings};
@@ -216,7 +216,7 @@ impl Connection {
         let unfinished = self.unfinished.as_ref().map_or(0, |(.., block)| block.capacity());
         let table = self.streams.capacity() * size_of::<(u32, Open)>();
         // The driver of a stalled connection does not see its queue fill.
-        let stalled = if self.is_writing { QUEUE_BYTES + UNFLUSHED_BYTES } else { 0 };
+        let stalled = if self.is_writing { QUEUE_BYTES } else { 0 };
         self.unread + self.out.capacity() + stalled + unfinished + table
     }
 

@@ -19,7 +19,7 @@ use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use quietmeter::fetch;
 use quietmeter::local::{Program, Shape};
-use quietmeter_deploy::Memory;
+use quietmeter_deploy::{Memory, Tls};
 use quietmeter_lab::{CHAT, Lane, Terms, Testbed, chat, eventually};
 use quietmeter_protocol::api::{
     PRICES_PATH, PROVING_KEY_PATH, REFUND_HEADER, REFUNDS_PATH, SEALED_PATH, SEALING_KEYS_PATH,
@@ -443,6 +443,69 @@ async fn a_relay_keeps_within_its_memory_however_many_addresses_fill_it() -> Res
         let peak = peak_memory(&mut testbed, "relay-0")?;
         println!("{name}: {} MiB at most", peak / MIB);
         ensure!(peak <= memory.bytes(), "{name}: the relay took {} MiB", peak / MIB);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_tls_holds_for_a_stalled_caller_is_counted() -> Result<()> {
+    const CALLERS: usize = 300;
+    quietmeter::process::raise_file_limit();
+    let (keys, made) = (tempfile::tempdir()?, rcgen::generate_simple_self_signed(["a".into()])?);
+    let tls = Tls { chain: keys.path().join("chain"), key: keys.path().join("key") };
+    std::fs::write(&tls.chain, made.cert.pem())?;
+    std::fs::write(&tls.key, made.signing_key.serialize_pem())?;
+    let mut testbed = common::start(Shape { tls: Some(tls), ..Shape::default() }).await;
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(made.cert.der().clone())?;
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let config = rustls::ClientConfig::builder_with_provider(provider.into());
+    let config = config.with_safe_default_protocol_versions()?;
+    let config = config.with_root_certificates(roots).with_no_client_auth();
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+
+    let half_a_record = [&[23, 3, 3, 64, 0][..], &[0; 16_000]].concat();
+    let (download, greeting) = (get(PROVING_KEY_PATH), frames(0, 0, [].into_iter(), &[]));
+    // With about what each such caller was measured to take.
+    for (role, text, raw, kib) in [
+        ("gateway", download.as_bytes(), &[][..], 100),
+        ("gateway", head(CHAT, 99, None).as_bytes(), &half_a_record, 44),
+        ("relay", &greeting, &half_a_record, 44),
+    ] {
+        let (node, gauge) = (format!("{role}-0"), format!("quietmeter_{role}_held_bytes"));
+        let address = testbed.process(&node).node.address.to_string().parse()?;
+        let held = async || testbed.metric(&node, &gauge).await.map(|it| it as usize);
+        let before = eventually("it shows what it holds", async || Ok(held().await.ok())).await?;
+        let mut callers = Vec::new();
+        for _ in 0..CALLERS {
+            let socket = TcpSocket::new_v4()?;
+            socket.set_recv_buffer_size(4 << 10)?;
+            let mut tls =
+                connector.connect("a".try_into()?, socket.connect(address).await?).await?;
+            tls.write_all(text).await?;
+            tls.get_mut().0.write_all(raw).await?;
+            callers.push(tls);
+        }
+        let least = before + CALLERS * (kib << 10);
+        eventually("all is counted", async || Ok((held().await? >= least).then_some(()))).await?;
+        drop(callers);
+        let most = before + CALLERS * (16 << 10);
+        eventually("it is given back", async || Ok((held().await? < most).then_some(()))).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn callers_may_hold_only_half_of_what_the_deposit_tree_leaves() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let tree = 40 * testbed.head().await?.size as usize;
+    for role in ["gateway", "relay"] {
+        let (node, gauge) = (format!("{role}-0"), format!("quietmeter_{role}_held_bytes_limit"));
+        let half = (quietmeter_gateway::DEFAULT_MEMORY - tree) / 2;
+        let is_half = |limit: f64| (half - 8..=half).contains(&(limit as usize));
+        let shows_it = async || Ok(is_half(testbed.metric(&node, &gauge).await?).then_some(()));
+        eventually("the tree is set aside", shows_it).await?;
     }
     Ok(())
 }

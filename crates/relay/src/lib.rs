@@ -120,8 +120,6 @@ async fn serve(
     let listener = TcpListener::from_std(config.listener)?;
     let shares = Shares::new(config.calls_per_address.get());
     let budget = Budget::new("relay", config.memory, shares.capacity(Resource::Connections));
-    let kept = budget.clone();
-    tokio::spawn(async move { kept.keep().await });
     let relay = Arc::new(Relay {
         cache: Cache::start(gateways.clone(), config.memory),
         gateways,
@@ -131,6 +129,8 @@ async fn serve(
         strain,
         calls: counter!("quietmeter_relay_calls_total"),
     });
+    let kept = relay.clone();
+    tokio::spawn(async move { kept.budget.keep(|| kept.cache.tree_bytes()).await });
     let watching = async {
         shutdown.run_until_cancelled(relay.report(&ready)).await;
         ready.send_replace(false);

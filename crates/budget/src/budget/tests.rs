@@ -16,7 +16,7 @@ thread_local! {
 fn start(connections: usize) -> Arc<Budget> {
     let budget = Budget::new("test", 160 * MIB / limits::COUNTED_SIXTEENTHS * 16, connections);
     let kept = budget.clone();
-    tokio::spawn(async move { kept.keep().await });
+    tokio::spawn(async move { kept.keep(|| 0).await });
     budget
 }
 

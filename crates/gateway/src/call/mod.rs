@@ -200,9 +200,9 @@ async fn clear<'a>(
         reply_headers.push(UNITS_HEADER.into());
     }
     let is_json = body_type == BodyType::Json;
-    let (is_paid, _memory) = (claimed.is_some(), memory);
+    let is_paid = claimed.is_some();
     let mut request =
-        Box::new(Outgoing { head, is_json, body, is_stateful, is_paid, reply_headers, _memory });
+        Box::new(Outgoing { head, is_json, body, is_stateful, is_paid, reply_headers, memory });
     let path = request.head.target.split('?').next().unwrap_or_default();
     if kind == Kind::Free && request.head.method == "GET" && path == models::PATH {
         Box::pin(models::answer(context, &mut request, caller)).await;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
+use quietmeter_budget::{Records, Tls};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{Acceptor, NoServerSessionStorage};
@@ -11,8 +12,8 @@ use rustls::{CipherSuite, NamedGroup, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::http::Socket;
 use crate::load::io_thread;
+use crate::load::source::Source;
 
 /// Clones share one certificate, so [`PublicTls::renew`] reaches a running gateway.
 #[derive(Clone)]
@@ -63,13 +64,12 @@ impl PublicTls {
         &self,
         socket: TcpStream,
         turn: impl Future<Output = std::io::Result<()>>,
-    ) -> std::io::Result<Socket> {
-        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+    ) -> std::io::Result<Tls<Source>> {
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), Records::new(socket)).await?;
         turn.await?;
         io_thread::count_read();
         let config = self.0.load().for_groups(hello.client_hello().named_groups().unwrap_or(&[]));
-        let stream = hello.into_stream(config).await?;
-        Ok(Socket::Right(Box::new(stream.into())))
+        Ok(Tls::new(hello.into_stream(config).await?))
     }
 }
 

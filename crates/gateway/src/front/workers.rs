@@ -192,7 +192,9 @@ impl Place {
         // The poll in between finds this caller's first bytes, which would otherwise wait out the
         // thread's next pause.
         tokio::task::yield_now().await;
-        timeout(limits::HEAD_TIME, tls.accept(socket, turn)).await.ok()?.ok()
+        let mut tls = timeout(limits::HEAD_TIME, tls.accept(socket, turn)).await.ok()?.ok()?;
+        tls.count_in(memory, 0);
+        Some(Socket::Right(tls.into()))
     }
 
     async fn converse(self, mut caller: Connection) {
@@ -270,5 +272,20 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         self.workers.gateway.stats.connections.decrement(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The allocator rounds up by as much as a quarter, and a connection has a buffer beside its task.
+    #[test]
+    fn a_connection_is_counted_as_no_less_than_it_takes() {
+        fn task_bytes<F>(_: impl Fn(Place, std::net::TcpStream, bool) -> F) -> usize {
+            size_of::<F>()
+        }
+        let takes = task_bytes(Place::begin) * 5 / 4 + limits::UNCOUNTED_BYTES;
+        assert!(takes <= limits::CONNECTION_BYTES, "{takes}");
     }
 }

@@ -5,19 +5,21 @@ use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use quietmeter_budget::Tls;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{Handle, Id};
-use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
-pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+use crate::load::source::Source;
+
+pub type Socket = Either<TcpStream, Box<Tls<Source>>>;
 
 /// Has the current runtime watch `socket` from now on. An error changes nothing.
 pub(super) fn move_here(socket: &mut Socket) -> io::Result<()> {
     let socket = match socket {
         Either::Left(socket) => socket,
-        Either::Right(tls) => tls.get_mut().0,
+        Either::Right(tls) => tls.tcp_mut(),
     };
     // TLS lends its socket but does not give it up, so this takes a second descriptor.
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;

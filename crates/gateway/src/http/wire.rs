@@ -18,6 +18,7 @@ use tokio_util::either::Either;
 use super::head::LONG_HEAD;
 use super::{Alarm, Body, Fault, Socket, socket};
 use crate::limits;
+use crate::load::holder::Holder;
 use crate::load::io_thread;
 
 thread_local! {
@@ -48,6 +49,17 @@ impl Wire {
         socket::move_here(&mut self.socket)?;
         self.alarm.move_here();
         Ok(())
+    }
+
+    /// For a backend's connection: TLS is counted against the call that uses it, if any.
+    pub fn count_against(&mut self, call: Option<&Holder>) {
+        match (&mut self.socket, call) {
+            (Either::Right(tls), Some(call)) => {
+                tls.count_in(call.memory(), limits::BACKEND_TLS_BYTES)
+            }
+            (Either::Right(tls), None) => tls.stop_counting(),
+            (Either::Left(_), _) => {}
+        }
     }
 
     /// The socket, and what has been read from it and not consumed.
@@ -262,7 +274,7 @@ impl Wire {
     fn tcp(&self) -> &TcpStream {
         match &self.socket {
             Either::Left(socket) => socket,
-            Either::Right(tls) => tls.get_ref().0,
+            Either::Right(tls) => tls.tcp(),
         }
     }
 

@@ -26,14 +26,14 @@ impl Budget {
     }
 
     /// Takes room back whenever it runs short, and forgets sources that have left. It never returns.
-    pub async fn keep(&self) {
+    pub async fn keep(&self, tree_bytes: impl Fn() -> usize) {
         let forget = async {
             loop {
                 tokio::time::sleep(limits::TIDYING_PERIOD).await;
                 self.sources.forget_gone();
             }
         };
-        tokio::join!(self.shared.keep(), forget);
+        tokio::join!(self.shared.keep(tree_bytes), forget);
     }
 }
 

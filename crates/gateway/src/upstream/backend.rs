@@ -4,6 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use quietmeter_budget::{Records, Tls};
 use quietmeter_meter::dialect::headers::is_a_location;
 use quietmeter_mux::{Client, Fields};
 use quietmeter_protocol::FORWARDED_HEADERS;
@@ -205,9 +206,9 @@ impl Backend {
         let (socket, is_shared) = match &self.tls {
             None => (Socket::Left(socket), self.is_h2c),
             Some((tls, name)) => {
-                let tls = tls.connect(name.clone(), socket).await?;
+                let tls = tls.connect(name.clone(), Records::new(socket)).await?;
                 let is_shared = tls.get_ref().1.alpn_protocol() == Some(b"h2");
-                (Socket::Right(Box::new(tls.into())), is_shared)
+                (Socket::Right(Tls::new(tls).into()), is_shared)
             }
         };
         if !is_shared {

@@ -56,7 +56,7 @@ pub(crate) struct Outgoing {
     pub is_paid: bool,
     /// The headers to keep of its reply, beyond those of every route.
     pub reply_headers: Vec<String>,
-    pub _memory: Memory,
+    pub memory: Memory,
 }
 
 /// A request with a long head needs a connection of its own, whatever its [`Company`].
@@ -180,13 +180,14 @@ impl Kept {
     /// Keeps the connection if both its request and its reply have been read to the end.
     pub fn put(&self, answer: BackendReply) -> BackendHead {
         let (head, Sent { server, line, reuse }) = answer.into_parts();
-        let (Line::Own(wire), true) = (line, head.keep_alive && head.body.is_done()) else {
+        let (Line::Own(mut wire), true) = (line, head.keep_alive && head.body.is_done()) else {
             return head;
         };
         if let (Reuse::Never, _) | (Reuse::AfterSuccess, false) = (reuse, head.is_success()) {
             wire.retire();
             return head;
         }
+        wire.count_against(None);
         let idle = &mut self.servers[server.0.number].lock().idle;
         if idle.len() < limits::POOLED_CONNECTIONS
             && let Ok(descriptor) = self.descriptors.clone().try_acquire_owned()
@@ -215,8 +216,15 @@ impl Link {
     }
 
     /// `None` means that the backend cannot have had the request, which can go elsewhere.
-    pub async fn send(self, request: &Outgoing, tried: &mut Tried) -> Result<Option<Sent>, Fault> {
-        let Outgoing { head, is_json, body, .. } = request;
+    pub async fn send(
+        mut self,
+        request: &Outgoing,
+        tried: &mut Tried,
+    ) -> Result<Option<Sent>, Fault> {
+        let Outgoing { head, is_json, body, memory, .. } = request;
+        if let Way::Own(wire) = &mut self.way {
+            wire.count_against(Some(memory.holder()));
+        }
         self.send_parts(None, head, *is_json, body, tried).await
     }
 
@@ -376,6 +384,36 @@ mod tests {
             socket.set_zero_linger().unwrap();
         });
         assert!(matches!(sent, Ok(Some(_))));
+    }
+
+    #[tokio::test]
+    async fn tls_to_a_backend_is_counted_against_the_call() {
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        let tls = crate::PublicTls::from_pem(&made.cert.pem(), &made.signing_key.serialize_pem());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let backend = Backend::new(&format!("https://{}", listener.local_addr().unwrap()), None);
+        let backend = backend.unwrap().trusting(&made.cert.pem()).unwrap();
+        let pools = Pools::new(vec![BackendPool::new("a", vec![backend])]).unwrap();
+        let server = pools.servers().next().unwrap();
+        let (connection, _served) = tokio::join!(server.backend.connect(), async {
+            tls.unwrap().accept(listener.accept().await.unwrap().0, async { Ok(()) }).await
+        });
+        // Callers may hold half of this.
+        let budget = crate::load::budget::Budget::new(2 * limits::BACKEND_TLS_BYTES, 9, 1);
+        let request = Outgoing {
+            head: RequestHead::new("POST", "/", &[]).unwrap(),
+            is_json: false,
+            body: Vec::new(),
+            is_stateful: false,
+            is_paid: true,
+            reply_headers: Vec::new(),
+            memory: budget.connection([127, 0, 0, 1].into(), 0).memory(),
+        };
+        let link = Link::new(server.run(), connection.unwrap());
+        let sent = link.send(&request, &mut Tried::default()).await;
+        assert!(!request.memory.has_room_for(1));
+        drop(sent);
+        assert!(request.memory.has_room_for(1));
     }
 
     #[tokio::test]

@@ -10,6 +10,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quietmeter_budget::{Records, Tls};
 use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{self, Code};
 use quietmeter_transport::Backoff;
@@ -146,7 +147,10 @@ impl Session {
             Some(certificate) => {
                 let mut memory = self.holder.memory();
                 memory.set(limits::HANDSHAKE_BYTES);
-                Box::new(TlsAcceptor::from(certificate()).accept(socket).await?)
+                let accepting = TlsAcceptor::from(certificate()).accept(Records::new(socket));
+                let mut tls = Tls::new(accepting.await?);
+                tls.count_in(memory, 0);
+                Box::new(tls)
             }
             None => Box::new(socket),
         };
