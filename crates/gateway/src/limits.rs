@@ -173,6 +173,8 @@ pub const WIDE_IN_FLIGHT: usize = UNPAID_IN_FLIGHT / 2;
 /// Spends of an ended generation, each second, from one source. Whoever stole its key pays their fees
 /// with forged credit, so nothing else keeps him from filling the store (K3).
 pub const ENDED_SPENDS: u32 = 500;
+/// One that is over that waits for up to this long, and is refused if it would have to wait longer.
+pub const ENDED_SPEND_WAIT: Duration = Duration::from_secs(1);
 /// Requests to the backend on free routes, each second, from one source. All together get twice that.
 pub const FREE_CALLS: u32 = 200;
 /// How much of its message a refusal keeps. It may quote the request.

@@ -334,7 +334,7 @@ async fn pay(
         (Ok(_), Ok(quote)) if is_dearer(&quote, as_quoted) => Refusal::dearer(&quote),
         (Ok(admitted), Ok(quote)) if quote.kind != Kind::Free && quote.price <= claim.reserve => {
             let ration = admitted.is_ended.then_some(&source.ended_spends);
-            if ration.is_some_and(|it| !it.has_room(Instant::now().into_std())) {
+            if ration.is_some() && !source.turn_for_an_ended_spend().await {
                 return Err(Refusal::new(
                     Code::RateLimited,
                     "too many spends of an ended generation",

@@ -1,4 +1,4 @@
-//! Shared limits that refuse at once and never queue.
+//! Shared limits, which keep no queue of their own.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -51,7 +51,9 @@ impl Rate {
     }
 
     pub fn allows(&self, now: Instant) -> bool {
-        self.admit(now, 1)
+        let mut rate = self.0.lock();
+        let burst = Self::BURST - rate.cost(1);
+        rate.admit(now, 1, burst)
     }
 
     /// How long an event must wait for its turn. One that would wait over `longest` takes no turn.
@@ -64,20 +66,15 @@ impl Rate {
         wait.min(longest)
     }
 
-    /// Whether it would allow one more. Several may be told so before any is [counted](Self::count).
-    pub fn has_room(&self, now: Instant) -> bool {
-        self.admit(now, 0)
+    /// How long until it would allow one more. Several may be told so before any is [counted](Self::count).
+    pub fn until_room(&self, now: Instant) -> Duration {
+        let rate = self.0.lock();
+        (rate.backlog(now) + rate.cost(1)).saturating_sub(Self::BURST)
     }
 
     /// Counts an event that has happened, even if that leaves a debt.
     pub fn count(&self, now: Instant) {
         self.0.lock().spend(now, 1);
-    }
-
-    fn admit(&self, now: Instant, events: u64) -> bool {
-        let mut rate = self.0.lock();
-        let burst = Self::BURST - rate.cost(1);
-        rate.admit(now, events, burst)
     }
 }
 
@@ -106,9 +103,9 @@ mod tests {
     #[test]
     fn what_was_let_in_together_is_paid_off_before_any_more() {
         let (rate, start) = (Rate::per_second(10), Instant::now());
-        assert!((0..30).all(|_| rate.has_room(start)));
+        assert!((0..30).all(|_| rate.until_room(start).is_zero()));
         (0..30).for_each(|_| rate.count(start));
-        let room = [2000, 2100].map(|ms| rate.has_room(start + Duration::from_millis(ms)));
-        assert_eq!(room, [false, true]);
+        let waits = [2000, 2100].map(|ms| rate.until_room(start + Duration::from_millis(ms)));
+        assert_eq!(waits.map(|it| it.as_millis()), [100, 0]);
     }
 }

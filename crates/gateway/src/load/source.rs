@@ -68,6 +68,18 @@ impl Source {
         }
     }
 
+    /// Waits for room among its [`Self::ended_spends`]. False if that would take too long.
+    ///
+    /// A refusal would give the room to whoever asks most often. A spend that waits keeps its turn at
+    /// its relay, where each address has only a few, so a thief there gets no more than his share.
+    pub async fn turn_for_an_ended_spend(&self) -> bool {
+        let wait = self.ended_spends.until_room(tokio::time::Instant::now().into_std());
+        if !wait.is_zero() && wait <= limits::ENDED_SPEND_WAIT {
+            tokio::time::sleep(wait).await;
+        }
+        wait <= limits::ENDED_SPEND_WAIT
+    }
+
     /// Whether most of its spends have lately paid nothing, so that the next waits as if unpaid.
     pub fn is_suspect(&self) -> bool {
         self.waste.load(Relaxed) > limits::WASTED_SPENDS
@@ -175,13 +187,27 @@ mod tests {
         assert_eq!(waits.iter().filter(|wait| !wait.is_zero()).count(), limits::HELD_REFUSALS);
     }
 
-    /// An open bug: a relay is one source, and a thief's proofs under an old key are true ones.
-    #[test]
-    #[should_panic(expected = "an honest crossing is refused")]
-    fn a_thief_behind_a_relay_leaves_its_other_users_room_to_cross() {
-        let (relay, now) = (Sources::new(1).of([192, 0, 2, 1].into()), Instant::now());
-        (0..2 * limits::ENDED_SPENDS).for_each(|_| relay.ended_spends.count(now));
-        assert!(relay.ended_spends.has_room(now), "an honest crossing is refused");
+    /// A relay is one source, and a thief's proofs under an old key are true ones.
+    #[tokio::test(start_paused = true)]
+    async fn a_thief_behind_a_relay_leaves_its_other_users_room_to_cross() {
+        const TURNS_AT_THE_RELAY: usize = 64;
+        let (relay, start) =
+            (Sources::new(1).of([192, 0, 2, 1].into()), tokio::time::Instant::now());
+        let spend_for_a_while = async |pause| {
+            let mut outcomes = Vec::new();
+            while start.elapsed().as_secs() < 20 {
+                let has_turn = relay.turn_for_an_ended_spend().await;
+                tokio::time::sleep(std::time::Duration::from_millis(pause)).await;
+                has_turn.then(|| relay.ended_spends.count(tokio::time::Instant::now().into_std()));
+                outcomes.push(has_turn);
+            }
+            outcomes
+        };
+        let thief = join_all((0..4 * TURNS_AT_THE_RELAY).map(|_| spend_for_a_while(5)));
+        let (thief, honest) = tokio::join!(thief, spend_for_a_while(333));
+        assert!(!honest.contains(&false), "an honest crossing is refused");
+        let stolen = thief.concat().into_iter().filter(|it| *it).count();
+        assert!(stolen <= 22 * limits::ENDED_SPENDS as usize, "{stolen}");
     }
 
     #[test]
