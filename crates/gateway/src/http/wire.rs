@@ -82,6 +82,10 @@ impl Wire {
         self.unread.len()
     }
 
+    pub fn unread_bytes(&self) -> &[u8] {
+        &self.unread
+    }
+
     /// Waits for more bytes, and takes no more than a head's worth. Dropping the future loses none.
     pub async fn fill(&mut self, deadline: Instant) -> Result<(), Fault> {
         self.fill_up_to(limits::HEAD_BYTES, deadline).await
@@ -159,19 +163,20 @@ impl Wire {
         poll_fn(|cx| self.poll_write(cx, &mut bytes, &mut deadline, limits::WRITE_TIME)).await
     }
 
-    /// For a backend, which may refuse a request without reading the rest of it. False if the writing
-    /// stopped because what has arrived `is_refusal`.
+    /// For a backend, which may answer before it has read all of a request, and read on only if that
+    /// answer is taken. False if the writing stopped because what has arrived `is_refusal`, or fills `room`.
     pub async fn write_request(
         &mut self,
-        mut bytes: &[u8],
+        bytes: &mut &[u8],
+        room: usize,
         is_refusal: impl Fn(&[u8]) -> bool,
     ) -> Result<bool, Fault> {
         let mut deadline = None;
         poll_fn(|cx| {
-            let written = self.poll_write(cx, &mut bytes, &mut deadline, limits::BACKEND_TIME);
+            let written = self.poll_write(cx, bytes, &mut deadline, limits::BACKEND_TIME);
             if written.is_pending() {
-                _ = self.poll_closed(cx);
-                if is_refusal(&self.unread) {
+                _ = self.poll_closed(cx, room);
+                if self.unread.len() >= room || is_refusal(&self.unread) {
                     return Poll::Ready(Ok(false));
                 }
             }
@@ -206,12 +211,13 @@ impl Wire {
     /// Resolves when the peer closes. What it sends meanwhile is kept for the next request. Behind
     /// more of that than a head's worth, a close shows only when a write fails.
     pub async fn closed(&mut self) {
-        poll_fn(|cx| self.poll_closed(cx)).await
+        poll_fn(|cx| self.poll_closed(cx, limits::HEAD_BYTES)).await
     }
 
-    fn poll_closed(&mut self, cx: &mut Context) -> Poll<()> {
-        while self.unread.len() < limits::HEAD_BYTES {
-            if ready!(self.poll_fill(cx, limits::HEAD_BYTES - self.unread.len())).is_err() {
+    fn poll_closed(&mut self, cx: &mut Context, room: usize) -> Poll<()> {
+        while self.unread.len() < room {
+            if ready!(self.poll_fill(cx, limits::READ_BYTES.min(room - self.unread.len()))).is_err()
+            {
                 return Poll::Ready(());
             }
         }

@@ -1,12 +1,14 @@
 //! One call's way to a backend: a connection of its own in HTTP/1.1, or a stream of a shared one in HTTP/2.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::task::{Context, Poll, Waker, ready};
 
 use quietmeter_mux::{Client, Error, Fields, Stream};
 use quietmeter_protocol::api::UNITS_HEADER;
 use tokio::time::{Instant, timeout};
 
+use super::early::EarlyRoom;
 use crate::http::{Alarm, BackendHead, Body, Fault, Wire, as_headers};
 use crate::limits;
 use crate::load::io_thread;
@@ -20,6 +22,8 @@ pub(super) enum Line {
 pub(super) struct Shared {
     stream: Stream,
     head: Option<Box<Fields>>,
+    /// What came of the body while the request was being sent.
+    early: Vec<u8>,
     alarm: Alarm,
 }
 
@@ -30,23 +34,63 @@ impl Shared {
         client: &Client,
         head: &Fields,
         mut body: &[u8],
+        early: &mut EarlyRoom,
         is_sent: &mut bool,
     ) -> Result<Option<Self>, Fault> {
-        let Ok(mut stream) = client.request(head.iter(), body.is_empty()) else { return Ok(None) };
+        let Ok(stream) = client.request(head.iter(), body.is_empty()) else { return Ok(None) };
+        let mut shared = Self { stream, head: None, early: Vec::new(), alarm: Alarm::new() };
         // A backend that refuses a long body early has still sent a reply that is worth reading.
-        while !body.is_empty() && stream.try_send(&mut body, true, false) == Ok(false) {
-            timeout(limits::BACKEND_TIME, stream.room(body.len()))
-                .await
-                .map_err(|_| Fault::TimedOut)?;
+        while !body.is_empty() && shared.stream.try_send(&mut body, true, false) == Ok(false) {
+            if shared.early.len() >= early.bytes() {
+                early.grow_past(shared.early.len()).await?;
+            }
+            let since = Instant::now();
+            if !poll_fn(|cx| shared.poll_stalled(cx, body.len(), since)).await? {
+                break;
+            }
         }
         *is_sent = true;
         // A refusal comes within a round trip, so the request need not be kept for longer.
-        let head = match timeout(limits::CROSSING_TIME, stream.head()).await {
-            Ok(Err(Error::Refused)) => return Ok(None),
-            Ok(head) => Some(head?.into()),
-            Err(_) => None,
+        if shared.head.is_none() {
+            match timeout(limits::CROSSING_TIME, shared.stream.head()).await {
+                Ok(Err(Error::Refused)) => return Ok(None),
+                Ok(head) => shared.head = Some(head?.into()),
+                Err(_) => {}
+            }
+        }
+        Ok(Some(shared))
+    }
+
+    /// Waits for room to send `unsent` bytes, or for more of an early reply. False if the backend has
+    /// answered, and wants no more.
+    fn poll_stalled(
+        &mut self,
+        cx: &mut Context,
+        unsent: usize,
+        since: Instant,
+    ) -> Poll<Result<bool, Fault>> {
+        if self.head.is_none()
+            && let Poll::Ready(Ok(head)) = pin!(self.stream.head()).poll(cx)
+        {
+            self.head = Some(head.into());
+        }
+        let before = self.early.len();
+        if self.head.is_some() {
+            _ = self.stream.poll_read(cx, &mut self.early);
+        }
+        if self.early.len() > before || pin!(self.stream.room(unsent)).poll(cx).is_ready() {
+            return Poll::Ready(Ok(true));
+        }
+        let is_error = self.head.as_ref().is_some_and(|head| head.status() >= Some(300));
+        let patience = match (is_error, self.stream.is_read()) {
+            (true, true) => return Poll::Ready(Ok(false)),
+            (false, false) => {
+                return self.alarm.poll(cx, since + limits::BACKEND_TIME).map_ok(|()| true);
+            }
+            // A backend may say that it has a job, and then go on reading it.
+            _ => limits::ANSWERED_UPLOAD_TIME,
         };
-        Ok(Some(Self { stream, head, alarm: Alarm::new() }))
+        self.alarm.poll::<()>(cx, since + patience).map(|_| Ok(false))
     }
 
     fn poll_body(
@@ -56,7 +100,10 @@ impl Shared {
         data: &mut Vec<u8>,
     ) -> Poll<Result<(), Fault>> {
         let before = data.len();
-        let is_last = ready!(self.stream.poll_read(cx, data))?;
+        let is_last = match self.early.is_empty() {
+            true => ready!(self.stream.poll_read(cx, data))?,
+            false => (data.extend(std::mem::take(&mut self.early)), self.stream.is_read()).1,
+        };
         io_thread::count_read();
         if let Body::Length(left) = body {
             let too_long = Fault::Malformed("its body is longer than it said");
@@ -133,7 +180,7 @@ impl Line {
 
     /// Whether this is a stream that the backend has not ended.
     pub fn is_open(&self) -> bool {
-        matches!(self, Self::Shared(shared) if !shared.stream.is_read())
+        matches!(self, Self::Shared(shared) if !shared.stream.is_read() || !shared.early.is_empty())
     }
 
     /// After the body: its trailer [`UNITS_HEADER`], which in HTTP/2 may follow a declared length.

@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Backend;
 use super::backend::Connection;
+use super::early::EarlyRoom;
 use super::line::{Line, Shared};
 use super::server::Running;
 use super::{BackendReply, Pool, Pools};
@@ -83,6 +84,7 @@ pub(crate) struct Sent {
     pub(super) server: Running,
     pub(super) line: Line,
     reuse: Reuse,
+    _early: EarlyRoom,
 }
 
 /// When another request may follow one in HTTP/1.1. Nothing on the wire shows whether a backend has
@@ -179,7 +181,7 @@ impl Kept {
 
     /// Keeps the connection if both its request and its reply have been read to the end.
     pub fn put(&self, answer: BackendReply) -> BackendHead {
-        let (head, Sent { server, line, reuse }) = answer.into_parts();
+        let (head, Sent { server, line, reuse, .. }) = answer.into_parts();
         let (Line::Own(mut wire), true) = (line, head.keep_alive && head.body.is_done()) else {
             return head;
         };
@@ -225,7 +227,8 @@ impl Link {
         if let Way::Own(wire) = &mut self.way {
             wire.count_against(Some(memory.holder()));
         }
-        self.send_parts(None, head, *is_json, body, tried).await
+        let early = EarlyRoom::new(Some(memory.holder().memory()));
+        self.send_parts(None, head, *is_json, body, early, tried).await
     }
 
     /// The head is written for `backend`, if that is given, in place of the server's own.
@@ -235,6 +238,7 @@ impl Link {
         head: &RequestHead,
         is_json: bool,
         body: &[u8],
+        mut early: EarlyRoom,
         tried: &mut Tried,
     ) -> Result<Option<Sent>, Fault> {
         let Self { server, way, was_kept } = self;
@@ -244,7 +248,7 @@ impl Link {
             Way::Own(wire) => {
                 let is_last = may_pass_for_a_request(&head.method, body);
                 let head = backend.head(head, is_json, body.len(), is_last);
-                let written = write(wire, head, body).await;
+                let written = write(wire, head, body, &mut early).await;
                 let reuse = |is_whole: bool| match is_whole && !is_last {
                     true => Reuse::after(body, is_json),
                     false => Reuse::Never,
@@ -253,13 +257,13 @@ impl Link {
             }
             Way::Shared(client) => {
                 let head = backend.fields(head, is_json, body.len());
-                Shared::ask(&client, &head, body, &mut tried.is_sent)
+                Shared::ask(&client, &head, body, &mut early, &mut tried.is_sent)
                     .await
                     .map(|it| it.map(|it| (Line::Shared(it), Reuse::Always)))
             }
         };
         match line.inspect_err(|_| server.0.replied(None))? {
-            Some((line, reuse)) => return Ok(Some(Sent { server, line, reuse })),
+            Some((line, reuse)) => return Ok(Some(Sent { server, line, reuse, _early: early })),
             None if was_kept => tried.kept_connection = true,
             None => {
                 server.0.replied(None);
@@ -285,23 +289,48 @@ async fn write(
     mut wire: Wire,
     mut start: Vec<u8>,
     body: &[u8],
+    early: &mut EarlyRoom,
 ) -> Result<Option<(Wire, bool)>, Fault> {
-    let (early, rest) = body.split_at(body.len().min(limits::SMALL_BODY_BYTES));
-    start.extend_from_slice(early);
-    let is_refusal = |arrived: &[u8]| matches!(BackendHead::parse(arrived, &[]), Ok(Some((head, _))) if head.status >= 300);
-    let mut written = wire.write_request(&{ start }, is_refusal).await;
+    let (first, rest) = body.split_at(body.len().min(limits::SMALL_BODY_BYTES));
+    start.extend_from_slice(first);
+    let mut written = write_part(&mut wire, &{ start }, early).await;
     if written == Ok(true) && !rest.is_empty() {
-        written = wire.write_request(rest, is_refusal).await;
+        written = write_part(&mut wire, rest, early).await;
     }
     match written {
         Ok(is_whole) => Ok(Some((wire, is_whole))),
-        Err(Fault::TimedOut) => Err(Fault::TimedOut),
+        Err(fault @ (Fault::TimedOut | Fault::NoRoom | Fault::TooLarge { .. })) => Err(fault),
         // A backend that refuses a long body and closes has still sent a reply that is worth reading.
         Err(_) => {
             _ = wire.fill(Instant::now() + limits::CROSSING_TIME).await;
             Ok((wire.unread() > 0).then_some((wire, false)))
         }
     }
+}
+
+/// False if the backend has refused the request before it took all of this.
+async fn write_part(
+    wire: &mut Wire,
+    mut part: &[u8],
+    early: &mut EarlyRoom,
+) -> Result<bool, Fault> {
+    while !wire.write_request(&mut part, early.bytes(), is_refusal).await? {
+        if is_refusal(wire.unread_bytes()) {
+            return Ok(false);
+        }
+        early.grow_past(wire.unread()).await?;
+    }
+    Ok(true)
+}
+
+fn is_refusal(mut arrived: &[u8]) -> bool {
+    while let Ok(Some((head, length))) = BackendHead::parse(arrived, &[]) {
+        if head.status >= 200 {
+            return head.status >= 300;
+        }
+        arrived = &arrived[length..];
+    }
+    false
 }
 
 impl Sent {
@@ -342,7 +371,7 @@ mod tests {
 
     async fn send(link: Link, body: &[u8]) -> Result<Option<Sent>, Fault> {
         let head = RequestHead::new("POST", "/", &[]).unwrap();
-        link.send_parts(None, &head, false, body, &mut Tried::default()).await
+        link.send_parts(None, &head, false, body, EarlyRoom::new(None), &mut Tried::default()).await
     }
 
     async fn connected() -> (Link, TcpStream) {

@@ -1,6 +1,7 @@
 //! Where calls go: pools of backends, connections to them, and their replies.
 
 mod backend;
+mod early;
 mod habits;
 mod line;
 mod link;

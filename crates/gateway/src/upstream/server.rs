@@ -11,6 +11,7 @@ use rustix::io::Errno;
 use tokio::time::{sleep, timeout};
 
 use super::backend::Connection;
+use super::early::EarlyRoom;
 use super::habits::Habits;
 use super::link::{Link, Tried};
 use super::{Backend, BackendPool};
@@ -175,7 +176,9 @@ impl Server {
         let request = RequestHead::new("GET", path, &[]).map_err(io::Error::other)?;
         let connection = backend.connect().await?;
         let (link, mut tried) = (Link::new(self.run(), connection), Tried::default());
-        let sent = link.send_parts(Some(backend), &request, false, &[], &mut tried).await;
+        let sent = link
+            .send_parts(Some(backend), &request, false, &[], EarlyRoom::new(None), &mut tried)
+            .await;
         let mut sent = sent.and_then(|sent| sent.ok_or(Fault::Closed)).map_err(io::Error::other)?;
         Ok(sent.line.head(&[]).await.map_err(io::Error::other)?.status)
     }

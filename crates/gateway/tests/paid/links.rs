@@ -308,3 +308,57 @@ async fn nothing_follows_the_head_of_a_bodiless_reply_on_a_kept_connection() {
         assert!(head.starts_with(&format!("HTTP/1.1 {status}")), "{head}");
     }
 }
+
+/// More than the sockets or a window hold.
+const LONG_UPLOAD: usize = 24 << 20;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backend_may_answer_an_upload_as_it_reads_it() {
+    let stage = stage("http").await;
+    let call = stage.rig.pay(Call::post("/echo", "a".repeat(LONG_UPLOAD)));
+    let (reply, ()) = tokio::join!(soon(call.to(&stage.gateway)), async {
+        let (mut socket, _) = stage.listener.accept().await.unwrap();
+        read_until(&mut socket, "\r\n\r\n").await;
+        let (reading, mut writing) = socket.split();
+        writing.write_all(ok("text/plain", "").as_bytes()).await.unwrap();
+        soon(tokio::io::copy(&mut reading.take(LONG_UPLOAD as u64), &mut writing)).await.unwrap();
+    });
+    assert!(reply.status == 200 && reply.body == call.body);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_http2_backend_may_answer_an_upload_before_it_has_read_it() {
+    let Stage { rig, gateway, listener } = stage("h2c").await;
+    let (calls, mut arrivals) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let (socket, _) = listener.accept().await.unwrap();
+        let settings = quietmeter_mux::Settings {
+            streams: 9,
+            window: 65_535,
+            idle: Duration::MAX,
+            silence: Duration::from_secs(600),
+            gather: Duration::ZERO,
+        };
+        let accept = |_, stream| _ = calls.send(stream);
+        quietmeter_mux::serve(socket, Vec::new(), settings, std::future::pending(), accept).await
+    });
+    let upload = "a".repeat(LONG_UPLOAD / 8);
+    for (status, reads, echoes) in [(415, false, false), (202, true, false), (200, true, true)] {
+        let call = rig.pay(Call::post("/echo", &*upload));
+        let (reply, _unread) = tokio::join!(soon(call.to(&gateway)), async {
+            let (mut stream, mut piece) = (arrivals.recv().await.unwrap(), Vec::new());
+            stream.send_fields([(":status", status.to_string().as_bytes())], false).unwrap();
+            stream.send(b"early", !echoes).await.unwrap();
+            while reads && soon(stream.read(&mut piece)).await.unwrap() {
+                if echoes {
+                    let is_last = stream.is_read();
+                    soon(stream.send(&std::mem::take(&mut piece), is_last)).await.unwrap();
+                }
+            }
+            assert_eq!(piece.len() == upload.len(), status == 202);
+            stream
+        });
+        let body = format!("early{}", if echoes { &*upload } else { "" });
+        assert!(reply.status == status && reply.body == body, "{status}");
+    }
+}
