@@ -32,6 +32,11 @@ Two tests cover it, and both failed on the code before.
 only ever checked for too little money. It is now checked for too much as well, which is refunded, and named while that fails. Its test failed on the code before.
 That in turn caused `slow-webhook-refunds-twice`, found by the next tester: a slow request held its old figure against an order that another had funded for less. The figure is now read again before any such refund, and a test overtakes a request.
 
+**Two more, found by reading the fix.** `reconcile` never asked the ledger about an order that it had on record as funded. After a restore that forgot deposits, their customers had paid for nothing, and it exited 0.
+It now sends every funded order again, a thousand at a time, which changes nothing where the deposit stands. One that the ledger refuses is named and not refunded, since its credit may have been spent before the restore.
+And 0.3.0's payments carry no note of what was sent, so with both stores restored they were still refunded. They now count as sent whole. If the operator funded such an order's code by hand with the very same amount, the shop keeps that payment.
+Each has a test on a real cluster, and both failed on the code before.
+
 **What lost.** Refunding a payment whose order is unknown pays twice if it had been funded. Reading the status of the new refund misses one that fails days later,
 and Stripe repeats its first answer for a day. Whether `amount_refunded` falls again after a failed refund is not in the SDK's text, so the list of refunds is read.
 Keeping `kept_cents` from ever rising, which guarded against slow requests, was wrong for a dispute that is won.

@@ -89,7 +89,7 @@ def make_app(shop: Shop, webhook_secret: str, site: str | None) -> Flask:
 
 
 def reconcile(shop: Shop) -> bool:
-    """Holds the orders against Stripe's payments. Returns whether nothing is left to see to."""
+    """Holds the orders against Stripe and the ledger. Returns whether nothing is left to see to."""
     failures = []
 
     @contextmanager
@@ -108,6 +108,14 @@ def reconcile(shop: Shop) -> bool:
         for intent_id in shop.unsettled():
             with attempt(f"payment {intent_id}"):
                 shop.settle(intent_id)
+    with attempt("the comparison with the ledger"):
+        for order, result in shop.send_again():
+            if result["status"] == "funded":
+                print(f"order {order.id} was missing from the ledger, and is funded again")
+            else:
+                # Its credit may have been spent before the restore, so no refund is made unasked.
+                print(f"order {order.id} is missing from the ledger, which refuses it: {result['message']}")
+                failures.append(order.id)
     for order in shop.orders.losses():
         print(f"order {order.id} got {order.cents} cents of credit, and {order.kept_cents} remain paid")
     for order in (debts := shop.orders.debts()):

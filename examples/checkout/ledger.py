@@ -28,7 +28,10 @@ class Ledger:
         return self.post("/v1/codes/check", {"code": code})
 
     def deposit(self, deposit: dict[str, Any]) -> Any:
-        return self.post("/v1/deposits", {"deposits": [deposit]})["results"][0]
+        return self.deposit_all([deposit])[0]
+
+    def deposit_all(self, deposits: list[dict[str, Any]]) -> Any:
+        return self.post("/v1/deposits", {"deposits": deposits})["results"]
 
     def post(self, path: str, body: dict[str, Any]) -> Any:
         """Any node takes any request, and sending one twice is safe, so this tries each in turn."""

@@ -122,6 +122,10 @@ class Orders:
     def unfinished(self) -> list[Order]:
         return self.run("SELECT * FROM orders WHERE state NOT IN ('funded', 'returned') AND session NOT NULL")
 
+    def paid_credit(self) -> list[Order]:
+        """Funded orders, but for those whose whole payment has gone back."""
+        return self.run("SELECT * FROM orders WHERE state = 'funded' AND kept_cents IS NOT 0")
+
     def losses(self) -> list[Order]:
         """Credit whose payment was later taken back. A deposit cannot be undone."""
         return self.run("SELECT * FROM orders WHERE state = 'funded' AND kept_cents < cents")

@@ -22,6 +22,7 @@ SENT = "quietmeter_sent"
 # The ends of a dispute that leave the money with the shop.
 DISPUTE_IS_VOID = ("won", "warning_closed")
 REFUND_IS_VOID = ("failed", "canceled")
+DEPOSITS_AT_ONCE = 1000
 
 
 class Refused(Exception):
@@ -93,6 +94,18 @@ class Shop:
             if not order or (order.state, order.cents, order.kept_cents) != in_full or charge.disputed:
                 yield intent.id
 
+    def send_again(self) -> Iterator[tuple[Order, Any]]:
+        """Yields each funded order that a restore has taken from the ledger, and the answer to its repeat."""
+        funded = self.orders.paid_credit()
+        for start in range(0, len(funded), DEPOSITS_AT_ONCE):
+            orders = funded[start : start + DEPOSITS_AT_ONCE]
+            results = self.ledger.deposit_all([order.deposit() for order in orders])
+            for order, result in zip(orders, results, strict=True):
+                if result.get("index", order.position) != order.position:
+                    self.orders.fund(order, order.cents, result["index"])
+                if result["status"] != "already_funded":
+                    yield order, result
+
     def settle(self, intent_id: str) -> Order | None:
         """Takes a payment's order as far as it can go. `None` if the payment is for something else."""
         intent = self.stripe.v1.payment_intents.retrieve(intent_id, {"expand": ["latest_charge"]})
@@ -107,7 +120,9 @@ class Shop:
             return order
         kept = self.note_kept(order, intent_id, charge)
 
-        sent = {int(cents) for cents in metadata.get(SENT, "").split()}
+        # A payment that is older than the seal is older than this note too, and may have been sent whole.
+        noted = metadata.get(SENT, "" if sealed else str(charge.amount_captured))
+        sent = {int(cents) for cents in noted.split()}
         is_less = order.state == "sending" and kept < order.cents
         # A deposit that was sent and not answered may arrive after all.
         may_be_wrong = order.state == "returned" and (kept or order.cents)

@@ -204,6 +204,30 @@ class Payments(Shop):
             self.tool("reconcile")
             self.assertEqual(sorted(self.refunded(intent) for intent, _ in paid), [0, 500][:payments])
 
+    def test_a_payment_from_before_amounts_were_noted_keeps_the_deposit_that_it_made(self):
+        code = self.code()
+        intent, _ = self.pay(self.session(code))
+        del self.stripe.objects[intent]["metadata"]["quietmeter_sealed"]
+        self.ledger.deposit({"code": code, "nano_dollars": 5 * DOLLAR})
+        self.tool("reconcile")
+        self.assertEqual((self.order_of(code).state, self.refunded(intent)), ("funded", 0))
+
+    def test_a_funded_order_that_the_ledger_has_lost_is_funded_again_or_named(self):
+        lost, taken, unpaid = (self.code() for _ in range(3))
+        intents = [self.pay(self.session(code))[0] for code in (lost, taken, unpaid)]
+        # As a restore that forgot these deposits leaves them.
+        for code in (lost, taken, unpaid):
+            Orders(self.database).fund(self.order_of(code), 500, 10**6)
+        self.ledger.deposit({"code": taken, "nano_dollars": 20 * DOLLAR})
+        self.stripe.refund(intents[2], 500)
+        report = self.failed_reconcile()
+        self.assertEqual([self.funded(lost), self.funded(unpaid)], [5 * DOLLAR, 0])
+        self.assertEqual(self.order_of(lost).position, self.ledger.check(lost)["index"])
+        self.assertIn(f"order {self.order_of(lost).id} was missing from the ledger", report)
+        self.assertIn(f"order {self.order_of(taken).id} is missing from the ledger", report)
+        self.stripe.refund(intents[1], 500)
+        self.assertNotIn("missing", self.tool("reconcile"))
+
     def test_stripe_keeps_what_was_sent_unless_the_ledger_refused_it(self):
         code = self.code()
         (one, first), (other, second) = map(self.pay, [self.session(code), self.session(code)])
