@@ -37,6 +37,9 @@ It now sends every funded order again, a thousand at a time, which changes nothi
 And 0.3.0's payments carry no note of what was sent, so with both stores restored they were still refunded. They now count as sent whole. If the operator funded such an order's code by hand with the very same amount, the shop keeps that payment.
 Each has a test on a real cluster, and both failed on the code before.
 
+**A test that failed by chance,** once in 48 runs on a busy machine. It killed the whole ledger just after a deposit was confirmed, and `restore` exited 1. Its message was not kept.
+With the gateways frozen over that moment, `restore` refuses, rightly: billing has an index that no head reaches. The test now waits until the wallet sees the deposit.
+
 **What lost.** Refunding a payment whose order is unknown pays twice if it had been funded. Reading the status of the new refund misses one that fails days later,
 and Stripe repeats its first answer for a day. Whether `amount_refunded` falls again after a failed refund is not in the SDK's text, so the list of refunds is read.
 Keeping `kept_cents` from ever rising, which guarded against slow requests, was wrong for a dispute that is won.

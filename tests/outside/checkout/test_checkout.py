@@ -409,6 +409,8 @@ class Faults(Shop):
         self.kill(self.ledgers[0])
         until(lambda: self.deliver(first) == 204)
         self.assertEqual(self.funded(codes[0]), 5 * DOLLAR)
+        # A restore takes its heads from the gateways, and refuses if none has heard of that root.
+        until(lambda: self.stack.ask(*self.wallet, "balance")["balance"] == 5 * DOLLAR)
 
         for node in self.ledgers[1:]:
             self.kill(node)
