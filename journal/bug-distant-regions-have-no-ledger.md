@@ -1,12 +1,25 @@
 # With 1.4 s between all regions, no deposit is funded
 
-**Still open.** Script: `distant-regions-have-no-ledger`. Found by a tester of the core.
+Scripts: `distant-regions-have-no-ledger`, found by a tester of the core, and `distant-regions-refuse-payouts`, found while fixing it.
 
-**How it shows.** All 21 tries at a deposit fail in 50 s, most with "not in touch with a majority". Paid calls go on.
+**How it showed.** All 21 tries at a deposit failed in 50 s, most with "not in touch with a majority". Paid calls went on.
 
-**Cause.** Beside the ledger's own limits, which could follow a measured round trip as they now follow the disk, openraft 0.10 has three that are fixed when it starts.
-A vote waits 750 ms, the shortest election timeout. A read waits for the leader's lease, which is the longest, 1.5 s. Its heartbeats are timed by their interval.
+**Cause.** The ledger's limits on waiting for another node were fixed, and so are two of openraft 0.10's once it has started. A vote waits 750 ms, the shortest election timeout.
+Reads and writes need a majority to have answered something that was sent within the longest, 1.5 s.
 
-**What was considered.** Timers that allow for 2 s would make every failover several times longer, on every cluster, and roots must arrive within 3 s with a ledger node dead.
-Timers from the topology's `round_trips` need a new setting in the ledger's bundle, and do nothing for a delay that nobody declared, as in the script.
-Restarting Raft with longer timers is a rejoin, which needs every member. None of these was built.
+**Fix.** Each node times a question to the others every 0.4 s. When the nearest majority has been 0.6 s away five times in a row, it starts again inside its process, as it does after trouble with its disk,
+with those limits four times as long. It goes back after a longer, random span of short round trips, so that nodes do not all leave together.
+The start is an ordinary one with an ordinary rejoin, so no safety rule changed. A rejoin waits for a silent member, so a node changes its pace only while all answer.
+`status` asks a ledger that says that it serves a second time, with 20 s in place of 3.
+
+**What lost.** Long timers for everybody would slow every failover past the 3 s promised for roots. Timers from the topology's `round_trips` do nothing for a delay that nobody declared.
+Keeping the open disk across the restart would spare the rejoin, but would be a new way to vote without one.
+
+**Wrong guesses.** The first reading gave this up, since a rejoin needs every member, and took heartbeats to be cut off after their interval. openraft only counts such a heartbeat as late, so that interval is unchanged.
+
+**Test.** `links::nodes_that_are_all_far_apart_fund_deposits_and_replace_a_leader` saw no deposit in 120 s without the fix. On real processes, on a busy machine, the first deposit took 18 s at 1.4 s and 47 s at 1.9 s, counted from 10 s after the delay began.
+
+**Cost.** Two and a half small messages a second between each pair of nodes. One restart of each node when the delay begins, and one when it ends. A leader on a slow link now often leaves by that restart before its followers depose it.
+
+**Still open.** With a member down when the delay begins, the others keep their short limits. `withdraw` is refused, since a gateway waits 2 s for the ledger.
+That wait is also on the path of calls whose wallet has a payout to look up, so raising it would slow those in every outage.

@@ -86,7 +86,7 @@ impl Agreement {
 impl Replica {
     /// This node's first mark at `index` or later, once it has one. A snapshot skips some.
     pub async fn mark(&self, index: u64) -> Option<Mark> {
-        self.applied_when(PEER_CALL, |applied| applied.index() >= index).await?;
+        self.applied_when(self.paced(PEER_CALL), |applied| applied.index() >= index).await?;
         let marks = self.agreement.marks.lock();
         marks.get(marks.partition_point(|mark| mark.index < index)).copied()
     }
@@ -104,9 +104,9 @@ impl Replica {
         if index < agreed_below.load(Ordering::SeqCst) {
             return Ok(());
         }
-        let members = self.members();
+        let (members, limit) = (self.members(), self.paced(PEER_CALL));
         let mut answers: FuturesUnordered<_> =
-            members.iter().map(|member| timeout(PEER_CALL, self.compare(member, index))).collect();
+            members.iter().map(|member| timeout(limit, self.compare(member, index))).collect();
         let (mut same, mut others) = (0, Vec::new());
         while let Some(answer) = answers.next().await {
             let Ok(Some((ours, theirs))) = answer else { continue };

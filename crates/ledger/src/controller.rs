@@ -53,7 +53,10 @@ pub async fn liveness(
         }
     }
     let heard = node.heard.0.lock();
-    let silence = |name| heard.get(name).map_or(at_most, |at| at.elapsed().min(at_most));
+    // Far members' news is old when it arrives.
+    let delay = replica.paced(SILENCE) - SILENCE;
+    let age = |at: &Instant| at.elapsed().saturating_sub(delay).min(at_most);
+    let silence = |name| heard.get(name).map_or(at_most, age);
     Liveness {
         silent: map.nodes().map(|(id, store)| (id, silence(&store.spec.name))).collect(),
         replace_after: node.config.replace_after,
@@ -70,7 +73,7 @@ pub async fn control(node: &Node, replica: &Replica) {
     loop {
         tokio::time::sleep(CONTROL_EVERY).await;
         let leading = replica.raft.is_leader() && replica.was_current_within(SILENCE);
-        if !leading || last_round.elapsed() > SILENCE {
+        if !leading || last_round.elapsed() > replica.paced(SILENCE) {
             listening_since = Instant::now();
         }
         last_round = Instant::now();

@@ -27,7 +27,7 @@ use crate::state::Change;
 pub struct Doubts {
     has_failed_write: AtomicBool,
     is_overdue: AtomicBool,
-    /// The term whose appends are refused, and since when.
+    /// The term whose appends are refused, and until when.
     shunned: Mutex<Option<(u64, Instant)>>,
 }
 
@@ -37,15 +37,15 @@ impl Doubts {
     }
 
     pub fn shuns(&self, term: u64) -> bool {
-        self.shunned.lock().is_some_and(|(it, since)| it == term && since.elapsed() < SHUN_FOR)
+        self.shunned.lock().is_some_and(|(it, until)| it == term && Instant::now() < until)
     }
 
-    fn shun(&self, term: u64) {
+    fn shun(&self, term: u64, time: Duration) {
         tracing::warn!(
             term,
             "the leader makes no progress: ignoring it, so that another is elected"
         );
-        *self.shunned.lock() = Some((term, Instant::now()));
+        *self.shunned.lock() = Some((term, Instant::now() + time));
     }
 }
 
@@ -60,8 +60,8 @@ impl Replica {
     /// better itself.
     async fn finds_leader_failing(&self, term: u64) -> bool {
         // No tick is ever 0, so this changes nothing.
-        let trial =
-            async || timeout(self.beside_syncs(TRIAL_WRITE), self.propose(Change::Tick(0))).await;
+        let limit = self.paced(self.beside_syncs(TRIAL_WRITE));
+        let trial = async || timeout(limit, self.propose(Change::Tick(0))).await;
         let can_judge = || self.followed_term() == Some(term) && self.disk.sync_time() < SLOW_SYNC;
         can_judge()
             && (self.doubts.is_overdue.load(Ordering::Relaxed)
@@ -73,7 +73,7 @@ impl Replica {
     pub async fn second(&self, term: u64) -> bool {
         let agrees = self.finds_leader_failing(term).await;
         if agrees {
-            self.doubts.shun(term);
+            self.doubts.shun(term, self.paced(SHUN_FOR));
         }
         agrees
     }
@@ -107,7 +107,8 @@ pub async fn watch_progress(node: &Node, replica: &Replica) {
         let root = root.waited(term, needs_root.then_some(state.head().height));
         // The leader goes by its own clock, which may be behind this one.
         let tick = tick.saturating_sub(longest_count(state.tick_ms()));
-        let is_overdue = tick.max(root.saturating_sub(node.config.root_interval)) >= SUSPECT_AFTER;
+        let is_overdue = tick.max(root.saturating_sub(node.config.root_interval))
+            >= replica.paced(SUSPECT_AFTER);
         replica.doubts.is_overdue.store(is_overdue, Ordering::Relaxed);
     }
 }
@@ -128,11 +129,11 @@ pub async fn watch_leader(replica: &Replica) {
             sleep(DEPOSE_PAUSE.start).await;
             continue;
         }
-        if asked.elapsed() > 2 * pause + SHUN_FOR {
+        if asked.elapsed() > 2 * pause + replica.paced(SHUN_FOR) {
             pause = DEPOSE_PAUSE.start;
         }
         if has_majority(replica, term).await {
-            doubts.shun(term);
+            doubts.shun(term, replica.paced(SHUN_FOR));
             // Where every link is slow, no other leader would do better.
             pause = DEPOSE_PAUSE.end.min(2 * pause);
         }

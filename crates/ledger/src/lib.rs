@@ -20,6 +20,7 @@ mod limits;
 mod marks;
 mod members;
 mod node;
+mod pace;
 mod payment;
 mod payouts;
 mod peers;

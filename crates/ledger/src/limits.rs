@@ -8,6 +8,14 @@ pub const MEMBERS: usize = 7;
 /// Raft's timers, in milliseconds. They allow for round trips between continents.
 pub const HEARTBEAT_MS: u64 = 250;
 pub const ELECTION_MS: Range<u64> = 750..1500;
+/// A vote is lost if it takes longer than the shortest election timeout. With a majority nearly that far
+/// away, these timers and the limits on waiting for other nodes are stretched.
+pub const FAR_FROM: Duration = Duration::from_millis(600);
+pub const NEAR_UP_TO: Duration = Duration::from_millis(400);
+pub const FAR_STRETCH: u32 = 4;
+/// Measurements in a row, a [`TOUCH_EVERY`] apart, after which a node changes its pace.
+pub const ROUNDS_TO_FAR: u32 = 5;
+pub const ROUNDS_TO_NEAR: Range<u32> = 25..100;
 /// One call to another ledger node.
 pub const PEER_CALL: Duration = Duration::from_secs(3);
 /// A write is allowed the time of this many of the node's recent syncs besides, since it waits for those

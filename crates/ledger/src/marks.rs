@@ -24,7 +24,7 @@ impl Replica {
     pub async fn write_marks(&self, reports: Vec<MarkReport>) -> Result<Outcome, Failure> {
         let by_node = || reports.iter().map(|report| (report.member.node, *report));
         self.marks.waiting.lock().extend(by_node());
-        let turn = timeout(self.write_limit(), self.marks.turn.lock()).await;
+        let turn = timeout(self.paced(self.write_limit()), self.marks.turn.lock()).await;
         let mut next = turn.map_err(|_| unavailable("too many writes are waiting"))?;
         let state = &self.applied().state;
         if reports.iter().all(|it| it.mark() <= state.added.marks.of(&state.map, it.member.node)) {

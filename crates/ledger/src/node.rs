@@ -1,17 +1,19 @@
 //! A ledger node from its start. It has a [`Replica`] once it has rejoined.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{Peer, Phase};
+use tokio::sync::SetOnce;
 
 use crate::Config;
 use crate::controller::Heard;
 use crate::copy::{Copier, Part};
 use crate::disk::{Applied, Disk};
 use crate::limits::{COPY_CALL, TILE_READS};
+use crate::pace::Pace;
 use crate::peers::{PeerAnswer, Peers, mismatch, unavailable};
 use crate::raft::{MemberId, member_id};
 use crate::replica::Replica;
@@ -29,18 +31,18 @@ pub struct Node {
     /// Held while a founding or a rejoin decides what to write.
     pub joining: tokio::sync::Mutex<()>,
     pub tile_reads: tokio::sync::Semaphore,
-    pub replica: OnceLock<Replica>,
+    pub replica: SetOnce<Replica>,
     /// Says what shows that the whole ledger has lost part of its history.
-    pub rolled_back: tokio::sync::SetOnce<String>,
+    pub rolled_back: SetOnce<String>,
     phase: Mutex<Phase>,
     copier: Copier,
 }
 
 impl Node {
-    pub fn new(config: Config, me: Peer, disk: Disk) -> Self {
+    pub fn new(config: Config, me: Peer, disk: Disk, pace: Pace) -> Self {
         Self {
             id: member_id(&me.name),
-            peers: Peers::new(&config, me).into(),
+            peers: Peers::new(&config, me, pace).into(),
             config,
             disk,
             heard: Heard::default(),
@@ -48,7 +50,7 @@ impl Node {
             vouched: false.into(),
             joining: Default::default(),
             tile_reads: tokio::sync::Semaphore::new(TILE_READS),
-            replica: OnceLock::new(),
+            replica: SetOnce::new(),
             rolled_back: Default::default(),
             phase: Phase::Rejoining("asking the other ledger nodes".into()).into(),
             copier: Copier::default(),

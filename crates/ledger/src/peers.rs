@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use crate::Config;
 use crate::agree::Mark;
 use crate::disk::Applied;
+use crate::pace::Pace;
 use crate::raft::{Entry, LogId, Types, Vote, format_of};
 use crate::rejoin::Holdings;
 use crate::state::{Change, Outcome};
@@ -121,6 +122,7 @@ pub type PeerResponse = Result<PeerAnswer, Failure>;
 pub struct Peers {
     credentials: Credentials,
     me: Peer,
+    pub pace: Pace,
     configured: Vec<Peer>,
     moved: watch::Receiver<Vec<Peer>>,
     /// Set when this node has rejoined.
@@ -129,10 +131,11 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(config: &Config, me: Peer) -> Self {
+    pub fn new(config: &Config, me: Peer, pace: Pace) -> Self {
         Self {
             credentials: config.credentials.clone(),
             me,
+            pace,
             configured: config.peers.clone(),
             moved: config.moved.clone(),
             history: OnceLock::new(),
@@ -144,7 +147,7 @@ impl Peers {
         &self.me
     }
 
-    /// Asks one node. A request that its build cannot read is not sent.
+    /// Asks one node, and stretches `limit` to the pace. A request that its build cannot read is not sent.
     pub async fn call(&self, peer: &Peer, request: PeerRequest, limit: Duration) -> PeerResponse {
         self.call_since(request.format(), peer, request, limit).await
     }
@@ -163,7 +166,7 @@ impl Peers {
         let peer = moved.or_else(|| listed(&self.configured)).unwrap_or_else(|| peer.clone());
         let connect = || Client::new(self.credentials.clone(), peer.clone().into(), PROTOCOL);
         let client = self.clients.lock().entry(peer.clone()).or_insert_with(connect).clone();
-        let call = (self.history.get().copied(), request);
+        let (call, limit) = ((self.history.get().copied(), request), self.pace.allow(limit));
         let response = client.call_since(format, &call, limit).await.map_err(unavailable)?;
         response.ok_or_else(|| unavailable(format!("{} runs an older release", peer.name)))?
     }

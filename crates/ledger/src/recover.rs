@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use crate::disk::{FILE_NAME, Trouble};
 use crate::limits::{REOPEN_AFTER, REOPEN_AGAIN_AFTER, ROOM_BYTES};
+use crate::pace::Pace;
 use crate::run::bind;
 use crate::{Config, serve};
 
@@ -22,12 +23,26 @@ pub enum Setback {
     CannotReopen(String),
     /// The ledger has lost what it once confirmed. Only a restore mends that.
     RolledBack(String),
+    /// The distance to the other members calls for other time limits.
+    Distance(Pace),
 }
 
 /// Returns when the node can start again. The file must have been closed.
 pub async fn recover(config: &Config, setback: &Setback) -> anyhow::Result<()> {
     let trouble = match setback {
         Setback::Trouble(trouble) => trouble,
+        Setback::Distance(pace) => {
+            gauge!("quietmeter_ledger_leader").set(0);
+            match pace {
+                Pace::Far => tracing::warn!(
+                    "the other ledger nodes are far away: starting again with longer time limits"
+                ),
+                Pace::Near => tracing::info!(
+                    "the other ledger nodes are near: starting again with the usual time limits"
+                ),
+            }
+            return Ok(());
+        }
         Setback::RolledBack(cause) => {
             gauge!("quietmeter_ledger_leader").set(0);
             return halt(config, cause.clone(), std::future::pending()).await;

@@ -108,7 +108,7 @@ impl Replica {
             }
         };
         let known = Instant::now();
-        let applied = self.applied_when(PEER_CALL, |applied| applied.last.index() >= Some(index));
+        let applied = self.applied_when(self.paced(PEER_CALL), |it| it.last.index() >= Some(index));
         let applied = applied.await.ok_or_else(|| unavailable("catching up with the leader"))?;
         let mut confirmed = self.confirmed.lock();
         *confirmed = confirmed.max(Some(known));
@@ -137,13 +137,19 @@ impl Replica {
         Ok(())
     }
 
+    /// `limit`, stretched if the other members are far away.
+    pub fn paced(&self, limit: Duration) -> Duration {
+        self.peers.pace.allow(limit)
+    }
+
     pub fn was_current_within(&self, age: Duration) -> bool {
-        self.confirmed.lock().is_some_and(|confirmed| confirmed.elapsed() < age)
+        self.confirmed.lock().is_some_and(|confirmed| confirmed.elapsed() < self.paced(age))
     }
 
     /// On the leader: confirms with a majority that it still leads. No lease, and so no clock, is used.
     pub async fn read_index(&self) -> Result<u64, Failure> {
-        match timeout(PEER_CALL, self.raft.get_read_linearizer(ReadPolicy::ReadIndex)).await {
+        let confirming = self.raft.get_read_linearizer(ReadPolicy::ReadIndex);
+        match timeout(self.paced(PEER_CALL), confirming).await {
             Ok(Ok(confirmed)) => Ok(confirmed.read_log_id().index()),
             _ => Err(unavailable(Phase::CutOff)),
         }
@@ -203,7 +209,7 @@ impl Replica {
             false => self.waiting_changes.try_acquire(),
         };
         let _place = place.map_err(|_| unavailable("too many writes are waiting"))?;
-        match timeout(self.write_limit(), self.raft.client_write(change)).await {
+        match timeout(self.paced(self.write_limit()), self.raft.client_write(change)).await {
             // The receipts are this node's own work, until a majority has done the same.
             Ok(Ok(written)) if moves_money => {
                 self.agree(written.log_id.index).await.map(|()| written.data)
@@ -238,7 +244,7 @@ impl Replica {
         if let Some((heir, _)) = others.max_by_key(|(_, matched)| (*matched, rand::random::<u8>()))
             && self.raft.trigger().transfer_leader(heir).await.is_ok()
         {
-            let wait = self.raft.wait(Some(PEER_CALL / 3));
+            let wait = self.raft.wait(Some(self.paced(PEER_CALL / 3)));
             let _ = wait.metrics(|now| now.current_leader == Some(heir), "handing over").await;
         }
     }

@@ -1,4 +1,4 @@
-//! A node's life: open the disk, rejoin, serve, hand over. Trouble with the disk begins it again.
+//! A node's life: open the disk, rejoin, serve, hand over. Trouble with the disk or a new pace begins it again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::disk::{Applied, Disk, FILE_NAME, Reading, Trouble};
 use crate::node::Node;
+use crate::pace::{self, Pace};
 use crate::recover::{self, Setback, recover};
 use crate::replica::Replica;
 use crate::{
@@ -45,12 +46,15 @@ fn keep_alive(
     builder.worker_threads(config.threads.max(1)).enable_all();
     // Tokio panics if it has no thread left for the disk and cannot start one.
     builder.thread_keep_alive(Duration::MAX);
-    let mut is_first = true;
+    let (mut is_first, mut pace) = (true, Pace::Near);
     loop {
-        let ended = builder.build()?.block_on(live(config.clone(), is_first, ready, stop));
+        let ended = builder.build()?.block_on(live(config.clone(), is_first, pace, ready, stop));
         ready.send_replace(false);
         is_first = false;
         let Some(setback) = ended? else { return Ok(()) };
+        if let Setback::Distance(other) = setback {
+            pace = other;
+        }
         match builder.build()?.block_on(stop.run_until_cancelled(recover(config, &setback))) {
             Some(recovered) => recovered?,
             None => return Ok(()),
@@ -62,10 +66,11 @@ pub async fn bind(address: &str) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
-/// From one start to the shutdown, or to a trouble with the file.
+/// From one start to the shutdown, or to a setback.
 async fn live(
     config: Config,
     is_first: bool,
+    pace: Pace,
     ready: &watch::Sender<bool>,
     stop: &CancellationToken,
 ) -> anyhow::Result<Option<Setback>> {
@@ -93,10 +98,19 @@ async fn live(
     };
     recover::count(None);
     let (alarm, gone) = (disk.alarm.clone(), scrub::until_gone(config.data_dir.join(FILE_NAME)));
-    let node = Arc::new(Node::new(config, me, disk));
+    let node = Arc::new(Node::new(config, me, disk, pace));
+    let outpaced = async {
+        let replica = node.replica.wait().await;
+        let other = pace::until_outdated(replica).await;
+        if other == Pace::Near {
+            replica.hand_over().await;
+        }
+        other
+    };
     tokio::select! {
         trouble = alarm.raised() => Ok(Some(Setback::Trouble(trouble))),
         cause = node.rolled_back.wait() => Ok(Some(Setback::RolledBack(cause.clone()))),
+        other = outpaced => Ok(Some(Setback::Distance(other))),
         trouble = gone => Ok(Some(Setback::Trouble(trouble))),
         ended = work(&node, listener, billing, ready, stop) => match ended {
             Ok(()) => Ok(None),
@@ -138,7 +152,8 @@ async fn work(
 /// Returns only with an error.
 async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<()> {
     let replica = Replica::start(node, rejoin::rejoin(node).await?).await?;
-    let replica = node.replica.get_or_init(|| replica);
+    let _ = node.replica.set(replica);
+    let replica = node.replica.wait().await;
     let duties = async {
         tokio::join!(
             timers::keep_in_touch(node, replica, ready),

@@ -120,7 +120,7 @@ pub async fn keep_keys(node: &Node, replica: &Replica) {
         if !replica.raft.is_leader() || !replica.was_current_within(TOUCH_LASTS) {
             could_not_lead = Instant::now();
         }
-        let may_come_back = could_not_lead.elapsed() < KEYS_RETURNED_WITHIN;
+        let may_come_back = could_not_lead.elapsed() < replica.paced(KEYS_RETURNED_WITHIN);
         let is_noted = |state: &State| state.added.sealing_keys.is_some();
         // Epochs that were cut short must not outrun a key, or wallets would refuse it.
         let epoch = replica.applied().state.head().epoch;

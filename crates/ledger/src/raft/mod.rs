@@ -7,6 +7,7 @@ mod network;
 mod tests;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::type_config::alias;
 use openraft::{EntryPayload, SnapshotPolicy};
@@ -73,10 +74,11 @@ pub async fn start(
     peers: &Arc<Peers>,
     machine: Machine,
 ) -> anyhow::Result<Raft> {
+    let paced = |millis| peers.pace.allow(Duration::from_millis(millis)).as_millis() as u64;
     let config = openraft::Config {
         heartbeat_interval: HEARTBEAT_MS,
-        election_timeout_min: ELECTION_MS.start,
-        election_timeout_max: ELECTION_MS.end,
+        election_timeout_min: paced(ELECTION_MS.start),
+        election_timeout_max: paced(ELECTION_MS.end),
         install_snapshot_timeout: SNAPSHOT_CALL.as_millis() as u64,
         max_payload_entries: ENTRIES_PER_MESSAGE,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(ENTRIES_PER_SNAPSHOT),

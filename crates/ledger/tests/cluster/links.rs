@@ -44,6 +44,26 @@ async fn a_leader_on_a_slow_link_is_replaced() {
 }
 
 #[tokio::test]
+async fn nodes_that_are_all_far_apart_fund_deposits_and_replace_a_leader() {
+    let (mut cluster, line) = (Cluster::founded(3).await, Line::default());
+    for (from, to) in [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)] {
+        let hop = line.to(&cluster.peers[to]).await;
+        cluster.moved[from].send_modify(|moved| moved.push(hop));
+    }
+    let fund = async |cluster: &Cluster, number| {
+        let deposit = async || cluster.operator().deposit(cluster.deposit(number)).await.ok();
+        eventually("a deposit", deposit).await;
+    };
+    fund(&cluster, 0).await;
+    line.set_round_trip(1400);
+    fund(&cluster, 1).await;
+    cluster.all_ready().await;
+    let leader = cluster.leader().await;
+    cluster.stop(leader).await;
+    fund(&cluster, 2).await;
+}
+
+#[tokio::test]
 async fn a_leader_that_publishes_no_root_is_replaced() {
     let mut cluster = Cluster::new(3, DAY_MS);
     (1..3).for_each(|node| cluster.start(node));

@@ -95,6 +95,14 @@ impl Operator {
             Page::of_all(topology),
             ledger.offer_notices(&nothing)
         );
+        // A ledger that serves may only be far away.
+        let serves = phases.iter().any(|(_, phase)| phase.as_ref().is_ok_and(Phase::is_serving));
+        let (reported, chain) = match reported {
+            Err(_) if serves => {
+                tokio::join!(self.ledger.status(), self.ledger.offer_notices(&nothing))
+            }
+            reported => (reported, chain),
+        };
         let mut attention =
             [gateways::concerns(&pages), upkeep::concerns(&pages, self.has_seen_audit_fail())]
                 .concat();
