@@ -22,3 +22,12 @@ were free. A failure with a reason of 140 bytes, or with three heartbeats after 
 
 **Fix.** The walker says how much it cut, and one amount, 1 KiB, now decides all three. Heartbeats and events that repeat the failure count for nothing.
 New cases in three tests of `failures.rs` were seen to fail without it. Work of under 1 KiB that follows an error, with none but an error's names, is free.
+
+## What the real amounts got wrong
+
+Script: `long-error-bills-failed-job`, found by the next tester of the clients. A job that did nothing cost its full price if its error had a trace of over 1 KiB, or if its first event repeated a prompt as long, and it then ended with a `job.failed` that named its model.
+
+**Cause.** With true lengths, any text passed for work, so the last event was taken to be about one part of the job.
+
+**Fix.** A failure's own text is no work, and nor is what stands under four names for the request. The meter keeps no request once it has been sent, so it goes by the names.
+`neither_an_errors_text_nor_a_repeated_request_is_work` was seen to fail without it. A request that is repeated under another name still counts as work.

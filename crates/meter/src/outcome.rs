@@ -6,6 +6,8 @@ use crate::notice::{NOTICE_BYTES, is_bad_state, is_of_an_error, sounds_bad};
 /// The types of event that end a whole job. Any other, such as `upload.completed`, may end a step.
 const LAST_TYPES: [&[u8]; 5] =
     [b"job.completed", b"job.done", b"task.completed", b"task.done", b"transcript.text.done"];
+/// The members under which a job repeats what it was asked for.
+const REQUEST_NAMES: [&[u8]; 4] = [b"input", b"negative_prompt", b"prompt", b"request"];
 /// A number, a date or an id that begins with a digit is no longer than this.
 const FIGURE_BYTES: usize = 40;
 
@@ -111,7 +113,9 @@ impl Outcome {
         let is_figure =
             text.first().is_some_and(u8::is_ascii_digit) && text.len() <= FIGURE_BYTES && !is_item;
         let is_type = matches!(at, b"/type" | b"/object" | b"/event");
-        event.latest = (!is_figure && !is_type, !is_figure && (is_more || first == b"message"));
+        let is_echo = steps().any(|step| REQUEST_NAMES.contains(&step));
+        let is_work = !is_figure && !is_echo && (is_more || first == b"message");
+        event.latest = (!is_figure && !is_type, is_work);
         event.count(text.len());
         event.is_bad |= first == last && is_bad_state(last, text);
         let says_something = !matches!(text, b"" | b"0" | b"false");
@@ -137,15 +141,22 @@ impl Outcome {
 
     fn end_event(&mut self) {
         self.since_error = self.words_since_error();
-        self.work += std::mem::take(&mut self.event).work;
+        let is_failure = self.is_failure();
+        let event = std::mem::take(&mut self.event);
+        self.work += if is_failure { 0 } else { event.work };
     }
 
     /// After real work, an event with more than an error is about one part of the job, which the
     /// caller can arrange to fail.
-    fn words_since_error(&self) -> Option<usize> {
-        let Event { is_error, has_error_member, has_more, is_bad, words, .. } = self.event;
+    fn is_failure(&self) -> bool {
+        let Event { is_error, has_error_member, has_more, .. } = self.event;
         let is_of_the_job = (is_error || self.document == 1) && self.work <= NOTICE_BYTES;
-        if (is_error || has_error_member) && (!has_more || is_of_the_job) {
+        (is_error || has_error_member) && (!has_more || is_of_the_job)
+    }
+
+    fn words_since_error(&self) -> Option<usize> {
+        let Event { has_more, is_bad, words, .. } = self.event;
+        if self.is_failure() {
             return Some(0);
         }
         if !self.event.has_data || self.event.is_ping || (is_bad && !has_more) {

@@ -44,6 +44,22 @@ fn a_job_that_fails_in_its_stream_costs_no_units() {
 }
 
 #[test]
+fn neither_an_errors_text_nor_a_repeated_request_is_work() {
+    let long = "in worker.py, line 7 ".repeat(99);
+    let failed = data(json!({"type": "job.failed", "model": "v1", "status": "failed"}));
+    for first in [
+        data(json!({"type": "error", "message": long})),
+        data(json!({"error": "oom", "message": long})),
+        format!("event: error\ndata: {long}\n\n"),
+        data(json!({"type": "job.created", "prompt": long})),
+        data(json!({"type": "job.created", "job": {"negative_prompt": long}})),
+        data(json!({"type": "job.created", "input": {"text": long}})),
+    ] {
+        assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{first}{failed}")), 0, "{first}");
+    }
+}
+
+#[test]
 fn an_error_in_one_part_does_not_make_the_rest_of_the_work_free() {
     let (text, error) = ("The text of one page.", "event: error\r\ndata: unreadable\r\n\r\n");
     let last = data(json!({"type": "page.failed", "page": 99}));
