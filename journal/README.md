@@ -150,13 +150,15 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`deposit` said "nothing changed" of what it had just done](bug-deposit-says-nothing-changed.md)
 - [With 1.4 s between all regions, no deposit is funded](bug-distant-regions-have-no-ledger.md). Not wholly fixed
 - [A draining relay cut the end off a paid answer](bug-drain-cuts-slow-reader.md)
-- [A wallet that was renewed early lost its unredeemed payout](bug-early-wallet-loses-voucher.md). Not wholly fixed
+- [An unredeemed payout expired, though its wallet was renewed in time](bug-early-renewal-loses-voucher.md). Not wholly fixed
+- [A wallet that was renewed early lost its unredeemed payout](bug-early-wallet-loses-voucher.md)
 - [An emptied wallet never asked about its unredeemed voucher](bug-emptied-wallet-loses-voucher.md)
 - [Exact reserves linked a wallet's calls](bug-exact-reserve-links-calls.md)
 - [A failed job, or one that reported 3 units, cost the whole reserve](bug-failed-job-costs-max-units.md)
 - [One unsigned `paid_out` emptied the balance and linked the next calls](bug-false-paid-out.md)
 - [False proofs from a relay's users got its other users refused](bug-false-proofs-crowd-relay.md)
 - [Fixed waits that a slow link always missed](bug-far-gateway-never-sees-roots.md). Not wholly fixed
+- [A relay that was a second from its gateways never became ready](bug-far-relay-is-never-ready.md)
 - [A healthy ledger refused deposits when over 32 came at once](bug-few-deposits-at-once-refused.md)
 - [A name whose first address was silent was never reached](bug-first-address-silent.md)
 - [With five replicas, shards stayed shut beside a working majority](bug-five-replicas-two-benched-stay-shut.md)
@@ -209,7 +211,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A wallet could go back one root and no more](bug-no-fallback-after-two-roots.md)
 - [A crossing used up a gate that other money needed](bug-old-backup-burns-gate.md)
 - [An old backup counted one payout twice](bug-old-backup-counts-payout-twice.md)
-- [An old backup shows a voided payout as withdrawn](bug-old-backup-shows-voided-payout.md). Not wholly fixed
+- [An old backup showed a voided payout as withdrawn](bug-old-backup-shows-voided-payout.md)
 - [A copy that still runs 0.3.0 destroys a new copy's merge](bug-old-copy-destroys-new-merge.md). Not wholly fixed
 - [An old `wallet` file brought back a relay that was dropped under 0.3.0](bug-old-file-brings-dropped-relay.md)
 - [An old `wallet` file changed or erased the owner's relay or proxy](bug-old-file-drops-chosen-relay.md)
@@ -221,6 +223,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Another API's request was taken for a model's](bug-other-api-taken-for-model.md)
 - [In an outage, calls took minutes to fail](bug-outage-queues-calls.md)
 - [The fixes for slow readers and cut replies lost paused answers, and held streams back](bug-paused-app-loses-answer.md)
+- [An upload hung if its backend answered before it had read all of it](bug-piped-upload-hangs.md)
 - [The guard on redirects missed a kept POST, and stopped honest calls](bug-price-guard-by-kept-post.md)
 - [Prices counted as accepted that nobody had accepted](bug-price-guard-by-later-table.md)
 - [A provider got round the limit on price rises](bug-price-guard-by-other-path.md)
@@ -305,6 +308,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A suspended call kept its lane](bug-suspended-call-blocks-wallet.md)
 - [A call that was suspended in its proof kept its lane](bug-suspended-proof-blocks-wallet.md). Not wholly fixed
 - [A gateway that thawed ran calls that had been refunded](bug-thawed-gateway-runs-cancelled-call.md)
+- [A thief behind a relay could keep its other users from crossing](bug-thief-uses-up-crossings.md)
+- [Stalled TLS callers, and a large tree, took a gateway past its memory](bug-tls-outgrows-its-count.md)
 - [Two copies sent to one gate](bug-two-copies-one-gate.md). Not wholly fixed
 - [Two store nodes on outdated disks let spends run twice](bug-two-old-disks-run-twice.md)
 - [A job with no report: failed and charged, or finished and free](bug-unknown-failure-costs-max-units.md). Not wholly fixed
