@@ -13,10 +13,4 @@ after 5 s, so that one lost packet ends no call. A 502 still counts as life: a g
 
 **Cost.** While a gateway is cut off, a free call in its sectors that takes over 25 s at a back-up is sent a second time.
 
-## Through a relay
-
-**Still open.** `relayed-free-call-hangs-behind-balancer`: a relayed ping is sealed, so a balancer behind the relay cannot tell it from a call, and takes it to a back-up. Giving sealed requests no back-up would fail paid calls
-whenever a gateway is down, and marking pings would tell the relay who has a slow free call. The ping would have to name its call, and the gateway say whether it has that.
-
-**Still open.** `frozen-gateway-holds-free-calls`: a relayed free request that meets a gateway which has just frozen takes over 20 s. To answer within 13 s the wallet would have to ping after a second or two
-and give up after 10 s of silence. Most free calls on a slow line would then send a ping, and a gateway that pauses for 10 s would have its slow free calls run twice. That was not built.
+A relayed ping is sealed, so a balancer still took it to a back-up, until [pings named their call](bug-relayed-free-call-hangs-behind-balancer.md).

@@ -14,5 +14,6 @@ And after 2 s it takes no new calls, so a relay that is cut off still refuses qu
 **Considered and dropped.** An acknowledgement of each call only narrows the window, since it can be stalled too. The relay cannot try a second gateway itself, for it cannot read which reply is the answer.
 
 **Test.** `a_frozen_gateway_loses_new_calls_and_keeps_all_that_it_may_have_begun` replaces a test that demanded the refusal. The script failed before the fix.
+That test left out what becomes of a call that is sent into a freeze, so `calls_that_meet_a_gateway_as_it_freezes_end_with_its_connection_and_are_not_repeated` was added. Both fail if the relay gives calls up once their link is silent.
 
 **Cost.** A call that is sent to a gateway in the first second of its freeze takes 10 s more, where it took 2.

@@ -12,7 +12,7 @@ Script: `slow-free-call-runs-twice`. It was the stated cost of [an earlier fix](
 **Set aside.** A `102 Processing` from the gateway would need no routing, but balancers cannot be relied on to pass it. Asking the store would let unpaid calls write to it.
 
 **Left as it was.** A paid answer whose ticket came in its head does not use the ping. After a detour or a failed connection, its gateway is not that of its sector, and a ping to the wrong one could end a
-paid answer that is only quiet. It still waits for the balancer's limit.
+paid answer that is only quiet. It waited for the balancer's limit until [pings named their call](bug-relayed-free-call-hangs-behind-balancer.md).
 
 **Tests.** `a_slow_free_call_is_sent_once` and `a_free_call_gets_past_a_gateway_that_is_frozen_behind_a_balancer` failed before the fix.
 

@@ -14,6 +14,15 @@ Script: `socks-upload-never-arrives`, found by a model that tested the clients.
 
 **Cost.** Through a proxy, a large request that meets a frozen gateway behind a balancer is offered again after up to 130 s.
 
-**Still open.** A model that tested this found another cost, `proxied-call-waits-for-silent-relay`: a call of 100 kB whose relay falls silent takes 30 s in place of 12, though a second relay is healthy.
-Heeding the relay's pings during the allowance would mend it, and bring this bug back. A ping waits in the proxy behind the upload, so a slow line and a silent relay look the same on that connection.
-A probe on a second connection might tell them apart, but on a full uplink it is late too. It was not built.
+## A silent relay behind the proxy
+
+A model that tested this found another cost, `proxied-call-waits-for-silent-relay`: a call of 100 kB whose relay fell silent took 30 s in place of 12, though a second relay was healthy.
+
+**Cause.** A ping waits in the proxy behind the upload, so a slow line and a silent relay look the same on that connection. Heeding it would have brought the first bug back. A probe on a second connection is late on a full uplink too.
+
+**Fix.** The probe has a control. After 8 s of silence the wallet asks its relay for the sealing key on a new connection, and 4 s later another relay. A full line delays both, and the first has a head start.
+Only if the second is answered, and the first is not within twice that time again, does the allowance end early. The first offer stays open, as ever.
+
+**Test.** `an_upload_behind_a_proxy_passes_a_silent_relay_before_its_connection_is_dead` failed without the fix.
+
+**Cost.** One small request on a new connection for each 8 s in which a hidden upload shows nothing. With one relay, or where only the one connection is dead, the wait is still 30 s.

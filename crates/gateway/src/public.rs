@@ -113,7 +113,7 @@ impl Public {
     ) -> Result<(), Refusal> {
         let unknown = || Refusal::new(Code::UnknownRoute, "a gateway has no such route of its own");
         let prices = || self.prices_v2.of(&gateway.prices.borrow(), |it| it.to_json_v2().into());
-        let (source, mut ticket) = (caller.holder().source().clone(), None);
+        let (source, mut status, mut ticket) = (caller.holder().source().clone(), 200, None);
         let (headers, body) = match request.target.as_str() {
             _ if !matches!(&*request.method, "GET" | "HEAD") => return Err(unknown()),
             api::DEPLOYMENT_PATH => (FRESH_JSON, self.deployment.clone()),
@@ -133,7 +133,12 @@ impl Public {
                 source.unjudged.catch_up().await;
                 (FRESH_BYTES, Bytes::new())
             }
-            api::PING_PATH => (FRESH_BYTES, Bytes::new()),
+            api::PING_PATH => {
+                if request.call.is_some_and(|name| !gateway.running.has(name)) {
+                    status = 204;
+                }
+                (FRESH_BYTES, Bytes::new())
+            }
             api::RELAYS_PATH => (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(unknown)?),
             api::SIGNED_PRICES_PATH => {
                 (FRESH_BYTES, self.signed(gateway.keys.current()?, prices()))
@@ -161,7 +166,7 @@ impl Public {
                 (FRESH_JSON, serde_json::to_vec(&found).expect("it is plain data").into())
             }
         };
-        caller.reply(ReplyHead { status: 200, headers, ticket }, &body).await;
+        caller.reply(ReplyHead { status, headers, ticket }, &body).await;
         Ok(())
     }
 

@@ -35,6 +35,7 @@ pub const SEALED_PATH: &str = "/quietmeter/v1/sealed";
 /// `GET`: answered once the gateway has judged the sealed requests that this address sent before.
 pub const CAUGHT_UP_PATH: &str = "/quietmeter/v1/caught-up";
 /// `GET`: nothing. A balancer takes it to the gateway of its [`SECTOR_HEADER`], and waits for that one.
+/// The status is 204 if its [`CALL_HEADER`] names a call that this gateway does not have, and otherwise 200.
 pub const PING_PATH: &str = "/quietmeter/v1/ping";
 /// `GET`: the signed key that requests are sealed to in this period.
 pub const SEALING_KEYS_PATH: &str = "/quietmeter/v1/sealing-keys";
@@ -110,6 +111,8 @@ pub const OPEN: &str = "open";
 pub const TOKENS_COMMENT: &str = ": quietmeter-tokens ";
 /// Tells a balancer the sector of a request that shows no spend, as a number.
 pub const SECTOR_HEADER: &str = "quietmeter-sector";
+/// The [`CallName`](crate::CallName) of a free call, or of the call that a ping asks about.
+pub const CALL_HEADER: &str = "quietmeter-call";
 /// With the value 1, asks a balancer for any gateway but that of the spend's sector.
 pub const DETOUR_HEADER: &str = "quietmeter-detour";
 /// How the comment line that carries a refund ticket in an event stream begins.

@@ -65,6 +65,12 @@ pub const SILENCE: Duration = Duration::from_secs(10);
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(660);
 /// A connection that has shown no sign of life for this long is dead, and its answers are lost.
 pub const DEAD_TIME: Duration = Duration::from_secs(30);
+/// A free call is sent again after so many pings in a row have not found it, or as many as fit in this
+/// time. Where a sector has no gateway of its own, each ping meets a random one.
+pub const VAIN_PINGS: usize = 16;
+pub const VAIN_PING_TIME: Duration = Duration::from_secs(2);
+/// The gap between the pings that look for an answer's gateway in every sector.
+pub const SEARCH_PACE: Duration = Duration::from_millis(100);
 /// How long relays and gateways give a request to arrive.
 pub const ARRIVAL_TIME: Duration = Duration::from_secs(120);
 /// A spend is not offered a second time before its upload could have ended at so many bytes a second.

@@ -12,6 +12,7 @@ mod payouts;
 mod plain;
 mod refunds;
 mod rounds;
+mod running;
 mod signer;
 mod stream;
 mod verify;
@@ -32,6 +33,7 @@ use forward::{Expected, Forward};
 pub use payouts::Payouts;
 use refunds::Payment;
 pub use refunds::Refunds;
+pub use running::Running;
 use signer::Signer;
 use verify::Offer;
 pub use verify::Verifiers;
@@ -81,6 +83,8 @@ impl Context {
 /// Answers one request.
 pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller) {
     let (Context { gateway, kept, signer, .. }, holder) = (context, &caller.holder().clone());
+    let name = request.head.call.filter(|_| !request.head.target.starts_with(OWN_PATHS));
+    let _listed = name.map(|name| gateway.running.list(name));
     // Boxed, so that an open stream does not carry the state of the phases before it.
     let cleared = match Box::pin(clear(context, request, holder, caller)).await {
         Ok(Some(cleared)) => cleared,

@@ -117,6 +117,8 @@ impl<C: Caller> Forward<'_, C> {
             let Some(charge) = charge else {
                 return Box::pin(self.flow(answer, body, shape, meter, payment)).await;
             };
+            let name = payment.claimed.as_ref().map(|it| it.claim().nullifier.into());
+            let _listed = name.map(|name| self.gateway.running.list(name));
             let ticket = payment.settle_now(charge).await;
             self.begin_open(&mut answer, ticket, Ending::Plain);
             return self.pass_on(answer, body, None).await;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_protocol::Spend;
-use quietmeter_protocol::api::{REFUNDS_PATH, SECTOR_HEADER};
+use quietmeter_protocol::api::{CALL_HEADER, REFUNDS_PATH, SECTOR_HEADER};
 
 use crate::sealed::Arrival;
 use crate::tap::Connection;
@@ -100,6 +100,9 @@ impl Fields {
                 SECTOR_HEADER => {
                     let sector = str::from_utf8(value).ok().and_then(|it| it.parse().ok());
                     self.random("free call's sector", &[sector.expect("it is a small number")]);
+                }
+                CALL_HEADER => {
+                    self.random("free call's name", &hex::decode(value).expect("it is hex"))
                 }
                 "authorization" => self.plain(format!("{kind}: spend"), value.len().to_string()),
                 _ => self.plain(format!("{kind}: {name}"), value),

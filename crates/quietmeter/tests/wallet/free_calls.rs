@@ -19,22 +19,22 @@ fn model() -> Result<Request> {
 
 #[tokio::test]
 async fn a_slow_free_call_is_sent_once() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
-    let (gateway, sent) = (&testbed.gateways()[0], Arc::new(AtomicUsize::new(0)));
-    let hops = [StandIn::to(gateway).await?, StandIn::to(gateway).await?];
-    let wallet = wallet_via(&testbed, "w", &[&hops[0].url, &hops[1].url]).await?;
-    for hop in &hops {
-        let sent = sent.clone();
-        hop.rule(move |request| {
-            if request.uri() != MODEL {
-                return Act::Pass;
-            }
-            sent.fetch_add(1, Relaxed);
-            Act::After(Box::pin(sleep(Duration::from_secs(35))))
-        });
-    }
-    assert_eq!(wallet.call(&model()?).await?.status, 200);
-    assert_eq!(sent.load(Relaxed), 1);
+    let (backend, sent) = (StandIn::to("").await?, Arc::new(AtomicUsize::new(0)));
+    let counted = sent.clone();
+    backend.rule(move |request| {
+        if request.uri() != MODEL {
+            return Act::Reply(200, "{}".into());
+        }
+        counted.fetch_add(1, Relaxed);
+        Act::Late(Duration::from_secs(35), "{}".into())
+    });
+    let testbed = common::start(Shape { backend_url: Some(backend.url), ..Shape::default() }).await;
+    let gateways = testbed.gateways();
+    let direct = wallet_via(&testbed, "direct", &[&gateways[0], &gateways[1]]).await?;
+    let (relayed, model) = (testbed.wallet("relayed", "1").await?, model()?);
+    let answers = tokio::try_join!(direct.call(&model), relayed.call(&model))?;
+    assert_eq!([answers.0.status, answers.1.status], [200; 2]);
+    assert_eq!(sent.load(Relaxed), 2);
     Ok(())
 }
 
@@ -64,5 +64,47 @@ async fn gets_past_a_silent_gateway(for_a_ping: fn() -> Act) -> Result<()> {
         if request.uri() == MODEL { Act::Freeze } else { for_a_ping() }
     });
     assert_eq!(timeout(AT_LAST, wallet.call(&model()?)).await??.status, 200);
+    Ok(())
+}
+
+/// A wallet whose only relay is a stand-in, which passes its sealed requests to one gateway.
+async fn behind_a_relay(testbed: &Testbed) -> Result<(Wallet, StandIn)> {
+    let relay = StandIn::to(&testbed.gateways()[0]).await?;
+    let setup = Setup { relays: vec![relay.url.clone()], ..Setup::new(testbed.gateways()) };
+    Ok((Wallet::init(&testbed.scratch("w"), setup).await?, relay))
+}
+
+/// A balancer cannot tell a sealed ping from a call, and takes it to a back-up.
+#[tokio::test]
+async fn a_relayed_free_call_is_sent_again_when_another_gateway_answers_its_pings() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, relay) = behind_a_relay(&testbed).await?;
+    let mut fault = Some(Act::Freeze);
+    relay.rule(move |request| fault.take_if(|_| request.method() == "POST").unwrap_or(Act::Pass));
+    assert_eq!(timeout(AT_LAST, wallet.call(&model()?)).await??.status, 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_slow_free_call_that_no_ping_finds_is_sent_twice_and_keeps_its_first_answer() -> Result<()>
+{
+    let testbed = common::start(Shape::default()).await;
+    let balancer = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&balancer.url]).await?;
+    let (tries, counted) = tokio::sync::watch::channel(0);
+    balancer.rule(move |request| match request.uri() == MODEL {
+        false => Act::Pass,
+        true => {
+            tries.send_modify(|tries| *tries += 1);
+            let is_first = *tries.borrow() == 1;
+            if is_first {
+                Act::After(Box::pin(sleep(Duration::from_secs(35))))
+            } else {
+                Act::Freeze
+            }
+        }
+    });
+    assert_eq!(timeout(AT_LAST, wallet.call(&model()?)).await??.status, 200);
+    assert_eq!(*counted.borrow(), 2);
     Ok(())
 }

@@ -27,6 +27,8 @@ pub struct Direction {
     pub rate: Mutex<Option<u32>>,
     /// The connection that carries more than so many further bytes breaks.
     pub breaks_after: Mutex<Option<usize>>,
+    /// The whole line stalls once it has carried so many further bytes.
+    pub stalls_after: Mutex<Option<usize>>,
     /// A header whose name is spoilt on the way.
     pub hides: Mutex<Option<&'static str>>,
     turn: tokio::sync::Mutex<()>,
@@ -75,6 +77,10 @@ impl Line {
         self.connections.send_modify(|(_, held)| *held = usize::MAX);
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.connections.borrow().1 == usize::MAX
+    }
+
     pub fn resume(&self) {
         self.connections.send_modify(|(_, held)| *held = 0);
     }
@@ -108,6 +114,9 @@ impl Line {
                 *left = left.saturating_sub(bytes);
                 *left == 0
             };
+            if direction.stalls_after.lock().unwrap().take_if(is_used_up).is_some() {
+                self.stall();
+            }
             let breaks = direction.breaks_after.lock().unwrap().take_if(is_used_up).is_some();
             anyhow::ensure!(!breaks, "the line breaks");
         }

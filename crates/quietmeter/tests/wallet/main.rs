@@ -29,6 +29,7 @@ mod prices;
 mod privacy;
 mod provider;
 mod proxy;
+mod quiet_answers;
 mod relayed;
 mod renewal;
 mod requests;

@@ -121,6 +121,42 @@ async fn an_upload_whose_progress_a_proxy_hides_is_not_begun_again() -> Result<(
     Ok(())
 }
 
+/// A wallet with a proxy and two relays, and the line to each. It has kept a connection to both.
+async fn behind_a_proxy(testbed: &Testbed) -> Result<(Wallet, [Line; 2])> {
+    let relay = &testbed.urls(NodeRole::Relay)[0];
+    let lines = [Line::to(relay)?, Line::to(relay)?];
+    let ports = [&testbed.gateways()[0], &lines[0].url, &lines[1].url].map(|url| port_of(url));
+    let port = move |host: &str| ports[usize::from(host.as_bytes()[0] - b'a')];
+    let socks5 = Some(socks::start(port).await?.0);
+    let relays = vec!["http://b.invalid".into(), "http://c.invalid".into()];
+    let setup = Setup { socks5, relays, ..Setup::new(["http://a.invalid"]) };
+    let wallet = Wallet::init(&testbed.scratch("w"), setup).await?;
+    fund(testbed, &wallet, "1").await?;
+    pay(&wallet, "warm").await?;
+    Ok((wallet, lines))
+}
+
+#[tokio::test]
+async fn an_upload_behind_a_proxy_passes_a_silent_relay_before_its_connection_is_dead() -> Result<()>
+{
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, lines) = behind_a_proxy(&testbed).await?;
+    lines.iter().for_each(|line| *line.up.stalls_after.lock().unwrap() = Some(50_000));
+    let body = "7".repeat(400_000);
+    let second_offer = async {
+        let stalled = async || Ok(lines.iter().position(Line::is_stalled));
+        let silent = eventually("the upload has stalled a line", stalled).await?;
+        *lines[1 - silent].up.stalls_after.lock().unwrap() = None;
+        let began = tokio::time::Instant::now();
+        until_runs(&testbed, "passes", 1).await?;
+        anyhow::Ok(began.elapsed())
+    };
+    let body = format!("[sim mark=passes] {body}");
+    let ((), waited) = tokio::try_join!(echo(&wallet, &body), second_offer)?;
+    assert!(waited < Duration::from_secs(29), "it waited for {waited:?}");
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_dead_line_ends_a_call_that_waits_and_an_answer_that_has_begun() -> Result<()> {
     let testbed = common::start(Shape::default()).await;

@@ -3,11 +3,14 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use h2::Reason;
+use http::StatusCode;
 use quietmeter_relay::Config;
 use quietmeter_testkit::until;
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::rig::{Rig, State, Wallet, outcome, read, soon};
 
@@ -87,6 +90,49 @@ async fn a_frozen_gateway_loses_new_calls_and_keeps_all_that_it_may_have_begun()
     assert_eq!(read(&mut body).await.unwrap(), b"whole");
     held.echo().await;
     assert_eq!(outcome(running).await, (200, "running".into()));
+}
+
+#[tokio::test]
+async fn calls_that_meet_a_gateway_as_it_freezes_end_with_its_connection_and_are_not_repeated() {
+    let (mut rig, wallet) = start().await;
+    rig.gateways[0].state.send_replace(State::Frozen);
+    let (frozen, mut caught) = (Instant::now(), Vec::new());
+    // One call for each of the relay's ticks, of which it needs six.
+    let (passed, arrival) = loop {
+        let reply = wallet.call("/00", "once");
+        match timeout(Duration::from_millis(250), rig.arrivals.recv()).await {
+            Ok(arrival) => break (reply, arrival.unwrap()),
+            Err(_) => caught.push(reply),
+        }
+        assert!(caught.len() < 16, "new calls still go to the frozen gateway");
+    };
+    assert_eq!(arrival.gateway, 1);
+    arrival.echo().await;
+    // On a slow machine, what arrived may be one of the calls before.
+    caught.push(passed);
+    let mut ends = FuturesUnordered::from_iter(caught.into_iter().map(|reply| async move {
+        let reply = timeout(Duration::from_secs(60), reply).await.unwrap().unwrap();
+        (reply.status(), frozen.elapsed(), read(&mut reply.into_body()).await.unwrap())
+    }));
+    let (mut arrived, mut served, mut lost) = (1, 0, 0);
+    loop {
+        tokio::select! {
+            end = ends.next() => match end {
+                None => break,
+                Some((StatusCode::OK, ..)) => served += 1,
+                Some((status, after, refusal)) => {
+                    assert!(after > Duration::from_secs(15), "a call was given up after {after:?}");
+                    assert!(status == 503 && String::from_utf8_lossy(&refusal).contains("may or may not"));
+                    lost += 1;
+                }
+            },
+            Some(arrival) = rig.arrivals.recv() => {
+                arrived += 1;
+                arrival.echo().await;
+            }
+        }
+    }
+    assert!(lost > 0 && arrived == served, "{lost} lost, {arrived} arrived, {served} served");
 }
 
 #[tokio::test]

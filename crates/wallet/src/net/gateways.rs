@@ -10,12 +10,12 @@ use http::header::RETRY_AFTER;
 use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_protocol::api::{
-    Code, ErrorBody, ErrorDetail, PING_PATH, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH,
-    SECTOR_HEADER,
+    CALL_HEADER, Code, ErrorBody, ErrorDetail, PING_PATH, REFUND_HEADER, REFUNDS_PATH,
+    SEALING_KEYS_PATH, SECTOR_HEADER,
 };
 use quietmeter_protocol::{
-    Counterfoil, Deployment, DeploymentId, Epoch, Generation, Nullifier, PaidTo, PayoutClaim,
-    RefundReply, RefundTicket, Sector,
+    CallName, Counterfoil, Deployment, DeploymentId, Epoch, Generation, Nullifier, PaidTo,
+    PayoutClaim, RefundReply, RefundTicket, Sector,
 };
 use quietmeter_seal::{SealingKey, key_period};
 use tokio::time::{sleep, timeout};
@@ -68,6 +68,15 @@ pub(crate) struct Channel<'a> {
 pub(crate) struct Line {
     pub hop: Hop,
     pub pulse: Pulse,
+    /// For a call that was sent to the gateway of its own sector.
+    pub call: Option<Named>,
+}
+
+/// A call as a ping asks about it, with the sector whose gateway should have it.
+#[derive(Clone, Copy)]
+pub(crate) struct Named {
+    pub name: CallName,
+    pub sector: Sector,
 }
 
 impl Channel<'_> {
@@ -83,13 +92,14 @@ impl Channel<'_> {
         Ok(reply)
     }
 
-    /// The same for a request without a spend. Relays and balancers take all those of one `sector` to
+    /// The same for a free call or a ping. Relays and balancers take all those of one sector to
     /// one gateway.
     pub async fn send_in(
         self,
-        sector: Sector,
+        Named { name, sector }: Named,
         mut request: Request<Bytes>,
     ) -> Result<Response<Body>, String> {
+        request.headers_mut().insert(CALL_HEADER, name.to_string().try_into().map_err(describe)?);
         if self.key.is_none() {
             request.headers_mut().insert(SECTOR_HEADER, sector.number().into());
         }
@@ -242,31 +252,39 @@ impl Gateways {
             None => None,
         };
         let connection = self.open(to, bytes + limits::LEAST_SEALED_BYTES).await?;
-        let line = Line { hop: to.clone(), pulse: connection.pulse() };
+        let line = Line { hop: to.clone(), pulse: connection.pulse(), call: None };
         Ok(Channel { gateways: self, line, connection, key })
     }
 
-    /// Ends if `hop` reacts to a new connection, whose request is the same for every wallet (P2).
-    pub async fn probe(&self, hop: &Hop) {
-        let began = Instant::now();
+    /// Whether `hop` replies on a new connection, whose request is the same for every wallet (P2).
+    pub async fn is_reached(&self, hop: &Hop) -> bool {
+        let hop = &hop.afresh();
         let ask =
             async { Ok::<_, Miss>(self.open(hop, 0).await?.send(get(SEALING_KEYS_PATH)?).await?) };
+        ask.await.is_ok()
+    }
+
+    /// Ends if `hop` reacts to a new connection.
+    pub async fn probe(&self, hop: &Hop) {
+        let began = Instant::now();
         // A gateway that is being stopped refuses connections at once, and still finishes its calls.
-        if ask.await.is_err() && began.elapsed() > limits::PONG_HEDGES * hop.hedge {
+        if !self.is_reached(hop).await && began.elapsed() > limits::PONG_HEDGES * hop.hedge {
             std::future::pending().await
         }
     }
 
-    /// Ends unless the gateway that `hop` has for `sector` is silent, or a balancer says that it is.
-    /// Any other reply or refusal will do: a gateway that is being stopped still finishes its calls.
-    pub async fn ping(&self, hop: &Hop, sector: Sector) {
+    /// Whether the gateway that `hop` has for the call's sector may have it. This does not end while
+    /// that is silent, or a balancer says that it is. Only a plain no counts as one: a gateway that is
+    /// being stopped refuses connections and still finishes its calls, and one of 0.3.0 knows no pings.
+    pub async fn ping(&self, hop: &Hop, call: Named) -> bool {
         while let (Ok(channel), Ok(ping)) = (self.connect(hop, 0).await, get(PING_PATH)) {
-            let status = channel.send_in(sector, ping).await.map(|reply| reply.status());
+            let status = channel.send_in(call, ping).await.map(|reply| reply.status());
             if status != Ok(StatusCode::GATEWAY_TIMEOUT) {
-                return;
+                return status != Ok(StatusCode::NO_CONTENT);
             }
-            tokio::time::sleep(limits::SILENCE / 2).await;
+            sleep(limits::SILENCE / 2).await;
         }
+        true
     }
 
     /// A request for a gateway itself, with its whole reply.

@@ -86,7 +86,7 @@ impl Pulse {
     }
 
     /// The connection gets no new streams. Those on it go on, since it may yet recover.
-    pub(super) fn retire(&self) {
+    pub fn retire(&self) {
         self.0.is_retired.store(true, Relaxed);
     }
 
@@ -116,6 +116,16 @@ impl Pulse {
             self.0.ping.notify_one()
         });
         answered
+    }
+
+    /// Ends once nothing has arrived for `time`, nor for as long after a ping.
+    pub async fn is_mute(&self, time: Duration) {
+        loop {
+            self.0.lived.stands_for(time).await;
+            if !self.answers(time).await {
+                return;
+            }
+        }
     }
 
     /// Ends once a relay has sent nothing for a moment, not even the answer to a ping, and retires the

@@ -45,6 +45,12 @@ impl Hop {
         }
     }
 
+    /// The same without the connections that are kept to it.
+    pub fn afresh(&self) -> Self {
+        let pool = |_| Pool::new(self.connector.clone(), self.address.clone());
+        Self { relay: self.relay.as_ref().map(pool), is_hurried: false, ..self.clone() }
+    }
+
     fn hurried(&self) -> Self {
         Self { is_hurried: true, ..self.clone() }
     }

@@ -5,16 +5,15 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
-use futures_util::{StreamExt, stream};
 use http::{HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail};
 use quietmeter_protocol::{Claim, Generation, Money, RefundTicket, Spend, quoted};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::Notify;
 
 use super::answer::{Reply, is_event_stream};
+use super::overdue::Overdue;
 use super::watch::Watch;
 use super::{caps, jobs, settlement};
 use crate::clock::now;
@@ -25,7 +24,9 @@ use crate::error::{Error, Result};
 use crate::history::Remarks;
 use crate::limits;
 use crate::net::Body;
-use crate::net::gateways::{Channel, Found, Sought, refusal_in, retry_after, stranger, ticket_in};
+use crate::net::gateways::{
+    Channel, Found, Named, Sought, refusal_in, retry_after, stranger, ticket_in,
+};
 use crate::net::round::{Miss, persist};
 use crate::net::sealed::Authentic;
 use crate::net::way::Hop;
@@ -154,37 +155,6 @@ impl<'a> Signed<'a> {
                 && state.lanes.begin(&draft, claim, (&path, model, digest), now()))
         };
         home.state.change(begin).await
-    }
-}
-
-/// Offers that are overdue, and stay open while the spend is offered again. Any of them may still be
-/// the one that a gateway accepts, and hanging up on that would throw away a paid answer.
-struct Overdue<'a> {
-    offers: mpsc::UnboundedSender<BoxFuture<'a, Option<Reply>>>,
-    /// Each holds a receiver.
-    open: watch::Sender<()>,
-}
-
-impl<'a> Overdue<'a> {
-    /// The future carries the offers on, and ends with the first answer that any of them brings.
-    fn new() -> (Self, impl Future<Output = Option<Reply>>) {
-        let (offers, mut kept) = mpsc::unbounded_channel();
-        let ended = stream::poll_fn(move |context| kept.poll_recv(context));
-        let mut replies = ended.buffer_unordered(usize::MAX).filter_map(std::future::ready);
-        (Self { offers, open: watch::Sender::new(()) }, async move { replies.next().await })
-    }
-
-    /// Only an answer counts. Whatever else it hears, a later offer hears too.
-    fn keep(&self, offer: impl Future<Output = Result<Said, String>> + Send + 'a) {
-        let open = self.open.subscribe();
-        let _ = self.offers.send(Box::pin(async move {
-            let (said, _open) = (offer.await, open);
-            if let Ok(Said::Reply(reply)) = said { Some(reply) } else { None }
-        }));
-    }
-
-    async fn ended(&self) {
-        self.open.closed().await
     }
 }
 
@@ -383,25 +353,25 @@ impl Courier<'_> {
         channel: Channel<'a>,
         overdue: &Overdue<'a>,
     ) -> Result<Said, Miss> {
-        let is_overdue = Arc::new(Notify::new());
-        let mut offer = Box::pin(self.exchange(channel, is_overdue.clone()));
-        let said = tokio::select! {
-            biased;
-            said = &mut offer => said,
-            () = is_overdue.notified() => {
-                overdue.keep(offer);
-                Err("it has not acted on the spend".into())
-            }
-        };
+        let answer = |said| if let Ok(Said::Reply(reply)) = said { Some(reply) } else { None };
+        let said = overdue.attend(|is_overdue| self.exchange(channel, is_overdue), answer).await;
+        let said = said.unwrap_or_else(|| Err("it has not acted on the spend".into()));
         Ok(said.inspect_err(|_| self.delivery.lock().heard(Heard::Silence, now()))?)
     }
 
-    async fn exchange(&self, channel: Channel<'_>, overdue: Arc<Notify>) -> Result<Said, String> {
+    async fn exchange(
+        &self,
+        mut channel: Channel<'_>,
+        overdue: Arc<Notify>,
+    ) -> Result<Said, String> {
         let (Signed { wallet, spend, sent, .. }, line) = (&self.signed, channel.line.clone());
         let mut request = self.request.lock().to_http(Some(spend));
         let bytes = request.body().len();
         if self.is_due_a_detour(&line.hop) {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
+        } else {
+            let nullifier = spend.claim.nullifier;
+            channel.line.call = Some(Named { name: nullifier.into(), sector: nullifier.sector() });
         }
         // A gateway may refuse a payout that the store has recorded all the same.
         let is_payout = self.signed.draft.purpose == Purpose::Payout;

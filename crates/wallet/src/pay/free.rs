@@ -1,32 +1,57 @@
 //! Requests that have no price.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use http::Response;
 use http::header::CONTENT_TYPE;
 use quietmeter_meter::QuoteError;
-use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code};
+use quietmeter_protocol::{CallName, Sector};
 use serde::de::IgnoredAny;
+use tokio::sync::Notify;
 
 use super::answer::{Answer, Reply, has_media_type};
+use super::overdue::Overdue;
 use super::watch::{FROZEN, Watch};
 use crate::error::Result;
 use crate::ledger::heads;
 use crate::limits;
-use crate::net::gateways::{Channel, refusal_in, stranger};
+use crate::net::Body;
+use crate::net::gateways::{Named, refusal_in, stranger};
 use crate::net::round::Miss;
 use crate::net::sealed::any_sector;
 use crate::net::way::Hop;
 use crate::request::{JSON, Request};
 use crate::wallet::Wallet;
 
-/// A slow request is waited for, and is sent again only once its gateway has failed.
+/// A slow request is waited for, and is sent again only once no gateway seems to have it.
 pub(crate) async fn call(wallet: &Wallet, request: &Request) -> Result<Answer> {
+    let (overdue, late_reply) = Overdue::new();
+    let reply = tokio::select! {
+        biased;
+        reply = try_each(wallet, request, &overdue) => reply?,
+        Some(reply) = late_reply => reply,
+    };
+    Ok(Answer::new(wallet, reply, None).await)
+}
+
+async fn try_each<'a>(
+    wallet: &'a Wallet,
+    request: &'a Request,
+    overdue: &Overdue<'a>,
+) -> Result<Reply> {
     let (mut round, mut sector) = (wallet.home.gateways.shuffled()?, any_sector());
     let mut has_a_spare_try = true;
     while let Some(hop) = round.next() {
-        match ask(wallet, &hop, request, sector).await {
-            Ok(reply) => return Ok(Answer::new(wallet, reply, None).await),
+        let begin = |is_overdue| ask(wallet, hop.clone(), request, sector, is_overdue);
+        // Only one try is doubled. Behind a balancer that ignores sectors, pings may never find any.
+        let outcome = match has_a_spare_try {
+            true => overdue.attend(begin, Result::ok).await,
+            false => Some(begin(Arc::default()).await),
+        };
+        match outcome.unwrap_or_else(|| Err(FROZEN.into())) {
+            Ok(reply) => return Ok(reply),
             Err(miss) => {
                 // A balancer has other gateways behind the same address.
                 let is_frozen = matches!(&miss, Miss::Unreachable(cause) if cause == FROZEN);
@@ -41,18 +66,37 @@ pub(crate) async fn call(wallet: &Wallet, request: &Request) -> Result<Answer> {
     Err(round.error())
 }
 
-async fn ask(wallet: &Wallet, hop: &Hop, request: &Request, sector: Sector) -> Result<Reply, Miss> {
-    let gateways = &wallet.home.gateways;
-    let channel = gateways.connect(hop, request.body.len()).await?;
+async fn ask(
+    wallet: &Wallet,
+    hop: Hop,
+    request: &Request,
+    sector: Sector,
+    overdue: Arc<Notify>,
+) -> Result<Reply, Miss> {
+    let (gateways, call) =
+        (&wallet.home.gateways, Named { name: CallName(rand::random()), sector });
+    let mut channel = gateways.connect(&hop, request.body.len()).await?;
+    channel.line.call = Some(call);
     let line = channel.line.clone();
     let watch = Watch { gateways, line: &line, sent: None };
+    let exchange = async {
+        let begun = tokio::select! {
+            biased;
+            begun = channel.send_in(call, request.to_http(None)) => begun?,
+            cause = watch.free_call(call, &overdue) => return Err(cause.into()),
+        };
+        tokio::select! {
+            biased;
+            reply = read(wallet, &hop, begun) => reply,
+            cause = watch.answer() => Err(cause.into()),
+        }
+    };
     let reply = tokio::select! {
         biased;
-        reply = exchange(wallet, channel, request, sector) => reply?,
+        reply = exchange => reply?,
         () = line.pulse.lost(hop.hedge), if hop.is_hurried => {
             return Err("it has stopped answering".into());
         }
-        cause = watch.free_call(sector) => return Err(cause.into()),
     };
     match refusal_in(&reply.start).filter(|_| !reply.head.headers.contains_key(ANSWER_HEADER)) {
         Some(refusal) if refusal.retryable => return Err(Miss::Refused(refusal, None)),
@@ -63,14 +107,8 @@ async fn ask(wallet: &Wallet, hop: &Hop, request: &Request, sector: Sector) -> R
     Ok(reply)
 }
 
-async fn exchange(
-    wallet: &Wallet,
-    channel: Channel<'_>,
-    request: &Request,
-    sector: Sector,
-) -> Result<Reply, Miss> {
-    let (home, hop) = (&wallet.home, channel.line.hop.clone());
-    let (mut head, body) = channel.send_in(sector, request.to_http(None)).await?.into_parts();
+async fn read(wallet: &Wallet, hop: &Hop, begun: Response<Body>) -> Result<Reply, Miss> {
+    let (home, (mut head, body)) = (&wallet.home, begun.into_parts());
     // Half of a JSON document is of no use, and one that is read whole can be asked for again.
     let reply = if head.status.is_success() && !has_media_type(&head.headers, "application/json") {
         Reply { head, start: Bytes::new(), rest: Some(body) }
@@ -84,7 +122,7 @@ async fn exchange(
     }
     // Nothing shows where this came from. So its sender must show signed heads, which a captive
     // portal cannot. Those may still come from behind a balancer that answered the request itself.
-    heads::shown_by(&home.gateways, &hop, &home.identity.deployment).await?;
+    heads::shown_by(&home.gateways, hop, &home.identity.deployment).await?;
     let is_a_page = has_media_type(headers, "text/html") && !status.is_success();
     let is_json = || serde_json::from_slice::<IgnoredAny>(&reply.start).is_ok();
     if is_a_page || status.is_server_error() && !is_json() {

@@ -11,6 +11,7 @@ pub mod deliver;
 pub mod events;
 pub mod free;
 pub mod jobs;
+mod overdue;
 pub mod patience;
 mod pool;
 pub mod proofs;

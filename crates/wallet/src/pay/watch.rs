@@ -4,8 +4,12 @@
 //! for. So no wait ends by the clock while there is progress. It ends when its connection is dead, or
 //! when the store says that the call is over and nothing more is on its way.
 
+use std::future::{pending, ready};
+use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use quietmeter_protocol::Sector;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -13,10 +17,11 @@ use tokio::time::{Instant, sleep, timeout};
 use super::deliver::Sent;
 use crate::error::Result;
 use crate::limits;
-use crate::net::gateways::{Found, Gateways, Line};
+use crate::net::gateways::{Found, Gateways, Line, Named};
 
-/// Why [`Watch::free_call`] ends if the gateway of its sector is silent.
+/// Why a wait ends if the gateway that should have its call is silent.
 pub(crate) const FROZEN: &str = "its gateway has stopped answering";
+const TOO_LONG: &str = "it has been silent for longer than any gateway waits";
 
 /// The wait for the next bytes of one request's reply.
 #[derive(Clone, Copy)]
@@ -31,7 +36,7 @@ impl Watch<'_> {
     /// For a request of so many `bytes` that is leaving. It tells `overdue` if the spend should have
     /// arrived and has not, and goes on: the look-up may merely have overtaken it.
     pub async fn offer(self, bytes: usize, overdue: &Notify) -> &'static str {
-        let Line { hop, pulse } = self.line;
+        let Line { hop, pulse, .. } = self.line;
         let is_suspect = async {
             // Whatever is in between may take a whole upload at once. A second one would then halve
             // the pace of the first.
@@ -40,7 +45,11 @@ impl Watch<'_> {
                 true => upload(limits::PROXIED_UPLOAD).min(limits::ARRIVAL_TIME),
                 false => Duration::ZERO,
             };
-            sleep(upload(limits::SLOW_UPLOAD).max(unseen)).await;
+            let allowance = upload(limits::SLOW_UPLOAD).max(unseen);
+            if timeout(allowance, self.until_relay_is_down()).await.is_ok() {
+                pulse.retire();
+                return hop.failed();
+            }
             tokio::select! {
                 () = pulse.lost(hop.hedge) => hop.failed(),
                 _ = timeout(limits::ARRIVAL_TIME, pulse.has_uploaded(limits::SILENCE)) => {}
@@ -57,30 +66,130 @@ impl Watch<'_> {
         tokio::select! {
             cause = self.until_dead() => cause,
             cause = async { sleep(limits::SILENCE).await; self.until_over(None).await } => cause,
+            cause = self.until_orphaned() => cause,
         }
     }
 
-    /// For a free request that was sent in `sector`. No store knows of it, and a balancer or a relay
-    /// answers for a frozen gateway, so that very gateway is asked for signs of life.
-    pub async fn free_call(self, sector: Sector) -> &'static str {
-        let Line { hop, pulse } = self.line;
+    /// For a free request that is leaving. No store knows of it, and a balancer or a relay answers for
+    /// a frozen gateway, so the gateway of its sector is asked whether it has the `call`. It tells
+    /// `overdue` if not, and goes on: the pings may have gone another way than the call.
+    pub async fn free_call(self, call: Named, overdue: &Notify) -> &'static str {
+        let pulse = &self.line.pulse;
+        let is_silent = || async {
+            let mut is_silent = pin!(self.until_a_ping_is_lost());
+            if timeout(limits::DEAD_TIME, &mut is_silent).await.is_err() {
+                overdue.notify_one();
+                is_silent.await;
+            }
+        };
         let is_frozen = async {
             loop {
                 sleep(limits::SILENCE).await;
-                let is_overdue = async {
-                    sleep(limits::DEAD_TIME - limits::SILENCE * 3 / 2).await;
-                    pulse.is_drained(limits::SILENCE / 2).await
-                };
-                tokio::select! {
+                let is_found = tokio::select! {
                     biased;
-                    () = Box::pin(self.gateways.ping(hop, sector)) => {}
-                    () = is_overdue => return FROZEN,
+                    is_found = Box::pin(self.is_found(call)) => is_found,
+                    () = is_silent() => return FROZEN,
+                };
+                if !is_found {
+                    // It may be over, with its reply waiting for its turn on the line.
+                    let _ = timeout(limits::SILENCE, pulse.is_drained(limits::SILENCE / 10)).await;
+                    overdue.notify_one();
                 }
             }
         };
         tokio::select! {
-            cause = self.answer() => cause,
+            cause = self.until_dead() => cause,
             cause = is_frozen => cause,
+            () = sleep(limits::LONGEST_SILENCE) => TOO_LONG,
+        }
+    }
+
+    async fn is_found(self, call: Named) -> bool {
+        let began = Instant::now();
+        for _ in 0..limits::VAIN_PINGS {
+            if self.gateways.ping(&self.line.hop, call).await {
+                return true;
+            } else if began.elapsed() > limits::VAIN_PING_TIME {
+                break;
+            }
+        }
+        false
+    }
+
+    /// Ends once a ping that leaves now should have been answered, and is not waiting for its turn.
+    async fn until_a_ping_is_lost(self) {
+        sleep(limits::DEAD_TIME - limits::SILENCE * 3 / 2).await;
+        self.line.pulse.is_drained(limits::SILENCE / 2).await
+    }
+
+    /// For an answer of which the store has nothing to tell. It cannot be asked for again, so it ends
+    /// only if the gateway that should have it is silent, and no other has it. That a gateway lacks it
+    /// shows nothing: one that is being stopped finishes its answers, and others get its pings.
+    async fn until_orphaned(self) -> &'static str {
+        let Some(call) = self.line.call.filter(|_| self.sent.is_none()) else {
+            return pending().await;
+        };
+        let mut asked = call;
+        loop {
+            sleep(limits::SILENCE).await;
+            let may_have_it = tokio::select! {
+                biased;
+                may_have_it = Box::pin(self.gateways.ping(&self.line.hop, asked)) => Some(may_have_it),
+                () = self.until_a_ping_is_lost() => None,
+            };
+            asked = match may_have_it {
+                Some(true) => asked,
+                Some(false) => call,
+                None if let Some(found) = Box::pin(self.search(call)).await => found,
+                None => return FROZEN,
+            };
+        }
+    }
+
+    /// A sector whose gateway may have the call, as after a balancer has taken it to a back-up.
+    async fn search(self, call: Named) -> Option<Named> {
+        let ask = |sector: Sector| async move {
+            sleep(limits::SEARCH_PACE * sector.number() as u32).await;
+            let call = Named { sector, ..call };
+            self.gateways.ping(&self.line.hop, call).await.then_some(call)
+        };
+        let mut found = FuturesUnordered::from_iter(Sector::all().map(ask)).filter_map(ready);
+        let is_over = async {
+            sleep(limits::SEARCH_PACE * Sector::COUNT as u32).await;
+            self.until_a_ping_is_lost().await
+        };
+        tokio::select! {
+            biased;
+            found = found.next() => found,
+            () = is_over => None,
+        }
+    }
+
+    /// For an upload that may be hidden in a proxy, with the connection's pings behind it. It ends once
+    /// the relay is silent on a new connection too, while another relay shows that the line is free.
+    async fn until_relay_is_down(self) {
+        let Line { hop, pulse, .. } = self.line;
+        if !pulse.has_pings() || !hop.connector.has_a_proxy_for(&hop.address) {
+            return pending().await;
+        }
+        let is_overtaken = || async {
+            sleep(limits::PROXIED_HEDGE).await;
+            let others = self.gateways.shuffled().into_iter().flatten();
+            for other in others.filter(|other| other.address != hop.address) {
+                let began = Instant::now();
+                if self.gateways.is_reached(&other).await {
+                    return sleep(2 * began.elapsed()).await;
+                }
+            }
+            pending().await
+        };
+        loop {
+            pulse.is_mute(limits::PROXIED_HEDGE).await;
+            tokio::select! {
+                biased;
+                () = Box::pin(self.gateways.probe(hop)) => {}
+                () = Box::pin(is_overtaken()) => return,
+            }
         }
     }
 
@@ -91,7 +200,7 @@ impl Watch<'_> {
     }
 
     async fn until_dead(self) -> &'static str {
-        let Line { hop, pulse } = self.line;
+        let Line { hop, pulse, .. } = self.line;
         loop {
             pulse.dead(|| Box::pin(self.gateways.probe(hop))).await;
             // A gateway may be too busy for new connections, and still be running this call.
@@ -131,6 +240,6 @@ impl Watch<'_> {
             pause = (2 * pause).min(6 * limits::SILENCE);
             sleep(pause).await;
         }
-        "it has been silent for longer than any gateway waits"
+        TOO_LONG
     }
 }
