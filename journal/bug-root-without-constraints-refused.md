@@ -11,3 +11,8 @@ Found by a model that tested the fixes to the wallet's guards. [One of them](bug
 **Tests.** `only_an_authority_vouches_for_others` has the three new markings.
 
 **Cost.** None.
+
+## The reverse
+
+A model that read this code noticed that `CA:TRUE` still won over a `keyUsage` that lacks `keyCertSign`. `openssl req -x509 -addext keyUsage=digitalSignature` makes such a certificate for a server, whose key could then vouch for any name.
+`openssl verify` refuses what it signs, and now so does `may_sign`. The new case in `only_an_authority_vouches_for_others` failed without that. An authority that was made so must be made again.

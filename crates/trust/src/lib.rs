@@ -39,12 +39,13 @@ impl Trust {
 /// As OpenSSL judges a root. A private one may say so only by its key's usage, and the first version
 /// of X.509 cannot say at all.
 fn may_sign(certificate: &CertificateDer) -> bool {
-    x509_parser::parse_x509_certificate(certificate).is_ok_and(|(_, it)| {
-        let is_for_signing =
-            matches!(it.key_usage(), Ok(Some(usage)) if usage.value.key_cert_sign());
-        it.is_ca()
-            || (is_for_signing && matches!(it.basic_constraints(), Ok(None)))
-            || (it.version() == X509Version::V1 && it.subject() == it.issuer())
+    x509_parser::parse_x509_certificate(certificate).is_ok_and(|(_, it)| match it.key_usage() {
+        Ok(Some(usage)) => {
+            usage.value.key_cert_sign()
+                && (it.is_ca() || matches!(it.basic_constraints(), Ok(None)))
+        }
+        Ok(None) => it.is_ca() || (it.version() == X509Version::V1 && it.subject() == it.issuer()),
+        Err(_) => false,
     })
 }
 
@@ -136,6 +137,8 @@ mod tests {
             (IsCa::ExplicitNoCa, None, false),
             (IsCa::ExplicitNoCa, Some(KeyCertSign), false),
             (authority, None, true),
+            (authority, Some(KeyCertSign), true),
+            (authority, Some(DigitalSignature), false),
         ] {
             let (mut one, key) = (settings("one"), KeyPair::generate().unwrap());
             (one.is_ca, one.key_usages) = (role, Vec::from_iter(usage));
