@@ -18,4 +18,12 @@ A rate that the caller does not name counts as zero, so a route that begins to c
 
 **Cost.** A call that meets a dearer gateway is uploaded twice, and costs one look-up in the store. The wallet then fetches the prices, at most every 10 s, so after a rise that is about one call for each wallet.
 A provider that more than doubles `max_units` needs its users' `prices --accept`. A refusal gains the field `rates`.
-Until the prices are fetched, a JSON-RPC batch is held to twice its accepted price as a whole, and not method by method.
+
+## A rise inside a batch
+
+The model that made this fix reported what it left: until the prices were fetched, a JSON-RPC batch was held to twice its accepted price as a whole. A cheap method's rise by 91 times was paid beside a dear method.
+
+A gateway names only the sum. So the wallet now agrees to a higher one only if it is no more than was accepted, or if the whole difference would be allowed for each method alone. Otherwise it fetches the prices, and judges by those.
+Naming every method in the header was set aside, since a batch may have more than a head can hold.
+
+`no_methods_rise_hides_in_a_batch_before_the_prices_are_fetched` failed without this. The cost is that a mixed batch may get a retryable 503 while a modest rise has reached most gateways and not its relay's copy.

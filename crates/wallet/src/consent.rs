@@ -297,9 +297,26 @@ impl Consent {
         asked: &quoted::Rates<'_>,
     ) -> Result<bool> {
         let (accepted, quote) = (self.accepted(table).await?, request.quote(table)?);
-        let rates = accepted.rates_or_gaps(table, request, &quote).into_iter();
-        let most = rates.map(|rate| most_for(rate.and_then(|it| it.was).unwrap_or_default()));
-        Ok(quoted::are_within(asked, &quote.rates_at(&request.body, most)))
+        let rates = accepted
+            .rates_or_gaps(table, request, &quote)
+            .into_iter()
+            .map(|rate| rate.map(|it| (it.was.unwrap_or_default(), it.now)).unwrap_or_default());
+        let rates = Vec::from_iter(rates);
+        let fits = |amount: &dyn Fn(usize, Money, Money) -> Money| {
+            let amounts = rates.iter().enumerate().map(|(at, (was, now))| amount(at, *was, *now));
+            quoted::are_within(asked, &quote.rates_at(&request.body, amounts))
+        };
+        // A gateway names only the sum of a batch's methods, so all of a rise may be any one method's.
+        let first_method = quote.rates().len();
+        let fits_one_method = |method| {
+            fits(&|at, was, now| {
+                if at < first_method || at == method { most_for(was) } else { now }
+            })
+        };
+        Ok(match rates.len() > first_method {
+            true => fits(&|_, was, _| was) || (first_method..rates.len()).all(fits_one_method),
+            false => fits(&|_, was, _| most_for(was)),
+        })
     }
 
     /// A new route counts as accepted because the owner chose to call it, and a redirect is no choice.

@@ -241,6 +241,21 @@ async fn a_gateway_that_lacks_a_cut_in_prices_is_paid_what_was_accepted() -> Res
 }
 
 #[tokio::test]
+async fn no_methods_rise_hides_in_a_batch_before_the_prices_are_fetched() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let call = |method| serde_json::json!({"jsonrpc": "2.0", "id": 1, "method": method});
+    let batch =
+        Request::post("/rpc", Value::from_iter(["sim_ping", "sim_work"].map(call)).to_string())?;
+    wallet.call(&batch).await?.bytes().await?;
+    reprice(&testbed, ("sim_ping = \"$0.00001\"", "sim_ping = \"$0.00091\""), 910_000).await?;
+    let refused = wallet.call(&batch).await.map(drop);
+    assert!(matches!(refused, Err(Error::PriceRise { .. })), "{refused:?}");
+    assert_eq!(testbed.all_runs().await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn no_rise_hides_in_the_most_units_of_a_call() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let wallet = testbed.wallet("w", "20").await?;
