@@ -22,7 +22,7 @@ a healthy answer. Learning the gateway with one ping as the answer begins: that 
 `an_answer_that_was_paid_first_ends_when_its_gateway_freezes_behind_a_balancer` failed without the fix. `a_quiet_answer_at_a_back_up_is_kept_though_its_sectors_gateway_is_silent` guards the honest neighbour.
 `a_slow_free_call_is_sent_once` used to hold its call in front of the gateway, which now rightly counts as lost. It has a slow backend instead, and covers a relayed wallet too.
 
-**Cost.** A free call has one more header. Behind a balancer that ignores sectors, a free call of over 10 s may run twice. A quiet answer sends a ping every 10 s, and 64 once if its gateway is silent.
+**Cost.** A free call has one more header. Behind a balancer that ignores sectors, a free call of over 5 s may run twice. A quiet answer sends a ping every 10 s, and 64 once if its gateway is silent.
 The search cannot reach a gateway that has no sector, as in a region of over 64.
 
 **Still open.** With both a relay and a balancer, a begun answer whose gateway is cut off still waits 11 minutes. Its pings get a no from a back-up, exactly as when that gateway is being stopped and will finish the answer.

@@ -83,8 +83,8 @@ impl Watch<'_> {
             }
         };
         let is_frozen = async {
+            sleep(limits::SILENCE / 2).await;
             loop {
-                sleep(limits::SILENCE).await;
                 let is_found = tokio::select! {
                     biased;
                     is_found = Box::pin(self.is_found(call)) => is_found,
@@ -95,6 +95,7 @@ impl Watch<'_> {
                     let _ = timeout(limits::SILENCE, pulse.is_drained(limits::SILENCE / 10)).await;
                     overdue.notify_one();
                 }
+                sleep(limits::SILENCE).await;
             }
         };
         tokio::select! {
