@@ -114,11 +114,17 @@ impl Request {
         }
     }
 
-    /// The same for each of a client's tries, though it may write a form with a new boundary each time.
-    /// A download that is resumed differs in its `Range`.
+    /// The same for each of a client's tries, though it may write a form with a new boundary each time,
+    /// or give its JSON-RPC calls new ids. A download that is resumed differs in its `Range`.
     pub(crate) fn likeness(&self, table: &PriceTable, deployment: &DeploymentId) -> Element {
         let mut request = self.with_listed_headers(table);
         request.listed.retain(|(name, it)| !headers::tags_a_request(name.as_str(), it.as_bytes()));
+        let is_sold_as_rpc = self.quote(table).is_ok_and(|it| it.kind == Kind::Paid(Api::JsonRpc));
+        if (is_sold_as_rpc || self.mentions_json_rpc())
+            && let Ok((renumbered, _)) = request.renumbered()
+        {
+            return renumbered.digest(deployment);
+        }
         match Form::is_one(&self.body).then(|| Form::parse(&self.body)) {
             Some(Ok(Form { parts, .. })) => {
                 let (content_type, body) = form::respelled(parts);
@@ -325,6 +331,10 @@ impl Request {
             [one] => Err(Error::UnknownFields(format!("the field {one}"))),
             many => Err(Error::UnknownFields(format!("the fields {}", many.join(", ")))),
         }
+    }
+
+    pub(crate) fn mentions_json_rpc(&self) -> bool {
+        self.body.windows(9).any(|word| word == br#""jsonrpc""#)
     }
 
     /// A JSON-RPC request with its calls numbered from 1, and the ids that they had.

@@ -86,7 +86,7 @@ async fn a_client_that_does_not_number_its_tries_does_not_pay_again() -> Result<
     *line.down.breaks_after.lock().unwrap() = Some(700_000);
     assert!(send(SPEECH, speech("sound")).await.is_err());
     assert_eq!(send(SPEECH, speech("other")).await?.status(), 200);
-    assert_eq!(send(SPEECH, speech("sound")).await?.status(), 410);
+    assert_eq!(send(SPEECH, speech("sound")).await?.status(), 400);
     assert_eq!(testbed.runs("sound").await?, 1);
     // The app has now been told, so it means to pay again.
     assert_eq!(send(SPEECH, speech("sound")).await?.status(), 200);
@@ -118,15 +118,39 @@ async fn a_client_that_repeats_after_a_502_does_not_pay_again() -> Result<()> {
     let long = format!("[sim mark=cut] {}", "7".repeat(3_000_000));
     *line.down.breaks_after.lock().unwrap() = Some(700_000);
     assert!(!echo(&long).await.is_ok_and(|status| status != 502));
-    assert_eq!(echo(&long).await?, 410);
+    assert_eq!(echo(&long).await?, 400);
     assert_eq!(testbed.runs("cut").await?, 1);
 
     stand_in.rule(|it| if it.uri() == "/echo" { Act::LoseReply } else { Act::Pass });
     assert_eq!(echo("[sim mark=lost]").await?, 502);
     stand_in.rule(|_| Act::Pass);
-    assert_eq!(echo("[sim mark=lost]").await?, 410);
+    assert_eq!(echo("[sim mark=lost]").await?, 400);
     assert_eq!(testbed.runs("lost").await?, 1);
     assert_eq!(echo("[sim mark=lost]").await?, 200);
+    Ok(())
+}
+
+/// LangChain sends each try as an SDK's first, and viem gives each a new id.
+#[tokio::test]
+async fn a_repeat_is_known_whatever_its_number_or_its_json_rpc_id() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    let rpc = |id: u32| {
+        format!(r#"{{"jsonrpc":"2.0","id":{id},"method":"sim_work","params":["[sim mark=rpc]"]}}"#)
+    };
+    let asked = chat("[sim mark=chat]");
+    for (mark, path, first, repeat) in
+        [("chat", CHAT, &asked, &asked), ("rpc", "/rpc", &rpc(8), &rpc(9))]
+    {
+        stand_in.rule(move |it| if it.uri() == path { Act::LoseReply } else { Act::Pass });
+        assert_is_final(&as_an_sdk(&url, path, first, 0).await?);
+        stand_in.rule(|_| Act::Pass);
+        assert_eq!(as_an_sdk(&url, path, repeat, 0).await?.status(), 400, "{mark}");
+        assert_eq!(testbed.runs(mark).await?, 1);
+        assert_eq!(as_an_sdk(&url, path, repeat, 0).await?.status(), 200);
+    }
     Ok(())
 }
 
@@ -145,7 +169,7 @@ async fn json_on_a_slow_line_flows_and_is_paid_for_once_if_it_is_cut() -> Result
     // Most of the reply has yet to cross the line.
     *line.down.breaks_after.lock().unwrap() = Some(100_000);
     assert!(app.read_to_end(&mut Vec::new()).await.is_err());
-    assert!(in_http_1_0(&url, "/echo", &long).await?.starts_with(b"HTTP/1.0 410"));
+    assert!(in_http_1_0(&url, "/echo", &long).await?.starts_with(b"HTTP/1.0 400"));
     assert_eq!(testbed.runs("slow").await?, 1);
     Ok(())
 }

@@ -1,13 +1,11 @@
 //! Paid answers that were lost, and the repeats that follow them.
 //!
-//! Once a head has left, the proxy can only drop the connection. Many clients take that for a network error and send
-//! the request again, which would pay again. So the next request that is like it gets the error that
-//! the first could not get. The vendors' SDKs number their tries, which tells a repeat from a new call.
-//! Other clients also repeat after a 502, so theirs is expected after any lost answer.
+//! Many clients send a request again by themselves after a broken connection or a 502, which would
+//! pay again. So the next request that is like it is refused. No header tells a repeat from a new call:
+//! the vendors' SDKs number their tries, but a framework that retries around one sends each as the first.
 
 use std::collections::VecDeque;
 
-use http::HeaderMap;
 use parking_lot::{Mutex, MutexGuard};
 use quietmeter_protocol::Element;
 
@@ -15,36 +13,19 @@ use crate::clock::now;
 use crate::core::{Millis, elapsed};
 use crate::limits;
 
-const TRY_HEADER: &str = "x-stainless-retry-count";
-
-/// One of a client's tries at a request.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Try {
-    /// See [`crate::request::Request::likeness`].
-    pub likeness: Element,
-    pub number: Option<u64>,
-}
-
-impl Try {
-    pub fn number_in(headers: &HeaderMap) -> Option<u64> {
-        headers.get(TRY_HEADER)?.to_str().ok()?.parse().ok()
-    }
-}
-
-/// The tries that are expected to follow a cut, newest first.
+/// The [likeness](crate::request::Request::likeness) of each request that is expected again, newest first.
 #[derive(Default)]
-pub(super) struct Cuts(Mutex<VecDeque<(Millis, Try)>>);
+pub(super) struct Cuts(Mutex<VecDeque<(Millis, Element)>>);
 
 impl Cuts {
-    pub fn note(&self, cut: Try) {
+    pub fn note(&self, likeness: Element) {
         let mut expected = self.expected();
         expected.truncate(limits::RECEIPTS - 1);
-        let number = cut.number.map(|number| number.saturating_add(1));
-        expected.push_front((now(), Try { number, ..cut }));
+        expected.push_front((now(), likeness));
     }
 
     /// True once for each cut. `this` hashes a request, so it is called only if a repeat is expected.
-    pub fn is_repeat(&self, this: impl FnOnce() -> Try) -> bool {
+    pub fn is_repeat(&self, this: impl FnOnce() -> Element) -> bool {
         if self.expected().is_empty() {
             return false;
         }
@@ -53,7 +34,7 @@ impl Cuts {
         found.and_then(|at| expected.remove(at)).is_some()
     }
 
-    fn expected(&self) -> MutexGuard<'_, VecDeque<(Millis, Try)>> {
+    fn expected(&self) -> MutexGuard<'_, VecDeque<(Millis, Element)>> {
         let mut expected = self.0.lock();
         expected.retain(|(at, _)| elapsed(*at, now()) < limits::CUT_MEMORY);
         expected

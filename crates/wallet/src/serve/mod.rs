@@ -26,7 +26,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::cuts::{Cuts, Try};
+use self::cuts::Cuts;
 pub use self::guard::Access;
 use self::guard::{Guard, Peer};
 use self::receipts::Receipts;
@@ -40,6 +40,9 @@ use crate::request::Request;
 use crate::wallet::Wallet;
 
 type Body = UnsyncBoxBody<Bytes, Error>;
+
+/// Where the vendors' SDKs number their tries, from 0.
+const TRY_HEADER: &str = "x-stainless-retry-count";
 
 /// A proxy that is listening, and serves once it is [run](Self::run).
 pub struct Proxy {
@@ -174,13 +177,13 @@ impl Handler {
 
     async fn forward(&self, request: http::Request<Incoming>) -> Result<Response<Body>, Refusal> {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
-        let number = Try::number_in(request.headers());
+        let is_an_sdks_repeat = request.headers().get(TRY_HEADER).is_some_and(|it| it != "0");
         let request = self.read(request).await.map_err(refuse)?;
         let prices = self.wallet.prices.get(Duration::MAX).await.map_err(refuse)?;
         let (id, own) = (self.wallet.home.identity.id, request.clone());
-        let this = move || Try { likeness: own.likeness(&prices, &id), number };
+        let this = move || own.likeness(&prices, &id);
         if self.cuts.is_repeat(&this) {
-            return Err(Refusal::of_a_repeat(number.is_some()));
+            return Err(Refusal::of_a_repeat(is_an_sdks_repeat));
         }
         let refusal = match self.wallet.call(&request).await {
             Ok(answer) => {
@@ -193,11 +196,10 @@ impl Handler {
                     Err(cause) => refuse(cause),
                 }
             }
-            Err(cause) if is_json_rpc(&request) => refuse(cause).for_json_rpc(),
+            Err(cause) if request.mentions_json_rpc() => refuse(cause).for_json_rpc(),
             Err(cause) => refuse(cause),
         };
-        // Only a client that numbers its tries heeds `x-should-retry`.
-        if number.is_none() && refusal.is_of_a_lost_answer() {
+        if refusal.is_of_a_lost_answer() {
             self.cuts.note(this());
         }
         Err(refusal)
@@ -295,10 +297,6 @@ fn as_sold(prices: &PriceTable, method: &Method, target: &str) -> String {
         _ => format!("/v1{target}"),
     };
     [target.to_owned(), other].into_iter().find(is_sold).unwrap_or_else(|| target.to_owned())
-}
-
-fn is_json_rpc(request: &Request) -> bool {
-    request.body.windows(9).any(|word| word == br#""jsonrpc""#)
 }
 
 fn is_websocket(protocol: &HeaderValue) -> bool {

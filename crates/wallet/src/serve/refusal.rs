@@ -25,10 +25,10 @@ impl Refusal {
         Self { status, code: code.into(), message: message.to_owned(), retryable: false }
     }
 
-    /// For a request that repeats one whose answer was lost. A client that does not number its tries
-    /// knows no `x-should-retry` either, and would try once more after any 5xx.
-    pub fn of_a_repeat(is_numbered: bool) -> Self {
-        let status = if is_numbered { StatusCode::BAD_GATEWAY } else { StatusCode::GONE };
+    /// For a request that repeats one whose answer was lost. An SDK that makes its own repeats heeds
+    /// `x-should-retry`. Other clients go by the status, and 400 is one that they all take as final.
+    pub fn of_a_repeat(is_an_sdks: bool) -> Self {
+        let status = if is_an_sdks { StatusCode::BAD_GATEWAY } else { StatusCode::BAD_REQUEST };
         let message = "this repeats a paid call whose answer was lost, so it was not sent. \
                        Sending it once more pays again";
         Self::new(status, ANSWER_LOST, message)
