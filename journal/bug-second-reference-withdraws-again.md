@@ -22,6 +22,8 @@ Where the payee is not known, `withdraw` stops and offers `--new` if the amount 
 its open payouts as another copy's. The first test above has that case, and was seen to fail without it. The cost is a `--new` for `all` or that amount while such a payout is open.
 `balance --catch-up` does not do this, since every void calls for it.
 
-**Still open.** A disk snapshot from between the two references still makes a new payout, if the command is repeated without `--instead-of` before the voucher is redeemed. A second reference spends nothing and nothing stores it,
-so that snapshot cannot be told from a wallet whose owner wants a second payout of the same amount. Asking every such owner for `--new` would break plain use. Billing pays the reference once, and the other voucher's money returns when it is voided.
-The test `a_snapshot_from_between_two_references_withdraws_nothing_more` is expected to fail.
+**A disk snapshot from between the two references** still made a new payout, since a second reference spent nothing. We had taken that as given, but it can spend something: the same [witness](bug-snapshot-withdraws-again.md) as a new payout.
+The snapshot then meets that spend before its own payout, and any sign of another copy now puts the references of open payouts in doubt. `a_snapshot_from_between_two_references_withdraws_nothing_more` failed before this. It costs `--instead-of` a base fee.
+
+**Still open.** A wallet that holds nothing has no ticket to spend. If its snapshot then gets a new deposit, and repeats the amount without `--instead-of`, it makes a second payout (`an_emptied_snapshot_from_between_two_references_withdraws_nothing_more`).
+Its state, and every answer that it can get, are those of a wallet whose owner wants a second payout. So the only cure is to refuse that owner too, which 0.3.0 does not. Billing pays the reference once, and the other voucher's money returns when it is voided.

@@ -19,5 +19,4 @@ Renewing every lane is private, and costs a fee for each.
 
 **Cost.** At most one more base fee, and none if the payout comes from that lane, as it mostly does. A payout fails while that lane's shard is down. It downloads the deposits since the last full search.
 
-**Still open.** The original must have followed the rule, which a wallet of 0.3.0 did not. A snapshot that is upgraded, and then gets a larger deposit, withdraws again: the script `snapshot-misses-old-payout` is expected to fail.
-0.3.0 may have paid from any lane, so only the two ways that lost above would find it, and every upgraded wallet would pay for them. Neither was built.
+The original must have followed the rule, which a wallet of 0.3.0 did not. That took [one more fix](bug-snapshot-misses-old-payout.md).

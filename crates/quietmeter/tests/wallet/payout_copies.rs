@@ -74,18 +74,34 @@ async fn a_snapshot_finds_a_payout_from_a_deposit_that_it_never_saw() -> Result<
 }
 
 #[tokio::test]
+async fn a_snapshot_from_between_two_references_withdraws_nothing_more() -> Result<()> {
+    let testbed = paying().await?;
+    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    withdraw(&cli, "0.10", "typo").await?;
+    let put_back = snapshot(&testbed, &cli)?;
+    let second = instead_of(&cli, "0.10", "r-1", "typo").await?;
+    put_back()?;
+    fails(withdraw(&cli, "0.10", "r-1").await, "add --new");
+    assert_eq!(instead_of(&cli, "0.10", "r-1", "typo").await?, second);
+    assert_eq!(testbed.operator.audit().await?.paid_out, (10 * CENT).into());
+    Ok(())
+}
+
+#[tokio::test]
 #[should_panic(expected = "one reference has two payouts")]
-async fn a_snapshot_from_between_two_references_withdraws_nothing_more() {
+async fn an_emptied_snapshot_from_between_two_references_withdraws_nothing_more() {
     let paid_out = async {
         let testbed = paying().await?;
-        let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
-        withdraw(&cli, "0.10", "typo").await?;
+        let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+        withdraw(&cli, "1", "typo").await?;
         let put_back = snapshot(&testbed, &cli)?;
-        instead_of(&cli, "0.10", "r-1", "typo").await?;
+        instead_of(&cli, "1", "r-1", "typo").await?;
         put_back()?;
+        fund(&testbed, &wallet, "5").await?;
+        until_gateways_are_current(&testbed).await?;
         // It may print that voucher, or stop and ask.
-        let _ = withdraw(&cli, "0.10", "r-1").await;
+        let _ = withdraw(&cli, "1", "r-1").await;
         anyhow::Ok(testbed.operator.audit().await?.paid_out)
     };
-    assert_eq!(paid_out.await.unwrap(), (10 * CENT).into(), "one reference has two payouts");
+    assert_eq!(paid_out.await.unwrap(), DOLLAR.into(), "one reference has two payouts");
 }

@@ -35,6 +35,7 @@ impl Owner {
 pub(crate) struct Contents {
     /// `None` in format 1.
     pub owner: Option<Owner>,
+    pub version: u32,
     pub body: Zeroizing<Vec<u8>>,
 }
 
@@ -107,7 +108,7 @@ fn unwrap_exactly(kind: &str, bytes: &[u8]) -> Result<Contents, Flaw> {
             .ok_or(Flaw::Damage("it names no owner"))?,
         _ => return Err(Flaw::Version(version)),
     };
-    Ok(Contents { owner, body: Zeroizing::new(body.to_vec()) })
+    Ok(Contents { owner, version, body: Zeroizing::new(body.to_vec()) })
 }
 
 /// Puts right a file of text in which one byte has gone bad, by trying each change until the checksum
@@ -139,7 +140,7 @@ mod tests {
     fn sample(body: &[u8]) -> (Vec<u8>, Contents) {
         let owner = Owner("0123".into());
         let file = wrap("state", &owner, body).to_vec();
-        (file, Contents { owner: Some(owner), body: body.to_vec().into() })
+        (file, Contents { owner: Some(owner), version: VERSION, body: body.to_vec().into() })
     }
 
     proptest! {

@@ -183,7 +183,7 @@ impl Identity {
 
     /// The proving key, if it is the one that the deployment names. It was checked when fetched (P3).
     pub fn proving_key(&self, files: &Files) -> Result<Zeroizing<Vec<u8>>> {
-        let Contents { owner, body: key } = files.load(Name::ProvingKey)?;
+        let Contents { owner, body: key, .. } = files.load(Name::ProvingKey)?;
         let is_named = || Sha256::digest(&*key)[..] == self.deployment.proving_key_sha256;
         match owner == Some(self.owner()) || is_named() {
             true => Ok(key),

@@ -101,6 +101,7 @@ async fn a_wallet_of_0_3_0_keeps_its_money_its_voucher_and_its_gates() {
         assert_eq!((history.len(), history[0].at), (45, 1_799_220_905_015));
         let lanes = serde_json::to_value(&state.lanes).unwrap();
         assert_eq!(lanes["used_gates"].as_array().unwrap().len(), 2);
+        assert_eq!(lanes["is_inherited"], true, "it may be a snapshot from before a payout");
         assert_eq!(state.deposits.leaves().len(), 2);
         let head = state.deposits.head.unwrap();
         let [awaited] = state.deposits.pass(&head, &identity.deployment, 1).offered[..] else {

@@ -43,6 +43,9 @@ impl Saved {
             state.history.upgrade_from_format_1();
             present.of_dates()
         });
+        if contents.version < 3 && !state.is_blank() {
+            state.lanes.inherit();
+        }
         state.lanes.retime(|time| present.carry(&then, time), now());
         state.doubts.retime(|time| present.carry(&then, time), now());
         state.history.retime(|time| present.carry(&then, time), now());

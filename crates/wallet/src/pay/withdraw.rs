@@ -68,7 +68,7 @@ impl Wallet {
     async fn fulfil(&self, order: &Order) -> Result<Voucher> {
         self.look_for_deposits().await?;
         self.look_for_other_copies_deposits(order).await?;
-        let (mut fell_short, mut witness) = (None, None);
+        let (mut fell_short, mut witnesses, mut is_witnessed) = (None, Vec::new(), false);
         for _ in 0..2 * limits::SPENDS_PER_CALL {
             self.prepare_payout(order).await?;
             let fee = self.up_to_date().await?.base_fee();
@@ -79,21 +79,30 @@ impl Wallet {
             let scene = jobs::scene(self, &state, fee);
             let sum = match order.choose(&state.lanes, &scene)? {
                 Choice::Begun(sum) => sum,
+                Choice::Existing(..) if !is_witnessed => {
+                    self.spend_witness(state.lanes.witnesses(&scene).first().copied()).await?;
+                    is_witnessed = true;
+                    continue;
+                }
                 Choice::Existing(ticket, sum) => {
                     self.name_payout(order, ticket, sum).await?;
                     continue;
                 }
                 Choice::New(sum) => {
-                    witness = witness.or(state.lanes.witness(&scene));
+                    if witnesses.is_empty() {
+                        witnesses = state.lanes.witnesses(&scene);
+                    }
                     self.check_new(sum, order, fee).await?
                 }
             };
-            let (own, grounds) = (order.clone(), order.grounds(&state.lanes));
+            let (own, grounds, witnesses) =
+                (order.clone(), order.grounds(&state.lanes), witnesses.clone());
             let plan = move |lanes: &Lanes, scene: &Scene| match own.grounds(lanes) == grounds {
-                true => {
-                    let plan = lanes.plan_payout(&own.payee, sum, own.since, scene);
-                    lanes.witnessed(plan, witness, scene)
-                }
+                true => match lanes.plan_payout(&own.payee, sum, own.since, scene) {
+                    // No fee is wasted on a payout that cannot be made.
+                    Plan::Nothing => Plan::Nothing,
+                    plan => lanes.witnessed(plan, &witnesses, scene),
+                },
                 false => Plan::Nothing,
             };
             match jobs::work_through(self, plan.clone()).await {
@@ -121,6 +130,14 @@ impl Wallet {
         }
         let saved = order.saved(&self.home.state.snapshot().await?.lanes)?;
         saved.ok_or(Error::NoVoucher("the lanes kept changing".into()))
+    }
+
+    /// A further reference would otherwise leave no trace for a snapshot to find.
+    async fn spend_witness(&self, witness: Option<TicketId>) -> Result<()> {
+        let plan = move |lanes: &Lanes, scene: &Scene| {
+            lanes.witnessed(lanes.before_payout(scene), witness.as_slice(), scene)
+        };
+        jobs::work_through(self, plan).await.map(drop)
     }
 
     /// A snapshot that held no money has no witness to a payout that it missed. It has missed a deposit, though.

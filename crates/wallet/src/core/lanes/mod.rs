@@ -76,6 +76,9 @@ pub(crate) struct Lanes {
     /// The part of those whose fate the wallet never learnt.
     #[serde(default)]
     payouts_in_doubt: u64,
+    /// A release up to 0.3.0 has had these lanes, and no payout has been made from them since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_inherited: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     redeemed_elsewhere: Vec<RedeemedElsewhere>,
     /// Transfers met while catching up, whose targets have not been reached yet.

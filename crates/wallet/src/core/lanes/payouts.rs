@@ -8,6 +8,7 @@ mod counterfoils;
 mod fate;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
 use std::cmp::Reverse;
 
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::fate::{EmptyClaim, PayoutNews};
 pub(super) use self::fate::{PayoutNotes, RedeemedElsewhere};
 use super::crossing::Urgency;
-use super::{Job, Lane, LaneId, Lanes, Millis, Plan, Purpose, Scene, Status, lane_of};
+use super::{Job, Lane, LaneId, Lanes, Millis, Plan, Scene, Status, lane_of};
 
 /// What the owner has asked for. It is saved before its spend leaves, and forgotten if its ticket
 /// turns out not to have been paid out, so that one payee never has two. One ticket has several if its
@@ -182,38 +183,6 @@ impl Lanes {
         job.map_or(Plan::Nothing, Plan::from)
     }
 
-    /// The ticket that must be spent before a new payout: that of the lane which has gone unused the
-    /// longest. Another lane takes its place only once it is spent. So if this state is a snapshot from
-    /// before a payout, that payout has spent this ticket, and the gateway will say so.
-    pub fn witness(&self, scene: &Scene) -> Option<TicketId> {
-        let lanes = self.payable(scene).into_iter().filter(|lane| lane.is_worth_moving(scene));
-        lanes.min_by_key(|lane| (lane.used_at, lane.id())).map(|lane| lane.ticket)
-    }
-
-    /// A lane that may have been the witness of a payout which a snapshot has missed, and has expired
-    /// since. It cannot be spent, so it is looked up. That shows no later call, as it will pay for none.
-    fn expired_witness(&self, since: Millis, scene: &Scene) -> Option<&Lane> {
-        let is_unasked = |lane: &&Lane| lane.look.is_none_or(|look| look.at < since);
-        let expired = self.with_status(Status::Expired, scene);
-        expired.filter(|lane| lane.is_worth_moving(scene)).find(is_unasked)
-    }
-
-    /// Puts a spend of `witness` before the payout in `plan`, unless gathering it has spent that.
-    pub fn witnessed(&self, plan: Plan, witness: Option<TicketId>, scene: &Scene) -> Plan {
-        let (Plan::Pay { lane: payer, .. }, Some(lane)) =
-            (&plan, witness.and_then(|it| self.holding(it)))
-        else {
-            return plan;
-        };
-        match self.status(lane, scene) {
-            _ if lane.id() == *payer => plan,
-            Status::Idle => Job::Turn { lane: lane.id(), purpose: Purpose::Renew }.into(),
-            Status::Returning => Plan::Wait,
-            // A call has taken it meanwhile.
-            _ => plan,
-        }
-    }
-
     /// Notes that `lane` is to be paid out to `payee`, and returns its ticket. `None` if either of the
     /// two is spoken for.
     pub fn assign(&mut self, payee: &Payee, lane: LaneId, amount: Money) -> Option<TicketId> {
@@ -228,6 +197,7 @@ impl Lanes {
             return None;
         }
         self.name_payout(payee, ticket, amount);
+        self.is_inherited = false;
         Some(ticket)
     }
 

@@ -397,6 +397,9 @@ impl Lanes {
         }
         self.last_spent = self.last_spent.max(refund.epoch);
         self.news_in_pass |= own.is_none();
+        if own.is_none() {
+            self.doubt_references();
+        }
         self.was_interrupted |=
             sent.is_none() && own.as_ref().is_some_and(|own| own.0.purpose != Purpose::Signed);
         self.end_holds_for(spent);

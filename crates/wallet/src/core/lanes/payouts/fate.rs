@@ -95,6 +95,9 @@ impl Lanes {
         };
         let fell_behind = by_a_copy && !lane.unchecked;
         self.news_in_pass |= by_a_copy;
+        if by_a_copy {
+            self.doubt_references();
+        }
         if fell_behind {
             self.fall_behind();
         }
@@ -108,8 +111,7 @@ impl Lanes {
         Some(Settled { payout, fell_behind, ..Settled::default() })
     }
 
-    /// For a backup. The wallet that it was taken from may have given its payouts more references, which
-    /// spends nothing and so leaves no trace.
+    /// For a backup, and at any sign of another copy. That one may have given the payouts more references.
     pub fn doubt_references(&mut self) {
         let is_named =
             |lane: &&mut Lane| self.withdrawals.iter().any(|it| it.ticket == lane.ticket);

@@ -373,3 +373,20 @@ fn a_snapshot_finds_a_payout_from_a_lane_that_it_takes_for_expired() {
         assert_eq!(found, [money(DOLLAR)], "at an age of {age}");
     }
 }
+
+#[test]
+fn a_snapshot_finds_a_payout_that_spent_no_witness_and_only_its_first_payout_looks() {
+    let mut world = funded(DOLLAR);
+    world.now += 1000;
+    world.deposit(5 * DOLLAR);
+    let snapshot = world.lanes.clone();
+    // As 0.3.0 does, the model pays from the largest lane alone.
+    withdraw(&mut world, 1, 2 * DOLLAR);
+    world.lanes = snapshot;
+    world.lanes.inherit();
+    world.deposit(50 * DOLLAR);
+    let spent = world.lanes.witnesses(&world.scene());
+    assert!(spent.iter().any(|it| world.store.ticket(*it).is_some()), "it would not find out");
+    withdraw(&mut world, 2, CENT);
+    assert_eq!(world.lanes.witnesses(&world.scene()).len(), 1);
+}
