@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
-use quietmeter_ledger_client::Phase;
 use quietmeter_ledger_client::limits::KEYS_RETURNED_WITHIN;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
+use quietmeter_ledger_client::{Pause, Phase};
 use quietmeter_seal::{
     KeyRing, RingReceiver, RingRequest, WrappedRing, key_period, last_epoch_of_key,
 };
@@ -71,23 +71,39 @@ pub fn for_gateway(node: &Node, request: RingRequest) -> Result<Option<WrappedRi
 
 /// Takes from a gateway the very keys that were last handed out. A stolen one could otherwise bring back
 /// older keys, or true public keys with false secrets.
+///
+/// A restore has lost their digest, so any true keys that have not expired must do. A gateway that is not
+/// revoked gains nothing by older ones, since it would be given the new.
 pub async fn take_back(node: &Node, returned: Option<(WrappedRing, Duration)>) -> Response {
     let state = &node.replica()?.current().await?.state;
-    let lost = state.added.sealing_keys.filter(|_| node.keys.fingerprint().is_none());
-    let Some((digest, made)) = lost else { return Ok(Success::Done) };
+    if node.keys.fingerprint().is_some() || !can_come_back(state) {
+        return Ok(Success::Done);
+    }
     let (ring, age) = {
         let mut wanted = node.keys.wanted.lock();
         let (request, receiver) = wanted.get_or_insert_with(|| RingRequest::new(None));
         let Some((ring, age)) = returned else { return Ok(Success::KeysWanted(request.clone())) };
         (receiver.open(ring), age)
     };
-    let ring = ring.filter(|ring| ring.digest() == digest);
+    let is_it = |ring: &KeyRing| match state.added.sealing_keys {
+        Some((digest, _)) => ring.digest() == digest,
+        None => {
+            ring.is_genuine(&state.deployment, &node.config.deployment.head_key)
+                && ring.current().last_epoch() >= state.head().epoch
+        }
+    };
+    let ring = ring.filter(is_it);
+    let made = state.added.sealing_keys.map_or(u64::MAX, |(_, made)| made);
     let ring =
         ring.ok_or_else(|| refused("these are not the sealing keys that the ledger lost"))?;
     // The ledger's time misses the outage, and the gateway's what came before its own start.
     let age = age.max(Duration::from_millis(state.now().time.saturating_sub(made)));
     node.keys.offer(ring, age.min(key_period(&node.config.deployment)));
     Ok(Success::Done)
+}
+
+fn can_come_back(state: &State) -> bool {
+    state.added.sealing_keys.is_some() || state.added.payouts.pause == Some(Pause::Restored)
 }
 
 /// Whether `ring` may be handed out. A ledger that cannot leave an older format yet keeps no digest.
@@ -130,7 +146,7 @@ pub async fn keep_keys(node: &Node, replica: &Replica) {
         if held.as_ref().is_none_or(is_due)
             && replica.raft.is_leader()
             && let Ok(applied) = replica.current().await
-            && (held.is_some() || !may_come_back || !is_noted(&applied.state))
+            && (held.is_some() || !may_come_back || !can_come_back(&applied.state))
         {
             let id = &applied.state.deployment;
             let last_epoch = last_epoch_of_key(&node.config.deployment, applied.state.head().epoch);
@@ -150,7 +166,7 @@ pub async fn keep_keys(node: &Node, replica: &Replica) {
             && replica.raft.is_leader()
             && !is_noted(&replica.applied().state)
         {
-            // They are from before an upgrade.
+            // They are from before an upgrade or a restore.
             note(replica, &ring).await;
         }
         sleep(if node.keys.fingerprint().is_some() { COMPARED_EVERY } else { RETRY }).await;

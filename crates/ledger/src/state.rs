@@ -257,7 +257,7 @@ impl State {
         heads: &[Head],
     ) -> Result<Self, Refusal> {
         self.added.payouts.pause(Pause::Restored);
-        // They have long been replaced, and may have been stolen.
+        // They have long been replaced.
         self.added.sealing_keys = None;
         if !self.added.dates.is_empty() {
             // The lost ledger may have stood still since, or have cut epochs short.

@@ -164,7 +164,7 @@ async fn a_restored_ledger_learns_from_the_store_what_was_revoked_after_its_back
     let mut testbed = common::start(Shape::default()).await;
     let (backup, cluster) = (testbed.scratch("backup"), testbed.operator.cluster.clone());
     quietmeter(&testbed, &["backup", backup.to_str().context("a plain path")?])?;
-    let old_billing = Billing::at(&cluster, "ledger-0")?;
+    let (old_billing, stolen) = (Billing::at(&cluster, "ledger-0")?, copy_of(&testbed, "billing")?);
     let body = Billing::body(&[deposit(&testbed)?]);
     quietmeter(&testbed, &["revoke", "billing"])?;
 
@@ -189,6 +189,15 @@ async fn a_restored_ledger_learns_from_the_store_what_was_revoked_after_its_back
         let answer = old_billing.post("/v1/deposits", body.clone()).await.ok();
         ensure!(answer.as_ref().is_none_or(|(status, _)| *status == 503), "{answer:?}");
         Ok(answer.filter(|(_, reply)| reply.to_string().contains("what is revoked")))
+    })
+    .await?;
+
+    let at_node_port = LedgerClient::new(stolen(), cluster.topology.ledger_peers());
+    let at_node_port = at_node_port.with_patience(Duration::from_secs(1));
+    eventually("the nodes' port says so too", async || {
+        let refusal =
+            at_node_port.deposit(deposit(&testbed)?).await.err().context("it is funded")?;
+        Ok(refusal.to_string().contains("what is revoked").then_some(()))
     })
     .await?;
 

@@ -155,6 +155,21 @@ impl KeySecret {
         self.last_epoch
     }
 
+    /// Whether the head key has signed its public half, and the rest belongs to that.
+    pub(crate) fn is_genuine(&self, deployment: &DeploymentId, head_key: &[u8; 32]) -> bool {
+        let Ok(OpeningKey { public, price_key, secret, .. }) =
+            OpeningKey::new(self, deployment, head_key)
+        else {
+            return false;
+        };
+        let opens = xwing::encapsulate(&public.public).is_some_and(|(sealed, shared)| {
+            sealed[..].try_into().is_ok_and(|it| secret.decapsulate_all(&[it]) == [Some(shared)])
+        });
+        opens
+            && (self.number, self.last_epoch, price_key.public())
+                == (public.number, public.last_epoch, public.price_key)
+    }
+
     /// The signed public half.
     pub fn document(&self) -> &[u8] {
         &self.document

@@ -41,8 +41,38 @@ impl KeyRing {
         [&self.current, &self.next].into_iter().chain(&self.previous)
     }
 
+    /// Whether the holder of `head_key` has made these keys, one after the other. They may be of any age.
+    pub fn is_genuine(&self, deployment: &DeploymentId, head_key: &[u8; 32]) -> bool {
+        let in_order = self.previous.iter().chain([&self.current, &self.next]);
+        in_order.is_sorted_by(|one, next| one.number().checked_add(1) == Some(next.number()))
+            && self.keys().all(|key| key.is_genuine(deployment, head_key))
+    }
+
     /// Tells this ring from any other, since no two have the same next key.
     pub fn fingerprint(&self) -> [u8; 32] {
         *self.next.document().last_chunk().unwrap_or(&[0; 32])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ring_is_genuine_only_with_its_own_secrets_in_order() {
+        let (signer, id) = (HeadKey::from_seed(&[1; 32]), DeploymentId([2; 32]));
+        let is_genuine = |ring: &KeyRing| ring.is_genuine(&id, &signer.public());
+        let ring = KeyRing::generate(7, 9, &signer, &id).turned(9, &signer, &id);
+        assert!(is_genuine(&ring) && !ring.is_genuine(&id, &HeadKey::from_seed(&[3; 32]).public()));
+        assert!(!is_genuine(&KeyRing { next: ring.current.clone(), ..ring.clone() }));
+        let bytes = postcard::to_stdvec(&ring.next).unwrap();
+        let seed = 2 + 2 + ring.next.document().len();
+        // Its number, its last epoch, its price seed, and each part of its secret.
+        for at in [0, 1, seed, seed + 100, bytes.len() - 9] {
+            let mut changed = bytes.clone();
+            changed[at] ^= 4;
+            let next = postcard::from_bytes(&changed).unwrap();
+            assert!(!is_genuine(&KeyRing { next, ..ring.clone() }), "byte {at}");
+        }
     }
 }

@@ -29,7 +29,8 @@ pub async fn link(node: Arc<Node>, link: Link) {
             let (node, caller, sender) = (node.clone(), caller.clone(), sender.clone());
             async move {
                 let moves_money = matches!(request, Request::Deposit(_) | Request::Payouts(_));
-                if caller.role == Role::Billing && moves_money {
+                let returns_keys = matches!(request, Request::ReturnSealingKeys(Some(_)));
+                if caller.role == Role::Billing && moves_money || returns_keys {
                     learn_revocations(&node).await?;
                 }
                 match sender.is_closed() {

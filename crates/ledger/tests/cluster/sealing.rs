@@ -2,12 +2,15 @@
 
 use std::time::{Duration, Instant};
 
+use quietmeter_ledger::backup;
 use quietmeter_ledger_client::limits::KEYS_RETURNED_WITHIN;
+use quietmeter_protocol::HeadKey;
 use quietmeter_seal::KeyRing;
 use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
 
-use crate::harness::{Cluster, head_key};
+use crate::backup::restore;
+use crate::harness::{Cluster, DAY_MS, head_key};
 
 /// The keys after a restart of the ledger, through which a gateway keeps offering `held`.
 async fn after_a_restart(cluster: &mut Cluster, held: &KeyRing) -> KeyRing {
@@ -46,4 +49,28 @@ async fn a_gateway_without_keys_does_not_end_the_wait_for_the_old_ones() {
     cluster.start_all();
     let second = eventually("new keys", async || newcomer.sealing_keys(None).await.ok()?).await;
     assert!(second != first && stopped.elapsed() >= KEYS_RETURNED_WITHIN);
+}
+
+#[tokio::test]
+async fn a_restored_ledger_takes_back_true_keys_once_it_knows_who_is_revoked() {
+    let id = Cluster::new(1, DAY_MS).deployment.id();
+    let [expired, good] = [0, 9].map(|last| KeyRing::generate(7, last, &head_key(), &id));
+    let forged = KeyRing::generate(7, 9, &HeadKey::from_seed(&[99; 32]), &id);
+    for (held, hears_a_store, is_taken) in [
+        (&good, true, true),
+        (&good, false, false),
+        (&expired, true, false),
+        (&forged, true, false),
+    ] {
+        let mut cluster = Cluster::founded(1).await;
+        let file = cluster.directory.path().join("backup");
+        backup(&cluster.operator(), &file).await.unwrap();
+        cluster.stop_all().await;
+        cluster.wipe(0);
+        restore(&cluster.config(0), &file, &Default::default()).await.unwrap();
+        let store = cluster.client("store-0", Role::Store);
+        let calls = hears_a_store.then(|| tokio::spawn(async move { store.watch_map().await }));
+        assert_eq!(after_a_restart(&mut cluster, held).await == *held, is_taken);
+        calls.iter().for_each(|it| it.abort());
+    }
 }
