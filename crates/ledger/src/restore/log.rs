@@ -12,8 +12,9 @@ pub struct Safe {
 }
 
 /// Leaves out whatever would do harm if no majority took it, and is known elsewhere if one did. The
-/// switches up to the generation `switched` are known to have been committed.
-pub fn safe_to_apply(log: Vec<Change>, switched: Generation) -> Safe {
+/// file's state has the switches up to the generation `held`, and those up to `switched` are known to have
+/// been committed.
+pub fn safe_to_apply(log: Vec<Change>, mut held: Generation, switched: Generation) -> Safe {
     // A switch is hurried only once it is committed.
     let hurried = log.iter().filter_map(|change| match change {
         Change::Hurry(epoch) => Some(*epoch),
@@ -32,6 +33,12 @@ pub fn safe_to_apply(log: Vec<Change>, switched: Generation) -> Safe {
         Change::Notices(_, schedule) if !is_committed(schedule) => {
             lacks_switch = true;
             false
+        }
+        // Another notice of its number may have been committed. A switch brings its own along.
+        Change::Notices(_, schedule) => {
+            let is_a_switch = schedule.newest() > held;
+            held = held.max(schedule.newest());
+            is_a_switch
         }
         // It could begin that switch's epoch in the old generation.
         Change::Tick(_) | Change::Date(..) if lacks_switch => {
@@ -57,17 +64,24 @@ mod tests {
     #[test]
     fn a_switch_that_is_not_known_to_be_committed_takes_the_later_ticks_with_it() {
         let log = || vec![Change::Tick(1), switches(&[5]), Change::Tick(2), Change::Checkpoint];
-        let safe = safe_to_apply(log(), 0);
+        let safe = safe_to_apply(log(), 0, 0);
         assert!(safe.changes == [Change::Tick(1), Change::Checkpoint] && safe.lacks_ticks);
-        let safe = safe_to_apply(log(), 1);
+        let safe = safe_to_apply(log(), 0, 1);
         assert!(safe.changes == log() && !safe.lacks_ticks);
+    }
+
+    #[test]
+    fn a_notice_is_taken_only_with_its_switch() {
+        let (before, after) = (|| switches(&[5]), || switches(&[5, 9]));
+        let safe = safe_to_apply(vec![before(), after(), after(), Change::Tick(1)], 1, 2);
+        assert!(safe.changes == [after(), Change::Tick(1)] && !safe.lacks_ticks);
     }
 
     #[test]
     fn hurrying_one_switch_says_nothing_for_the_next() {
         let (first, second, hurry) = (|| switches(&[5]), || switches(&[5, 6]), || Change::Hurry(5));
         for log in [vec![first(), hurry(), second()], vec![first(), second(), hurry()]] {
-            assert!(safe_to_apply(log, 0).changes == [first(), hurry()]);
+            assert!(safe_to_apply(log, 0, 0).changes == [first(), hurry()]);
         }
     }
 }

@@ -88,7 +88,8 @@ pub async fn restore<F: Future<Output = Option<Bytes>>>(
             let (mut state, log) = read(config, &disk).await?;
             state.added.payouts.note_whole_generations(state.now());
             let switched = joined_notices(config, &state, &since.notices)?.schedule().newest();
-            let Safe { changes, lacks_ticks } = safe_to_apply(log, switched);
+            let Safe { changes, lacks_ticks } =
+                safe_to_apply(log, state.added.schedule.newest(), switched);
             let has_log = !changes.is_empty();
             let rewrite = async {
                 let state = if with_log { apply(&disk, state, changes).await?.0 } else { state };
