@@ -22,5 +22,4 @@ Having billing confirm each answer before a wallet gets its ticket would stop ev
 
 **Cost.** Up to 25 MB more in a gateway, at 400,000 redemptions. One entry and one question in the ledger's format 3.
 
-**Still open.** If the backup is older than the rotation and every gateway restarts after the ledger is lost, nothing that is left differs between a redemption that arrived and one that did not (`replay-without-gateways-pays-twice`).
-The manual says to restart no gateway then, and to back up after each rotation. The same holds if billing's replay is ahead of every gateway's reminder, or over 400,000 redemptions follow the backup.
+That left a restore from before the rotation in which every gateway restarts, which took [a copy on disk](bug-replay-without-gateways-pays-twice.md).

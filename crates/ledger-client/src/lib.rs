@@ -20,7 +20,8 @@ pub use client::{Error, LedgerClient, Peer};
 pub use deposit::{CodeState, Deposit, DepositRefusal, Receipt};
 pub use payouts::{
     Closure, Fate, IfExpired, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus,
-    Redemption, SignedFate, SignedRecap, Unpaid, Verdict, Voids, VoucherRefusal, verdict_as_json,
+    Redemption, Redemptions, SignedFate, SignedRecap, Unpaid, Verdict, Voids, VoucherRefusal,
+    verdict_as_json,
 };
 pub use status::{Phase, Routine, Status, Totals};
 pub use watch::{HELD_HEADS_PATH, Window};

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::BATCH;
+use crate::limits::{BATCH, BETWEEN_COPIES, COPIED_REDEMPTIONS};
 use crate::message::{Format, Request, Success};
 use crate::{Error, LedgerClient};
 
@@ -64,7 +64,8 @@ pub enum PayoutAnswer {
     Status(PayoutStatus),
     Fate(Fate),
     Vouchers(Vec<Verdict>),
-    Voids(Voids),
+    /// With whether some of the current generation's may be missing.
+    Voids(Voids, bool),
     Closed(Option<Closure>),
     /// With the position before which there may be more.
     Redeemed(Vec<VoucherId>, SignedRecap, u64),
@@ -159,6 +160,15 @@ pub struct Closure {
 /// A restored ledger takes it back from anyone (W7).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedRecap(pub Bytes);
+
+/// A copy of the newest redemptions.
+pub struct Redemptions {
+    pub ids: Vec<VoucherId>,
+    /// From the newest on.
+    pub pages: Vec<SignedRecap>,
+    /// It has every one that was made before it was asked for.
+    pub is_whole: bool,
+}
 
 /// The payouts that the ledger has recorded as closed unpaid.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -274,14 +284,20 @@ impl LedgerClient {
         }
     }
 
-    /// The ids of about the `most` newest redemptions, or of all if there are fewer, and their pages from
-    /// the newest on. A restored ledger refuses until payouts are resumed. Gateways only.
-    pub async fn last_redeemed(
-        &self,
-        most: usize,
-    ) -> Result<(Vec<VoucherId>, Vec<SignedRecap>), Error> {
+    /// Waits for as long as it takes, since a restored ledger refuses until payouts are resumed. Gateways
+    /// and store nodes only.
+    pub async fn copy_redemptions(&self) -> Redemptions {
+        loop {
+            match self.last_redeemed().await {
+                Ok(copy) => return copy,
+                Err(_) => tokio::time::sleep(BETWEEN_COPIES).await,
+            }
+        }
+    }
+
+    async fn last_redeemed(&self) -> Result<Redemptions, Error> {
         let (mut ids, mut pages, mut before) = (Vec::new(), Vec::new(), u64::MAX);
-        while before > 0 && ids.len() < most {
+        while before > 0 && ids.len() < COPIED_REDEMPTIONS {
             match self.ask_payouts(PayoutQuestion::RedeemedBefore(before)).await? {
                 PayoutAnswer::Redeemed(more, page, rest) if rest < before => {
                     ids.extend(more);
@@ -291,10 +307,10 @@ impl LedgerClient {
                 _ => return Err(Error::Mismatch),
             }
         }
-        Ok((ids, pages))
+        Ok(Redemptions { ids, pages, is_whole: before == 0 })
     }
 
-    /// Gives a restored ledger back as many of those pages as it needs. Gateways only.
+    /// Gives a restored ledger back as many of those pages as it needs. Gateways and store nodes only.
     pub async fn recall(&self, pages: &[SignedRecap]) -> Result<(), Error> {
         for page in pages {
             match self.ask_payouts(PayoutQuestion::Recall(page.clone())).await? {
@@ -318,11 +334,17 @@ impl LedgerClient {
 
     /// Counts every void that was made before the call. Operator or billing only.
     pub async fn voids(&self) -> Result<Voids, Error> {
+        Ok(self.voids_and_doubt().await?.0)
+    }
+
+    /// The same, and whether a restore may have lost some of the current generation's. None of its open
+    /// payouts can then ever be redeemed.
+    pub async fn voids_and_doubt(&self) -> Result<(Voids, bool), Error> {
         if self.is_older_than(PayoutQuestion::Voids.format()).await {
-            return Ok(Voids::default());
+            return Ok(Default::default());
         }
         match self.ask_payouts(PayoutQuestion::Voids).await? {
-            PayoutAnswer::Voids(voids) => Ok(voids),
+            PayoutAnswer::Voids(voids, in_doubt) => Ok((voids, in_doubt)),
             _ => Err(Error::Mismatch),
         }
     }

@@ -9,8 +9,8 @@ use quietmeter_shardmap::{Command, DiskMark, MarkReport, Member, NodeId, ShardMa
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Config;
 use crate::limits::{LEDGER_RETRY, REPORTS};
+use crate::{Config, redemptions};
 
 /// The ledger counts the node as up for as long as this lives.
 pub struct Ledger {
@@ -25,7 +25,7 @@ pub struct Ledger {
     reports: mpsc::Sender<Command>,
     /// These wait apart, since a ledger of version 0.2.0 keeps each waiting and never takes it.
     later_reports: mpsc::Sender<Command>,
-    _tasks: [AbortOnDropHandle<()>; 5],
+    _tasks: [AbortOnDropHandle<()>; 6],
 }
 
 impl Ledger {
@@ -37,6 +37,10 @@ impl Ledger {
         let notices = data_dir.join("notices");
         client.return_notices(&notices).await;
         let mut maps = client.watch_map().await;
+        let redeemed = data_dir.join(redemptions::FILE_NAME);
+        if maps.borrow().is_restoring() {
+            redemptions::hand_back(client, &redeemed).await;
+        }
         let id = loop {
             if let Some(id) = maps.borrow_and_update().node_named(name) {
                 break id;
@@ -60,7 +64,10 @@ impl Ledger {
         let [(reports, unsent), (later_reports, later)] = [(); 2].map(|()| mpsc::channel(REPORTS));
         let (epoch, epochs) = watch::channel(0);
         let ((mark_reports, unsent_marks), (answers, marks)) = (mpsc::channel(1), mpsc::channel(1));
+        let keeper = (client.clone(), redeemed, id);
+        let keeps = redemptions::keep(keeper, maps.clone(), schedules.clone(), epochs.clone());
         let tasks = [
+            tokio::spawn(async { _ = keeps.await }),
             tokio::spawn(send_marks(client.clone(), unsent_marks, answers)),
             tokio::spawn(send_reports(client.clone(), unsent)),
             tokio::spawn(send_reports(client.clone(), later)),

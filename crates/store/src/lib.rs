@@ -13,6 +13,7 @@ mod life;
 mod limits;
 mod metrics;
 mod owner;
+mod redemptions;
 mod restarts;
 mod searches;
 mod serving;

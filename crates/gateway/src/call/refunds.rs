@@ -172,25 +172,24 @@ impl Refunds {
     ) -> Result<RefundReply, Refusal> {
         let (key, _room) = (&self.era(generation)?.voucher_key, self.room(holder)?);
         let Refund { nullifier, salt, state, amount, epoch } = payout;
-        let (today, current) = {
-            let window = self.window.borrow();
-            (window.newest().epoch, window.generation())
-        };
+        let window = self.window.borrow().clone();
+        let (today, unpaid) =
+            (window.newest().epoch, Unpaid { id: key.id(nullifier), generation, amount });
         let if_open = match today.saturating_sub(epoch) {
             age if age >= self.void_ages.end => if_expired,
             age if age >= self.void_ages.start => IfOpen::Void,
             _ => IfOpen::Leave,
         };
-        let Ending { fate, paid_to, renewed_in } = match self
-            .fates
-            .of(Unpaid { id: key.id(nullifier), generation, amount }, if_open)
-            .await
-        {
-            Ok(ending) => ending,
+        let without_the_ledger = |_| {
+            let last = window.notices().schedule().named(generation, today);
+            let may_be_renewed = last.saturating_sub(epoch) >= self.void_ages.end;
             // It is true whatever the ledger knows, and no crossing waits for more than that.
-            Err(_) if generation == current => Fate::Open.into(),
-            Err(_) => return Err(Refusal::no_ledger()),
+            let open = (generation == window.generation()).then_some(Fate::Open);
+            let fate = self.fates.as_copied(&unpaid, may_be_renewed).or(open);
+            fate.map(Ending::from).ok_or_else(Refusal::no_ledger)
         };
+        let Ending { fate, paid_to, renewed_in } =
+            self.fates.of(unpaid, if_open).await.or_else(without_the_ledger)?;
         let refund = match fate {
             Fate::Open => {
                 let counterfoil = Some(key.counterfoil(payout));

@@ -236,6 +236,12 @@ impl Payouts {
         self.pause == Some(Pause::Restored) && now.has_old_payouts && !can_stay_off
     }
 
+    /// Whether a restore may have lost gateways' voids of this generation, which then redeems no more.
+    pub fn may_lack_voids(&self, now: Now) -> bool {
+        self.off_during == Some(now.generation)
+            || self.pause == Some(Pause::Restored) && now.has_old_payouts
+    }
+
     /// A ledger that 0.3.0 has restored may still have nodes of 0.3.0, which would turn payouts on.
     fn can_be_kept_off(&self) -> bool {
         self.whole_before.is_some()
@@ -251,7 +257,7 @@ impl Payouts {
     /// Whether it may have a new epoch too. A void that a restore has lost would give one payout two
     /// refund tickets of different epochs, and each could be spent.
     pub fn takes_renewals(&self, now: Now) -> bool {
-        self.takes_old_voids(now) && self.off_during != Some(now.generation)
+        self.takes_old_voids(now) && !self.may_lack_voids(now)
     }
 
     /// A gateway signs a payout's refund ticket by this, so only `Open` may ever change. One of 0.3.0

@@ -1,4 +1,4 @@
-//! What the ledger signs for gateways to keep, and takes back from them after a restore (W7).
+//! What the ledger signs for gateways and store nodes to keep, and takes back from them after a restore (W7).
 //!
 //! A stolen gateway can leave something out, as a restart does, and cannot make anything up.
 

@@ -22,9 +22,8 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     use PayoutQuestion::*;
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
-        Fate(..) | Close(_) | Renew(_) | Remind(_) | RedeemedBefore(_) | Recall(_) => {
-            role == Role::Gateway
-        }
+        Fate(..) | Close(_) | Renew(_) | Remind(_) => role == Role::Gateway,
+        RedeemedBefore(_) | Recall(_) => matches!(role, Role::Gateway | Role::Store),
         Check(_) | Redeem(_) | Replay(_) | Void(..) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
         }
@@ -54,7 +53,9 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
             PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Voided).await?)
         }
         PayoutQuestion::Voids => {
-            PayoutAnswer::Voids(node.replica()?.agreed().await?.state.added.payouts.voids.clone())
+            let state = &node.replica()?.agreed().await?.state;
+            let payouts = &state.added.payouts;
+            PayoutAnswer::Voids(payouts.voids.clone(), payouts.may_lack_voids(state.now()))
         }
         PayoutQuestion::Check(voucher) => {
             PayoutAnswer::Vouchers(vec![check(node, &voucher).await?])

@@ -53,7 +53,7 @@ impl Operator {
         let map = self.ledger.watch_map().await;
         let store = quietmeter_store_client::audit(&self.credentials, map).await;
         let store = store.context("cannot add up the charges: see `quietmeter status`")?;
-        let voids_after = self.ledger.voids().await?;
+        let (voids_after, may_lack_voids) = self.ledger.voids_and_doubt().await?;
         let (after, calendar) = self.books().await?;
         let ledger = self.ledger.totals().await?;
 
@@ -75,6 +75,8 @@ impl Operator {
             [voids_before, voids_after].map(|voids| made.saturating_sub(current(&voids.amounts)));
         // The two differ only if a void came while the store was read, which may have missed its payout.
         let redeemed = current(&before.redeemed);
+        // Each of its other payouts has then been voided, or is sure to lapse.
+        let least = if may_lack_voids { 0 } else { least };
         let audit = Audit {
             deposited: ledger.deposited,
             charged: epochs.values().map(|totals| totals.charged).sum(),

@@ -10,8 +10,8 @@ use quietmeter_protocol::api::{HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH};
 use serde_json::json;
 
 use super::payouts::{
-    CENT, add_up, fails, operator, paying, redeem, restore_ledger, restore_ledger_restarting,
-    withdraw,
+    CENT, add_up, fails, lose_the_stores_copies, operator, paying, redeem, restore_ledger,
+    restore_ledger_restarting, stores_copies, withdraw,
 };
 use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
@@ -101,7 +101,10 @@ async fn a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one() -
     let (testbed, stand_in, _, cli) = behind_a_stand_in().await?;
     let first = withdraw(&cli, "0.20", "r-1").await?;
     fails(instead_of(&cli, "0.02", "r-2", "r-1").await, "is of $0.20");
-    stand_in.next_spend(Act::Reply(400, refusal("invalid_request", false)));
+    let mut refused = Some(Act::Reply(400, refusal("invalid_request", false)));
+    stand_in.rule(move |it| {
+        refused.take_if(|_| it.uri() == PAYOUT_PATH && spend_in(it).is_some()).unwrap_or(Act::Pass)
+    });
     fails(instead_of(&cli, "0.20", "r-2", "r-1").await, "no voucher yet");
     assert_eq!(withdraw(&cli, "0.20", "r-1").await?, first);
     let second = instead_of(&cli, "0.20", "r-2", "r-1").await?;
@@ -394,11 +397,19 @@ enum Restart {
     WithTheLedger,
 }
 
+/// Where the ended generation's redemptions outlast the ledger.
+#[derive(Clone, Copy, PartialEq)]
+enum OnDisk {
+    Nowhere,
+    InALateBackup,
+    AtStoreNodes,
+}
+
 /// Billing sends two redemptions and hears no answer. Only the first arrives. The key is then rotated, the
 /// wallet takes both refund tickets, and the ledger is restored from before all that, or from a late backup.
 async fn with_two_redemptions_in_doubt(
     restart: Restart,
-    has_a_late_backup: bool,
+    on_disk: OnDisk,
 ) -> Result<(Testbed, Wallet, [String; 2])> {
     let mut testbed = paying().await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
@@ -408,13 +419,20 @@ async fn with_two_redemptions_in_doubt(
     redeem(&testbed, &vouchers[0]).await?;
     operator(&testbed, &["rotate", "--now"]).await?;
     until_gateways_are_current(&testbed).await?;
-    if has_a_late_backup {
+    if on_disk == OnDisk::InALateBackup {
         operator(&testbed, &["backup", &backup]).await?;
     }
     cli.call("under the new key").await?;
     if restart == Restart::WhileTheLedgerRuns {
         restart_gateways(&mut testbed).await?;
         until_gateways_have_copied_one(&testbed).await?;
+    }
+    if on_disk == OnDisk::AtStoreNodes {
+        let copies = stores_copies(&mut testbed);
+        let is_kept = async || Ok(copies.iter().any(|(_, copy)| copy.exists()).then_some(()));
+        eventually("a store node's copy", is_kept).await?;
+    } else {
+        lose_the_stores_copies(&mut testbed);
     }
     let mut roles = vec![NodeRole::Store];
     roles.extend((restart == Restart::WithTheLedger).then_some(NodeRole::Gateway));
@@ -439,7 +457,7 @@ async fn replay_both(testbed: &Testbed, wallet: &Wallet, vouchers: &[String; 2])
 #[tokio::test]
 async fn gateways_remind_a_restored_ledger_of_the_fates_that_wallets_have_had() -> Result<()> {
     let (testbed, wallet, [arrived, lost]) =
-        with_two_redemptions_in_doubt(Restart::Never, false).await?;
+        with_two_redemptions_in_doubt(Restart::Never, OnDisk::Nowhere).await?;
     let ledger = &testbed.operator.ledger;
     eventually("both reminders", async || {
         Ok((ledger.payouts().await?.redemptions + ledger.voids().await?.by_age == 2).then_some(()))
@@ -456,7 +474,7 @@ async fn gateways_remind_a_restored_ledger_of_the_fates_that_wallets_have_had() 
 async fn a_gateway_that_started_after_a_switch_keeps_a_refunded_voucher_from_being_replayed()
 -> Result<()> {
     let (testbed, wallet, vouchers) =
-        with_two_redemptions_in_doubt(Restart::WhileTheLedgerRuns, false).await?;
+        with_two_redemptions_in_doubt(Restart::WhileTheLedgerRuns, OnDisk::Nowhere).await?;
     let (ledger, lost) = (&testbed.operator.ledger, &vouchers[1]);
     eventually("the restored ledger is told that it has lapsed", async || {
         let verdict = ledger.check_voucher(lost.parse()?).await?;
@@ -469,7 +487,14 @@ async fn a_gateway_that_started_after_a_switch_keeps_a_refunded_voucher_from_bei
 #[tokio::test]
 async fn a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replayed() -> Result<()> {
     let (testbed, wallet, vouchers) =
-        with_two_redemptions_in_doubt(Restart::WithTheLedger, true).await?;
+        with_two_redemptions_in_doubt(Restart::WithTheLedger, OnDisk::InALateBackup).await?;
+    replay_both(&testbed, &wallet, &vouchers).await
+}
+
+#[tokio::test]
+async fn store_nodes_keep_a_refunded_voucher_from_being_replayed() -> Result<()> {
+    let (testbed, wallet, vouchers) =
+        with_two_redemptions_in_doubt(Restart::WithTheLedger, OnDisk::AtStoreNodes).await?;
     replay_both(&testbed, &wallet, &vouchers).await
 }
 
@@ -477,7 +502,7 @@ async fn a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replay
 async fn billing_replays_a_redemption_whose_answer_was_lost_if_gateways_have_forgotten()
 -> Result<()> {
     let (testbed, wallet, [arrived, _]) =
-        with_two_redemptions_in_doubt(Restart::WithTheLedger, false).await?;
+        with_two_redemptions_in_doubt(Restart::WithTheLedger, OnDisk::Nowhere).await?;
     let sent = testbed.scratch("sent.txt");
     std::fs::write(&sent, &arrived)?;
     let replayed = operator(&testbed, &["payouts", "replay", sent.to_str().unwrap()]).await?;
@@ -504,9 +529,11 @@ async fn a_wallet_with_a_payout_catches_up_and_pays_while_the_ledger_is_down() -
 }
 
 #[tokio::test]
-async fn a_wallet_whose_payout_was_redeemed_crosses_while_the_ledger_is_down() -> Result<()> {
+async fn a_wallet_whose_payouts_were_redeemed_or_lapsed_crosses_while_the_ledger_is_down()
+-> Result<()> {
     let mut testbed = paying().await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    withdraw(&cli, "0.20", "never redeemed").await?;
     redeem(&testbed, &withdraw(&cli, "0.40", "r-1").await?).await?;
     operator(&testbed, &["rotate", "--now"]).await?;
     until_gateways_are_current(&testbed).await?;

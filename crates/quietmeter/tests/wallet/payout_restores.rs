@@ -5,7 +5,10 @@ use std::time::Duration;
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Credit, NodeRole};
 
-use super::payouts::{fails, operator, paying, redeem, restore_ledger, start_restored, withdraw};
+use super::payouts::{
+    fails, operator, paying, redeem, restore_ledger, restore_ledger_restarting, start_restored,
+    withdraw,
+};
 use super::*;
 
 const RESUME: [&str; 4] = ["payouts", "resume", "--redemptions", "0"];
@@ -65,6 +68,28 @@ async fn unused_payouts_resume_without_a_rotation_however_old_the_key() -> Resul
     fails(operator(&testbed, &on).await, "quietmeter rotate");
     operator(&testbed, &["rotate", "--now"]).await?;
     operator(&testbed, &on).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_audit_does_not_count_a_payout_whose_void_a_restore_has_lost() -> Result<()> {
+    let credit = Credit { epoch: Duration::from_secs(4), lifetime: 6, ..Credit::default() };
+    let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    testbed.operator.open_payouts().await?;
+    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    // An epoch may turn under any command.
+    eventually("a payout", async || Ok(withdraw(&cli, "0.90", "r-1").await.ok())).await?;
+    operator(&testbed, &["payouts", "off"]).await?;
+    let backup = back_up(&testbed).await?;
+    eventually("the void", async || {
+        let _ = cli.run(&["renew"]).await;
+        Ok((testbed.operator.ledger.voids().await?.by_age == 1).then_some(()))
+    })
+    .await?;
+    restore_ledger_restarting(&mut testbed, &backup, &[NodeRole::Store, NodeRole::Gateway]).await?;
+    assert_eq!(testbed.operator.audit().await?.paid_out, 0);
+    operator(&testbed, &RESUME).await?;
+    assert_eq!(testbed.operator.audit().await?.paid_out, 0);
     Ok(())
 }
 

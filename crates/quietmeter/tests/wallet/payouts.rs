@@ -55,6 +55,21 @@ pub async fn add_up(testbed: &Testbed, wallet: &Wallet) -> Result<u64> {
     Ok(balance.withdrawn)
 }
 
+/// Where the store nodes keep their copies of the redemptions.
+pub fn stores_copies(testbed: &mut Testbed) -> Vec<(String, std::path::PathBuf)> {
+    let topology = testbed.operator.cluster.topology.clone();
+    let names = topology.with_role(NodeRole::Store).map(|it| it.name.to_string());
+    names.map(|name| (name.clone(), testbed.process(&name).data_dir.join("redemptions"))).collect()
+}
+
+/// Stops the store nodes, and leaves them as if the ledger had been lost before they could copy.
+pub fn lose_the_stores_copies(testbed: &mut Testbed) {
+    for (name, copy) in stores_copies(testbed) {
+        testbed.process(&name).kill();
+        let _ = std::fs::remove_file(copy);
+    }
+}
+
 /// Loses every disk of the ledger, and restores it from `backup`.
 pub async fn restore_ledger(testbed: &mut Testbed, backup: &str) -> Result<()> {
     restore_ledger_restarting(testbed, backup, &[NodeRole::Store]).await
@@ -190,7 +205,8 @@ async fn through_a_rotation_and_a_restore_each_payout_is_either_paid_or_returned
     operator(&testbed, &["rotate", "--now"]).await?;
     fails(redeem(&testbed, &held).await, "lapsed");
 
-    // Gateways that kept running would tell the ledger of both.
+    // Store nodes, or gateways that kept running, would tell the ledger of both.
+    lose_the_stores_copies(&mut testbed);
     restore_ledger_restarting(&mut testbed, backup, &[NodeRole::Store, NodeRole::Gateway]).await?;
     until_gateways_are_current(&testbed).await?;
     assert!(testbed.operator.status().await.to_string().contains("payouts are paused"));

@@ -11,17 +11,14 @@ use std::time::Duration;
 use metrics::gauge;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::{
-    Closure, Error, Fate, LedgerClient, Pause, SignedFate, SignedRecap, Unpaid, Window,
+    Closure, Error, Fate, LedgerClient, Pause, Redemptions, SignedFate, SignedRecap, Unpaid, Window,
 };
-use quietmeter_protocol::{Epoch, PaidTo};
+use quietmeter_protocol::{Epoch, Generation, PaidTo};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 /// The newest so many are kept, in about 20 MB.
 const KEPT: usize = 65_536;
-/// The newest so many redemptions are copied, in about 45 MB.
-const COPIED: usize = 400_000;
-const BETWEEN_COPIES: Duration = Duration::from_secs(1);
 /// The map changes many times in one restore.
 const BETWEEN_REMINDERS: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(100);
@@ -29,9 +26,15 @@ const RETRY: Duration = Duration::from_millis(100);
 pub struct Fates {
     ledger: LedgerClient,
     kept: Mutex<Kept>,
-    /// For when the ledger is down. An id that is not here may be anything.
-    redeemed: Mutex<HashSet<[u8; 32]>>,
-    recap: Mutex<Vec<SignedRecap>>,
+    copied: Mutex<Copied>,
+}
+
+#[derive(Default)]
+struct Copied {
+    redeemed: HashSet<[u8; 32]>,
+    /// Any other payout of an earlier generation than this has lapsed.
+    whole_before: Generation,
+    recap: Vec<SignedRecap>,
 }
 
 /// What to have the ledger do with a payout that is still open, if it allows that.
@@ -75,16 +78,11 @@ impl Kept {
 
 impl Fates {
     pub fn new(ledger: LedgerClient) -> Self {
-        Self { ledger, kept: Mutex::default(), redeemed: Mutex::default(), recap: Mutex::default() }
+        Self { ledger, kept: Mutex::default(), copied: Mutex::default() }
     }
 
     pub async fn of(&self, payout: Unpaid, if_open: IfOpen) -> Result<Ending, Error> {
-        let fate = match self.ledger.fate(payout.generation, payout.id).await {
-            Err(_) if self.redeemed.lock().contains(&payout.id.0) => {
-                return Ok(Fate::Redeemed.into());
-            }
-            answer => answer?,
-        };
+        let fate = self.ledger.fate(payout.generation, payout.id).await?;
         let closed = match if_open {
             IfOpen::Leave if fate == Fate::Open => return Ok(fate.into()),
             IfOpen::Leave | IfOpen::Void => self.ledger.close(payout).await,
@@ -96,6 +94,17 @@ impl Fates {
         };
         self.kept.lock().add(signed);
         Ok(Ending { fate, paid_to, renewed_in })
+    }
+
+    /// For when the ledger is down. The copy does not show which payouts were renewed.
+    pub fn as_copied(&self, payout: &Unpaid, may_be_renewed: bool) -> Option<Fate> {
+        let copied = self.copied.lock();
+        match copied.redeemed.contains(&payout.id.0) {
+            true => Some(Fate::Redeemed),
+            false => {
+                (payout.generation < copied.whole_before && !may_be_renewed).then_some(Fate::Lapsed)
+            }
+        }
     }
 
     /// Does its part at each switch and each restore, until it is dropped.
@@ -112,16 +121,12 @@ impl Fates {
         while let Ok(generation) =
             window.wait_for(|it| it.generation() > copied_in).await.map(|it| it.generation())
         {
-            match self.ledger.last_redeemed(COPIED).await {
-                Ok((ids, recap)) => {
-                    let (count, ids) = (ids.len(), ids.into_iter().map(|id| id.0).collect());
-                    *self.redeemed.lock() = ids;
-                    *self.recap.lock() = recap;
-                    gauge!("quietmeter_gateway_copied_redemptions").set(count as f64);
-                    copied_in = generation;
-                }
-                Err(_) => sleep(BETWEEN_COPIES).await,
-            }
+            let Redemptions { ids, pages: recap, is_whole } = self.ledger.copy_redemptions().await;
+            let redeemed = HashSet::from_iter(ids.iter().map(|id| id.0));
+            let whole_before = if is_whole { generation } else { 0 };
+            *self.copied.lock() = Copied { redeemed, whole_before, recap };
+            gauge!("quietmeter_gateway_copied_redemptions").set(ids.len() as f64);
+            copied_in = generation;
         }
     }
 
@@ -135,7 +140,7 @@ impl Fates {
     }
 
     async fn remind(&self) -> Result<(), Error> {
-        let recap = self.recap.lock().clone();
+        let recap = self.copied.lock().recap.clone();
         let is_empty = self.kept.lock().all.is_empty() && recap.is_empty();
         if !is_empty && self.ledger.payouts().await?.pause == Some(Pause::Restored) {
             let kept = Vec::from(self.kept.lock().oldest_first.clone());
