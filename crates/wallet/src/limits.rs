@@ -44,7 +44,7 @@ pub const CROSSING_NEWS: Duration = Duration::from_secs(1);
 pub const POLL: Duration = Duration::from_millis(50);
 /// How long a call goes on trying while gateways refuse it as unavailable.
 pub const RETRY_TIME: Duration = Duration::from_secs(12);
-/// How long a call tries for its heads and prices while nothing can be reached, as when its only relay restarts.
+/// How long a call tries for its heads, its prices or a free answer while nothing can be reached, as when its only relay restarts.
 pub const RESTART_TIME: Duration = Duration::from_secs(3);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How often a call may be told that its generation has ended before that time starts to count.

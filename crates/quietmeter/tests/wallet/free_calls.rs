@@ -108,3 +108,13 @@ async fn a_slow_free_call_that_no_ping_finds_is_sent_twice_and_keeps_its_first_a
     assert_eq!(*counted.borrow(), 2);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_free_call_outlasts_the_restart_of_its_only_relay() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, relay) = behind_a_relay(&testbed).await?;
+    let mut faults = vec![Act::Reply(503, "{}".into()), Act::LoseRequest];
+    relay.rule(move |request| faults.pop_if(|_| request.method() == "POST").unwrap_or(Act::Pass));
+    assert_eq!(wallet.call(&model()?).await?.status, 200);
+    Ok(())
+}

@@ -121,6 +121,24 @@ async fn an_upload_whose_progress_a_proxy_hides_is_not_begun_again() -> Result<(
     Ok(())
 }
 
+/// As in a tunnel that has one queue for all its connections, and needs 55 s for this upload.
+#[tokio::test]
+async fn an_upload_that_holds_up_every_other_request_keeps_its_answer() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let tunnel = StandIn::to(&testbed.gateways()[0]).await?;
+    let (wallet, mut free_at) = (wallet_via(&testbed, "w", &[&tunnel.url]).await?, None);
+    tunnel.rule(move |request| {
+        let now = tokio::time::Instant::now();
+        let turn = match free_at {
+            None if request.uri() == "/echo" => *free_at.insert(now + Duration::from_secs(55)),
+            None => now,
+            Some(free_at) => free_at + Duration::from_secs(2),
+        };
+        Act::After(Box::pin(tokio::time::sleep_until(turn)))
+    });
+    echo(&wallet, &"7".repeat(400_000)).await
+}
+
 /// A wallet with a proxy and two relays, and the line to each. It has kept a connection to both.
 async fn behind_a_proxy(testbed: &Testbed) -> Result<(Wallet, [Line; 2])> {
     let relay = &testbed.urls(NodeRole::Relay)[0];

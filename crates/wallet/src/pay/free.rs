@@ -10,11 +10,12 @@ use quietmeter_protocol::api::{ANSWER_HEADER, Code};
 use quietmeter_protocol::{CallName, Sector};
 use serde::de::IgnoredAny;
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 use super::answer::{Answer, Reply, has_media_type};
 use super::overdue::Overdue;
 use super::watch::{FROZEN, Watch};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::ledger::heads;
 use crate::limits;
 use crate::net::Body;
@@ -30,10 +31,27 @@ pub(crate) async fn call(wallet: &Wallet, request: &Request) -> Result<Answer> {
     let (overdue, late_reply) = Overdue::new();
     let reply = tokio::select! {
         biased;
-        reply = try_each(wallet, request, &overdue) => reply?,
+        reply = persist(wallet, request, &overdue) => reply?,
         Some(reply) = late_reply => reply,
     };
     Ok(Answer::new(wallet, reply, None).await)
+}
+
+/// A relay that is restarting refuses connections for a moment, and then has no gateway yet.
+async fn persist<'a>(
+    wallet: &'a Wallet,
+    request: &'a Request,
+    overdue: &Overdue<'a>,
+) -> Result<Reply> {
+    let (began, is_relayed) = (Instant::now(), wallet.home.gateways.way()?.route.is_relayed());
+    loop {
+        match try_each(wallet, request, overdue).await {
+            Err(Error::Unreachable(_)) if is_relayed && began.elapsed() < limits::RESTART_TIME => {
+                sleep(limits::LOOK_AGAIN).await
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 async fn try_each<'a>(

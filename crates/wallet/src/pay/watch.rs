@@ -12,10 +12,10 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use quietmeter_protocol::Sector;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::deliver::Sent;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::limits;
 use crate::net::gateways::{Found, Gateways, Line, Named};
 
@@ -37,12 +37,13 @@ impl Watch<'_> {
     /// arrived and has not, and goes on: the look-up may merely have overtaken it.
     pub async fn offer(self, bytes: usize, overdue: &Notify) -> &'static str {
         let Line { hop, pulse, .. } = self.line;
+        // Whatever is in between may take a whole upload at once. A second one would then halve the
+        // pace of the first.
+        let upload = |rate: u64| Duration::from_secs(bytes as u64 / rate);
+        let longest = upload(limits::PROXIED_UPLOAD).min(limits::ARRIVAL_TIME);
         let is_suspect = async {
-            // Whatever is in between may take a whole upload at once. A second one would then halve
-            // the pace of the first.
-            let upload = |rate: u64| Duration::from_secs(bytes as u64 / rate);
             let unseen = match hop.connector.has_a_proxy_for(&hop.address) {
-                true => upload(limits::PROXIED_UPLOAD).min(limits::ARRIVAL_TIME),
+                true => longest,
                 false => Duration::ZERO,
             };
             let allowance = upload(limits::SLOW_UPLOAD).max(unseen);
@@ -56,7 +57,7 @@ impl Watch<'_> {
             }
         };
         tokio::select! {
-            cause = self.until_dead() => cause,
+            cause = self.until_dead(longest) => cause,
             cause = async { is_suspect.await; self.until_over(Some(overdue)).await } => cause,
         }
     }
@@ -64,7 +65,7 @@ impl Watch<'_> {
     /// For a reply that has begun.
     pub async fn answer(self) -> &'static str {
         tokio::select! {
-            cause = self.until_dead() => cause,
+            cause = self.until_dead(Duration::ZERO) => cause,
             cause = async { sleep(limits::SILENCE).await; self.until_over(None).await } => cause,
             cause = self.until_orphaned() => cause,
         }
@@ -99,7 +100,7 @@ impl Watch<'_> {
             }
         };
         tokio::select! {
-            cause = self.until_dead() => cause,
+            cause = self.until_dead(Duration::ZERO) => cause,
             cause = is_frozen => cause,
             () = sleep(limits::LONGEST_SILENCE) => TOO_LONG,
         }
@@ -200,15 +201,17 @@ impl Watch<'_> {
         Some(self.gateways.look_up_besides(suspect, sent.sought(), epochs).await)
     }
 
-    async fn until_dead(self) -> &'static str {
-        let Line { hop, pulse, .. } = self.line;
+    /// For as long as an `upload` may be hidden in a tunnel, other requests may be stuck behind it too.
+    async fn until_dead(self, upload: Duration) -> &'static str {
+        let (Line { hop, pulse, .. }, began) = (self.line, Instant::now());
         loop {
             pulse.dead(|| Box::pin(self.gateways.probe(hop))).await;
-            // A gateway may be too busy for new connections, and still be running this call.
-            if pulse.has_pings()
-                || !matches!(Box::pin(self.look_up()).await, Some(Ok(Found::InProgress)))
-            {
-                return "it has stopped answering";
+            let may_be_hidden = began.elapsed() < upload;
+            match if pulse.has_pings() { None } else { Box::pin(self.look_up()).await } {
+                // A gateway may be too busy for new connections, and still be running this call.
+                Some(Ok(Found::InProgress)) => {}
+                Some(Err(Error::Unreachable(_))) if may_be_hidden => {}
+                _ => return "it has stopped answering",
             }
         }
     }
@@ -239,7 +242,7 @@ impl Watch<'_> {
                 (None | Some(Err(_)), _) => {}
             }
             pause = (2 * pause).min(6 * limits::SILENCE);
-            sleep(pause).await;
+            sleep_until(deadline.min(Instant::now() + pause)).await;
         }
         TOO_LONG
     }
