@@ -155,6 +155,42 @@ async fn a_repeat_is_known_whatever_its_number_or_its_json_rpc_id() -> Result<()
 }
 
 #[tokio::test]
+async fn a_job_whose_reply_the_gateway_lost_is_not_run_again_by_a_repeat() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    let job = "[sim mark=job fail=drop]";
+    assert_is_final(&as_an_sdk(&url, "/echo", job, 0).await?);
+    assert_eq!(as_an_sdk(&url, "/echo", job, 0).await?.status(), 400);
+    assert_eq!(testbed.runs("job").await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_proxy_that_was_killed_in_mid_call_does_not_pay_for_the_repeat() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let port = quietmeter::local::reserve_ports(testbed.directory(), 1)?[0];
+    let (cli, address) = (Cli(testbed.scratch("w")), format!("127.0.0.1:{port}"));
+    let (mut proxy, url) = cli.serve(&address, &[]).await?;
+    let job = "[sim mark=job delay=8s]";
+    let kill = async {
+        until_runs(&testbed, "job", 1).await?;
+        anyhow::Ok(proxy.kill().await?)
+    };
+    let (first, killed) = tokio::join!(as_an_sdk(&url, "/echo", job, 0), kill);
+    assert!(killed.is_ok() && first.is_err());
+    let _proxy = cli.serve(&address, &[]).await?;
+    let mut repeat = as_an_sdk(&url, "/echo", job, 1).await?;
+    while repeat.status() == 503 {
+        repeat = as_an_sdk(&url, "/echo", job, 1).await?;
+    }
+    assert_is_final(&repeat);
+    assert_eq!(testbed.runs("job").await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn json_on_a_slow_line_flows_and_is_paid_for_once_if_it_is_cut() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (_, line) = behind_a_line(&testbed).await?;

@@ -231,6 +231,13 @@ impl Answer {
         self.is_a_models && is_event_stream(&self.headers)
     }
 
+    /// Whether this is a failure after which a repeat is advised against, as when the gateway lost its
+    /// backend's reply. A model that fails costs only the base fee, and running it again does no harm.
+    pub(crate) fn is_of_a_job_that_may_have_run(&self) -> bool {
+        let is_final = self.headers.get("x-should-retry").is_some_and(|it| it == "false");
+        self.status == StatusCode::BAD_GATEWAY && is_final && !self.is_free() && !self.is_a_models
+    }
+
     /// How long a proxy should read on before it sends the head, once it has `bytes` of the body.
     /// That head can then give the cost, and a reply that breaks off can be an error. But the app
     /// hears nothing meanwhile, and one that gives up has paid for nothing.

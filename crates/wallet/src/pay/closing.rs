@@ -42,7 +42,28 @@ pub(crate) async fn close(wallet: &Wallet, lane: LaneId, patience: &mut Patience
     }
 }
 
-/// Sees to it that no spend is left of an identical request that was reported as refused.
+/// Puts in doubt the recent calls that no process is attending to. Their apps may have seen a proxy die,
+/// and be about to repeat them.
+pub(crate) async fn doubt_orphans(wallet: &Wallet) -> Result<()> {
+    let (home, leases) = (&wallet.home, wallet.home.lane_leases.clone());
+    let open = |state: &State| state.lanes.open_calls(limits::DOUBT_MEMORY, now());
+    if open(&*home.state.snapshot().await?).is_empty() {
+        return Ok(());
+    }
+    let note = move |state: &mut State| {
+        for (ticket, digest) in open(state) {
+            let lane = lane_of(ticket);
+            let is_attended = leases.busy().contains_key(&lane) || leases.is_elsewhere(lane)?;
+            if !is_attended && !state.doubts.has(digest, ticket) {
+                state.doubts.add(digest, ticket, now());
+            }
+        }
+        Ok(())
+    };
+    home.state.change(note).await
+}
+
+/// Sees to it that no spend is left of an identical request that is in doubt.
 pub(crate) async fn clear_doubts(wallet: &Wallet, digest: Element) -> Result<()> {
     let (began, mut patience) = (Instant::now(), Patience::default());
     let is_open = || Error::Unreachable("an earlier spend for this request is still open".into());

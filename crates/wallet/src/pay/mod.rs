@@ -5,7 +5,7 @@ pub mod answer;
 pub mod background;
 pub mod call;
 pub mod caps;
-mod closing;
+pub mod closing;
 pub mod cut_off;
 pub mod deliver;
 pub mod events;

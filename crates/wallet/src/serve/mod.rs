@@ -35,6 +35,7 @@ use crate::error::{Error, Result};
 use crate::home::blocking;
 use crate::limits;
 use crate::pay::answer::Answer;
+use crate::pay::closing::doubt_orphans;
 use crate::read_ahead::read_ahead;
 use crate::request::Request;
 use crate::wallet::Wallet;
@@ -82,6 +83,12 @@ impl Proxy {
         }
         found.sort_by_key(SocketAddr::is_ipv6);
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
+        // No app can come back to a port that the system picks. Free calls need no sound state.
+        if found.iter().all(|address| address.port() != 0)
+            && let Err(cause) = doubt_orphans(&wallet).await
+        {
+            wallet.home.options.say(cause);
+        }
         let (receipts, cuts) = Default::default();
         Ok(Self { listener, handler: Arc::new(Handler { wallet, guard, receipts, cuts }) })
     }
@@ -191,8 +198,12 @@ impl Handler {
                 let is_guarded = !answer.is_free() && !answer.is_a_models_stream();
                 let cut = is_guarded.then(|| (self.cuts.clone(), this.clone()));
                 let note_cut = move || cut.iter().for_each(|(cuts, this)| cuts.note(this()));
+                let may_have_run = answer.is_of_a_job_that_may_have_run();
                 match self.pass_on(answer, note_cut).await {
-                    Ok(response) => return Ok(response),
+                    Ok(response) => {
+                        may_have_run.then(|| self.cuts.note(this()));
+                        return Ok(response);
+                    }
                     Err(cause) => refuse(cause),
                 }
             }

@@ -1,6 +1,7 @@
-//! Calls that were reported as refused while a relay could still deliver their spends (C13).
+//! Calls that were reported as refused while a relay could still deliver their spends (C13), and
+//! calls that a proxy left open when it stopped.
 //!
-//! The app is told to try again, so its repeat must not run beside the spend that was held back. The
+//! The app will try again, and its repeat must not run beside that spend. The
 //! repeat therefore has that ticket decided first. The doubt outlives the decision if the spend was
 //! charged, since upkeep may collect the refund before the repeat comes.
 
@@ -38,6 +39,10 @@ impl Doubts {
     pub fn add(&mut self, digest: Element, ticket: TicketId, now: Millis) {
         self.0.retain(|doubt| doubt.is_recent(now));
         self.0.push(Doubt { digest, ticket, at: now, charge: None });
+    }
+
+    pub fn has(&self, digest: Element, ticket: TicketId) -> bool {
+        self.0.iter().any(|doubt| (doubt.digest, doubt.ticket) == (digest, ticket))
     }
 
     /// What stands in the way of a request with this digest.

@@ -26,6 +26,7 @@ mod unmarked;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, RefundTicket, Salt, Schedule};
@@ -555,6 +556,15 @@ impl Lanes {
         let mut lanes = Vec::from_iter(self.lanes.values().filter(sent));
         lanes.sort_by_key(|lane| lane.value());
         lanes.into_iter().rev().map(Lane::id)
+    }
+
+    /// The ticket and the request's digest of each call that is undecided, and has left within `time`.
+    pub fn open_calls(&self, time: Duration, now: Millis) -> Vec<(TicketId, Element)> {
+        let attempts =
+            self.lanes.values().flat_map(|lane| lane.live_attempts().map(|it| (lane.ticket, it)));
+        let calls =
+            attempts.filter(|(_, it)| it.purpose == Purpose::Call && elapsed(it.at, now) < time);
+        calls.map(|(ticket, it)| (ticket, it.digest)).collect()
     }
 
     /// The tickets of which no spend has been saved.
