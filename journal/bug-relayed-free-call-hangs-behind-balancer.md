@@ -25,4 +25,5 @@ a healthy answer. Learning the gateway with one ping as the answer begins: that 
 **Cost.** A free call has one more header. Behind a balancer that ignores sectors, a free call of over 5 s may run twice. A quiet answer sends a ping every 10 s, and 64 once if its gateway is silent.
 The search cannot reach a gateway that has no sector, as in a region of over 64.
 
-**Still open.** With both a relay and a balancer, a begun answer whose gateway is cut off still waits 11 minutes. Its pings get a no from a back-up, exactly as when that gateway is being stopped and will finish the answer.
+**Still open.** `relayed-answer-hangs-behind-balancer`: with both a relay and a balancer, a begun answer whose gateway is cut off still waits 11 minutes. Its pings get a no from a back-up, exactly as when that gateway is being stopped and will finish the answer.
+The same holds if only the answer's own connection has died unseen, as a proxy's circuit can.
