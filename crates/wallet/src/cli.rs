@@ -324,9 +324,8 @@ fn explained(wallet: &Wallet, cause: Error) -> anyhow::Error {
 
 /// It follows the command's own work, which has succeeded whatever happens here.
 async fn upkeep(wallet: &Wallet) {
-    if wallet.needs_upkeep().await.unwrap_or(true)
-        && let Err(cause) = wallet.upkeep().await
-    {
+    let tend = async { if wallet.needs_upkeep().await? { wallet.upkeep().await } else { Ok(0) } };
+    if let Err(cause) = tend.await {
         say(&format!("other lanes were not tended: {cause}"));
     }
 }

@@ -493,8 +493,10 @@ impl Wallet {
         }
     }
 
-    /// Whether [`Self::upkeep`] had work at the last heads. Once prices are known it asks no gateway.
+    /// Whether [`Self::upkeep`] had work at the last heads. Once this process has heads and prices it asks
+    /// no gateway. Those that the state has may be months old.
     pub(crate) async fn needs_upkeep(&self) -> Result<bool> {
+        self.ledger.refresh(Duration::MAX).await?;
         let (fee, state) =
             (self.prices.get(Duration::MAX).await?.base_fee(), self.home.state.snapshot().await?);
         let needs_upkeep =

@@ -74,3 +74,16 @@ async fn renew_leaves_a_lane_to_the_call_that_another_process_has_running() -> R
     assert_eq!(Cli(testbed.scratch("w")).run(&["renew"]).await?, "base fees paid: 1\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn run_renews_ageing_credit_however_short_its_command_is() -> Result<()> {
+    let credit = Credit { epoch: Duration::from_secs(2), lifetime: 20, ..Credit::default() };
+    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let wallet = wallet_via(&testbed, "w", &[&testbed.gateways()[0]]).await?;
+    pay(&wallet, "first").await?;
+    let (paid, due) = (fees(&wallet).await?, testbed.head().await?.epoch + 10);
+    while until_the_next_epoch(&testbed).await? < due {}
+    Cli(testbed.scratch("w")).run(&["run", "--", "true"]).await?;
+    assert_eq!(fees(&wallet).await?, paid + 1);
+    Ok(())
+}
