@@ -13,6 +13,7 @@ use quietmeter_protocol::api::{
 use quietmeter_protocol::{Element, Head, Height, Refund, RefundTicket};
 use quietmeter_wallet::{Error, Options};
 use serde_json::json;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
@@ -147,6 +148,30 @@ async fn a_head_from_the_future_stops_the_spends_that_would_name_it() -> Result<
     stand_in.replace(HEADS_PATH, signed(&testbed, &[Head { height: 1_000_042, ..next }])?);
     assert_fails_with(cli.call("far ahead").await, "contradict each other");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_wallet_that_fell_back_goes_on_once_another_process_has_seen_a_newer_head() -> Result<()>
+{
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    pay(&wallet, "first").await?;
+    let (public, lost) = (testbed.head().await?, grow(&testbed, 1).await?);
+    stand_in.replace(HEADS_PATH, signed(&testbed, &[lost])?);
+    wallet.deposit_code().await?;
+    stand_in.replace(HEADS_PATH, signed(&testbed, &[public])?);
+    let warm = wallet.clone();
+    let _warm = AbortOnDropHandle::new(tokio::spawn(async move { warm.keep_warm().await }));
+    let has_fallen_back =
+        async || Ok((height_used(&wallet, &stand_in).await? <= public.height).then_some(()));
+    eventually("the wallet falls back", has_fallen_back).await?;
+
+    // A root that comes this much later puts the one that it fell back to out of bounds.
+    tokio::time::sleep(2 * quietmeter_wallet::limits::FALLBACK_TIME).await;
+    stand_in.replace(HEADS_PATH, signed(&testbed, &[grow(&testbed, 1).await?])?);
+    Wallet::open(&testbed.scratch("w"))?.deposit_code().await?;
+    pay(&wallet, "after").await.map(drop)
 }
 
 /// A wallet that took its own old spend for another copy's would look up all of its lanes in a row,

@@ -61,6 +61,14 @@ pub(crate) struct Lag {
     last: Millis,
 }
 
+impl Lag {
+    /// Whether another process has since been shown a head beyond the one that was held.
+    pub fn is_outdated(&self, deposits: &Deposits) -> bool {
+        let held = self.held.head();
+        deposits.head.is_some_and(|newest| newest != *held && newest.may_follow(held))
+    }
+}
+
 impl From<Lag> for Error {
     fn from(Lag { held, shown, .. }: Lag) -> Self {
         let place = |Head { height, epoch, checkpoint, .. }| {

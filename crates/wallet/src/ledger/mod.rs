@@ -100,8 +100,12 @@ impl Ledger {
             match standing {
                 Standing::OnOffer => return Ok(()),
                 Standing::Stuck(lag) if self.fall_back_to(lag.shown).await? => return Ok(()),
-                Standing::Stuck(lag) => return Err((*lag).into()),
-                Standing::Lagging => sleep(limits::DEPOSIT_MOMENT).await,
+                Standing::Stuck(lag)
+                    if !lag.is_outdated(&self.home.state.snapshot().await?.deposits) =>
+                {
+                    return Err((*lag).into());
+                }
+                Standing::Stuck(_) | Standing::Lagging => sleep(limits::DEPOSIT_MOMENT).await,
             }
             self.refresh(limits::DEPOSIT_MOMENT).await?;
         }
