@@ -15,3 +15,6 @@ and pays for the call again. It now knows its own spend by the salt, and otherwi
 **Tests.** `a_suspended_call_gives_up_its_lane_and_keeps_its_answer` fails without the takeover. `a_call_whose_refund_another_process_has_collected_is_not_paid_again` fails without the second part.
 
 **Cost.** A process that waits behind another's long call looks that call up every 10 s. A long answer is still cut off once it has lain unread for 60 s, as any caller's is. The manual promised all of it, until a model that tested this fix got 213 kB of 1 MB after 85 s. A process that is stopped in a save keeps the whole directory. One that is stopped before it sends is [a bug of its own](bug-suspended-proof-blocks-wallet.md).
+
+**Still open.** That long answer is paid for and lost. A stopped process reads nothing, and a gateway cannot tell it from a caller who means to hold its memory and a backend's connection, so any limit there only moves the loss.
+Catching Ctrl-Z in order to read on would leave the shell waiting, and no process can catch SIGSTOP. `suspended-call-loses-long-answer` shows it, and is expected to fail. An app that is suspended behind `wallet serve` keeps up to 16 MiB.

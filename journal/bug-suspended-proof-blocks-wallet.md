@@ -15,6 +15,13 @@ Taking every such lane after a fixed time would be simpler. But two processes wh
 
 **Cost.** A timer for each leased lane, and one system call for each second that it is held.
 
-**Still open.** A process that is stopped after saving a spend and before that arrives keeps its lane until it is resumed or ended. It may yet send that spend, and must then learn what became of it,
-which the state no longer says once another process has closed the ticket.
-So does one whose ticket has an earlier spend that never arrived. No fix was built. `a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane` shows it, and is expected to fail.
+## Suspended with a spend that has not arrived
+
+At first such a process kept its lane, since it may yet send that spend and must then learn what became of it, which the state no longer says once another process has closed the ticket.
+It does not need the state for that. The refund ticket names the salt that won, and the process knows its own, and those that were saved when it drafted.
+
+So any lock that stands still is taken over, and the lane is then like a killed process's. The holder goes by the salt: its own was charged, an earlier one of the ticket leaves the call reported as unsettled, and any other
+has shut its spend out, so it pays anew. Every process now judges so, and not only one that has lost its lane, since the one that resumes can also collect the other's refund first.
+
+`a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane` was an expected failure, and now also asks that the first call is answered and runs once. It fails without either half.
+It costs a base fee for the cancellation.

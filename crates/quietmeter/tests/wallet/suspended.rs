@@ -43,8 +43,7 @@ async fn resumed_after_another_call(fate: Fate) -> Result<std::process::Output> 
     waitpid(Some(process), WaitOptions::UNTRACED)?;
     state.unlock()?;
     let holding_up = (fate == Fate::HeldUp).then_some(go_on);
-    let patience = Duration::from_secs(if fate == Fate::HeldUp { 40 } else { 120 });
-    let second = tokio::time::timeout(patience, cli.call("second")).await;
+    let second = tokio::time::timeout(Duration::from_secs(120), cli.call("second")).await;
     drop(holding_up);
     kill_process(process, Signal::CONT)?;
     second.expect("the lane is kept")?;
@@ -68,11 +67,11 @@ async fn a_call_whose_refund_another_process_has_collected_is_not_paid_again() -
     Ok(())
 }
 
-/// Known issue: the spend may yet arrive, and its process must then learn what became of it.
 #[tokio::test]
-#[should_panic(expected = "the lane is kept")]
-async fn a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane() {
-    resumed_after_another_call(Fate::HeldUp).await.unwrap();
+async fn a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane() -> Result<()> {
+    let output = resumed_after_another_call(Fate::HeldUp).await?;
+    assert!(output.status.success(), "{output:?}");
+    Ok(())
 }
 
 /// The test stands for a process that was suspended in its proof: it has the lane's lock, and does nothing.

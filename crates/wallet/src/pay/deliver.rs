@@ -89,6 +89,8 @@ impl Said {
 pub(crate) struct Signed<'a> {
     wallet: &'a Wallet,
     request: &'a Request,
+    /// What it was drafted from.
+    state: Arc<State>,
     draft: Draft,
     sent: Sent,
     pub spend: Spend,
@@ -138,7 +140,7 @@ impl<'a> Signed<'a> {
         let spend = wallet.proofs.prove(&state, wallet.ledger.fallback(), &draft, digest).await?;
         let generation = scene.name_of(draft.generation);
         let sent = Sent { ticket: draft.ticket, claim: spend.claim, generation };
-        Ok(Some(Self { wallet, request, draft, sent, spend }))
+        Ok(Some(Self { wallet, request, state, draft, sent, spend }))
     }
 
     /// Makes the spend durable (C11). If this returns false, the spend must not leave.
@@ -278,24 +280,26 @@ impl Courier<'_> {
             Remarks::default(),
         );
         let mut settled = settled.await?.0;
-        if settled.own.is_none() && wallet.home.lane_leases.is_taken_over(lane_of(sent.ticket)) {
-            settled.own = Some(self.collected_elsewhere(ticket)?);
+        if settled.own.is_none() {
+            settled.own = self.collected_elsewhere(ticket)?;
         }
         Ok(Ok(Outcome::Settled(settled, Some(self.delivery()))))
     }
 
-    /// The attempt and the charge, for a refund ticket that another process may have taken in first.
-    /// It must not pass for another copy's, or the call would be paid for again.
-    fn collected_elsewhere(&self, ticket: RefundTicket) -> Result<(Attempt, Money)> {
-        let Signed { wallet, request, draft, sent: Sent { claim, .. }, .. } = &self.signed;
-        let about = (request.path(), request.model(), request.digest(&wallet.home.identity.id));
-        match ticket.refund.salt == claim.salt {
-            true => Ok((
-                Attempt::of(draft, *claim, about, now()),
-                claim.reserve.saturating_sub(ticket.refund.amount),
-            )),
-            // It may be an earlier spend of this call, which nothing records any more.
-            false => Err(Error::Unsettled),
+    /// The attempt and the charge, if this spend is what a refund ticket settles that another process
+    /// took in first. It must not pass for another copy's, or the call would be paid for again.
+    fn collected_elsewhere(&self, ticket: RefundTicket) -> Result<Option<(Attempt, Money)>> {
+        let Signed { wallet, request, state, draft, sent: Sent { claim, .. }, .. } = &self.signed;
+        if ticket.refund.salt == claim.salt {
+            let about = (request.path(), request.model(), request.digest(&wallet.home.identity.id));
+            let charge = claim.reserve.saturating_sub(ticket.refund.amount);
+            return Ok(Some((Attempt::of(draft, *claim, about, now()), charge)));
+        }
+        // An earlier spend may be one of this very call, or of the call that this one closes.
+        let is_earlier = state.lanes.has_saved(draft.ticket, ticket.refund.salt);
+        match is_earlier && self.if_running == IfRunning::Wait {
+            true => Err(Error::Unsettled),
+            false => Ok(None),
         }
     }
 

@@ -1,8 +1,8 @@
 //! Taking a lane from a process that has been suspended.
 //!
-//! Such a process runs no timer, so it keeps its lock although it has sent nothing, or the store has
-//! long settled its spend.
-//! When it resumes, it saves no more spends of that lane, and still reads the answer that it paid for.
+//! Such a process runs no timer, so it keeps its lock whatever has become of its spend. Once taken, the
+//! lane is like that of a process that was killed, and the store decides between the two's spends.
+//! When the first resumes, it saves no more spends of that lane, and still reads an answer that it paid for.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
@@ -23,13 +23,13 @@ use crate::wallet::Wallet;
 /// Call while waiting for a lane, with how long that has `lasted`. It holds up nothing.
 pub(crate) fn consider(wallet: &Wallet, fee: Money, lasted: Duration) {
     if lasted > limits::SILENCE && wallet.home.lane_leases.is_due_a_takeover() {
-        tokio::spawn(take_untouched(wallet.clone()));
+        tokio::spawn(take_lifeless(wallet.clone()));
         tokio::spawn(take_settled(wallet.clone(), fee));
     }
 }
 
 /// A holder that is merely slow keeps its lanes, or two such would take them from each other for ever.
-async fn take_untouched(wallet: Wallet) -> Result<()> {
+async fn take_lifeless(wallet: Wallet) -> Result<()> {
     let leases = wallet.home.lane_leases.clone();
     let before = wallet.home.state.look(move |state| signs_of_life(&leases, state)).await?;
     if before.is_empty() {
@@ -44,10 +44,10 @@ async fn take_untouched(wallet: Wallet) -> Result<()> {
     wallet.home.state.look(move |state| take(state)).await
 }
 
-/// Those of the other processes that have a lane, and have saved no spend of its ticket.
+/// Those of the other processes that have a lane, each with that lane's ticket.
 fn signs_of_life(leases: &Leases, state: &State) -> Result<BTreeSet<(TicketId, SystemTime)>> {
     let sign = |ticket| Ok(leases.sign_of_life(lane_of(ticket))?.map(|time| (ticket, time)));
-    state.lanes.untouched().map(sign).filter_map(Result::transpose).collect()
+    state.lanes.tickets().map(sign).filter_map(Result::transpose).collect()
 }
 
 /// Asks about one spend only, since a batch would show that its nullifiers have one owner (P2).

@@ -567,9 +567,14 @@ impl Lanes {
         calls.map(|(ticket, it)| (ticket, it.digest)).collect()
     }
 
-    /// The tickets of which no spend has been saved.
-    pub fn untouched(&self) -> impl Iterator<Item = TicketId> {
-        self.lanes.values().filter(|lane| lane.attempts.is_empty()).map(|lane| lane.ticket)
+    /// The next ticket of each lane.
+    pub fn tickets(&self) -> impl Iterator<Item = TicketId> {
+        self.lanes.values().map(|lane| lane.ticket)
+    }
+
+    /// Whether a spend of `ticket` with this salt has been saved, and is still undecided.
+    pub fn has_saved(&self, ticket: TicketId, salt: Salt) -> bool {
+        self.is_next(ticket) && self.lanes[&lane_of(ticket)].has_sent(salt)
     }
 
     /// Whether some lane's shard has been unreachable since then, and not reached after.
