@@ -11,6 +11,7 @@ The store is keyed by a hash of the whole nullifier, so there is no way to ask a
 |---|---|
 | Do not ask about an unspent deposit | Built and run. A snapshot from before the first call, or an original whose copy did all the spending, then shows money that is gone. Four tests fail, among them `one_look_up_tells_a_wallet_whether_it_is_an_old_copy`. That trades a link for a wrong figure |
 | Do not ask while the deposit is young | Not built. The figure is as wrong in that time, and a later `balance` shows the ticket all the same |
-| Renew the lane before its first call, as is done for a ticket that was shown with another request | Not built. Nearly every wallet would pay a fee for each deposit, and under `call` the renewal comes just before the call, so timing would link what the nullifier did |
+| Renew the lane before its first call, as is done for a ticket that was shown with another request | Built and run, and the script passes. But the balance then falls by more than the first call's receipt, which broke one of 14 other scripts and one of 12 cluster tests that were tried with it. Nearly every wallet would pay that fee for each deposit, and under `call` the renewal comes one proof before the call, so on a quiet deployment timing links what the nullifier did |
+| Renew only if the call comes some time after the `balance` | Not built. The same link by timing remains, and whether a call costs a fee would depend on a race with the clock |
 
-The last is the one to build if a fee for each deposit is acceptable. A wallet that waits two epochs before its first call renews first anyway, and is not affected.
+The third is the one to take if a fee for each deposit is acceptable: it is one more condition in `turn_needed`. A wallet that waits two epochs before its first call renews first anyway, and is not affected.

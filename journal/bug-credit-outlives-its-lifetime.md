@@ -10,3 +10,6 @@ A transfer may name a lane that opens in any later epoch, and that lane's lifeti
 
 So a fix is a new constraint, with new keys for every wallet and gateway. What can be done without one is done by a rotation. A transfer is read under the key of the lane that takes it in, so from the next switch on parked money
 can only pass through a gate of its owner's deposits. It is never spent twice, and never exceeds what was deposited.
+
+The store cannot help either. It could refuse a ticket whose money is too old only if it could tell which spend sent that money, and the fifth promise is that it cannot. Shortening what gateways accept does nothing, since the parked
+lane is newborn on the day that it is spent.

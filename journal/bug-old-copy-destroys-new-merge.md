@@ -30,7 +30,27 @@ Only another statement could change that, and the old program would not use it.
 
 ## What was done
 
-The manual and the changelog say what such a copy can do, and to upgrade every copy first. Part of the loss in these runs may have been the other way round, a new copy's
-[wrong guess about an old merge](bug-unmarked-merge-lost.md#the-guess-was-wrong-for-every-crossing), which is now rarer. A run after that change still lost $8 in two of six such pairs, and nothing in six where both were upgraded.
+The old program cannot be stopped, but in a crossing its next move is known. It sorts its lanes by size, pairs them, and spends the larger of each pair first. This release did the same, so its target was the very ticket that
+0.3.0 went for. It now merges the larger into the smaller. The old copy's first spend then meets the source, and the store decides between the two.
 
+Two live copies in the model, one of which knows no holds, each made one call after a change of key. Of 6,000 runs for each size, half with equal lanes, so many lost a merge:
+
+| Lanes | Into the larger | Into the smaller | That, and one merge at a time |
+|---|---|---|---|
+| 2 | 258 | 0 | 0 |
+| 3 | 532 | 0 | 0 |
+| 5 | 572 | 37 | 9 |
+| 9 | 465 | 39 | 14 |
+
+With more lanes the two copies can see different sets, and so pair them differently. One merge at a time does not close that either, and would slow every wallet's crossing, so it was dropped.
+On real processes, with $28 in three lanes, 4 of 20 such pairs lost $3 or $11 before, and none of 20 after.
+`a_crossing_of_a_few_lanes_survives_a_copy_that_runs_a_release_without_holds` covers the first two rows.
+
+Reversing every pair was wrong. The first half renews its lane, so a large lane in its last epoch expired if the merge was interrupted, which `no_gate_is_used_while_a_spend_of_an_expired_lane_may_yet_arrive` caught.
+A lane in the last quarter of its lifetime is still the target. The change costs nothing.
+
+Outside a crossing, 0.3.0 chooses a lane by the size of its next call, so no order is safe. One idea would work, and needs a new route: a gateway that takes both halves in one request and settles the first only after the second.
+0.3.0 waits for a spend in progress. But that hands the gateway two nullifiers of one owner (P2), and was not built.
+
+The manual and the changelog say what such a copy can do, and to upgrade every copy first.
 `a_merge_survives_a_copy_that_still_runs_a_release_without_holds` shows the bug in the model, and is expected to fail.

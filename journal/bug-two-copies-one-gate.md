@@ -33,9 +33,36 @@ other checks. It is gone, and 100,000 seeds pass with two live copies, restores,
 Three more base fees for each gate, and one more look-up, in a wallet in which more than dust has expired. Of two copies that reach one meeting ticket together, one loses the
 fees that it sent there. The state has a new field.
 
+## A late deposit
+
+A copy that knows all of the money goes to no meeting, and neither does 0.3.0. If it stopped between sending to a gate and spending it, and a code from before the change was funded
+afterwards, a copy that had given the first one's money up could send that deposit to the same gate.
+
+The idea that was dropped above is right for one kind of lane. Every release sends to a gate only once all the lanes that it knows are merged. So while a deposit's lane is still there, no copy has taken its gate:
+one that knows the deposit must spend that lane first, and one that does not cannot name the gate. And if the lane has sent nothing elsewhere, no other money needs that gate.
+Such a lane now goes to its own gate by itself, with no merge and no meeting, in a wallet that may have lost track of a lane or knows that a gate has been used. The second condition is for the stopped copy itself,
+which could otherwise merge two late deposits and stop again. The mark that a lane is undivided follows it through its gate, for a second change of key.
+
+The first version skipped every meeting for such a lane. `a_snapshot_finds_the_deposits_of_its_original_before_it_picks_a_gate` then failed, since a meeting is also where a wallet that has left deposits unsearched
+hears of another copy's. So that wallet still takes its only lane there, and to its own gate afterwards.
+
+The argument needs every copy to see the lane as alive, so the rule ends an epoch before a lifetime has passed since the code. It also opened a hole. A copy that caught up, and then slept until the lane expired,
+still believed its old look-up and could take that gate. It now asks again.
+
+| Test | Fails without |
+|---|---|
+| `a_late_deposit_keeps_out_of_the_gate_that_a_stopped_copy_has_sent_to`, over one switch and two | The rule |
+| `late_deposits_that_the_stopped_copy_has_begun_to_move_keep_out_of_its_gate_too`, which stops that copy at every step | The rule |
+| `a_copy_that_slept_while_a_lane_expired_asks_again_before_it_takes_that_lanes_gate` | The second look-up |
+| `two_copies_that_give_up_what_they_cannot_reach_destroy_no_money`, with random faults | Neither, in its usual seeds. It guards the new rule |
+
+The rule costs no fee, since a gate costs what a merge does. Where credit has expired, it saves the meeting's three for a young deposit in one lane, so
+`a_lane_that_had_expired_before_crossing_is_not_taken_for_a_newer_copys` asks for two fees again. The state has two more fields, and a lane that expires in mid-crossing is looked up once more.
+
 ## What is left
 
-**Still open.** A copy that knows all of the money goes to no meeting, and neither does 0.3.0. If it stops between sending to a gate and spending it, and a code from before the change is funded
-afterwards, a copy that has lost its money from sight can send that deposit to the same gate. It takes a copy that no longer counts that money as out of reach, since one that does leaves its gate alone.
-Sending every wallet to a meeting would close this between new copies, and would raise the documented two fees of every plain crossing to five.
-`a_late_deposit_keeps_out_of_the_gate_that_a_stopped_copy_has_sent_to` shows it, and is expected to fail.
+**Still open.** The late deposit is unprotected from the last epoch of that lifetime on, or if it was merged by 0.3.0 or by a third copy that caught up before the first sent. The stopped copy must still be stopped then.
+`a_late_deposit_keeps_out_of_a_stopped_copys_gate_in_its_last_epoch_too` shows it, and is expected to fail.
+
+Sending every wallet to a meeting would close this between new copies, and would raise the two fees for a gate that 0.3.0 documented to five for everyone. Wallets that do go to a meeting already pay that, as
+`a_gate_costs_two_fees_also_where_deposits_are_unsearched` shows, which is expected to fail too. Without the meeting, two such copies lose all that one of them sends.

@@ -40,7 +40,7 @@ given up the rest. No wallet that is the only copy is affected.
 A model that tested this fix read that every spend in an ended generation names that generation's last epoch. So "two suspects of one epoch", which had been described as a rare case, is the usual one
 in a crossing. It also noted that the random test excused such losses and put no bound on them.
 
-Of two such suspects the wallet spent the larger first, to put only the smaller at risk. But a crossing always merges the smaller lane into the larger, so that was the target nearly every time.
+Of two such suspects the wallet spent the larger first, to put only the smaller at risk. But a crossing of 0.3.0 always merges the smaller lane into the larger, so that was the target nearly every time.
 In a generation's last epoch, once that has ended, the smaller now goes first. Sizes are compared in steps of 128 base fees, with the larger first within a step, since the first half's fee makes the target the smaller of two
 lanes that were equal. Comparing each pair with a tolerance would be more exact, but is no order, and three lanes could wait for each other.
 
@@ -58,4 +58,16 @@ The price is a refill, which goes from the larger lane to the smaller. If 0.3.0 
 **Still open.** If source and target are both suspects of one epoch, the store shows the same whichever is the target, and 0.3.0 sets no time by which a second half must come.
 One must be spent first, and the other follows straight after. If the first was the target and the second half arrives between the two, what it moves is lost.
 `an_unmarked_merge_survives_a_copy_that_cannot_tell_its_source_from_its_target` shows that, and is expected to fail.
+
+No other rule can do better. Take a wallet of 0.3.0 with lanes of $1 and $10. In one history it renews the first and begins to merge it into the second. In another it renews the second and begins to refill the first from it.
+`a_copy_sees_the_same_whichever_of_two_lanes_an_unmarked_merge_goes_to` runs both, and the copy's state after catching up is equal, field for field. So it acts alike in both, and has three choices:
+
+- It spends one ticket before the other is decided. That is the target in one history, where the second half can then arrive. The store decides each ticket by itself, so sending both at once only lets the network choose.
+- It claims a ticket and backs out. But a claim that lapses is settled too, and the ticket is spent without the transfer all the same.
+- It waits. The old process may be suspended for any time, and its last chance to spend the source is the copy's last chance to spend either. Both lanes would expire in every wallet whose last two spends were renewals.
+
+**A backup that cannot follow the source** is open too. It waits for a newer state, and without one it never gets what the merge moved. Once the owner has given the rest up, or in the lane's last quarter, its spend destroys that transfer.
+Finding it would take a wide look-up of every index of the source's lane, and a lane that a split opened has a random number of 48 bits.
+`a_backup_that_cannot_follow_an_unmarked_merges_source_still_takes_in_its_transfer` shows it, and is expected to fail.
+
 Nor can this release [stop a copy that still runs 0.3.0](bug-old-copy-destroys-new-merge.md) from spending a target.

@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::crossing_tests::current;
 use super::tests::{CENT, DOLLAR, Weather, accepted, begun, for_each_seed, funded, run_in, tend};
 use super::*;
-use crate::core::model::{FEE, Goal, Store, World, money};
+use crate::core::model::{FEE, Goal, Store, Twin, World, money};
 
 type Backup = (Lanes, Vec<TicketId>);
 
@@ -89,6 +89,21 @@ fn two_copies_of_any_age_destroy_no_money_through_any_faults() {
     let met = runs.iter().filter(|run| run.1).count();
     println!("a copy lost track in {lost_track} runs, and went to a meeting in {met}");
     assert!(lost_track.min(met) > runs.len() / 20, "the faults left too little to check");
+}
+
+#[test]
+fn two_copies_that_give_up_what_they_cannot_reach_destroy_no_money() {
+    for_each_seed(500, |seed| {
+        let mut world = World::new(seed, [8, 12][seed as usize % 2]);
+        world.accepts_losses = true;
+        world.deposit(DOLLAR);
+        let weather =
+            Weather { restores: true, switches: true, has_a_twin: true, is_tended: false };
+        run_in(&mut world, weather);
+        world.kill();
+        world.lanes.fall_behind();
+        tend(&mut world);
+    });
 }
 
 #[test]
@@ -387,6 +402,41 @@ fn a_payout_that_has_come_back_is_not_taken_for_half_of_a_merge() {
     assert_eq!((world.paid, world.totals().out_of_reach), (1, 100 * DOLLAR));
 }
 
+#[test]
+fn a_crossing_of_a_few_lanes_survives_a_copy_that_runs_a_release_without_holds() {
+    for_each_seed(300, |seed| {
+        let (mut world, mut twin) = (World::new(seed, 1000), Twin::default());
+        for _ in 0..2 + seed % 2 {
+            let dollars = world.rng.random_range(1..5);
+            world.deposit(dollars * DOLLAR);
+        }
+        world.switch();
+        for _ in 0..2 {
+            world.call(CENT, CENT, false, Purpose::Call);
+            world.swap(&mut twin);
+        }
+        while world.paid < 2 {
+            world.now += 50;
+            match world.rng.random_range(0..10) {
+                0 => {
+                    world.swap(&mut twin);
+                    world.ignores_holds ^= true;
+                    world.spends_unmarked = world.ignores_holds;
+                }
+                1..4 => {
+                    world.store.running().into_iter().for_each(|it| world.store.settle(it.0, FEE));
+                }
+                _ if world.tasks() > 0 => {
+                    let at = world.rng.random_range(0..world.tasks());
+                    world.step(at, false);
+                }
+                _ => assert!(world.now < 10_000_000, "a call is never paid"),
+            }
+        }
+        assert!(world.store.collisions.is_empty());
+    });
+}
+
 /// Known issue: 0.3.0 opens every state that a proof can seal, and ignores the hold in it.
 #[test]
 #[should_panic(expected = "money is sent to a ticket that is spent or has been sent some")]
@@ -398,9 +448,7 @@ fn a_merge_survives_a_copy_that_still_runs_a_release_without_holds() {
     let hold = turn(&mut world, Step::Hold { target, source }).hold.unwrap();
     let late = begun(&mut world, Step::Merge(hold), 1);
     put_back(&mut world, &backup);
-    let (spent, ticket, mut state) = world.store.ticket(hold.target.previous().unwrap()).unwrap();
-    state.to = None;
-    world.lanes.settle((spent, ticket, state), None, world.now).unwrap();
+    world.ignores_holds = true;
     small_call(&mut world);
     world.store.claim(&late, world.epoch);
 }
@@ -411,6 +459,39 @@ fn a_merge_survives_a_copy_that_still_runs_a_release_without_holds() {
 fn an_unmarked_merge_survives_a_copy_that_cannot_tell_its_source_from_its_target() {
     let lost = lost_of_an_unmarked_merge([DOLLAR, 10 * DOLLAR], Some(2), 1);
     assert_eq!(lost, 0, "it arrived between two spends");
+}
+
+/// Why no rule can mend that: whichever lane a copy spends first, it is the target in one of these.
+#[test]
+fn a_copy_sees_the_same_whichever_of_two_lanes_an_unmarked_merge_goes_to() {
+    let [merge, refill] = [[DOLLAR, 10 * DOLLAR], [10 * DOLLAR, DOLLAR]].map(|amounts| {
+        let mut world = funded(DOLLAR);
+        world.deposit(10 * DOLLAR);
+        let ([source, target], backup) = (amounts.map(|it| holding(&world, it)), world.backup());
+        unmarked(&mut world, |world| {
+            let first_half = begun(world, Step::Hold { target, source }, target as u64);
+            let renewal = Step::Turn { lane: source, purpose: Purpose::Renew };
+            let renewal = begun(world, renewal, source as u64);
+            [renewal, first_half].iter().for_each(|spend| drop(accepted(world, spend)));
+        });
+        put_back(&mut world, &backup);
+        world.start(Goal::Check(world.now));
+        world.finish();
+        assert_eq!(world.lanes.lanes.values().filter(|lane| lane.is_suspect()).count(), 2);
+        world.lanes
+    });
+    assert_eq!(merge, refill);
+}
+
+/// Known issue: the source may be any ticket of any lane, so the backup has nothing to look up.
+#[test]
+#[should_panic(expected = "a transfer is left behind")]
+fn a_backup_that_cannot_follow_an_unmarked_merges_source_still_takes_in_its_transfer() {
+    let (mut world, backup, old, young) = too_old(100 * DOLLAR, DOLLAR);
+    unmarked(&mut world, |world| merge(world, old, young, None));
+    give_up_the_rest(&mut world, &backup);
+    small_call(&mut world);
+    assert_all_is_spendable(&mut world);
 }
 
 #[test]
@@ -485,10 +566,9 @@ fn two_copies_that_each_lost_track_of_other_money_send_to_different_gates() {
     }
 }
 
-/// Known issue: a copy that knows all of the money goes to no meeting, and neither does 0.3.0.
-#[test]
-#[should_panic(expected = "money is sent to a ticket that is spent or has been sent some")]
-fn a_late_deposit_keeps_out_of_the_gate_that_a_stopped_copy_has_sent_to() {
+/// A copy that knows all of the money crosses so many `switches`, and stops before it spends the last gate.
+/// Returns a backup that is too old to follow it.
+fn stopped_before_its_gate(switches: usize) -> (World, Backup) {
     let mut world = funded(10 * DOLLAR);
     let (too_old, lane) = (world.backup(), holding(&world, 10 * DOLLAR));
     for epoch in [2, 200, 400] {
@@ -496,15 +576,113 @@ fn a_late_deposit_keeps_out_of_the_gate_that_a_stopped_copy_has_sent_to() {
         renew(&mut world, lane);
     }
     world.store.forget_before(30);
-    world.switch();
+    (0..switches).for_each(|_| world.switch());
     world.start(Goal::Upkeep);
-    while !world.lanes.lanes.values().any(Lane::is_gate) {
+    while !world.lanes.lanes.values().any(|lane| lane.is_gate() && lane.born == world.epoch) {
         world.round(true);
     }
-    put_back(&mut world, &too_old);
-    tend(&mut world);
-    world.lanes.accept_loss();
-    // Together they fit only the old deposit's gate.
+    world.kill();
+    (world, too_old)
+}
+
+/// Together they fit only the gate that has been sent to.
+fn fund_two_late_codes(world: &mut World) {
     (0..2).for_each(|_| world.fund_a_code_of(400, 3 * DOLLAR));
+}
+
+fn give_up_the_rest(world: &mut World, too_old: &Backup) {
+    put_back(world, too_old);
+    world.start(Goal::Check(world.now));
+    world.finish();
+    world.lanes.accept_loss();
+    tend(world);
+}
+
+#[test]
+fn a_late_deposit_keeps_out_of_the_gate_that_a_stopped_copy_has_sent_to() {
+    for switches in [1, 2] {
+        let (mut world, too_old) = stopped_before_its_gate(switches);
+        let first = world.backup();
+        give_up_the_rest(&mut world, &too_old);
+        fund_two_late_codes(&mut world);
+        tend(&mut world);
+        put_back(&mut world, &first);
+        assert_all_is_spendable(&mut world);
+    }
+}
+
+#[test]
+fn a_late_deposit_takes_its_own_gate_after_a_meeting_too() {
+    let (mut world, too_old) = stopped_before_its_gate(1);
+    let first = world.backup();
+    give_up_the_rest(&mut world, &too_old);
+    world.may_miss_a_deposit = true;
+    // The gate that has been sent to is the smallest that it fits.
+    world.fund_a_code_of(400, 10 * DOLLAR + 1);
     tend(&mut world);
+    assert_eq!(world.lanes.meetings.len(), 1);
+    put_back(&mut world, &first);
+    assert_all_is_spendable(&mut world);
+}
+
+#[test]
+fn late_deposits_that_the_stopped_copy_has_begun_to_move_keep_out_of_its_gate_too() {
+    for (switches, steps) in [1, 2].into_iter().flat_map(|it| (0..100).map(move |n| (it, n))) {
+        let (mut world, too_old) = stopped_before_its_gate(switches);
+        // Its gate's shard is down.
+        let gate = world.lanes.lanes.values().find(|lane| lane.is_gate()).unwrap().ticket;
+        fund_two_late_codes(&mut world);
+        world.start(Goal::Upkeep);
+        for _ in 0..steps {
+            world.lanes.unreachable(gate, world.now);
+            world.tasks().checked_sub(1).into_iter().for_each(|last| world.step(last, false));
+            world.store.running().into_iter().for_each(|(id, ..)| world.store.settle(id, FEE));
+        }
+        assert!(world.lanes.is_next(gate), "the gate has been spent");
+        assert!(steps < 99 || world.tasks() == 0, "it is not stopped at every step");
+        let first = world.backup();
+        give_up_the_rest(&mut world, &too_old);
+        put_back(&mut world, &first);
+        assert_all_is_spendable(&mut world);
+    }
+}
+
+#[test]
+fn a_copy_that_slept_while_a_lane_expired_asks_again_before_it_takes_that_lanes_gate() {
+    let mut world = funded(10 * DOLLAR);
+    let (old, mut twin) = (holding(&world, 10 * DOLLAR), Twin::default());
+    world.epoch = 300;
+    // Together they fit only the old deposit's gate.
+    [3, 4].into_iter().for_each(|dollars| world.deposit(dollars * DOLLAR));
+    let [source, target] = [3, 4].map(|dollars| holding(&world, dollars * DOLLAR));
+    merge(&mut world, source, target, None);
+    world.switch();
+    // The first copy catches up, and is suspended.
+    world.start(Goal::Upkeep);
+    while !world.scene().may_cross || world.lanes.is_behind() {
+        world.step(world.tasks() - 1, false);
+    }
+    let first = world.backup();
+    world.swap(&mut twin);
+    world.restore(&first);
+    world.may_miss_a_deposit = true;
+    world.start(Goal::Upkeep);
+    while world.lanes.contains(old) {
+        world.round(true);
+    }
+    world.may_miss_a_deposit = false;
+    world.swap(&mut twin);
+    world.epoch = 367;
+    world.finish();
+    assert_all_is_spendable(&mut world);
+}
+
+/// Known issue: another copy may take such a deposit for expired, so its own gate is no safer than any.
+#[test]
+#[should_panic(expected = "money is sent to a ticket that is spent or has been sent some")]
+fn a_late_deposit_keeps_out_of_a_stopped_copys_gate_in_its_last_epoch_too() {
+    let (mut world, too_old) = stopped_before_its_gate(1);
+    fund_two_late_codes(&mut world);
+    world.epoch = 400 + world.lifetime;
+    give_up_the_rest(&mut world, &too_old);
 }

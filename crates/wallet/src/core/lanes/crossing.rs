@@ -3,6 +3,7 @@
 //! Each deposit has one gate into the next generation, which passes at most that deposit and is used
 //! up by whatever passes. So a generation's money is first merged into one lane, which takes the smallest
 //! gate that it fits, or else fills the largest. Each gate is then spent over the bridge, and becomes an ordinary lane.
+//! A deposit that may have come late [crosses by itself](super::own_gates).
 //!
 //! Nothing records how far a crossing has got. The next step follows from the lanes alone, so a
 //! process that is killed, or a backup that has caught up, goes on where the money is.
@@ -12,7 +13,7 @@ use std::cmp::Ordering;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, Generation, Money, Schedule};
 
-use super::{Job, Lane, Lanes, Plan, Purpose, Scene, Status, Step, elapsed, lane_of};
+use super::{Job, Lane, Lanes, Plan, Purpose, Scene, Status, Step, elapsed, is_meeting, lane_of};
 use crate::limits;
 
 /// Whether a call is waiting for the crossing. If not, failed lanes rest and look-ups thin out.
@@ -46,6 +47,17 @@ impl Lane {
     pub(super) fn is_current(&self, scene: &Scene) -> bool {
         self.generation(scene) == scene.generation() && !self.is_gate()
     }
+
+    /// The merge of this lane and a `larger` one. A copy that runs 0.3.0 knows no holds, and spends the
+    /// larger of each pair first. That must be the source, so that the store decides between the two.
+    fn join_to_cross(&self, larger: &Lane, scene: &Scene) -> Option<Job> {
+        // Only a ticket that a meeting ticket has sent to may go on to a gate. And the first half renews
+        // its lane, which the larger must not wait for when it is near its end.
+        match is_meeting(self.ticket) || larger.is_in_its_last_quarter(scene) {
+            true => larger.merge_from(self),
+            false => self.merge_from(larger),
+        }
+    }
 }
 
 impl Lanes {
@@ -72,6 +84,8 @@ impl Lanes {
             gates.into_iter().filter(|it| self.can_cross(it, scene)).map(pass).collect();
 
         idle.retain(|lane| lane.generation(scene) == oldest);
+        let alone = idle.extract_if(.., |lane| self.goes_alone(lane, scene));
+        jobs.extend(alone.map(|lane| Job::Cross { lane: lane.id() }));
         let releases = idle.extract_if(.., |lane| self.is_awaited(lane));
         jobs.extend(releases.filter_map(|source| source.cancel(scene)));
         let is_expired = |lane: &&Lane| self.status(lane, scene) == Status::Expired && may_go(lane);
@@ -82,7 +96,11 @@ impl Lanes {
         let is_moving = |lane: &&Lane| self.status(lane, scene) == Status::Returning;
         let room =
             limits::CROSSING_MERGES.saturating_sub(old().filter(is_moving).count().div_ceil(2));
-        jobs.extend(idle.chunks_exact(2).filter_map(|pair| pair[1].merge_from(pair[0])).take(room));
+        jobs.extend(
+            idle.chunks_exact(2)
+                .filter_map(|pair| pair[0].join_to_cross(pair[1], scene))
+                .take(room),
+        );
         if let Some(source) = idle.last().filter(|it| jobs.is_empty() && self.is_alone(it, scene)) {
             // Money that is kept back holds up no call, since only the owner can end that.
             self.next_gate(source, scene)?;
@@ -155,6 +173,9 @@ impl Lanes {
     /// What a gate does not pass is gone, so one is left part empty only if the others have room for
     /// all that a newer copy may hold. Late in its lifetime, the money in hand goes first.
     pub(super) fn next_gate(&self, source: &Lane, scene: &Scene) -> Option<(TicketId, Money)> {
+        if let Some(own) = self.own_gate(source, scene) {
+            return self.is_alone(source, scene).then_some(own);
+        }
         let rest = Money::from_nanos(source.value())?.checked_sub(scene.fee)?;
         let mut gates: Vec<_> = self.free_gates(source, scene).collect();
         let all: u128 = gates.iter().map(|(room, _)| u128::from(room.nanos())).sum();
@@ -179,7 +200,10 @@ impl Lanes {
                 Ordering::Equal => other.id() != source.id() && may_join(other),
                 Ordering::Greater => false,
             };
-        scene.may_cross && !source.is_gate() && !self.to_cross(scene).any(is_in_the_way)
+        scene.may_cross
+            && !source.is_gate()
+            && !self.to_cross(scene).any(is_in_the_way)
+            && !self.lanes.values().any(|lane| self.may_have_crossed(lane, scene))
     }
 
     /// Whether a ticket other than `source` has sent to `gate`, or may yet turn out to have.
@@ -272,7 +296,11 @@ impl Lanes {
         match self.status(lane, scene) {
             Status::Open | Status::PaidOut => is_due,
             // Its refund may be waiting, and the next ticket still alive.
-            Status::Expired => lane.look.is_none() || self.is_awaited(lane) && is_due,
+            Status::Expired => {
+                lane.look.is_none()
+                    || self.may_have_crossed(lane, scene)
+                    || self.is_awaited(lane) && is_due
+            }
             // The answer is what marks it as left behind.
             Status::Idle | Status::Promised => !lane.left_behind && !self.can_cross(lane, scene),
             Status::Returning | Status::Paying | Status::Held => false,

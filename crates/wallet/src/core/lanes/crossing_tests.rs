@@ -139,8 +139,22 @@ fn a_lane_that_had_expired_before_crossing_is_not_taken_for_a_newer_copys() {
     world.epoch += 1;
     upkeep(&mut world);
     let totals = world.totals();
-    // Another copy may have kept that lane alive, so three of the fees are for a meeting.
-    assert_eq!((totals.balance, totals.expired, totals.out_of_reach), (CENT - 5 * FEE, DOLLAR, 0));
+    assert_eq!((totals.balance, totals.expired, totals.out_of_reach), (CENT - 2 * FEE, DOLLAR, 0));
+}
+
+/// Known issue: another copy may be crossing unseen, so three more fees go to a meeting.
+#[test]
+#[should_panic(expected = "a gate costs 5 fees")]
+fn a_gate_costs_two_fees_also_where_deposits_are_unsearched() {
+    let mut world = funded(DOLLAR);
+    world.call(CENT, CENT, true, Purpose::Call);
+    world.finish();
+    world.may_miss_a_deposit = true;
+    let with_merges = fees(&world) + 2 * (world.totals().lanes as u64 - 1);
+    world.switch();
+    upkeep(&mut world);
+    let for_the_gate = fees(&world) - with_merges;
+    assert_eq!(for_the_gate, 2, "a gate costs {for_the_gate} fees");
 }
 
 #[test]

@@ -24,7 +24,7 @@ impl Lanes {
     pub(super) fn begin_meeting(&self, source: &Lane, scene: &Scene) -> Option<(TicketId, Money)> {
         let meeting = self.due_meeting(source, scene).filter(|it| !self.contains(lane_of(*it)))?;
         let (rest, worth_merging) = (source.value() - scene.fee.nanos(), 2 * scene.fee.nanos() + 1);
-        // A merge goes into the larger lane. Where that would be the meeting's, it crosses from there.
+        // Where too little would be left to merge with, all of it crosses from the meeting ticket.
         let amount = if rest > 2 * worth_merging { worth_merging } else { rest };
         Some((meeting, Money::from_nanos(amount)?))
     }

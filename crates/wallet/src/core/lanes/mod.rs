@@ -12,6 +12,7 @@ mod crossing;
 mod crossing_tests;
 mod holds;
 mod meetings;
+mod own_gates;
 mod payouts;
 mod plan;
 pub mod rehearsal;
@@ -156,6 +157,9 @@ struct Lane {
     /// `ticket` may be the source of such a merge.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     may_send: bool,
+    /// It comes from one deposit's ticket, and has sent only to meetings and to that deposit's gates.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_undivided: bool,
     /// All that is known is that `ticket` has been spent. Its refund ticket will tell the rest.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_lead: bool,
@@ -265,11 +269,14 @@ struct Look {
     /// It covered every epoch in which any copy of the wallet could have spent the ticket.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_whole: bool,
+    /// The lane was past its lifetime by then.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_after_expiry: bool,
 }
 
 impl Look {
     fn at(at: Millis) -> Self {
-        Self { at, in_progress: false, is_whole: false }
+        Self { at, in_progress: false, is_whole: false, is_after_expiry: false }
     }
 }
 
@@ -349,6 +356,7 @@ impl Lane {
             is_anothers: false,
             is_unmarked: false,
             may_send: false,
+            is_undivided: false,
             is_lead: false,
             untraceable: false,
             left_behind: false,

@@ -27,7 +27,7 @@ impl Lane {
     }
 
     /// Every spend of a crossing names its generation's last epoch, so all of its suspects are of one age.
-    /// But it merges the smaller lane into the larger, so the smaller must go first. The size is coarse,
+    /// But 0.3.0 merges the smaller lane into the larger, so the smaller must go first. The size is coarse,
     /// since the first half's fee makes the target the smaller of two lanes that were equal.
     fn size_in_a_crossing(&self, scene: &Scene) -> Option<u64> {
         let next_epoch = self.born.saturating_add(1).min(scene.epoch);
