@@ -28,3 +28,11 @@ It still has one route and no expiry, which `tests/bugs/promises` covers.
 
 A wallet's history does not say which request a charge was for, and a call that was charged as unrun is paid again and then does run. So that charge is checked by counting:
 the wallet's other spends must account for all of its runs. For a signed spend the ticket shows it directly.
+
+## The simulator
+
+New weathers had thinned the storms with outdated disks and single cuts, from about one seed in eight to one in 27. Every fifth seed is now an extra one, half of them such storms, and the other seeds play the runs that they did.
+The tests take 1,000 seeds in place of 800, and `planted` 40,000 in place of 32,000. [Orphans are timed strictly again](bug-leases-after-pauses-and-repeats.md).
+
+One seed of 80,000 filed a ticket twice on one disk. Its shard had been reopened from an outdated disk, and refunded a ticket whose first refund only a given-up disk held, under another epoch. That is the loss which `reopen` names,
+and real disks keep epochs apart. So the simulated disk now allows it after a reopening, and only across epochs.

@@ -142,6 +142,27 @@ impl ShardMap {
         Ok(true)
     }
 
+    /// S21. A seat that has yet to catch up gets no vote by this, and only counts again.
+    pub(crate) fn unbench(
+        &mut self,
+        asker: NodeId,
+        seats: &[(ShardId, ViewNumber, u8)],
+        next: Version,
+    ) -> bool {
+        let mut changed = false;
+        for &(id, view, at) in seats {
+            let Some(shard) = self.shards.get_mut(id.0 as usize) else { continue };
+            let counts = shard.view_number == view && shard.seat_mut(asker).is_some();
+            let seat = shard.seats.get_mut(usize::from(at));
+            if let Some(seat) = seat.filter(|seat| counts && seat.bench == Bench::Covered) {
+                seat.bench = Bench::Active;
+                shard.change_view(next);
+                changed = true;
+            }
+        }
+        changed
+    }
+
     /// `member` is its node's current process.
     pub(crate) fn observe(
         &mut self,

@@ -80,13 +80,19 @@ pub enum Command {
     /// From the operator: the distances by which seats are placed from now on. Only the ledger plans,
     /// so no [`Delta`](crate::Delta) carries them.
     SetRoundTrips(Vec<RoundTrip>),
+    /// From a member that has waived the covers of the seats at these positions, which may have voted
+    /// since. Each becomes active if its shard is still in that view (S21).
+    Unbench {
+        member: Member,
+        seats: Vec<(ShardId, ViewNumber, u8)>,
+    },
 }
 
 impl Command {
     /// The first of the ledger's formats that has this command.
     pub fn format(&self) -> u16 {
         match self {
-            Self::Vacate { .. } | Self::SetRoundTrips(_) => 3,
+            Self::Vacate { .. } | Self::SetRoundTrips(_) | Self::Unbench { .. } => 3,
             Self::Show { .. } | Self::WriteOff(_) | Self::Observe { .. } | Self::Reopen { .. } => 2,
             _ => 1,
         }
@@ -159,6 +165,10 @@ impl ShardMap {
             Command::Observe { member, shards } => {
                 self.check_current(*member)?;
                 self.observe(*member, shards, next)
+            }
+            Command::Unbench { member, seats } => {
+                self.check_current(*member)?;
+                self.unbench(member.node, seats, next)
             }
             Command::Reopen { shard, view: 0, .. } => self.waive_witnesses(*shard)?,
             Command::Reopen { shard, view, lost } => self.reopen(*shard, *view, lost, next)?,

@@ -19,19 +19,25 @@ use crate::{Bench, Duty, Member, Node, NodeSpec, Seat, ShardMap, Standing};
 
 /// A muster follows the shards.
 const HAS_MUSTER: u64 = 1 << 63;
-const FIELDS: usize = 6;
+/// The ages of disks follow the muster.
+const HAS_AGES: u64 = 1 << 62;
+const FIELDS: usize = 7;
 
 impl Serialize for ShardMap {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let Self { version, header, round_trips, nodes, shards, muster } = self;
         let packed = u64::from(header.cells.ilog2()) << Epoch::BITS | u64::from(header.announced);
-        let mut fields = to.serialize_tuple(FIELDS - usize::from(muster.is_none()))?;
+        let ages = muster.as_ref().and_then(|muster| muster.ages.as_ref());
+        let flags = muster.as_ref().map_or(0, |_| HAS_MUSTER) | ages.map_or(0, |_| HAS_AGES);
+        let absent = usize::from(muster.is_none()) + usize::from(ages.is_none());
+        let mut fields = to.serialize_tuple(FIELDS - absent)?;
         fields.serialize_element(version)?;
-        fields.serialize_element(&(packed | muster.as_ref().map_or(0, |_| HAS_MUSTER)))?;
+        fields.serialize_element(&(packed | flags))?;
         fields.serialize_element(round_trips)?;
         fields.serialize_element(nodes)?;
         fields.serialize_element(shards)?;
         muster.iter().try_for_each(|muster| fields.serialize_element(muster))?;
+        ages.iter().try_for_each(|ages| fields.serialize_element(ages))?;
         fields.end()
     }
 }
@@ -53,18 +59,22 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<ShardMap, A::Error> {
         let (version, packed): (_, u64) = (next(&mut fields)?, next(&mut fields)?);
-        let cells = 1u32.checked_shl(((packed & !HAS_MUSTER) >> Epoch::BITS) as u32);
+        let cells = 1u32.checked_shl(((packed & !(HAS_MUSTER | HAS_AGES)) >> Epoch::BITS) as u32);
         let cells = cells.filter(|cells| *cells as usize <= Sector::COUNT).ok_or_else(|| {
             Error::custom("the shard map is in a newer format than this version reads")
         })?;
-        Ok(ShardMap {
+        let mut map = ShardMap {
             version,
             header: Header { announced: packed as Epoch, cells },
             round_trips: next(&mut fields)?,
             nodes: next(&mut fields)?,
             shards: next(&mut fields)?,
             muster: (packed & HAS_MUSTER != 0).then(|| next(&mut fields)).transpose()?,
-        })
+        };
+        if let Some(muster) = map.muster.as_mut().filter(|_| packed & HAS_AGES != 0) {
+            muster.ages = Some(next(&mut fields)?);
+        }
+        Ok(map)
     }
 }
 

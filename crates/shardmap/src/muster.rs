@@ -36,7 +36,13 @@ pub(crate) struct Muster {
     written_off: BTreeSet<NodeId>,
     /// One for each shard that has no view yet.
     shards: BTreeMap<ShardId, Evidence>,
+    /// Stored apart. A muster that version 0.3.0 began has none, and goes on by that one's rules.
+    #[serde(skip)]
+    pub(crate) ages: Option<Ages>,
 }
+
+/// For each node, a version by which the disk that it has shown was in use.
+pub(crate) type Ages = BTreeMap<NodeId, Version>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Evidence {
@@ -93,13 +99,29 @@ impl Muster {
         map.nodes().filter(matters).map(|(id, _)| id).filter(|id| !has_answered(id)).collect()
     }
 
+    /// Whether each node outside the shard's `newest` view would have shown any later one in which it
+    /// had a part. That takes a full list of nodes, and disks that have not been emptied since.
+    fn rules_out_successors(&self, map: &ShardMap, shard: &Shard, newest: ViewNumber) -> bool {
+        let (Some(topology), Some(ages)) = (&self.topology, &self.ages) else { return false };
+        map.nodes().filter(|(id, _)| shard.seat_of(*id).is_none()).all(|(id, node)| {
+            let is_retired =
+                node.duty == Duty::Draining && !topology.contains(&id) && !self.shown.contains(&id);
+            let is_older = ages.get(&id).is_some_and(|since| *since <= newest);
+            (is_retired || is_older) && !self.written_off.contains(&id)
+        })
+    }
+
     /// Who gets the shard's seats, once no node is awaited. `next` is for new seats.
-    fn seating(&self, id: ShardId, shard: &Shard, next: Version) -> Result<Vec<Place>, Wait> {
+    fn seating(&self, map: &ShardMap, id: ShardId, next: Version) -> Result<Vec<Place>, Wait> {
+        let shard = &map.shards[id.0 as usize];
         let Evidence { newest, witnesses, whole } = &self.shards[&id];
         // A seat moves on only after a majority of the others has synced the view that moves it. Any
         // majority shares a seat with that one, and this seat would have shown the newer view. A
-        // benched seat was never needed for that, and may have slept through it all.
-        let is_witness = |node: &NodeId| witnesses.contains(node) && shard.is_active(*node);
+        // benched seat was never needed for that, and may have slept through it all. It counts
+        // only if no other node can have taken its place meanwhile.
+        let all_count = shard.has_benched() && self.rules_out_successors(map, shard, *newest);
+        let is_witness =
+            |node: &NodeId| witnesses.contains(node) && (all_count || shard.is_active(*node));
         let silent: Vec<NodeId> = shard.nodes().filter(|node| !is_witness(node)).collect();
         let is_witnessed = shard.seats.len() - silent.len() >= shard.majority();
         if is_witnessed && whole.values().all(|seated| seated <= newest) {
@@ -192,6 +214,7 @@ impl ShardMap {
             shown: BTreeSet::new(),
             written_off: BTreeSet::new(),
             shards: self.shards().map(evidence).collect(),
+            ages: Some(Ages::new()),
         };
         for spec in topology.iter().flatten() {
             spec.check()?;
@@ -236,7 +259,7 @@ impl ShardMap {
         let Some(muster) = &self.muster else { return BTreeMap::new() };
         let awaited = muster.awaited(self);
         let wait = |id: ShardId| match awaited.is_empty() {
-            true => muster.seating(id, &self.shards[id.0 as usize], 0).err(),
+            true => muster.seating(self, id, 0).err(),
             false => Some(Wait::Nodes(awaited.clone())),
         };
         muster.shards.keys().filter_map(|id| Some((*id, wait(*id)?))).collect()
@@ -270,6 +293,10 @@ impl ShardMap {
         let Some(mut muster) = self.muster.take() else { return };
         muster.shown.insert(node);
         muster.written_off.remove(&node);
+        // Its other showings stay in the evidence, so any of its disks will do.
+        if let (Some(ages), Some(since)) = (&mut muster.ages, showing.in_use_since()) {
+            ages.entry(node).and_modify(|age| *age = since.min(*age)).or_insert(since);
+        }
         self.take_roster(&mut muster, &showing.roster, next);
         for holding in &showing.holdings {
             self.take_holding(&mut muster, node, holding, next);
@@ -359,7 +386,7 @@ impl ShardMap {
             muster.knows_epoch |= !muster.shown.is_empty();
             let mut loads = self.loads();
             for id in muster.shards.keys().copied().collect::<Vec<_>>() {
-                let Ok(mut seats) = muster.seating(id, &self.shards[id.0 as usize], next) else {
+                let Ok(mut seats) = muster.seating(self, id, next) else {
                     continue;
                 };
                 muster.replace_written_off(self, id, &mut seats, &mut loads, next);

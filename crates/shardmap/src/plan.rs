@@ -179,8 +179,11 @@ impl<'a> Planner<'a> {
     fn step(&self, id: ShardId, from: NodeId, to: NodeId) -> Option<Command> {
         let shard = self.map.shard(id)?;
         let is_up = |node| self.liveness.is_up(node);
-        // Only a seat that could vote is worth keeping until it is covered.
-        let could_vote = is_up(from) && shard.seat_of(from)?.standing != Standing::Copying;
+        // Only a seat that could vote is worth keeping until it is covered. One that is not covered may
+        // have caught up unreported (S21).
+        let seat = shard.seat_of(from)?;
+        let could_vote =
+            is_up(from) && (seat.standing != Standing::Copying || seat.bench != Bench::Covered);
         if !could_vote || !self.map.may_vacate(shard, to) {
             return Some(Command::Replace { shard: id, from, to });
         }

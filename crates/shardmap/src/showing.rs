@@ -56,8 +56,16 @@ pub struct Showing {
 impl Showing {
     /// The highest version that some ledger is known to have used.
     pub fn version(&self) -> Version {
-        let views = self.holdings.iter().filter_map(|held| held.view.as_ref());
-        views.map(|view| view.number).fold(self.roster.version, Version::max)
+        self.views().fold(self.roster.version, Version::max)
+    }
+
+    /// The earliest version by which the disk is known to have been in use. An empty one has none.
+    pub(crate) fn in_use_since(&self) -> Option<Version> {
+        self.views().chain((!self.roster.nodes.is_empty()).then_some(self.roster.version)).min()
+    }
+
+    fn views(&self) -> impl Iterator<Item = ViewNumber> {
+        self.holdings.iter().filter_map(|held| Some(held.view.as_ref()?.number))
     }
 }
 

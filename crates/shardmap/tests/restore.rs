@@ -153,8 +153,8 @@ fn an_empty_disk_is_no_witness() {
     cluster.waits("s2, s3 have shown the restored ledger no view");
 }
 
-/// Restores beside a benched third seat and an empty first one. Returns that node, and its disk.
-fn restore_beside_a_bench_and_an_empty_disk(cluster: &mut Cluster) -> (usize, Showing) {
+/// Returns the node of the first seat.
+fn bench_the_third_seat(cluster: &mut Cluster) -> usize {
     let shard = cluster.map.shard(SHARD).unwrap().clone();
     for seat in &shard.seats[..2] {
         let shards =
@@ -162,7 +162,12 @@ fn restore_beside_a_bench_and_an_empty_disk(cluster: &mut Cluster) -> (usize, Sh
         cluster.map.apply(&Command::Observe { member: seat.member, shards }).unwrap();
     }
     cluster.catch_up();
-    let active = shard.seats[0].member.node.0 as usize;
+    shard.seats[0].member.node.0 as usize
+}
+
+/// Restores beside a benched third seat and an empty first one. Returns that node, and its disk.
+fn restore_beside_a_bench_and_an_empty_disk(cluster: &mut Cluster) -> (usize, Showing) {
+    let active = bench_the_third_seat(cluster);
     let intact = std::mem::take(&mut cluster.disks[active]);
     cluster.restore(false);
     (0..3).for_each(|node| cluster.start(node));
@@ -189,7 +194,7 @@ fn the_operator_can_reopen_a_shard_that_lacks_witnesses_but_not_one_without_a_di
 }
 
 #[test]
-fn a_benching_is_kept_and_a_benched_seat_is_no_witness() {
+fn a_benching_is_kept_and_without_the_topology_a_benched_seat_is_no_witness() {
     let mut cluster = Cluster::new(3, 3);
     let (active, intact) = restore_beside_a_bench_and_an_empty_disk(&mut cluster);
     cluster.disks[active] = intact;
@@ -197,6 +202,47 @@ fn a_benching_is_kept_and_a_benched_seat_is_no_witness() {
     let shard = cluster.map.shard(SHARD).unwrap();
     assert!(shard.has_view() && shard.seats[2].bench == Bench::Benched);
     assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&cluster.map).unwrap()), Ok(cluster.map));
+}
+
+/// The first seat's disk is empty, and s3 has had no seat. Only it has yet to show its disk.
+fn restore_with_the_topology_beside_a_bench() -> Cluster {
+    let mut cluster = Cluster::new(3, 4);
+    cluster.disks[3].roster = cluster.map.roster();
+    let emptied = bench_the_third_seat(&mut cluster);
+    cluster.disks[emptied] = Showing::default();
+    cluster.restore(true);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster
+}
+
+#[test]
+fn a_benched_seat_is_a_witness_once_no_other_node_can_have_succeeded_it() {
+    let mut cluster = restore_with_the_topology_beside_a_bench();
+    cluster.waits("until s3 have shown");
+    cluster.start(3);
+    assert_eq!(cluster.seated(), [0, 1, 2]);
+    let seats = cluster.map.shard(SHARD).unwrap().seats.iter();
+    assert!(seats.map(|seat| seat.bench).eq([Bench::Active, Bench::Active, Bench::Benched]));
+}
+
+#[test]
+fn a_node_may_have_succeeded_a_benched_seat_if_its_disk_is_empty_young_or_written_off() {
+    let mishaps: [fn(&mut Cluster); 3] = [
+        |cluster| {
+            cluster.disks[3] = Showing::default();
+            cluster.start(3);
+        },
+        |cluster| {
+            cluster.disks[3].roster.version += 100;
+            cluster.start(3);
+        },
+        |cluster| cluster.write_off(3),
+    ];
+    for mishap in mishaps {
+        let mut cluster = restore_with_the_topology_beside_a_bench();
+        mishap(&mut cluster);
+        cluster.waits("have shown the restored ledger no view");
+    }
 }
 
 #[test]

@@ -97,6 +97,8 @@ pub struct SimDisk {
     pub batch: usize,
     /// Every settlement filed since the checker last looked.
     pub filed: Vec<(Slot, Settlement)>,
+    /// A shard that is reopened may settle a ticket again, under another epoch than this disk has it in.
+    pub has_met_reopening: bool,
 }
 
 fn totals(settlements: &[Entry]) -> Totals {
@@ -182,6 +184,7 @@ impl SimDisk {
             dice,
             batch: 2,
             filed: Vec::new(),
+            has_met_reopening: false,
         }
     }
 
@@ -275,11 +278,13 @@ impl SimDisk {
         by_epoch.map(|((_, epoch), records)| (*epoch, records))
     }
 
-    fn locate(&self, slot: Slot) -> Option<(Settlement, bool)> {
-        self.by_epoch(slot.shard).find_map(|(_, records)| {
-            let (_, settlement) = records.arrivals.iter().find(|(key, _)| *key == slot.key)?;
-            Some((*settlement, records.rotten))
-        })
+    fn locate(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> Option<(Settlement, bool)> {
+        self.by_epoch(slot.shard).filter(|(epoch, _)| epochs.contains(epoch)).find_map(
+            |(_, records)| {
+                let (_, settlement) = records.arrivals.iter().find(|(key, _)| *key == slot.key)?;
+                Some((*settlement, records.rotten))
+            },
+        )
     }
 
     /// Often less than `limit`, so that small shards are read in many pieces too.
@@ -315,7 +320,7 @@ impl Storage for SimDisk {
     }
 
     fn put_open(&mut self, slot: Slot, record: &Record) {
-        assert!(self.locate(slot).is_none(), "a settled slot was opened again");
+        assert!(self.locate(slot, 0..=Epoch::MAX).is_none(), "a settled slot was opened again");
         self.write(Write::Open(slot, Some(*record)));
     }
 
@@ -324,7 +329,9 @@ impl Storage for SimDisk {
     }
 
     fn settle(&mut self, slot: Slot, settlement: &Settlement) {
-        assert!(self.locate(slot).is_none(), "a slot was filed twice");
+        let own = settlement.epoch..=settlement.epoch;
+        let epochs = if self.has_met_reopening { own } else { 0..=Epoch::MAX };
+        assert!(self.locate(slot, epochs).is_none(), "a slot was filed twice");
         let pruned = self.current.shards.get(&slot.shard).map_or(0, |saved| saved.pruned.below);
         assert!(settlement.epoch >= pruned, "a settlement was filed under a pruned epoch");
         self.filed.push((slot, *settlement));
@@ -357,7 +364,7 @@ impl Storage for SimDisk {
         slot: Slot,
         epochs: RangeInclusive<Epoch>,
     ) -> Result<Option<Settlement>, Damaged> {
-        match self.locate(slot).filter(|(settlement, _)| epochs.contains(&settlement.epoch)) {
+        match self.locate(slot, epochs) {
             Some((Settlement { epoch, .. }, true)) => Err(Damaged { shard: slot.shard, epoch }),
             found => Ok(found.map(|(settlement, _)| settlement)),
         }

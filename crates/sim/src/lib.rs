@@ -48,8 +48,11 @@ pub fn run_until_violation(seeds: Range<u64>) -> Report {
 
 /// Runs one seed, with its own profile unless one is given. `trace` prints every event.
 pub fn run_one(seed: u64, profile: Option<Profile>, trace: bool) -> Report {
-    let mut dice = Dice::new(seed);
-    let profile = profile.unwrap_or_else(|| Profile::draw(&mut dice));
+    // Every fifth seed is an extra, so that those leave all the other runs as they are.
+    let is_extra = seed % 5 == 4;
+    let mut dice = Dice::new(if is_extra { !seed } else { seed - seed / 5 });
+    let draw = if is_extra { Profile::draw_extra } else { Profile::draw };
+    let profile = profile.unwrap_or_else(|| draw(&mut dice));
     if trace {
         println!("{profile:?}");
     }

@@ -11,7 +11,7 @@ use serde::Deserialize;
 
 /// The simulator, and all that it depends on.
 const CRATES: [&str; 5] = ["protocol", "rate", "shardmap", "store-core", "sim"];
-const SEEDS: &str = "0..32000";
+const SEEDS: &str = "0..40000";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -51,10 +51,12 @@ pub enum Fault {
     HungSync,
     /// A node has no room for the pages that its peers send.
     NoRoom,
+    /// A seat is benched, or a covered one moves and the ledger goes down at once.
+    Stranding,
 }
 
 impl Fault {
-    pub const ALL: [Self; 27] = {
+    pub const ALL: [Self; 28] = {
         use Fault::*;
         [
             Crash,
@@ -84,6 +86,7 @@ impl Fault {
             Drain,
             HungSync,
             NoRoom,
+            Stranding,
         ]
     };
 
@@ -178,7 +181,6 @@ impl Profile {
     }
 
     pub fn draw(dice: &mut Dice) -> Self {
-        use Fault::*;
         use Weather::*;
         let (weather, has_rare_faults) = match dice.below(16) {
             0..7 => (Storm, false),
@@ -186,6 +188,23 @@ impl Profile {
             8 => (Ruin, true),
             _ => (dice.pick(&[Calm, Bereft, Rolling, Frayed, Moving, Ruin, Collapse]), false),
         };
+        Self::draw_in(weather, has_rare_faults, dice)
+    }
+
+    /// A storm with the rare faults, or one in which newcomers are left without a ledger.
+    pub fn draw_extra(dice: &mut Dice) -> Self {
+        let has_rare_faults = dice.percent(50);
+        let mut storm = Self::draw_in(Weather::Storm, has_rare_faults, dice);
+        if !has_rare_faults {
+            storm.faults.extend([Fault::Stranding; 4]);
+            (storm.nodes, storm.benching) = (storm.nodes + 1, true);
+        }
+        storm
+    }
+
+    fn draw_in(weather: Weather, has_rare_faults: bool, dice: &mut Dice) -> Self {
+        use Fault::*;
+        use Weather::*;
         let replicas = dice.pick(&[3, 3, 3, 5]);
         let mild = Self {
             weather,
@@ -238,8 +257,8 @@ impl Profile {
                 return Self { faults, nodes, fault_gap, benching: true, ..mild };
             }
             // The planner cannot see damage, and would move seats beyond the budget.
-            Storm => all_but(&[Drain]),
-            Ruin => all_but(&[Drain, StaleDisk, Zombie, Vouch]),
+            Storm => all_but(&[Drain, Stranding]),
+            Ruin => all_but(&[Drain, Stranding, StaleDisk, Zombie, Vouch]),
         };
         let mut faults: Vec<Fault> = (0..2 + dice.below(8)).map(|_| dice.pick(&menu)).collect();
         if weather == Storm && has_rare_faults {

@@ -30,6 +30,8 @@ pub struct Counts {
     pub covers: u64,
     pub restarts_beside_the_dead: u64,
     pub planned_moves: u64,
+    /// Times that a replica waived a newcomer's cover.
+    pub waivers: u64,
     pub reopened: u64,
     /// Calls that had ended before a reopening's window, and were seen to be kept.
     pub remembered: u64,
@@ -68,6 +70,7 @@ impl Report {
         sum.reopened += more.reopened;
         sum.remembered += more.remembered;
         sum.planned_moves += more.planned_moves;
+        sum.waivers += more.waivers;
         sum.covers += more.covers;
         sum.searches += more.searches;
         sum.restarts_beside_the_dead += more.restarts_beside_the_dead;

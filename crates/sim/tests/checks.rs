@@ -6,7 +6,7 @@ use quietmeter_sim::{Fault, model, planted, run};
 
 #[test]
 fn a_slice_of_seeds_meets_every_fault_and_breaks_no_promise() {
-    let report = run(0..800);
+    let report = run(0..1000);
     assert_eq!(report.violations, []);
     let counts = report.counts;
     assert!(Fault::ALL.iter().all(|fault| counts.faults.contains_key(fault)), "{counts:?}");
@@ -14,6 +14,7 @@ fn a_slice_of_seeds_meets_every_fault_and_breaks_no_promise() {
     assert!(reached.iter().all(|count| *count >= 100), "{counts:?}");
     assert!(counts.payouts >= 100, "{counts:?}");
     assert!(counts.planned_moves >= 10, "{counts:?}");
+    assert!(counts.waivers >= 10, "{counts:?}");
     assert!(counts.remembered >= 10, "{counts:?}");
     assert!(counts.searches >= 100, "{counts:?}");
     assert!(counts.covers >= 100 && counts.restarts_beside_the_dead >= 10, "{counts:?}");

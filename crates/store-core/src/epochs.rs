@@ -51,7 +51,9 @@ impl PeerMessage {
             Self::Fetched { fetched, .. } => {
                 fetched.summary().and_then(|it| it.filed.iter().map(|(epoch, _)| *epoch).max())
             }
-            Self::Fetch { .. } | Self::Copied { .. } => None,
+            Self::Fetch { .. } | Self::Copied { .. } | Self::Waive { .. } | Self::Waived { .. } => {
+                None
+            }
         };
         latest.unwrap_or(0)
     }

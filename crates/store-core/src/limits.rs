@@ -41,12 +41,16 @@ pub const HEARTBEAT_SLACK: Tick = 100;
 pub const BORNE_CUT: Tick = 5_000;
 /// Calls that one node remembers as named. Beyond it, only those that it has a record of get a lease.
 pub const MAX_NAMED_CALLS: usize = 2_000_000;
+/// Releases that one replica remembers in case their claims come after them.
+pub const MAX_EARLY_RELEASES: usize = 256;
 pub const MAX_RUNNING_PER_MESSAGE: usize = 8_192;
 pub const SWEEP_INTERVAL: Tick = 250;
 /// For each so many shards that it holds, a node waits a tick between two looks at them all.
 pub const REPLICAS_PER_TICK: Tick = 32;
 /// Each seat sweeps this much later than the one before, so that they seldom compete.
 pub const SWEEP_STAGGER: Tick = 500;
+/// By then an orphan has its refund (S5).
+pub const REFUNDED_WITHIN: Tick = 10_000;
 /// By then a sweep has filed a settlement whose decided mark was lost.
 pub const SWEPT_WITHIN: Tick = 15_000;
 pub const MAX_SWEEPS: usize = 4_096;
@@ -143,6 +147,8 @@ pub const BENCH_BEHIND: Tick = 5_000;
 /// A replica that is soon benched again waits before it returns, doubling up to the last of these.
 pub const FIRST_BENCH_PAUSE: Tick = 1_000;
 pub const LAST_BENCH_PAUSE: Tick = 16_000;
+/// A newcomer that has caught up waits this long for the ledger to give it its vote, and then asks its peers.
+pub const RETURN_PATIENCE: Tick = 2_000;
 
 // How the limits depend on each other. A change that breaks one of these does not compile.
 const _: () = {
@@ -159,7 +165,7 @@ const _: () = {
     assert!(DEADLINE < SETTLE_PATIENCE, "only settling gives up on its caller and goes on");
     assert!(SWEEP_INTERVAL < PAUSE && PAUSE < LEASE, "a pause is noticed before leases end");
     let last_sweep = LEASE + SWEEP_INTERVAL + (MAX_REPLICAS as Tick - 1) * SWEEP_STAGGER;
-    assert!(last_sweep < 10_000, "an orphan has its refund within 10 s (S5)");
+    assert!(last_sweep < REFUNDED_WITHIN, "every seat sweeps in time");
     assert!(last_sweep + DEADLINE < SWEPT_WITHIN, "a reopening's window covers a sweep (S16)");
     assert!(2 * PULL_BUSY < PULL_RELAYED, "one late round does not end the relaying of cursors");
     assert!(AUDIT_HEDGE * (MAX_REPLICAS as Tick) < AUDIT_DEADLINE, "every replica can be asked");

@@ -25,6 +25,8 @@ const PAYOUTS_SINCE: u16 = 2;
 const MARKS_SINCE: u16 = 3;
 /// A peer that speaks only an earlier version cannot read what a summary has [`LeftOut`].
 const LEFT_OUT_SINCE: u16 = 3;
+/// A peer that speaks only an earlier version waives no cover.
+const WAIVERS_SINCE: u16 = 3;
 
 /// Drawn at random for one question, so that no answer meant for another can be counted for it.
 pub type Tag = u64;
@@ -177,12 +179,29 @@ pub enum PeerMessage {
         view: ViewNumber,
         horizon: Epoch,
     },
+    /// S21: the sender has caught up on the bench, and wants to vote in this view.
+    Waive {
+        shard: ShardId,
+        view: ViewNumber,
+    },
+    /// The sender has synced its waiver of the receiver's cover in this view.
+    Waived {
+        shard: ShardId,
+        view: ViewNumber,
+    },
 }
 
 impl PeerMessage {
     /// This message as a peer that speaks `version` understands it.
     pub fn for_version(self, version: u16) -> Self {
-        let Self::Fetched { tag, shard, fetched } = self else { return self };
+        let (tag, shard, fetched) = match self {
+            Self::Fetched { tag, shard, fetched } => (tag, shard, fetched),
+            // An answer to no question is ignored, where an unknown message would end the link.
+            Self::Waive { shard, .. } | Self::Waived { shard, .. } if version < WAIVERS_SINCE => {
+                (0, shard, Fetched::OtherView(None))
+            }
+            message => return message,
+        };
         let fetched = match fetched {
             Fetched::Summary(mut summary, order, _) | Fetched::BareSummary(mut summary, order)
                 if version < BATCHES_SINCE =>
@@ -247,9 +266,13 @@ impl Fetched {
     /// For a node with no room for a page. Its round fails, and the next begins with a summary, which
     /// brings the peer's pruning, and so room.
     pub fn drop_page(&mut self) {
-        if matches!(self, Self::Settled(_) | Self::Sealed(_)) {
+        if self.is_page() {
             *self = Self::OtherView(None);
         }
+    }
+
+    pub fn is_page(&self) -> bool {
+        matches!(self, Self::Settled(_) | Self::Sealed(_))
     }
 
     pub fn summary(&self) -> Option<&Summary> {

@@ -81,9 +81,10 @@ pub enum Topic {
     Stop,
     Mark,
     Rejoined(ShardId),
+    Waiver(ShardId),
 }
 
-/// The few bytes that a node keeps beside its records, for its next start (S14, S18) and for a restored ledger (S15).
+/// The few bytes that a node keeps beside its records, for its next start (S14, S18, S21) and for a restored ledger (S15).
 pub type Notes = BTreeMap<Topic, Vec<u8>>;
 
 /// The settlements that a replica has filed under one epoch of one shard.

@@ -43,7 +43,9 @@ fn is_allowed(role: Role, request: &Request) -> bool {
             Command::Start { .. } | Command::CaughtUp { .. } | Command::Closed { .. } => {
                 role == Role::Store
             }
-            Command::Show { .. } | Command::Observe { .. } => role == Role::Store,
+            Command::Show { .. } | Command::Observe { .. } | Command::Unbench { .. } => {
+                role == Role::Store
+            }
             Command::WriteOff(_) | Command::Reopen { .. } | Command::SetRoundTrips(_) => {
                 role == Role::Operator
             }
@@ -169,6 +171,7 @@ async fn change_map(node: &Node, caller: &Identity, command: Command) -> Result<
     let (about, reports) = match &command {
         Command::Start { node, .. } => (Some(*node), 0),
         Command::Observe { member, shards } => (Some(member.node), shards.len()),
+        Command::Unbench { member, seats } => (Some(member.node), seats.len()),
         Command::Show { node, showing, .. } => (Some(*node), showing.holdings.len()),
         Command::CaughtUp { member, shards } => (Some(member.node), shards.len()),
         Command::Closed { member, shards } => (Some(member.node), shards.len()),

@@ -2,6 +2,7 @@
 
 use quietmeter_shardmap::{Bench, Command, Member, NodeId, Outlook, ShardId, Standing};
 use quietmeter_store_core::Tick;
+use quietmeter_store_core::limits::RETURN_PATIENCE;
 
 use super::process::{Input, Pid};
 use super::{Event, World};
@@ -43,6 +44,7 @@ impl World {
             Fault::FalseAlarm => self.raise_false_alarm(node, outage),
             Fault::Death => self.kill_for_good(node),
             Fault::MoveShard => self.move_shard(node).is_some(),
+            Fault::Stranding => self.strand_newcomer(node, outage),
             Fault::Drain => self.drain_or_add(node),
             Fault::Vouch => self.vouch(node).is_some(),
             Fault::LedgerRestore => self.restore_ledger(),
@@ -198,6 +200,22 @@ impl World {
         let shard = ShardId(self.dice.below(self.profile.shards as usize) as u32);
         let seat = self.dice.below(self.profile.replicas);
         let from = self.map.shard(shard).expect("it exists").seats[seat].member.node;
+        self.move_seat(shard, from, to)
+    }
+
+    fn strand_newcomer(&mut self, node: NodeId, outage: Tick) -> bool {
+        let covered = self.map.shards().find_map(|(id, shard)| {
+            Some((id, shard.seats.iter().find(|seat| seat.bench == Bench::Covered)?.member.node))
+        });
+        let Some((shard, from)) = covered else { return self.raise_false_alarm(node, outage) };
+        let has_moved = self.move_seat(shard, from, node).is_some();
+        if has_moved {
+            self.network.ledger_down_until = self.now + 2 * RETURN_PATIENCE + outage;
+        }
+        has_moved
+    }
+
+    fn move_seat(&mut self, shard: ShardId, from: NodeId, to: NodeId) -> Option<()> {
         // Damage that has yet to take effect would hit the new seat after it had been counted as sound.
         let incarnation = self.map.node(to)?.incarnation;
         let ailing = self.disk(to).has_rot() || incarnation <= self.machine(to).damaged_at;
@@ -244,10 +262,11 @@ impl World {
     }
 
     /// S13: a covered seat's damage does not count, unless a process that has not met it could still
-    /// end the cover.
+    /// end the cover, or a waiver could (S21).
     fn is_excused(&mut self, shard: ShardId, node: NodeId) -> bool {
         let seat = *self.restores.seating(shard).seat_of(node).expect("it has a seat");
         seat.bench == Bench::Covered
+            && !self.waived.contains(&shard)
             && seat.member.incarnation > self.machine(node).damaged_at
             && !self.disk(node).has_rot()
             && !self.map.is_restoring()

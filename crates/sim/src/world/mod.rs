@@ -93,6 +93,8 @@ pub struct World {
     machines: Vec<Machine>,
     gateways: Vec<Pid>,
     zombies: BTreeSet<Pid>,
+    /// The shards in which a newcomer has asked for a waiver.
+    waived: BTreeSet<ShardId>,
     errands: BTreeMap<Job, (Pid, Errand)>,
     calls: BTreeMap<usize, Pid>,
     checker: Checker,
@@ -144,6 +146,7 @@ impl World {
             processes: Vec::new(),
             gateways: Vec::new(),
             zombies: BTreeSet::new(),
+            waived: BTreeSet::new(),
             errands: BTreeMap::new(),
             calls: BTreeMap::new(),
             checker: Checker::default(),
@@ -286,9 +289,6 @@ impl World {
                 old.awaits_cover() && new.has_benched() && !new.awaits_cover()
             })
             .count() as u64;
-        if self.map.shards().any(|(_, shard)| shard.awaits_cover()) {
-            self.allow_for_cover();
-        }
         self.map = Arc::new(map);
         self.note_seatings();
         self.note_repairs();

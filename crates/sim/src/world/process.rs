@@ -315,7 +315,14 @@ impl World {
     fn output(&mut self, pid: Pid, node: NodeId, output: Output) {
         match output {
             Output::Reply(to, reply) => self.send(pid, to as Pid, Input::Reply(node, reply)),
-            Output::Peer(to, message) => self.send_to_node(pid, to, Input::Peer(node, message)),
+            Output::Peer(to, message) => {
+                match message {
+                    PeerMessage::Waive { shard, .. } => _ = self.waived.insert(shard),
+                    PeerMessage::Waived { .. } => self.counts.waivers += 1,
+                    _ => {}
+                }
+                self.send_to_node(pid, to, Input::Peer(node, message));
+            }
             Output::Search(search) => self.search(pid, search),
             Output::Ledger(command) => {
                 if let (

@@ -83,6 +83,7 @@ impl World {
             }
         }
         self.lapsed = self.checker.tickets.len();
+        self.nodes().for_each(|node| self.disk(node).has_met_reopening = true);
         commands.iter().for_each(|command| self.apply(command));
         self.counts.reopened += commands.len() as u64;
         self.wait_for("the reopened shards to catch up", Self::is_healthy)?;

@@ -15,7 +15,6 @@ use crate::profile::Weather;
 const SPARE_TICKETS: usize = 3;
 const PAYOUT_GAP: u64 = 5;
 const ORPHAN_LIMIT: Tick = 10_000;
-const AFTER_COVER: Tick = 4_500;
 
 /// A job under way, with what was already true when it began.
 #[derive(Clone, Copy, Debug)]
@@ -152,32 +151,20 @@ impl World {
         for (ticket, _) in self.calls.extract_if(.., |_, gateway| *gateway == pid) {
             tickets[ticket].orphaned = Some(now);
         }
-        let mut unreleased = Vec::new();
+        let is_bereft = self.profile.weather == Weather::Bereft;
         for (_, (_, errand)) in self.errands.extract_if(.., |_, (gateway, _)| *gateway == pid) {
             match errand {
                 Errand::Claim { ticket, .. } => {
                     tickets[ticket].claiming -= 1;
                     tickets[ticket].interrupted = true;
-                    unreleased.push(ticket);
+                    // The repeat's claim is a new orphan. Beside a dead replica it bars every majority.
+                    if is_bereft && tickets[ticket].orphaned.is_some() {
+                        tickets[ticket].orphaned = Some(now);
+                    }
                 }
                 Errand::Settle { ticket } => tickets[ticket].orphaned = Some(now),
                 _ => {}
             }
-        }
-        unreleased.into_iter().for_each(|ticket| self.allow(ticket, ORPHAN_LIMIT));
-    }
-
-    /// A cover's copy of a claim has a short lease of its own, and then waits for its seat's sweep.
-    pub(super) fn allow_for_cover(&mut self) {
-        (0..self.checker.tickets.len()).for_each(|ticket| self.allow(ticket, AFTER_COVER));
-    }
-
-    /// Beside a dead replica, one lease bars every majority: also that of a repeat whose release was
-    /// lost or overtaken. The orphan then has at least `time` from now.
-    fn allow(&mut self, ticket: usize, time: Tick) {
-        let is_bereft = self.profile.weather == Weather::Bereft;
-        if let Some(since) = self.checker.tickets[ticket].orphaned.as_mut().filter(|_| is_bereft) {
-            *since = (self.now + time).saturating_sub(ORPHAN_LIMIT).max(*since);
         }
     }
 
@@ -203,7 +190,6 @@ impl World {
         let mild = self.profile.is_mild();
         if let Errand::Claim { ticket, .. } = errand {
             self.checker.tickets[ticket].claiming -= 1;
-            self.allow(ticket, ORPHAN_LIMIT);
         }
         match (errand, outcome) {
             (Errand::Claim { ticket, terms, signed }, Outcome::Won(permit)) => {

@@ -31,7 +31,7 @@ impl Stage {
         self.map.shard(SHARD).unwrap().view_number
     }
 
-    fn bench_of(&self, node: usize) -> Bench {
+    pub fn bench_of(&self, node: usize) -> Bench {
         self.seat(node).1.bench
     }
 
@@ -41,7 +41,7 @@ impl Stage {
     }
 
     /// The other seats ask for it, whatever its state.
-    fn bench(&mut self, node: usize) {
+    pub fn bench(&mut self, node: usize) {
         let (view, misses) = (self.view(), 1 << self.seat(node).0);
         for other in (0..self.map.replicas()).filter(|other| *other != node) {
             self.say(other, view, Outlook { misses, ..Outlook::default() });
@@ -49,14 +49,14 @@ impl Stage {
         assert_eq!(self.bench_of(node), Bench::Benched);
     }
 
-    fn lose_links(&mut self, from: &[Pid], to: &[usize]) {
+    pub fn lose_links(&mut self, from: &[Pid], to: &[usize]) {
         for &pid in from {
             let now = self.now;
             to.iter().for_each(|node| self.node(pid).on_link(now, NodeId(*node as u32), None));
         }
     }
 
-    fn restart_cleanly(&mut self, pid: Pid) -> Pid {
+    pub fn restart_cleanly(&mut self, pid: Pid) -> Pid {
         let mut disk = self.stop(pid);
         disk.sync(disk.writes());
         self.start(self.processes[pid].0, disk)

@@ -125,6 +125,26 @@ fn a_repeat_whose_claim_was_pinned_does_not_keep_an_orphan_from_its_refund() {
     }
 }
 
+#[test]
+fn a_claim_that_its_release_has_overtaken_keeps_no_orphan_from_its_refund() {
+    let mut stage = Stage::new(3, 0);
+    stage.release(Z, B);
+    assert!(stage.grants(Z, B) && stage.lets_recover(Z));
+}
+
+/// X is dead, and a repeat holds Z just while Y sweeps.
+#[test]
+fn a_sweep_that_a_repeat_has_turned_away_is_soon_made_again() {
+    let mut stage = Stage::new(3, 0);
+    assert!(stage.grants(X, A) && stage.grants(Y, A));
+    stage.talk(&[Y, Z], LEASE);
+    assert!(stage.grants(Z, B));
+    stage.talk(&[Y, Z], 1_500);
+    stage.release(Z, B);
+    stage.talk(&[Y, Z], 1_000);
+    assert_eq!(stage.holds(Y, slot(0)), Some(proof(A).charged(Money::ZERO)));
+}
+
 /// A look-up for the spend that ran searches that spend's epoch.
 #[test]
 fn an_orphan_that_a_later_proof_recovers_is_refunded_on_its_own_terms() {

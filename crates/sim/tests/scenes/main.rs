@@ -13,3 +13,4 @@ mod searches;
 mod slowness;
 mod stage;
 mod tenancy;
+mod waivers;

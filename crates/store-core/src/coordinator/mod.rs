@@ -87,6 +87,8 @@ pub struct Coordinator {
     /// No operation or audit is due before this.
     due: Tick,
     heartbeat: Tick,
+    /// Sweeps that have met another replica's lease.
+    turned_away: Vec<Slot>,
 }
 
 impl Coordinator {
@@ -99,6 +101,7 @@ impl Coordinator {
             running: FxHashMap::default(),
             due: Tick::MAX,
             heartbeat: 0,
+            turned_away: Vec::new(),
         }
     }
 
@@ -214,6 +217,10 @@ impl Coordinator {
         self.wire.effects.drain(..)
     }
 
+    pub(crate) fn turned_away(&mut self) -> std::vec::Drain<'_, Slot> {
+        self.turned_away.drain(..)
+    }
+
     pub(crate) fn operations(&self) -> usize {
         self.operations.len()
     }
@@ -259,6 +266,8 @@ impl Coordinator {
             self.running.insert(operation.slot, operation.begun);
         } else if operation.is_settling() {
             self.running.remove(&operation.slot);
+        } else if operation.is_sweep() && matches!(outcome, Outcome::InProgress) {
+            self.turned_away.push(operation.slot);
         }
         if let Some(job) = operation.job {
             self.wire.done(job, outcome);

@@ -115,6 +115,10 @@ impl Operation {
         self.purpose == Purpose::Settle
     }
 
+    pub fn is_sweep(&self) -> bool {
+        self.purpose == Purpose::Sweep
+    }
+
     fn deadline(&self) -> Tick {
         if self.is_settling() { SETTLE_DEADLINE } else { DEADLINE }
     }

@@ -6,8 +6,8 @@
 use super::Node;
 use super::replica::{Replica, Role};
 use crate::limits::{
-    COVER_LEASE, DEADLINE, LEASE, MAX_NAMED_CALLS, MAX_SWEEPS, PAUSE, SWEEP_INTERVAL,
-    SWEEP_STAGGER, SWEPT_WITHIN,
+    COVER_LEASE, DEADLINE, LEASE, MAX_EARLY_RELEASES, MAX_NAMED_CALLS, MAX_SWEEPS, PAUSE,
+    REFUNDED_WITHIN, SWEEP_INTERVAL, SWEEP_STAGGER, SWEPT_WITHIN,
 };
 use crate::{Attempt, Coordinator, Key, Record, Slot, Storage, Tick};
 
@@ -74,13 +74,20 @@ impl Replica {
         self.named.get(&key).copied().unwrap_or(0)
     }
 
-    /// For an attempt that has given up too late to take its claim back. Its lease would keep the
-    /// orphan that it ran into from its refund.
+    /// For an attempt that has given up too late to take its claim back, or whose claim is still on
+    /// its way or in a wide search. Its lease would keep the orphan that it ran into from its refund.
     pub fn end_lease(&mut self, now: Tick, key: Key, attempt: Attempt) {
         let until = self.named_until(key).max(now + COVER_LEASE);
         if let Some(open) = self.open.get_mut(&key).filter(|open| open.claimant == Some(attempt)) {
             open.lease = open.lease.min(until);
+        } else if self.released.len() < MAX_EARLY_RELEASES {
+            self.released.insert(attempt, now + DEADLINE);
         }
+    }
+
+    /// That of a claim which is granted now.
+    pub fn first_lease(&self, attempt: Attempt) -> Tick {
+        if self.released.contains_key(&attempt) { 0 } else { LEASE }
     }
 
     pub fn has_leases(&self) -> bool {
@@ -92,20 +99,31 @@ impl Replica {
         leases.chain(self.named.values_mut()).for_each(|lease| *lease = now + LEASE);
     }
 
+    /// For a sweep that has met another replica's lease, which may be a short one of a repeat or a
+    /// cover. Once the refund is overdue, the call more likely runs and cannot reach this replica.
+    pub fn sweep_again(&mut self, now: Tick, key: Key) {
+        let wait = self.sweep_wait().unwrap_or(0);
+        let is_in_time = |open: &&mut Open| now + LEASE < open.lease + REFUNDED_WITHIN;
+        if let Some(open) = self.open.get_mut(&key).filter(is_in_time) {
+            open.swept = now.saturating_sub(wait);
+        }
+    }
+
+    /// How long after a lease this seat sweeps, if it does at all.
+    fn sweep_wait(&self) -> Option<Tick> {
+        let me = self.seat.filter(|_| self.role == Role::Voting)?.member;
+        let position = self.view.seats.iter().position(|seat| seat.member == me)?;
+        Some(((position + self.id.0 as usize) % self.view.seats.len()) as Tick * SWEEP_STAGGER)
+    }
+
     /// Hands the records whose calls have gone quiet to the node's coordinator.
     pub fn sweep(&mut self, now: Tick, coordinator: &mut Coordinator) {
         self.named.retain(|_, lease| now < *lease);
+        self.released.retain(|_, until| now < *until);
         // Or one burst would cost its memory, and the time to scan it, for ever.
         self.named.shrink_to(4 * self.named.len() + 256);
         self.open.shrink_to(4 * self.open.len() + 256);
-        let position = self
-            .view
-            .seats
-            .iter()
-            .position(|seat| Some(seat.member) == self.seat.map(|s| s.member));
-        let (Role::Voting, Some(position)) = (self.role, position) else { return };
-        let turn = (position + self.id.0 as usize) % self.view.seats.len();
-        let (wait, horizon) = (turn as Tick * SWEEP_STAGGER, self.horizon());
+        let (Some(wait), horizon) = (self.sweep_wait(), self.horizon()) else { return };
         for (&key, open) in &mut self.open {
             if now >= open.lease.max(open.swept) + wait && open.record.terms.floor >= horizon {
                 if coordinator.operations() >= MAX_SWEEPS {

@@ -23,6 +23,13 @@ pub(super) struct Marking {
     asked_until: Tick,
 }
 
+impl Marking {
+    /// Whether the ledger has shown this process a mark of its node.
+    pub fn is_kept_by_ledger(&self) -> bool {
+        self.is_latest || self.recorded > 0
+    }
+}
+
 impl<S: Storage> Node<S> {
     /// The ledger's answer to a report of `member`.
     pub fn on_mark(&mut self, now: Tick, member: Member, latest: Option<DiskMark>) {
@@ -63,6 +70,10 @@ impl<S: Storage> Node<S> {
             // A process may have rejoined here, and ended before it could mark the disk.
             let rejoined = self.io.rejoined(replica.id).unwrap_or(0);
             replica.is_outdated = overtaken.is_some_and(|latest| rejoined <= latest.incarnation);
+            // It counts as empty, and its waiver could end a later cover that its rejoin needs.
+            if replica.is_outdated {
+                self.io.note_waiver(replica.id, None);
+            }
             was_whole |= replica.is_outdated && replica.progress.whole_since.is_some();
         }
         if was_whole {

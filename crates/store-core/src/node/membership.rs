@@ -110,7 +110,8 @@ impl<S: Storage> Node<S> {
     /// Tells the ledger whatever the map does not show yet, and returns when to come back.
     pub(super) fn report(&mut self) -> Tick {
         let (outlooks, due) = self.outlooks();
-        let commands: Vec<Command> = self.unreported().into_iter().chain(outlooks).collect();
+        let commands: Vec<Command> =
+            self.unreported().into_iter().chain(outlooks).chain(self.unbenchings()).collect();
         if commands.is_empty() {
             self.reported.clear();
             return due;

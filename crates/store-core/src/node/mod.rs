@@ -17,6 +17,7 @@ mod round;
 mod searching;
 mod source;
 mod tenancy;
+mod waiver;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -292,7 +293,7 @@ impl<S: Storage> Node<S> {
     ) -> Result<(), Damaged> {
         let io = &mut self.io;
         let (view, answer) = match self.replicas.get_mut(&slot.shard) {
-            Some(replica) if replica.votes() => {
+            Some(replica) if replica.answers(io) => {
                 assert!(replica.seat.is_some(), "a process votes only in views that name it (S7)");
                 let admitted = self.admission.admits(io, replica, slot.key, tag, question);
                 let answer = if admitted {
@@ -331,6 +332,19 @@ impl<S: Storage> Node<S> {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.on_copied(from, view, horizon);
                     self.attend_within(0);
+                }
+                Ok(())
+            }
+            PeerMessage::Waive { shard, view } => {
+                if let Some(replica) = self.replicas.get(&shard) {
+                    replica.on_waive(&mut self.io, from, view);
+                    self.attend_within(0);
+                }
+                Ok(())
+            }
+            PeerMessage::Waived { shard, view } => {
+                if let Some(replica) = self.replicas.get_mut(&shard) {
+                    replica.on_waived(&mut self.io, from, view);
                 }
                 Ok(())
             }
@@ -420,6 +434,9 @@ impl<S: Storage> Node<S> {
         let sweeps = now >= self.swept + SWEEP_INTERVAL;
         if sweeps {
             self.swept = now;
+            for Slot { shard, key } in self.coordinator.turned_away() {
+                self.replicas.entry(shard).and_modify(|replica| replica.sweep_again(now, key));
+            }
         }
         let mut due = self.restart_if_due();
         for (&shard, replica) in &mut self.replicas {
@@ -440,6 +457,10 @@ impl<S: Storage> Node<S> {
                 due = due.min(now + REASK);
             }
             due = due.min(replica.pull(&mut self.io, announced));
+            // A ledger that keeps no marks is too old to be told of a waiver.
+            if self.marking.is_kept_by_ledger() {
+                due = due.min(replica.seek_waiver(&mut self.io, &self.coordinator));
+            }
         }
         self.admission.open_records = self.open_records();
         self.named_calls = self.replicas.values().map(|replica| replica.named.len()).sum();

@@ -30,9 +30,10 @@ impl<S: Storage> Node<S> {
                 let pruned = fetched.summary().and_then(|summary| summary.pruned.as_ref());
                 (*shard, fetched.summary().map(|it| &it.view), pruned.map_or(0, |it| it.below))
             }
-            PeerMessage::Fetch { shard, .. } | PeerMessage::Copied { shard, .. } => {
-                (*shard, None, 0)
-            }
+            PeerMessage::Fetch { shard, .. }
+            | PeerMessage::Copied { shard, .. }
+            | PeerMessage::Waive { shard, .. }
+            | PeerMessage::Waived { shard, .. } => (*shard, None, 0),
         };
         let Some(replica) = self.replicas.get(&shard) else { return true };
         let mut known = [Some(&replica.view), self.map.shard(shard)].into_iter().flatten();

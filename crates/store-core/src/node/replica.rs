@@ -12,6 +12,7 @@ use super::horizon::Closing;
 use super::io::Io;
 use super::leases::Open;
 use super::pull::Pull;
+use super::waiver::Debut;
 use crate::limits::LEASE;
 use crate::rules::{self, Undecided};
 use crate::{
@@ -46,6 +47,8 @@ pub(super) struct Replica {
     pub open: FxHashMap<Key, Open>,
     /// Until when each call that a heartbeat has named counts as running, with a record here or not.
     pub named: FxHashMap<Key, Tick>,
+    /// Attempts whose release came before any claim of theirs, and when to forget each.
+    pub released: FxHashMap<Attempt, Tick>,
     /// This process's seat, if the view names it.
     pub seat: Option<Seat>,
     /// One for each other seat.
@@ -57,6 +60,7 @@ pub(super) struct Replica {
     pub tidied: Epoch,
     pub audits: Vec<Audit>,
     pub benching: Benching,
+    pub debut: Debut,
 }
 
 impl Replica {
@@ -75,6 +79,7 @@ impl Replica {
             exact: BTreeMap::new(),
             open: open.collect(),
             named: FxHashMap::default(),
+            released: FxHashMap::default(),
             seat: None,
             pulls: BTreeMap::new(),
             demand: 0,
@@ -82,6 +87,7 @@ impl Replica {
             tidied: 0,
             audits: Vec::new(),
             benching: Benching::default(),
+            debut: Debut::default(),
         }
     }
 
@@ -113,19 +119,20 @@ impl Replica {
     pub fn adopt<S: Storage>(&mut self, io: &mut Io<S>, me: Option<Member>, view: &Shard) {
         let me = me.filter(|me| Some(*me) != self.barred);
         let (horizon, open) = (self.view.horizon.max(view.horizon), self.view.open || view.open);
-        let changed = view.view_number > self.view.view_number && io.can_note(me, view);
+        let changed = view.view_number > self.view.view_number && io.may_enter(self.id, me, view);
         if changed {
             self.view = view.clone();
         }
         (self.view.horizon, self.view.open) = (horizon, open);
 
         let seat = self.view.seats.iter().find(|seat| Some(seat.member) == me).copied();
-        let seat = seat.filter(|_| io.can_note(me, &self.view));
+        let seat = seat.filter(|_| io.may_enter(self.id, me, &self.view));
         let reseated = seat.map(|seat| seat.joined) != self.seat.map(|seat| seat.joined);
         self.seat = seat;
         if reseated {
             self.role = if seat.is_some() { Role::Rejoining } else { Role::Outside };
             self.pulls.clear();
+            self.debut = Debut::default();
             // The rejoin may copy records that this replica has cleared away once already.
             self.tidied = 0;
         }
@@ -198,7 +205,7 @@ impl Replica {
         let (answer, record) = rules::vote(undecided, tag, question);
         if let Some(record) = record {
             let mut fresh = match question {
-                Question::Claim(_) => Open::leased(record, io.now + LEASE),
+                Question::Claim(_) => Open::leased(record, io.now + self.first_lease(tag)),
                 _ => Open::being_decided(record, io.now),
             };
             (fresh.heard, fresh.claimant) = (Some(io.now), Some(tag));

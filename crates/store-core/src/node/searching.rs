@@ -53,7 +53,7 @@ impl<S: Storage> Node<S> {
     /// wide search.
     pub fn wide_reads(&self, slot: Slot, question: &Question) -> u64 {
         let replica = question.is_wide().then(|| self.replicas.get(&slot.shard)).flatten();
-        let voter = replica.filter(|replica| replica.votes());
+        let voter = replica.filter(|replica| replica.answers(&self.io));
         voter.map_or(0, |voter| voter.wide_reads(&self.io.storage, slot.key, question))
     }
 

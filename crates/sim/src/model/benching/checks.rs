@@ -70,6 +70,11 @@ impl<const N: usize> State<N> {
                 state.start(setting, at, Found::Synced);
             }
         }
+        for number in 0..N {
+            if state.can_unbench(setting, number) {
+                state.unbench(number);
+            }
+        }
         state.read_all(setting);
         for number in 0..N {
             if state.can_return(number) {
@@ -92,7 +97,7 @@ impl<const N: usize> State<N> {
     pub fn read_all(&mut self, setting: &Setting) {
         let (view, places) = (self.shared.view, std::array::from_fn::<_, N, _>(|n| self.seated(n)));
         for at in places {
-            if self.node(at).processes[at.2].is_some() {
+            if self.node(at).processes[at.2].is_some() && !self.refuses(setting, at, view) {
                 self.adopt(setting, at, view);
             }
         }

@@ -83,6 +83,13 @@ impl<const N: usize> State<N> {
         let has_answered =
             |node: &Node| node.is_idle || node.is_written_off || node.disks == [None; 2];
         let named = |number| self.place(number, self.listing(number, newest).node.into());
+        let is_no_successor = |number| {
+            let at = self.place(number, 1 - named(number).1);
+            let (node, is_careless) = (self.node(at), setting.has(Bug::YoungDisksRuleOut));
+            let is_old = node.disks[at.2].is_some_and(|disk| disk.began <= newest || is_careless);
+            node.disks == [None; 2] || node.is_idle && is_old
+        };
+        let all_count = !setting.allows(Fault::OldTopology) && (0..N).all(is_no_successor);
         let has_shown = |number| {
             let (at, seat) = (named(number), self.listing(number, newest));
             let is_out = match setting.bug {
@@ -91,7 +98,9 @@ impl<const N: usize> State<N> {
                 _ => seat.is_benched,
             };
             let has_view = self.node(at).disks[at.2].is_some_and(|disk| disk.view.is_some());
-            self.node(at).is_idle && (has_view || setting.has(Bug::EmptyDisksCount)) && !is_out
+            self.node(at).is_idle
+                && (has_view || setting.has(Bug::EmptyDisksCount))
+                && (all_count || !is_out)
         };
         Self::count(has_shown) >= Self::MAJORITY
             && match setting.bug {

@@ -14,6 +14,7 @@ const ALL: &[Fault] = &[Kill, Stop, Copy, Wipe, Rot, Vouch];
 const DEATHS: &[Fault] = &[Kill, Copy, Wipe, Die];
 const LOSSES: &[Fault] = &[Kill, Wipe, WriteOff, LoseLedger];
 const RESTORE: &[Fault] = &[Kill, Copy, Wipe, WriteOff, LoseLedger];
+const WAIVERS: &[Fault] = &[Kill, Copy, Wipe, Waive];
 
 /// Three replicas, one claim, and faults on any seat.
 fn search(name: &'static str, bounds: [u8; 4], kinds: &'static [Fault]) -> Setting {
@@ -121,6 +122,18 @@ pub fn all() -> Vec<Setting> {
         search("limit: the survivor is killed", [0, 1, 0, 0], &[Kill, DieAnyTime]).covered(1).finds(Stuck),
         search("limit: without S12", [0, 1, 0, 0], &[Kill, DieAnyTime]).finds(Stuck),
 
+        search("waiver: any one fault", [0, 2, 1, 0], &[Kill, Stop, Copy, Wipe, Rot, Vouch, Waive]).covered(1),
+        search("waiver: two faults", [0, 2, 2, 0], WAIVERS).covered(1),
+        search("waiver: a move", [0, 1, 1, 1], WAIVERS).covered(1).quick(),
+        search("waiver: a second cover", [1, 1, 1, 0], WAIVERS).covered(1),
+        search("waiver: race", [0, 1, 1, 0], WAIVERS).covered(1).load(Race),
+        search("waiver: recovery", [0, 1, 1, 0], &[Kill, Wipe, Waive]).covered(1).load(Settle).on(1),
+        search("waiver: horizon", [0, 1, 1, 0], WAIVERS).covered(1).load(Horizon),
+        search("waiver: any number of lost disks", [0, 3, 3, 0], &[Kill, Wipe, Waive]).covered(1).budget(3),
+        search("waiver: a restore", [0, 0, 1, 1], &[Kill, Copy, Wipe, WriteOff, LoseLedger, Waive]).covered(1),
+        search("waiver: five", [0, 1, 1, 0], &[Kill, Wipe, Waive]).five().covered(1).on(1),
+        search("waiver: live", [0, 2, 0, 0], &[Kill, Waive]).covered(1).live().quick(),
+
         search("restore: three moves alone", [0, 0, 0, 3], RESTORE).quick(),
         search("restore: three moves, a fault", [0, 0, 1, 3], RESTORE),
         search("restore: two moves, two faults", [0, 0, 2, 2], RESTORE),
@@ -137,7 +150,9 @@ pub fn all() -> Vec<Setting> {
         search("restore: any number of lost disks", [0, 0, 3, 2], LOSSES).budget(3),
         search("restore: the same, covered", [0, 0, 3, 1], LOSSES).covered(1).budget(3),
         search("restore: the same, a benching", [1, 0, 2, 1], LOSSES).budget(3),
-        search("limit: restore, covered and wiped", [0, 0, 1, 0], &[Wipe, LoseLedger]).covered(1).finds(Stuck),
+        search("restore: reopens, covered and wiped", [0, 0, 1, 0], &[Wipe, LoseLedger]).covered(1).live().quick(),
+        search("restore: lost disks before it, covered", [0, 1, 2, 1], &[Wipe, LoseLedger, Kill]).covered(1).budget(3),
+        search("limit: covered and wiped, old topology", [0, 0, 1, 0], &[Wipe, LoseLedger, OldTopology]).covered(1).finds(Stuck),
         search("restore: race", [0, 0, 1, 1], RESTORE).load(Race),
         search("restore: five", [0, 0, 0, 1], RESTORE).five(),
         search("beyond: restore with two damaged", [0, 0, 2, 1], RESTORE).covered(1).budget(2).finds(RefundLost),
@@ -180,6 +195,12 @@ pub fn all() -> Vec<Setting> {
         search("bug: restore ends the benching", [0, 0, 0, 0], &[LoseLedger, Die]).covered(1).with(RestoreEndsBenching).finds(Stuck).quick(),
         search("bug: restore heeds a stop record", [0, 1, 1, 0], &[Stop, Copy, LoseLedger]).with(RestoreHeedsStop).finds(RefundLost).quick(),
         search("bug: restore seats anew", [0, 0, 0, 0], &[LoseLedger]).with(RestoreSeatsAnew).finds(Stuck).quick(),
+        search("bug: young disks rule out", [0, 0, 2, 1], LOSSES).covered(1).budget(3).with(YoungDisksRuleOut).finds(RefundLost).quick(),
+        search("bug: one waiver suffices", [0, 1, 1, 0], WAIVERS).covered(1).with(OneWaiverSuffices).finds(RefundLost).quick(),
+        search("bug: waiver before the sync", [0, 2, 1, 0], WAIVERS).covered(1).with(WaiverBeforeSync).finds(RefundLost),
+        search("bug: a waiver binds nobody", [0, 1, 1, 0], WAIVERS).covered(1).with(WaiverBindsNobody).finds(RefundLost).quick(),
+        search("bug: a waiver ends at a move", [0, 0, 0, 1], WAIVERS).covered(1).with(WaiverEndsAtMove).finds(RefundLost).quick(),
+        search("bug: the ledger keeps a waived cover", [0, 2, 0, 0], &[Kill, Waive]).covered(1).with(LedgerKeepsWaivedCover).finds(Stuck).quick(),
     ];
     // Each planted bug must be the cause of its breach: the same search must hold without it.
     for planted in all.clone().into_iter().filter(|search| search.bug.is_some()) {

@@ -1,5 +1,5 @@
 //! Every order of events for one nullifier on one shard, under benching (S12, S13), clean stops
-//! (S14) and a restored ledger (S15).
+//! (S14), a restored ledger (S15) and waivers (S21).
 //!
 //! Whether a rejoin has read enough is decided by the production rule. The other rules are restated,
 //! with a switch for each [`Bug`](setting::Bug), and their production form is the simulator's to check.
@@ -19,6 +19,7 @@ mod setting;
 mod state;
 mod steps;
 mod voting;
+mod waivers;
 
 pub(super) use self::list::all;
 use self::search::{Outcome, explore};

@@ -10,12 +10,13 @@ use super::voting::poll_of;
 
 impl<const N: usize> State<N> {
     pub fn start(&mut self, setting: &Setting, at: At, found: Found) {
+        let began = if self.will_restore(setting) { self.shared.view + 1 } else { 0 };
         let (is_seated, node) = (self.seated(at.0).1 == at.1, self.node_mut(at));
         let (killed, synced) = (node.processes[at.2].take(), node.disks[at.2].unwrap_or_default());
         let disk = match found {
             Found::Synced => synced,
             Found::Written => killed.expect("it ran").memory,
-            Found::Empty => Disk::default(),
+            Found::Empty => Disk { began, ..Disk::default() },
             Found::Rotten => Disk { record: Record::default(), whole_since: None, ..synced },
         };
         let is_other = std::mem::replace(&mut node.last_disk, at.2 as u8) != at.2 as u8;
@@ -77,6 +78,7 @@ impl<const N: usize> State<N> {
             process.is_voter &= seated == process.seated;
             (process.view, process.seated, process.readings) = (view, seated, Readings::default());
         }
+        self.get_mut(at).memory.waiver.take_if(|waived| *waived < view);
         if setting.allows(Fault::LoseLedger) && !setting.has(Bug::ViewsNotStored) {
             self.get_mut(at).memory.view = Some(view);
             self.node_mut(at).disks[at.2].as_mut().expect("it has a disk").view = Some(view);
@@ -112,7 +114,7 @@ impl<const N: usize> State<N> {
                     || setting.has(Bug::CopyFromRejoiner) && self.get(from).trust() == Trust::Whole)
         };
         at.0 != from.0
-            && (self.reaches(at, view) && self.reaches(from, view))
+            && (self.reaches(setting, at, view) && self.reaches(setting, from, view))
             && (!self.get(at).is_voter || covers())
     }
 

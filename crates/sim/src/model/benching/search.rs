@@ -29,7 +29,7 @@ fn mix(word: u64) -> u64 {
 }
 
 /// Gathers a value's bytes, which is much faster than hashing them one by one.
-struct Bytes([u8; 208], usize);
+struct Bytes([u8; 240], usize);
 
 impl Hasher for Bytes {
     #[inline(always)]

@@ -43,6 +43,13 @@ pub enum Bug {
     RestoreEndsBenching,
     RestoreHeedsStop,
     RestoreSeatsAnew,
+    YoungDisksRuleOut,
+    // S21.
+    OneWaiverSuffices,
+    WaiverBeforeSync,
+    WaiverBindsNobody,
+    WaiverEndsAtMove,
+    LedgerKeepsWaivedCover,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -69,6 +76,8 @@ pub enum Fault {
     Die,
     /// A node ends for good, whatever the others do.
     DieAnyTime,
+    /// The ledger is slow to end a cover, so the peers may waive it. This uses up no fault.
+    Waive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]

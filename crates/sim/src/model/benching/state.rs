@@ -76,6 +76,10 @@ pub struct Disk {
     pub stop_record: Option<View>,
     /// S15: the last view adopted. Kept only where the ledger can be lost.
     pub view: Option<View>,
+    /// S15: the first view that came after the disk was last empty. Kept likewise.
+    pub began: View,
+    /// S21: the view whose cover it has waived.
+    pub waiver: Option<View>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd, Hash)]
@@ -177,7 +181,11 @@ pub struct Seat {
     pub has_copied: bool,
     /// S10: one bit for each view in which it has closed.
     pub closed: u16,
+    /// S21: one bit for each view in which it has waived a cover.
+    pub waived: u16,
     /// The rest is known only to the checker.
+    /// Its cover has been waived, so it counts towards the budget again.
+    pub is_exposed: bool,
     pub is_faulty: bool,
     pub is_damaged: bool,
 }
@@ -330,7 +338,11 @@ impl<const N: usize> State<N> {
     }
 
     /// Whether the process can act in `view` with the seat that it has now.
-    pub fn reaches(&self, at: At, view: View) -> bool {
+    pub fn reaches(&self, setting: &Setting, at: At, view: View) -> bool {
+        self.is_named(at, view) && !self.refuses(setting, at, view)
+    }
+
+    pub fn is_named(&self, at: At, view: View) -> bool {
         let Listing { node, member, seated, .. } = self.listing(at.0, view);
         self.node(at).processes[at.2].is_some_and(|process| {
             (usize::from(node), member, seated) == (at.1, process.incarnation, process.seated)
@@ -338,19 +350,23 @@ impl<const N: usize> State<N> {
         })
     }
 
-    pub fn views_of(&self, at: At) -> impl Iterator<Item = View> {
-        (self.get(at).view..=self.shared.view).take_while(move |view| self.reaches(at, *view))
+    pub fn views_of(&self, setting: &Setting, at: At) -> impl Iterator<Item = View> {
+        let named =
+            (self.get(at).view..=self.shared.view).take_while(move |v| self.is_named(at, *v));
+        named.filter(move |view| !self.refuses(setting, at, *view))
     }
 
-    /// S12: a benched seat has no vote.
+    /// S12: a benched seat has no vote, unless by S21.
     pub fn votes_in(&self, setting: &Setting, at: At) -> impl Iterator<Item = View> {
         let (is_voter, heeds) = (self.get(at).is_voter, !setting.has(Bug::BenchedSeatVotes));
-        self.views_of(at).filter(move |v| is_voter && !(heeds && self.listing(at.0, *v).is_benched))
+        let is_out =
+            move |v| heeds && self.listing(at.0, v).is_benched && !self.is_waived(setting, at.0, v);
+        self.views_of(setting, at).filter(move |v| is_voter && !is_out(*v))
     }
 
     pub fn is_caught_up(&self, number: usize) -> bool {
         let at = self.seated(number);
-        self.reaches(at, self.shared.view) && self.get(at).is_voter
+        self.is_named(at, self.shared.view) && self.get(at).is_voter
     }
 
     pub fn count(holds: impl Fn(usize) -> bool) -> usize {

@@ -24,6 +24,9 @@ pub enum Step {
     Cover,
     Return(At),
     Move(At),
+    Waive(At, View),
+    Adopt(At, View),
+    Unbench(At),
     Restore(View),
     Fault(Fault, At),
 }
@@ -50,6 +53,9 @@ impl<const N: usize> State<N> {
         self.register_steps(setting, &mut step);
         self.replica_steps(setting, &mut step);
         self.ledger_steps(setting, &mut step);
+        if setting.allows(Fault::Waive) {
+            self.waiver_steps(setting, &mut step);
+        }
         for number in 0..N {
             self.start_steps(setting, number, &mut step);
             self.fault_steps(setting, number, &mut step);
@@ -63,7 +69,9 @@ impl<const N: usize> State<N> {
 
     /// A covered seat's damage does not count. So the budget of S9 alone lies within this one.
     pub fn damage(&self) -> usize {
-        let is_excused = |n| self.current(n).is_covered && self.current(n).is_benched;
+        let is_excused = |n: usize| {
+            self.current(n).is_covered && self.current(n).is_benched && !self.seats[n].is_exposed
+        };
         Self::count(|n| self.seats[n].is_damaged && !is_excused(n))
     }
 
@@ -128,11 +136,15 @@ impl<const N: usize> State<N> {
             let process = self.get(at);
             for view in process.view + 1..=self.shared.view {
                 let Listing { node, member, seated, .. } = self.listing(at.0, view);
-                if (usize::from(node), member, seated) == (at.1, process.incarnation, view) {
+                if (usize::from(node), member, seated) == (at.1, process.incarnation, view)
+                    && !self.refuses(setting, at, view)
+                {
                     step(Step::Reseated(at, view), &|next| next.adopt(setting, at, view));
                 }
             }
-            for view in self.views_of(at).filter(|v| !process.is_voter || self.awaits_cover(*v)) {
+            for view in
+                self.views_of(setting, at).filter(|v| !process.is_voter || self.awaits_cover(*v))
+            {
                 for from in self.processes().filter(|from| self.can_read(setting, at, *from, view))
                 {
                     step(Step::Read(at, from, view), &|next| next.read(setting, at, from, view));
@@ -154,6 +166,7 @@ impl<const N: usize> State<N> {
         }
         let counts = |n: usize| {
             self.is_caught_up(n)
+                && !self.refuses(setting, self.seated(n), view)
                 && (!self.current(n).is_benched || setting.has(Bug::BenchedSeatCloses))
         };
         if at == self.seated(at.0) && counts(at.0) && matches!(hold, Hold::Free | Hold::Decided) {
@@ -301,7 +314,7 @@ impl<const N: usize> State<N> {
             next.node_mut(seated).processes[other] = None;
         });
         let waits = self.is_ledger_up()
-            && self.reaches(seated, self.shared.view)
+            && self.reaches(setting, seated, self.shared.view)
             && self.get(seated).trust() == Trust::Whole;
         strike(Fault::Vouch, seated, waits && !seat.is_damaged, &|next| {
             let process = next.get_mut(seated);
@@ -328,27 +341,34 @@ impl<const N: usize> State<N> {
         let may_move = left.moves > 0 && self.shared.ledger == Ledger::Founded;
         let keeps_disks = keeps_views || may_move || setting.checks.contains(&Breach::Stuck);
         let mut oldest = [view; N];
+        let mut oldest_waiver = view;
         for (seat, oldest) in self.seats.iter_mut().zip(&mut oldest) {
+            seat.is_exposed &= seat.history[usize::from(view)].is_covered;
             seat.has_copied &= view == before.shared.view || setting.has(Bug::OldReportsCount);
             let forgets_disks = !keeps_disks && (left.starts == 0 || !seat.is_faulty);
             for node in &mut seat.nodes {
                 for process in node.processes.iter_mut().flatten() {
                     *oldest = process.view.min(*oldest);
                     process.memory.view.take_if(|_| !keeps_views);
+                    process.memory.began *= View::from(keeps_views);
+                    oldest_waiver = oldest_waiver.min(process.memory.waiver.unwrap_or(view));
                     if setting.is_lean() && process.is_voter && process.view < view {
                         process.readings = Readings::default();
                     }
                 }
                 for disk in node.disks.iter_mut().flatten() {
                     disk.view.take_if(|_| !keeps_views);
+                    disk.began *= View::from(keeps_views);
                     *disk = if forgets_disks { Disk::default() } else { *disk };
+                    oldest_waiver = oldest_waiver.min(disk.waiver.unwrap_or(view));
                 }
             }
         }
-        let first = if keeps_views { 0 } else { oldest.into_iter().min().expect("it has seats") };
+        let first = if keeps_views { 0 } else { oldest.into_iter().fold(oldest_waiver, View::min) };
         for seat in &mut self.seats {
             seat.history[..usize::from(first)].fill(Listing::default());
             seat.closed &= u16::MAX << first;
+            seat.waived &= u16::MAX << first;
         }
         for poll in 0..=PROMISED_WITH_CHARGE {
             let is_promise = poll == Question::Prepare as usize || poll == PROMISED_WITH_CHARGE;

@@ -1,4 +1,4 @@
-//! What a node writes down for its next start (S14, S18), and for a restored ledger to learn again (S15).
+//! What a node writes down for its next start (S14, S18, S21), and for a restored ledger to learn again (S15).
 //!
 //! A view is written as it is adopted. Votes, reports and summaries all wait for every earlier write
 //! to be synced, so none of them can leave in a view that a power cut would make the disk forget.
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::node::Node;
 use crate::node::io::Io;
 use crate::node::replica::Role;
+use crate::node::waiver::Waiver;
 use crate::{Storage, Topic};
 
 /// A note's format. Variants are only ever added, at the end.
@@ -74,6 +75,18 @@ impl<S: Storage> Io<S> {
         self.put_note(Topic::Rejoined(shard), incarnation);
     }
 
+    pub fn waiver(&self, shard: ShardId) -> Option<Waiver> {
+        self.note(Topic::Waiver(shard))
+    }
+
+    pub fn note_waiver(&mut self, shard: ShardId, waiver: Option<Waiver>) {
+        match waiver {
+            _ if waiver == self.waiver(shard) => {}
+            Some(waiver) => self.put_note(Topic::Waiver(shard), waiver),
+            None => self.write().put_note(Topic::Waiver(shard), None),
+        }
+    }
+
     /// A note that a later release wrote counts as none, like an empty disk's.
     fn note<T: DeserializeOwned>(&self, topic: Topic) -> Option<T> {
         let Note::First(note) = postcard::from_bytes(self.storage.notes().get(&topic)?).ok()?;
@@ -85,23 +98,29 @@ impl<S: Storage> Io<S> {
         self.write().put_note(topic, Some(note));
     }
 
-    /// Whether `me` could write `view` down. A peer may pass on one with a node that is still unknown
-    /// here, and the ledger will bring both.
-    pub fn can_note(&self, me: Option<Member>, view: &Shard) -> bool {
+    /// Whether `me` may adopt `view`. It must be able to write it down, and a peer may pass on one with
+    /// a node that is still unknown here. Nor may the view rely on a cover that this disk has waived.
+    /// Either way the ledger will bring what is lacking.
+    pub fn may_enter(&self, shard: ShardId, me: Option<Member>, view: &Shard) -> bool {
         let is_named = view.seats.iter().any(|seat| Some(seat.member) == me);
-        !is_named || view.nodes().all(|node| self.roster.has(node))
+        let is_void = |waiver: Waiver| view.view_number > waiver.view && waiver.is_covered_in(view);
+        let is_known = || view.nodes().all(|node| self.roster.has(node));
+        !is_named || is_known() && !self.waiver(shard).is_some_and(is_void)
     }
 
     /// For a view that names this process.
     pub fn note_view(&mut self, shard: ShardId, view: &Shard) {
-        let view = self.roster.name(view).expect("only a view that can be noted is adopted");
-        self.put_note(Topic::View(shard), view);
+        let named = self.roster.name(view).expect("only a view that can be noted is adopted");
+        self.put_note(Topic::View(shard), named);
+        // The cover has ended since, so any later one is a new one.
+        self.note_waiver(shard, self.waiver(shard).filter(|it| it.view >= view.view_number));
     }
 
     /// A disk that no longer holds a shard is no witness of it.
     pub fn drop_shard(&mut self, shard: ShardId) {
         self.write().put_note(Topic::View(shard), None);
         self.write().put_note(Topic::Rejoined(shard), None);
+        self.note_waiver(shard, None);
         self.write().drop_shard(shard);
     }
 }
