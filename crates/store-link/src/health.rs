@@ -64,8 +64,12 @@ impl Health {
         self.pinged.is_some_and(|pinged| now >= pinged.max(self.heard) + patience)
     }
 
+    pub fn awaits_pong(&self) -> bool {
+        self.pinged.is_some()
+    }
+
     pub fn needs_watching(&self) -> bool {
-        self.pinged.is_some() || self.ping_gap < PONG_TIMEOUT.min(self.last_ping_gap)
+        self.awaits_pong() || self.ping_gap < PONG_TIMEOUT.min(self.last_ping_gap)
     }
 
     pub fn round_trip(&self) -> Duration {

@@ -235,8 +235,8 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
         let was_paused = now > self.next_check + SILENCE;
         self.next_check = now + IDLE_CHECK.min(self.ping_gap);
         for open in self.peers.iter_mut().flatten().filter_map(|peer| peer.open.as_mut()) {
-            if was_paused {
-                // The silence was this process's own.
+            // The silence was this process's own, or the pong is behind a long message.
+            if was_paused || open.health.awaits_pong() && open.sender.take_progress() {
                 open.health.on_message(now);
             }
             if open.health.is_dead(now) {
@@ -271,6 +271,7 @@ impl Open {
     fn ping_if_due(&mut self, now: Instant, in_use: bool) -> bool {
         let due = self.health.start_ping(now, in_use);
         if due {
+            self.sender.take_progress();
             // If the queue is full the ping is lost, and continued silence rightly ends the link.
             let _ = self.sender.send(&Frame::<()>::Ping);
         }

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_shardmap::{NodeId, ShardMap};
-use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request};
+use quietmeter_shardmap::limits::MAX_SHARDS;
+use quietmeter_shardmap::{NodeId, ShardId, ShardMap};
+use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request, Tag};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_store_link::{Inbox, Post};
 use quietmeter_transport::{Credentials, Link, Role, Sender, serve};
@@ -15,7 +16,10 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits::BACKLOG;
+use crate::limits::{BACKLOG, PAGE_UNDER_WAY};
+
+/// A peer that speaks only an earlier version ends its link if one message takes too long.
+const SLOW_PAGES_SINCE: u16 = 3;
 
 pub enum Heard {
     Request(Caller, Request),
@@ -50,6 +54,8 @@ pub struct Callers {
     senders: HashMap<Caller, (Sender, u16)>,
     /// Each store node's newest link.
     peers: HashMap<NodeId, Caller>,
+    /// The last fetch of each shard on each peer's link, and when a page went back for it.
+    fetches: HashMap<(Caller, ShardId), (Tag, Option<Instant>)>,
     _accepting: AbortOnDropHandle<()>,
 }
 
@@ -72,6 +78,7 @@ impl Callers {
             full_since: None,
             senders: HashMap::new(),
             peers: HashMap::new(),
+            fetches: HashMap::new(),
             _accepting: AbortOnDropHandle::new(accepting),
         }
     }
@@ -100,6 +107,9 @@ impl Callers {
                 }
                 News::Closed(caller, node) => {
                     self.senders.remove(&caller);
+                    if node.is_some() {
+                        self.fetches.retain(|(link, _), _| *link != caller);
+                    }
                     let is_newest = |node: &_| self.peers.get(node) == Some(&caller);
                     if let Some(node) = node.filter(is_newest) {
                         self.peers.remove(&node);
@@ -113,6 +123,41 @@ impl Callers {
     pub fn reply(&self, caller: Caller, reply: Reply) {
         let Some((sender, version)) = self.senders.get(&caller) else { return };
         let _ = sender.send(&Frame::Message(reply.for_version(*version)));
+    }
+
+    /// Notes a fetch that came over the peer's own link. Returns false if it asks again for a page
+    /// that will arrive unless that link ends.
+    pub fn is_news(&mut self, now: Instant, node: NodeId, message: &PeerMessage) -> bool {
+        let (&PeerMessage::Fetch { tag, shard, .. }, Some(&caller)) =
+            (message, self.peers.get(&node))
+        else {
+            return true;
+        };
+        let is_under_way = self.fetches.get(&(caller, shard)).is_some_and(|(last, sent)| {
+            *last == tag && sent.is_some_and(|at| now < at + PAGE_UNDER_WAY)
+        });
+        if !is_under_way && shard.0 < MAX_SHARDS {
+            self.fetches.insert((caller, shard), (tag, None));
+        }
+        !is_under_way
+    }
+
+    /// Sends a page over its reader's own link, if it was asked for there. Returns false otherwise.
+    ///
+    /// The reader sees the bytes come, however slowly. On this node's link a page would hold up the
+    /// pings, and the reader would be taken for dead.
+    pub fn send_page(&mut self, now: Instant, node: NodeId, message: &PeerMessage) -> bool {
+        if let PeerMessage::Fetched { tag, shard, fetched } = message
+            && fetched.is_page()
+            && let Some(caller) = self.peers.get(&node)
+            && let Some((sender, SLOW_PAGES_SINCE..)) = self.senders.get(caller)
+            && let Some((asked, sent @ None)) = self.fetches.get_mut(&(*caller, *shard))
+            && asked == tag
+        {
+            *sent = sender.send(&Frame::Message(message)).ok().map(|()| now);
+            return true;
+        }
+        false
     }
 
     pub fn send_to_peer(&self, node: NodeId, message: PeerMessage) {

@@ -286,6 +286,7 @@ impl Serving {
                     }
                     self.node.on_request(tick, caller, request);
                 }
+                Heard::Peer(node, message) if !self.callers.is_news(now, node, &message) => {}
                 Heard::Peer(node, message) => self.from_peers.push_back((node, message)),
                 Heard::PeerConnected(node) => self.peers.redial(node),
             }
@@ -331,7 +332,7 @@ impl Serving {
         let tick = self.clock.tick_at(now);
         while let Some(event) = self.peers.next_event(now) {
             match event {
-                MeshEvent::Message(node, message) => self.hear_peer(tick, node, message),
+                MeshEvent::Message(node, message) => self.from_peers.push_back((node, message)),
                 MeshEvent::Distance(node, distance) => {
                     self.node.on_link(tick, node, distance);
                     self.follow_versions();
@@ -390,6 +391,7 @@ impl Serving {
         for output in self.outputs.drain(..) {
             match output {
                 Output::Reply(caller, reply) => self.callers.reply(caller, reply),
+                Output::Peer(node, message) if self.callers.send_page(now, node, &message) => {}
                 Output::Peer(node, message) => {
                     let message =
                         message.for_version(self.peers.version(node).unwrap_or(PROTOCOL_VERSION));

@@ -123,6 +123,7 @@ struct State {
     has_written: bool,
     /// Heartbeat intervals for which the reader has waited in vain.
     silence: u32,
+    has_read: bool,
 }
 
 impl State {
@@ -241,6 +242,11 @@ impl Sender {
         self.0.close();
     }
 
+    /// Whether anything has arrived since the last call, if only part of a message.
+    pub fn take_progress(&self) -> bool {
+        std::mem::take(&mut self.0.state.lock().has_read)
+    }
+
     pub fn is_closed(&self) -> bool {
         self.0.state.lock().closed
     }
@@ -290,7 +296,7 @@ impl Receiver {
             Poll::Ready(match read {
                 Poll::Ready(Ok(0)) => Err(Error::Closed),
                 Poll::Ready(Ok(_)) => {
-                    (state.reader, state.silence) = (None, 0);
+                    (state.reader, state.silence, state.has_read) = (None, 0, true);
                     Ok(())
                 }
                 Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => {

@@ -11,3 +11,4 @@ mod replays;
 mod returns;
 mod searches;
 mod support;
+mod thin;

@@ -9,14 +9,23 @@ use tokio::time::{Instant, sleep_until};
 
 /// Relays from `public` to `private` for as long as the process lives. It has a thread of its own,
 /// so that the load does not add to the delay.
-pub fn relay(public: &str, private: String, round_trip: Duration) {
+pub fn relay<F: Future<Output = io::Result<()>> + Send>(
+    public: &str,
+    private: String,
+    carry: impl FnOnce(TcpStream, TcpStream) -> F + Clone + Send + 'static,
+) {
     let listener = std::net::TcpListener::bind(public).unwrap();
     listener.set_nonblocking(true).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let accepting = async move {
         let listener = TcpListener::from_std(listener).unwrap();
         while let Ok((caller, _)) = listener.accept().await {
-            tokio::spawn(carry(caller, private.clone(), round_trip));
+            let (private, carry) = (private.clone(), carry.clone());
+            tokio::spawn(async move {
+                let node = TcpStream::connect(private).await?;
+                caller.set_nodelay(true).and(node.set_nodelay(true))?;
+                carry(caller, node).await
+            });
         }
     };
     std::thread::Builder::new()
@@ -25,9 +34,11 @@ pub fn relay(public: &str, private: String, round_trip: Duration) {
         .unwrap();
 }
 
-async fn carry(mut caller: TcpStream, private: String, round_trip: Duration) -> io::Result<()> {
-    let mut node = TcpStream::connect(private).await?;
-    caller.set_nodelay(true).and(node.set_nodelay(true))?;
+pub async fn delay(
+    mut caller: TcpStream,
+    mut node: TcpStream,
+    round_trip: Duration,
+) -> io::Result<()> {
     let ((mut from_caller, mut to_caller), (mut from_node, mut to_node)) =
         (caller.split(), node.split());
     let (hold, mut held) = mpsc::unbounded_channel();

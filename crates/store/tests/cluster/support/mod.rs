@@ -3,6 +3,7 @@
 pub mod calls;
 pub mod device;
 mod distance;
+pub mod thin;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::device::Device;
+use self::thin::Line;
 
 const HEAD_SEED: [u8; 32] = [1; 32];
 
@@ -34,6 +36,8 @@ pub struct Plan {
     pub scrub_interval: Duration,
     /// One for each region, from anywhere. With none there is a region for each replica, and no delay.
     pub round_trips: Vec<Duration>,
+    /// Carries the links to the first stores, in place of any delay.
+    pub line: Option<Arc<Line>>,
     /// Puts each of the first stores on a [`Device`].
     pub devices: bool,
     /// With devices only: how far past the ledger's epoch a claim may be.
@@ -52,6 +56,7 @@ impl Default for Plan {
             replace_after: day,
             scrub_interval: Duration::from_secs(1),
             round_trips: Vec::new(),
+            line: None,
             devices: false,
             epochs_ahead: quietmeter_store::EPOCHS_AHEAD,
         }
@@ -87,11 +92,15 @@ pub struct Store {
 }
 
 impl Store {
-    fn new(spec: NodeSpec, round_trip: Option<Duration>) -> Self {
+    fn new(spec: NodeSpec, round_trip: Option<Duration>, line: Option<Arc<Line>>) -> Self {
         let mut listen = spec.address.clone();
-        if let Some(round_trip) = round_trip.filter(|round_trip| !round_trip.is_zero()) {
+        if let Some(line) = line {
             listen = free_address();
-            distance::relay(&spec.address, listen.clone(), round_trip);
+            distance::relay(&spec.address, listen.clone(), |caller, node| line.carry(caller, node));
+        } else if let Some(round_trip) = round_trip.filter(|round_trip| !round_trip.is_zero()) {
+            listen = free_address();
+            let delay = move |caller, node| distance::delay(caller, node, round_trip);
+            distance::relay(&spec.address, listen.clone(), delay);
         }
         Self { spec, running: None, listen }
     }
@@ -143,7 +152,11 @@ impl Cluster {
         let ledger = LedgerClient::new(operator, ledger_peers.clone()).with_patience(PATIENCE);
         let regions = plan.round_trips.len().max(plan.replicas.into());
         let store = |index| {
-            Store::new(spec(index, regions), plan.round_trips.get(index % regions).copied())
+            Store::new(
+                spec(index, regions),
+                plan.round_trips.get(index % regions).copied(),
+                plan.line.clone(),
+            )
         };
         let stores: Vec<Store> = (0..plan.stores).map(store).collect();
         let nodes = stores.iter().map(|store| store.spec.clone()).collect();
@@ -230,7 +243,7 @@ impl Cluster {
     pub async fn add_store(&mut self) -> usize {
         let index = self.stores.len();
         let spec = spec(index, self.maps.borrow().replicas());
-        self.stores.push(Store::new(spec.clone(), None));
+        self.stores.push(Store::new(spec.clone(), None, None));
         self.start_store(index);
         self.ledger.change_map(Command::Add(spec)).await.unwrap();
         index
