@@ -15,6 +15,11 @@ So an address has at most 64 unjudged calls at a gateway of any speed. A wait th
 
 **Tests.** `an_address_gets_no_turn_back_until_the_gateway_has_caught_up`, `a_question_waits_for_earlier_requests_and_not_for_later_ones` and `only_so_many_refusals_of_one_source_wait`. The flood test is unchanged, except that it prints the refusal. With eight spinning processes on each of its two cores it now passed 9 times of 9.
 
-**What remains.** `relay-filled-by-waiters` no longer fills the streams, but its flood keeps a relay's threads busy. On a loaded machine 14 of 199 honest requests were refused in one run and 3 of 198 in another, where it allows a twentieth. Its control lost 0 and 8.
+**What that left.** `relay-filled-by-waiters` no longer filled the streams, but on a loaded machine up to 14 of 196 honest requests were still refused, each with "no time for another call". A swamped relay refused every address alike.
+It pauses an address that causes 128 reads, but this flood sends 32 requests in each read.
+
+Now an address with under 64 open requests is spared while most open requests are those that others have beyond 64. A crowd of light users is shed as before, since it soon is the majority.
+Counting each request as a read was dropped, since it would pause a busy office's address for a second. The script then had no honest request refused in three runs, where four of six had failed.
+`a_relay_that_a_few_addresses_swamp_refuses_only_those` came with the rule. Only the script shows the effect.
 
 **Cost.** A new route, which a gateway of 0.3.0 answers with 404, to the old effect. A link with slow calls carries about ten small requests a second more. A turn lasts up to a round trip longer.

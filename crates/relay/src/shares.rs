@@ -31,6 +31,8 @@ pub struct Shares {
     capacity: [usize; 3],
     used: Counts,
     new_calls: usize,
+    /// The open requests that addresses have beyond that number each.
+    hoarded: AtomicUsize,
     addresses: Mutex<HashMap<IpAddr, Weak<Address>>>,
 }
 
@@ -80,7 +82,8 @@ impl Shares {
 
     fn with(capacity: [usize; 3], new_calls: usize) -> Arc<Self> {
         let new_calls = new_calls.min(limits::REQUESTS);
-        Arc::new(Self { capacity, used: Counts::default(), new_calls, addresses: Mutex::default() })
+        let (used, hoarded, addresses) = Default::default();
+        Arc::new(Self { capacity, used, new_calls, hoarded, addresses })
     }
 
     pub fn used(&self, resource: Resource) -> usize {
@@ -89,6 +92,15 @@ impl Shares {
 
     pub fn capacity(&self, resource: Resource) -> usize {
         self.capacity[resource as usize]
+    }
+
+    /// How much of what an address `holds` counts as hoarded.
+    fn hoard(&self, resource: Resource, holds: usize) -> usize {
+        if matches!(resource, Resource::Requests) {
+            holds.saturating_sub(self.new_calls)
+        } else {
+            0
+        }
     }
 
     /// An operator who lets one address have every new call takes it for a crowd.
@@ -160,6 +172,17 @@ impl Caller {
         flood.waits_until
     }
 
+    /// Whether a new call is to be refused for want of time. While most open requests are those of
+    /// addresses with many, the others are not the cause, and refusing them would gain next to nothing.
+    pub fn must_shed(&self, strain: &Strain) -> bool {
+        let Address { shares, held, .. } = &*self.connection.address;
+        let is_bystander = || {
+            held[Resource::Requests as usize].load(Relaxed) < shares.new_calls
+                && shares.hoarded.load(Relaxed) > shares.used(Resource::Requests) / 2
+        };
+        strain.is_swamped() && !is_bystander()
+    }
+
     pub fn take(&self, resource: Resource, amount: usize) -> Result<Held, Refusal> {
         let mut held = Held { address: self.connection.address.clone(), resource, amount: 0 };
         held.grow(amount).map(|()| held)
@@ -197,7 +220,12 @@ impl Held {
             return Err(Refusal::CROWDED);
         }
         shares.used[at].fetch_add(more, Relaxed);
-        held[at].fetch_add(more, Relaxed);
+        let before = held[at].fetch_add(more, Relaxed);
+        if let more @ 1.. =
+            shares.hoard(self.resource, before + more) - shares.hoard(self.resource, before)
+        {
+            shares.hoarded.fetch_add(more, Relaxed);
+        }
         self.amount += more;
         Ok(())
     }
@@ -205,9 +233,14 @@ impl Held {
 
 impl Drop for Held {
     fn drop(&mut self) {
-        let at = self.resource as usize;
-        self.address.shares.used[at].fetch_sub(self.amount, Relaxed);
-        self.address.held[at].fetch_sub(self.amount, Relaxed);
+        let (Address { shares, held, .. }, at) = (&*self.address, self.resource as usize);
+        shares.used[at].fetch_sub(self.amount, Relaxed);
+        let before = held[at].fetch_sub(self.amount, Relaxed);
+        if let less @ 1.. =
+            shares.hoard(self.resource, before) - shares.hoard(self.resource, before - self.amount)
+        {
+            shares.hoarded.fetch_sub(less, Relaxed);
+        }
     }
 }
 
@@ -264,6 +297,23 @@ mod tests {
         assert_eq!(flood.pause(&strain), Some(until));
         tokio::time::sleep_until(until).await;
         assert!(flood.pause(&strain).is_none());
+    }
+
+    #[test]
+    fn a_relay_that_a_few_addresses_swamp_refuses_only_those() {
+        let (shares, strain) = (Shares::with([9000; 3], 2), strain::tests::counted());
+        let admit = |last| shares.admit([192, 0, 2, last].into()).unwrap();
+        let open = |caller: &Caller| caller.take(Resource::Requests, 1).unwrap();
+        let (flood, honest) = (admit(1), admit(2));
+        while !strain.is_swamped() {
+            strain::count_work();
+        }
+        let waiting = Vec::from_iter((0..100).map(|_| open(&flood)));
+        assert_eq!([&flood, &honest].map(|it| it.must_shed(&strain)), [true, false]);
+        let crowd = Vec::from_iter((3..200).map(|last| open(&admit(last))));
+        assert!(honest.must_shed(&strain));
+        drop((crowd, waiting));
+        assert_eq!(shares.hoarded.load(Relaxed), 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -195,7 +195,7 @@ impl Session {
                 {
                     return Err(Refusal::TOO_LARGE);
                 }
-                if self.relay.strain.is_swamped() {
+                if self.caller.must_shed(&self.relay.strain) {
                     return Err(Refusal::NO_TIME);
                 }
                 Ok(Errand::Carry(Wish { sector, is_detour: detour == "1" }))
