@@ -29,7 +29,7 @@ bring that back. Stopping the gateway for 2.8 s at a time did: 2,853 calls were 
 | In the kernels' buffers, under overload | 3 s | Refusing alone took all of the gateway's time, and the relay sent on | A link whose pong is half a second overdue takes only 256 calls, and after that pong only as many as it got through |
 | At the relay, for room on the connection | 11 s | Heads and pings pass bodies that wait, so the link did not look late. Up to 16,000 could wait | Only 256 may, once that has lasted half a second |
 | In the queue for opening | 1.7 s | Each served call had waited for all the refusals ahead of it | A late queue serves its newest and refuses its oldest |
-| For the store's answer | 2 s | The script's stops starve the threads that mostly sleep: the store's client got 79 ms of 10 s, and each I/O thread 1,000 | None. It is bounded at 3 s, and then nothing is charged |
+| For the store's answer | 2 s | The script's stops starve the threads that mostly sleep: the store's client got 79 ms of 10 s, and each I/O thread 1,000 | [Below](#the-stores-client) |
 
 **Wrong guesses.** The runtime's own queue never held a call for more than 0.2 s. Having the I/O thread yield its core after each refusal changed nothing.
 With only the limit for an overdue pong, whichever link had just caught up was sent the calls of all four, and the p99 stayed at 5 s.
@@ -38,12 +38,22 @@ A plain deadline before the claim was dropped on paper: every pause of a busy ma
 **Result.** With stops of 2.8 s, no call was lost or spent without an answer. In ten runs of the script's own load, on a machine with a load of 150 to 220 on 32 cores, the relay lost no call.
 Two runs had about 50 spends without an answer, probably claims that timed out and were refunded in full.
 
-**Still open.** The p99 of those runs was under the script's 5 s in five, and 5.3 to 9.5 s in the others. The gateway's quarter of a core was shared with builds, and no run was made on an idle machine.
+The p99 of those runs was under the script's 5 s in five, and 5.3 to 9.5 s in the others. The gateway's quarter of a core was shared with builds, and no run was made on an idle machine.
 
 **Tests.** `a_call_that_its_relay_gave_up_during_a_silence_is_not_claimed_and_any_other_is` and `calls_do_not_pile_up_in_front_of_a_gateway_that_is_behind_with_its_reading` failed before.
 `a_queue_that_has_fallen_behind_serves_its_newest_requests` and the two in the relay's `backlog.rs` came with their code. Only the runs with stops have shown a late proof's second look.
 
 **Cost.** A clock is read for each write on an HTTP/2 connection and a few times for each call. After a silence, calls wait a round trip to their relay. A gateway that falls half a second behind
 with over 500 calls a second on each link has some refused by its relay. A caller that leaves while its claim is on its way still pays just under the base fee, which no look can prevent.
-In the three slow runs that were looked into, 7,000 to 16,000 claims took over a second, and up to 6,800 ended as `shard_unavailable`. So the next step is to refuse spends while the store's client is behind.
-It must go by that thread's own lag. Going by the oldest claim would let one dead shard refuse the others' calls.
+
+## The store's client
+
+In three slow runs, 7,000 to 16,000 claims took over a second, and up to 6,800 ended as `shard_unavailable`. Every other queue refused when it was late, and this one took 16,384 jobs however late.
+
+**Fix.** A spend is refused as `overloaded`, unclaimed, while 256 jobs are under way and the client's thread has left one untaken for 100 ms. Going by the oldest claim would let one dead shard refuse the others' calls.
+
+**Result.** On three cores of a busy machine, the script's p99 was 2.5 to 3.4 s in six runs. Without the fix it was 2.9 to 6.8 s in seven, of which four took turns with those.
+
+**Test.** `a_client_is_behind_only_while_its_thread_leaves_a_crowd_of_jobs_untaken` came with its code. Only the script shows the effect.
+
+**Cost.** A lock for each batch of claims, and a look at a count for each call. In the runs that took turns, a tenth fewer calls were served in all.

@@ -15,7 +15,7 @@ use quietmeter_transport::{Credentials, Rest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::driver::{Command, Driver, Responder};
-use crate::limits::NEW_JOBS;
+use crate::limits::{BEHIND_AFTER, CROWDED_JOBS, NEW_JOBS};
 
 pub struct Config {
     pub credentials: Credentials,
@@ -57,11 +57,15 @@ pub struct StoreClient {
     /// Bounded by `room`, and by the number of calls that are running.
     commands: mpsc::UnboundedSender<Vec<Command>>,
     room: Arc<Semaphore>,
+    untaken: Arc<Untaken>,
     ready: watch::Receiver<bool>,
     rest: Rest,
     locator: Locator,
     layout: Layout,
 }
+
+/// Since when work has been waiting for the client's thread.
+pub(crate) type Untaken = parking_lot::Mutex<Option<Instant>>;
 
 impl StoreClient {
     /// Starts the client's thread, which ends once every clone and every [`Claimed`] is gone.
@@ -70,7 +74,14 @@ impl StoreClient {
         let (announce_ready, ready) = watch::channel(false);
         let rest = Rest::default();
         let (locator, layout) = (Locator::new(&config.store_key), config.maps.borrow().layout());
-        let driver = Driver::run(config, inbox, commands.downgrade(), rest.clone(), announce_ready);
+        let untaken = Arc::<Untaken>::default();
+        let driver = Driver::run(
+            config,
+            (inbox, untaken.clone()),
+            commands.downgrade(),
+            rest.clone(),
+            announce_ready,
+        );
         let runtime = rest.runtime()?;
         std::thread::Builder::new().name("store-client".into()).spawn(move || {
             if let Err(failure) = runtime.block_on(runtime.spawn(driver)) {
@@ -80,6 +91,7 @@ impl StoreClient {
         Ok(Self {
             commands,
             room: Arc::new(Semaphore::new(NEW_JOBS)),
+            untaken,
             ready,
             rest,
             locator,
@@ -99,6 +111,12 @@ impl StoreClient {
     /// Waits until the client has tried to reach every node.
     pub async fn ready(&self) {
         let _ = self.ready.clone().wait_for(|&ready| ready).await;
+    }
+
+    /// Whether its thread has had no time for a crowd of jobs. A shard that is slow or dead cannot cause that.
+    pub fn is_behind(&self) -> bool {
+        NEW_JOBS - self.room.available_permits() >= CROWDED_JOBS
+            && self.untaken.lock().is_some_and(|since| since.elapsed() > BEHIND_AFTER)
     }
 
     pub fn claim(&self, claim: Claim) -> Pending<ClaimOutcome> {
@@ -171,6 +189,7 @@ impl StoreClient {
 
     fn hand_over(&self, batch: Vec<Command>) {
         if !batch.is_empty() {
+            self.untaken.lock().get_or_insert_with(Instant::now);
             let _ = self.commands.send(batch);
             self.rest.interrupt();
         }
@@ -278,13 +297,17 @@ mod tests {
 
     use super::*;
 
-    /// From three replicas that say yes.
-    fn win(claim: &Claim) -> Permit {
+    fn map() -> Arc<ShardMap> {
         let spec =
             |n| NodeSpec { name: format!("s{n}"), region: format!("r{n}"), address: "-".into() };
         let nodes = (0..3).map(spec).collect();
         let topology = Topology { nodes, replicas: 3, shards: Some(1), round_trips: Vec::new() };
-        let map = Arc::new(ShardMap::found(&topology).unwrap());
+        Arc::new(ShardMap::found(&topology).unwrap())
+    }
+
+    /// From three replicas that say yes.
+    fn win(claim: &Claim) -> Permit {
+        let map = map();
         let slot = Locator::new(&[0; 32]).slot(&claim.nullifier, map.layout());
         let view = map.shard(slot.shard).unwrap().view_number;
         let mut coordinator = Coordinator::new([0; 32], map);
@@ -298,6 +321,28 @@ mod tests {
             Some(Effect::Done { outcome: Outcome::Won(permit), .. }) => permit,
             other => panic!("{other:?}"),
         }
+    }
+
+    #[test]
+    fn a_client_is_behind_only_while_its_thread_leaves_a_crowd_of_jobs_untaken() {
+        let (commands, _inbox) = mpsc::unbounded_channel();
+        let client = StoreClient {
+            commands,
+            room: Semaphore::new(NEW_JOBS).into(),
+            untaken: Arc::default(),
+            ready: watch::channel(true).1,
+            rest: Rest::default(),
+            locator: Locator::new(&[0; 32]),
+            layout: map().layout(),
+        };
+        let ask = || drop(client.look_up(Nullifier(Element::from(1u64)), 1..=1));
+        ask();
+        std::thread::sleep(2 * BEHIND_AFTER);
+        assert!(!client.is_behind(), "one pause is no overload");
+        (1..CROWDED_JOBS).for_each(|_| ask());
+        assert!(client.is_behind());
+        *client.untaken.lock() = None;
+        assert!(!client.is_behind(), "jobs that wait for a shard do not count");
     }
 
     #[test]

@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::client::Untaken;
 use crate::limits::{CROWD, FIRST_CONTACT, FULL_RATE, POLL_GAP, SETTLE_SLACK, URGENT_POLL_GAP};
 use crate::{ClaimOutcome, Claimed, Config, LookUp, Urgency};
 
@@ -75,7 +76,7 @@ pub struct Driver {
 impl Driver {
     pub async fn run(
         config: Config,
-        mut inbox: mpsc::UnboundedReceiver<Vec<Command>>,
+        (mut inbox, untaken): (mpsc::UnboundedReceiver<Vec<Command>>, Arc<Untaken>),
         commands: mpsc::WeakUnboundedSender<Vec<Command>>,
         rest: Rest,
         ready: watch::Sender<bool>,
@@ -115,6 +116,7 @@ impl Driver {
                 () = &mut alarm => {}
             }
             let now = Instant::now();
+            *untaken.lock() = None;
             let more = std::iter::from_fn(|| inbox.try_recv().ok());
             let next = driver.step(now, batch.into_iter().chain(more).flatten());
             if ready_by.take_if(|by| now >= *by || driver.mesh.has_tried_all()).is_some() {

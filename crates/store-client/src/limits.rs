@@ -5,6 +5,9 @@ use std::time::Duration;
 /// Claims and look-ups under way at once. More are refused as overload. Settling is never refused:
 /// there is at most one for each running call.
 pub const NEW_JOBS: usize = 16_384;
+/// The client is behind while so many are, and its thread has left one untaken for this long.
+pub const CROWDED_JOBS: usize = 256;
+pub const BEHIND_AFTER: Duration = Duration::from_millis(100);
 /// Shards audited at once.
 pub const AUDITS: usize = 32;
 /// Tries for one shard. A change of view or a node's start can spoil one.

@@ -143,12 +143,18 @@ impl Verifiers {
     ) -> Result<Result<ClaimOutcome, Unavailable>, Refusal> {
         let (generation, offered) = (offer.admitted.generation, Instant::now());
         is_there(caller).await?;
+        if self.eras.get(generation).is_some_and(|era| era.store.is_behind()) {
+            return Err(Refusal::overloaded("time for claims"));
+        }
         let Claiming { outcome, since, began } =
             match self.submit(offer, caller.hung_up(), true).await? {
                 Holds::Claiming(claiming) => claiming,
                 Holds::Unclaimed(verified) => {
                     is_there(caller).await?;
                     let era = self.eras.get(generation).expect("its proof was verified under it");
+                    if era.store.is_behind() {
+                        return Err(Refusal::overloaded("time for claims"));
+                    }
                     let outcome = claim_all(&era.store, [&*verified].into_iter()).remove(0);
                     Claiming { outcome, since: Instant::now(), began: None }
                 }
