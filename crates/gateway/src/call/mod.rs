@@ -331,6 +331,7 @@ async fn pay(
     let purpose = if is_built_in { purpose } else { Purpose::Call };
     let admitted = admit(gateway, &spend, purpose, &mut in_line).await;
     let in_line = in_line.filter(|_| admitted.is_ok());
+    let is_in_line = in_line.is_some();
     let offer = |admitted| Offer { spend, admitted, digest, source, in_line };
     // A spend that cannot be served now may have been served before, under an older root or older
     // prices. Its owner needs the refund ticket then, and not the advice to pay again.
@@ -338,7 +339,7 @@ async fn pay(
         (Ok(_), Ok(quote)) if is_dearer(&quote, as_quoted) => Refusal::dearer(&quote),
         (Ok(admitted), Ok(quote)) if quote.kind != Kind::Free && quote.price <= claim.reserve => {
             let ration = admitted.is_ended.then_some(&source.ended_spends);
-            if ration.is_some() && !source.turn_for_an_ended_spend().await {
+            if ration.is_some() && !source.turn_for_an_ended_spend(is_in_line).await {
                 return Err(Refusal::new(
                     Code::RateLimited,
                     "too many spends of an ended generation",

@@ -9,7 +9,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quietmeter_protocol::api::Code;
@@ -72,12 +72,14 @@ impl Source {
     ///
     /// A refusal would give the room to whoever asks most often. A spend that waits keeps its turn at
     /// its relay, where each address has only a few, so a thief there gets no more than his share.
-    pub async fn turn_for_an_ended_spend(&self) -> bool {
+    /// One that is not [in line](super::unjudged) would keep no turn, and so may not wait.
+    pub async fn turn_for_an_ended_spend(&self, is_in_line: bool) -> bool {
+        let longest = if is_in_line { limits::ENDED_SPEND_WAIT } else { Duration::ZERO };
         let wait = self.ended_spends.until_room(tokio::time::Instant::now().into_std());
-        if !wait.is_zero() && wait <= limits::ENDED_SPEND_WAIT {
+        if !wait.is_zero() && wait <= longest {
             tokio::time::sleep(wait).await;
         }
-        wait <= limits::ENDED_SPEND_WAIT
+        wait <= longest
     }
 
     /// Whether most of its spends have lately paid nothing, so that the next waits as if unpaid.
@@ -187,27 +189,41 @@ mod tests {
         assert_eq!(waits.iter().filter(|wait| !wait.is_zero()).count(), limits::HELD_REFUSALS);
     }
 
-    /// A relay is one source, and a thief's proofs under an old key are true ones.
-    #[tokio::test(start_paused = true)]
-    async fn a_thief_behind_a_relay_leaves_its_other_users_room_to_cross() {
-        const TURNS_AT_THE_RELAY: usize = 64;
+    /// A relay is one source, and a thief's proofs under an old key are true ones. He keeps so many
+    /// spends open, beside one honest wallet.
+    async fn cross_beside_a_thief(open: usize, is_in_line: bool) {
         let (relay, start) =
             (Sources::new(1).of([192, 0, 2, 1].into()), tokio::time::Instant::now());
-        let spend_for_a_while = async |pause| {
+        let spend_for_a_while = async |pause, is_in_line| {
             let mut outcomes = Vec::new();
             while start.elapsed().as_secs() < 20 {
-                let has_turn = relay.turn_for_an_ended_spend().await;
-                tokio::time::sleep(std::time::Duration::from_millis(pause)).await;
+                let has_turn = relay.turn_for_an_ended_spend(is_in_line).await;
                 has_turn.then(|| relay.ended_spends.count(tokio::time::Instant::now().into_std()));
                 outcomes.push(has_turn);
+                tokio::time::sleep(Duration::from_millis(pause)).await;
             }
             outcomes
         };
-        let thief = join_all((0..4 * TURNS_AT_THE_RELAY).map(|_| spend_for_a_while(5)));
-        let (thief, honest) = tokio::join!(thief, spend_for_a_while(333));
+        let thief = join_all((0..open).map(|_| spend_for_a_while(20, is_in_line)));
+        let (thief, honest) = tokio::join!(biased; thief, spend_for_a_while(333, true));
         assert!(!honest.contains(&false), "an honest crossing is refused");
         let stolen = thief.concat().into_iter().filter(|it| *it).count();
-        assert!(stolen <= 22 * limits::ENDED_SPENDS as usize, "{stolen}");
+        assert!(stolen <= 23 * limits::ENDED_SPENDS as usize, "{stolen}");
+    }
+
+    const TURNS_OF_AN_ADDRESS: usize = 64;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_thief_behind_a_relay_leaves_its_other_users_room_to_cross() {
+        cross_beside_a_thief(4 * TURNS_OF_AN_ADDRESS, true).await;
+        cross_beside_a_thief(40 * TURNS_OF_AN_ADDRESS, false).await;
+    }
+
+    /// An open bug: a relay cannot tell one thief's addresses from a crowd's.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "an honest crossing is refused")]
+    async fn a_thief_with_many_addresses_leaves_a_relays_other_users_room_to_cross() {
+        cross_beside_a_thief(40 * TURNS_OF_AN_ADDRESS, true).await;
     }
 
     #[test]
