@@ -24,3 +24,19 @@ HTTP/2 needed nothing: a stream above a `GOAWAY`'s last was sent again already.
 **What it could not tell.** A close with the request unread in the server's socket sends only a reset, and so does an abort after the work. That window is the time that a server takes to read, and no longer a round trip.
 A server that closes its side, drains and discards, as Apache does, acknowledges the request. Both calls still get a final 502.
 It was known that a server which closes its side, runs a later request, and aborts before its kernel has acknowledged it would fool the proof. Accepting that was the mistake.
+
+## A second attempt: keep no connection
+
+Since no proof exists afterwards, the race has to be avoided. A reload closes only idle connections, so a build gave every HTTP/1.1 call a new one. The script then held: 30 reloads failed none of 303 calls.
+
+It was not kept, because it harmed plain use. Thirty callers went to Python's `http.server`, which queues five connections, and whose answers left together every 200 ms, as a model's batches do.
+
+| | Calls in 15 s | Over a second | Slowest |
+|---|---:|---:|---:|
+| Kept connections | 2,250 | 0 | 0.24 s |
+| A new one for each call | 917 | 241 | 2.6 s |
+
+Each call would also wait for a look-up of the backend's name, and for one or two more round trips.
+
+**Not built.** `Expect: 100-continue` on a kept connection would prove that a close came before the body. It does nothing for a request without one, as in the script, and costs every call a round trip.
+A server that ignores it makes each call wait for a timer. Holding back a request's last byte until the rest is acknowledged waits 40 ms for a delayed acknowledgement.
