@@ -67,6 +67,8 @@ pub const FAIL_OVER_TIME: Duration = Duration::from_secs(2);
 pub const POOLED_TIME: Duration = Duration::from_millis(1500);
 /// How long a request is kept in case its backend turns it away unread.
 pub const CROSSING_TIME: Duration = Duration::from_secs(1);
+/// One whose body is no longer than this is kept until its reply begins.
+pub const KEPT_BODY_BYTES: usize = 16 << 10;
 /// A request with more than this in its target and headers shares no connection to a backend.
 pub const SHARED_HEAD_BYTES: usize = 2 << 10;
 /// How often each backend's health is checked, and how long that may take.
@@ -175,7 +177,7 @@ pub const WIDE_IN_FLIGHT: usize = UNPAID_IN_FLIGHT / 2;
 /// Spends of an ended generation, each second, from one source. Whoever stole its key pays their fees
 /// with forged credit, so nothing else keeps him from filling the store (K3).
 pub const ENDED_SPENDS: u32 = 500;
-/// One that is over that waits for up to this long, and is refused if it would have to wait longer.
+/// A sealed one that is over that waits for up to this long, and is refused if it would have to wait longer.
 pub const ENDED_SPEND_WAIT: Duration = Duration::from_secs(1);
 /// Requests to the backend on free routes, each second, from one source. All together get twice that.
 pub const FREE_CALLS: u32 = 200;

@@ -193,6 +193,9 @@ impl<C: Caller> Forward<'_, C> {
         let Stop::Backend(fault) = stop else { return drop(payment.settle(tariff.abandoned())) };
         let refusal =
             Refusal::new(Code::BackendFailed, format!("the backend's reply failed: {fault}"));
+        if fault == Fault::TurnedAway {
+            return self.refuse(refusal.worth_a_new_call(), tariff.undelivered(), payment).await;
+        }
         // The backend may have run the call, so an SDK is not told to make another.
         self.refuse(refusal, tariff.failed(), payment).await
     }

@@ -25,6 +25,9 @@ pub enum Fault {
     /// By a reset or a damaged TLS record, which unlike a close never ends a body.
     #[error("the connection broke")]
     Broken,
+    /// By an HTTP/2 server, which so promises that it has not run the request.
+    #[error("the request was turned away unread")]
+    TurnedAway,
     #[error("it took too long")]
     TimedOut,
     #[error("the gateway is short of memory")]

@@ -38,6 +38,7 @@ impl Shared {
         is_sent: &mut bool,
     ) -> Result<Option<Self>, Fault> {
         let Ok(stream) = client.request(head.iter(), body.is_empty()) else { return Ok(None) };
+        let is_short = body.len() <= limits::KEPT_BODY_BYTES;
         let mut shared = Self { stream, head: None, early: Vec::new(), alarm: Alarm::new() };
         // A backend that refuses a long body early has still sent a reply that is worth reading.
         while !body.is_empty() && shared.stream.try_send(&mut body, true, false) == Ok(false) {
@@ -50,11 +51,13 @@ impl Shared {
             }
         }
         *is_sent = true;
-        // A refusal comes within a round trip, so the request need not be kept for longer.
         if shared.head.is_none() {
-            match timeout(limits::CROSSING_TIME, shared.stream.head()).await {
+            // A refusal comes within a round trip, unless the backend is too busy to read.
+            let kept_for = if is_short { limits::BACKEND_TIME } else { limits::CROSSING_TIME };
+            match timeout(kept_for, shared.stream.head()).await {
                 Ok(Err(Error::Refused)) => return Ok(None),
                 Ok(head) => shared.head = Some(head?.into()),
+                Err(_) if is_short => return Err(Fault::TimedOut),
                 Err(_) => {}
             }
         }
@@ -128,9 +131,10 @@ impl Line {
             Self::Shared(Shared { stream, head, .. }) => {
                 let head = match head.take() {
                     Some(head) => *head,
-                    None => timeout(limits::BACKEND_TIME, stream.head())
-                        .await
-                        .map_err(|_| Fault::TimedOut)??,
+                    None => match timeout(limits::BACKEND_TIME, stream.head()).await {
+                        Ok(Err(Error::Refused)) => return Err(Fault::TurnedAway),
+                        head => head.map_err(|_| Fault::TimedOut)??,
+                    },
                 };
                 BackendHead::new(head.status(), &as_headers(&head), true, wanted)
             }

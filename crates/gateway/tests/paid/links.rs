@@ -362,3 +362,39 @@ async fn an_http2_backend_may_answer_an_upload_before_it_has_read_it() {
         assert!(reply.status == status && reply.body == body, "{status}");
     }
 }
+
+#[tokio::test]
+async fn a_request_that_is_turned_away_late_goes_again_or_costs_nothing() {
+    let Stage { rig, gateway, listener } = stage("h2c").await;
+    // It turns the second request away on each connection, after a while.
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let mut connection = h2::server::handshake(socket).await.unwrap();
+            tokio::spawn(async move {
+                let mut count = 0;
+                while let Some(Ok((request, mut reply))) = connection.accept().await {
+                    count += 1;
+                    tokio::spawn(async move {
+                        let _unread = request;
+                        if count % 2 == 1 {
+                            return drop(reply.send_response(http::Response::new(()), true));
+                        }
+                        tokio::time::sleep(Duration::from_secs(2)).await;
+                        reply.send_reset(h2::Reason::REFUSED_STREAM);
+                    });
+                }
+            });
+        }
+    });
+    for _ in 0..2 {
+        assert_eq!(rig.pay(Call::post("/echo", "short")).to(&gateway).await.status, 200);
+    }
+    // The first connection takes calls again.
+    assert_eq!(rig.pay(Call::post("/echo", "short")).to(&gateway).await.status, 200);
+    let long = rig.pay(Call::post("/echo", "long".repeat(9000))).to(&gateway).await;
+    // On a slow machine the gateway may see the refusal before its own timer.
+    if long.status != 200 {
+        assert_eq!((long.status, rig.charge(&long)), (502, 0));
+        assert_eq!(long.headers["x-should-retry"], "true");
+    }
+}
