@@ -23,6 +23,8 @@ use crate::{
 
 pub(crate) const NODES: &str = "nodes";
 const TOPOLOGY: &str = "topology.toml";
+/// Empty, in `operator/`.
+const REBUILT: &str = "rebuilt";
 const LOCK: &str = ".lock";
 const PROVISION_MENDS: &str = "`quietmeter provision` mends that, or says how to";
 
@@ -110,7 +112,8 @@ impl Cluster {
         bundle::check_inputs(&topology, &nodes)?;
         ShardMap::found(&topology.placement())?;
         let _lock = Self::lock(directory)?;
-        if !Self::is_begun(directory)? {
+        let was_begun = Self::is_begun(directory)?;
+        if !was_begun {
             keys::generate(directory, &topology.credit, trapdoor.unwrap_or(&Trapdoor::random()))?;
         }
         let survey = Survey::of(directory)?;
@@ -118,6 +121,10 @@ impl Cluster {
         check_unchanged(directory, &topology, &mut estate)?;
         let (notices, released) = generations::so_far(directory, &estate.deployment)?;
         let handout = Offline::of(&estate).handout(directory, &notices, released)?;
+        let operator = directory.join(Role::Operator.as_str());
+        if was_begun && !operator.exists() {
+            files::write(&operator.join(REBUILT), "")?;
+        }
         let mut unwritten = survey.fill(&estate)?;
         unwritten = unwritten.or(generations::record(directory, &handout.notices)?);
         let issued = Issued::default().with_those_in(directory)?;
@@ -201,6 +208,11 @@ impl Cluster {
             CredentialFiles::at(&directory).load_as(role.as_str(), role)
         };
         load().map_err(mendable)
+    }
+
+    /// Whether `operator/` was made anew for keys that existed, and so lacks what commands had noted there.
+    pub fn is_rebuilt(&self) -> bool {
+        self.directory.join(Role::Operator.as_str()).join(REBUILT).exists()
     }
 
     /// Kept here, off the nodes: a ledger that has lost every disk must not be founded again.

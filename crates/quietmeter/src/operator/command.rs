@@ -209,6 +209,7 @@ impl Command {
             Self::Backup { at, file } => {
                 let operator = at.operator()?;
                 let deposits = quietmeter_ledger::backup(&operator.ledger, &file).await?;
+                operator.relearn_daily_limit().await;
                 record(operator, Routine::Backup).await;
                 print(format!("{} holds {deposits} deposits", file.display()))
             }

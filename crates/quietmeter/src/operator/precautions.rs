@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use quietmeter_deploy::files;
-use quietmeter_ledger_client::{PayoutSetting, Routine};
+use quietmeter_ledger_client::{Pause, PayoutSetting, Routine};
 use quietmeter_protocol::Money;
 use quietmeter_transport::Role;
 
@@ -27,6 +27,20 @@ impl Operator {
         if let Err(error) = files::write(&self.precaution(DAILY_LIMIT), json) {
             note(format_args!("back up now, or a restore would undo this setting: {error:#}"));
         }
+    }
+
+    /// A rebuilt directory learns the setting from the ledger, unless that is a backup's.
+    pub(super) async fn relearn_daily_limit(&self) {
+        if self.has_lost_daily_limit()
+            && let Ok(status) = self.ledger.payouts().await
+            && status.pause != Some(Pause::Restored)
+        {
+            self.remember_daily_limit(status.daily_limit);
+        }
+    }
+
+    fn has_lost_daily_limit(&self) -> bool {
+        self.cluster.is_rebuilt() && !self.precaution(DAILY_LIMIT).exists()
     }
 
     pub(super) fn remember_audit(&self, passed: bool) {
@@ -50,6 +64,13 @@ impl Operator {
     pub(super) async fn take_precautions_again(&self, restored: Option<Money>) -> Result<()> {
         if self.has_seen_audit_fail() {
             self.ledger.record(Routine::Audit { passed: false }).await?;
+        }
+        if self.has_lost_daily_limit() && restored.is_some() {
+            self.ledger.set_payouts(PayoutSetting::Off).await?;
+            note(
+                "this directory was rebuilt, and cannot tell whether payouts were turned off or \
+                 limited after the backup. They stay off until you run `quietmeter payouts on`",
+            );
         }
         let path = self.precaution(DAILY_LIMIT);
         let last: Result<Option<Money>> = match std::fs::metadata(&path) {

@@ -112,3 +112,28 @@ async fn a_failed_audit_outlasts_a_restore() -> Result<()> {
     eventually("payouts resume", async || Ok(operator(&testbed, &RESUME).await.ok())).await?;
     until_it_shows(false).await
 }
+
+#[tokio::test]
+async fn a_rebuilt_directory_leaves_payouts_off_until_it_has_learnt_their_setting() -> Result<()> {
+    let mut testbed = paying().await?;
+    let (backup, directory) =
+        (back_up(&testbed).await?, testbed.operator.cluster.directory.clone());
+    let rebuild = || {
+        std::fs::remove_dir_all(directory.join("operator"))?;
+        quietmeter_deploy::Cluster::provision(&directory, None)
+    };
+    operator(&testbed, &["payouts", "off"]).await?;
+    rebuild()?;
+    restore_ledger(&mut testbed, &backup).await?;
+    let said = operator(&testbed, &RESUME).await?;
+    assert!(said.contains("are off"), "{said}");
+
+    operator(&testbed, &["payouts", "on", "--daily-limit", "1"]).await?;
+    rebuild()?;
+    std::fs::remove_file(backup)?;
+    let backup = back_up(&testbed).await?;
+    restore_ledger(&mut testbed, &backup).await?;
+    let said = operator(&testbed, &RESUME).await?;
+    assert!(!said.contains("are off"), "{said}");
+    Ok(())
+}
