@@ -30,4 +30,6 @@ whatever moves or judges money until 2 s after it is first current, unless its h
 they had elected another, by when their 2 s were over. And one silent node held a gateway's next poll of the others back for 4 s. A node now remembers a head that it could not judge, and moves no money
 until it has passed that head. Nor does it agree to a leader's state meanwhile, since one deposit in six runs still got through a leader that no gateway could reach. Gateways poll without waiting for answers. Only the script shows these.
 
+Heads have since given way to [milestones](bug-rolled-back-ledger-redeems-again.md), which show more.
+
 **Cost.** One more request in the ledger's format 3, and six small messages a second for each gateway with three ledger nodes. A deposit or payout that reaches a node in its first 2 s waits for their end. Nothing is on a call's path.

@@ -14,6 +14,7 @@ mod notices;
 mod payouts;
 mod status;
 mod watch;
+mod witness;
 
 pub use calendar::Calendar;
 pub use client::{Error, LedgerClient, Peer};

@@ -22,7 +22,7 @@ pub const WATCH_ATTEMPT: Duration = Duration::from_millis(1500);
 /// How often a gateway or a store node asks who the ledger's members are.
 pub const MEMBERS_POLL: Duration = Duration::from_millis(500);
 
-/// How often a gateway shows each ledger node its newest head.
+/// How often a gateway or a store node shows each ledger node its newest milestone.
 pub const WITNESS_POLL: Duration = Duration::from_millis(500);
 
 /// How long a leader with no sealing keys waits for a gateway to hand them back.

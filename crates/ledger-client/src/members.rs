@@ -12,7 +12,7 @@ pub(crate) type Connection = Client<Request, Response>;
 
 /// Shared by the clones of one client.
 pub(crate) struct Members {
-    credentials: Credentials,
+    pub credentials: Credentials,
     state: Mutex<State>,
 }
 

@@ -75,11 +75,8 @@ pub enum Request {
     /// Gives a ledger that has lost its sealing keys a gateway's copy, with its age. With none, it asks
     /// whether they are wanted.
     ReturnSealingKeys(Option<(WrappedRing, Duration)>),
-    /// Shows the newest signed head that the caller holds, and the history that its heads are part of.
-    Witness {
-        history: Option<u64>,
-        head: Bytes,
-    },
+    /// Shows the signed milestone that the caller holds, and waits a moment for a newer one.
+    Witness(Option<Bytes>),
 }
 
 impl Request {
@@ -87,7 +84,7 @@ impl Request {
     pub fn format(&self) -> Format {
         match self {
             Self::Change(command) => command.format(),
-            Self::DiskMark(_) | Self::Witness { .. } => 3,
+            Self::DiskMark(_) | Self::Witness(_) => 3,
             Self::Phase
             | Self::Found(_)
             | Self::Deposit(_)
@@ -138,8 +135,8 @@ pub enum Success {
     DiskMark(Option<DiskMark>),
     /// What to seal the lost keys to.
     KeysWanted(RingRequest),
-    /// The head that was shown is part of this history.
-    History(u64),
+    /// Signed, and of no meaning to the caller. It takes the place of the one that was shown.
+    Milestone(Bytes),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

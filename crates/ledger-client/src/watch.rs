@@ -6,18 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use quietmeter_protocol::{
     Deployment, Generation, Head, Height, Notices, ROOT_WINDOW, Root, SignedHead,
 };
 use quietmeter_shardmap::ShardMap;
 use tokio::sync::watch;
-use tokio::time::MissedTickBehavior;
 
-use crate::client::attempt;
-use crate::limits::{ATTEMPT, LAST_RETRY, WITNESS_POLL};
+use crate::limits::{ATTEMPT, LAST_RETRY};
 use crate::message::{Request, Success};
 use crate::{Error, LedgerClient, notices};
 
@@ -123,7 +118,6 @@ impl LedgerClient {
         let mut parts = Parts { heads: self.follow(ask, update).await, notices };
         parts.heads.mark_changed();
         let (sender, receiver) = watch::channel(parts.next().await);
-        let (client, heads) = (self.clone(), parts.heads.clone());
         tokio::spawn(async move {
             let follow = async {
                 loop {
@@ -132,36 +126,10 @@ impl LedgerClient {
             };
             tokio::select! {
                 () = follow => {}
-                () = client.bear_witness(heads) => {}
                 () = sender.closed() => {}
             }
         });
         receiver
-    }
-
-    /// A ledger whose disks have all gone back to an earlier state can learn of that only from outside.
-    async fn bear_witness(&self, heads: watch::Receiver<Arc<Heads>>) {
-        let (mut history, mut answers) = (None, FuturesUnordered::new());
-        let mut polls = tokio::time::interval(WITNESS_POLL);
-        polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            tokio::select! {
-                // It waits for no answer, so that a silent node keeps no other from hearing.
-                _ = polls.tick() => {
-                    let head = Bytes::from(heads.borrow().newest().to_bytes().to_vec());
-                    for node in self.members.connections().iter() {
-                        let node = node.clone();
-                        let request = Request::Witness { history, head: head.clone() };
-                        answers.push(async move { attempt(&node, &request, ATTEMPT).await });
-                    }
-                }
-                Some(answer) = answers.next() => {
-                    if let Ok(Success::History(theirs)) = answer {
-                        history = Some(theirs);
-                    }
-                }
-            }
-        }
     }
 
     /// It begins empty, since a ledger of an older release has no notices to give.

@@ -3,7 +3,8 @@
 //! `state` holds the rules and `disk` their data. A starting node first goes through `rejoin`, and
 //! only then runs `raft`. `serve` and `billing` answer requests, and the leader's own work is in `timers`
 //! and `controller`. `depose` replaces a leader that does not do it.
-//! `agree` and `scrub` find a node that has gone wrong, and `recover` mends it.
+//! `agree` and `scrub` find a node that has gone wrong, and `recover` mends it. `witness` finds that all
+//! of them have gone back.
 //! `docs/ledger.md` describes it all for operators.
 
 mod agree;
@@ -19,6 +20,7 @@ mod disk;
 mod limits;
 mod marks;
 mod members;
+mod milestone;
 mod node;
 mod pace;
 mod payment;
@@ -36,6 +38,7 @@ mod serve;
 mod state;
 mod timers;
 mod upgrade;
+mod witness;
 
 pub use backup::backup;
 pub use config::Config;

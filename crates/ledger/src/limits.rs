@@ -77,7 +77,7 @@ pub const TOUCH_LASTS: Duration = Duration::from_millis(1500);
 /// Readiness outlasts an election.
 pub const READY_LASTS: Duration = Duration::from_secs(5);
 
-/// After a start: time for each gateway to dial again and show its newest head.
+/// After a start: time for each witness to dial again and show its newest milestone.
 pub const HEARING: Duration = Duration::from_secs(2);
 
 /// A follower suspects the leader once it has not been current for this long, or once a tick or a root

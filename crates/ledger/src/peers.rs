@@ -64,6 +64,8 @@ pub enum PeerRequest {
     Stubs(Range<u64>),
     /// Whether the leader of this term is failing. A node that says so ignores it for a while.
     Suspect(u64),
+    /// A witness's name, and the signed milestone for which the sender halts.
+    Witness(String, Bytes),
 }
 
 impl PeerRequest {
@@ -85,7 +87,7 @@ impl PeerRequest {
             | Self::Clock
             | Self::Heard => FIRST_FORMAT,
             Self::Payments(_) | Self::SealingKeys(_) | Self::Mark(_) | Self::Stubs(_) => 2,
-            Self::Suspect(_) => 3,
+            Self::Suspect(_) | Self::Witness(..) => 3,
         }
     }
 }
@@ -113,6 +115,7 @@ pub enum PeerAnswer {
     SealingKeys(Option<(WrappedRing, Duration)>),
     Mark(Option<Mark>),
     Seconded(bool),
+    Noted,
 }
 
 /// A request, with the history in which its sender votes, if it does.

@@ -8,7 +8,6 @@ use openraft::{LogIdOptionExt, ReadPolicy};
 use parking_lot::Mutex;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{Peer, Phase};
-use quietmeter_protocol::Head;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
@@ -26,6 +25,7 @@ use crate::payouts::Entry;
 use crate::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
 use crate::raft::{self, Machine, Raft};
 use crate::state::{Change, Outcome};
+use crate::witness::Witnesses;
 
 pub struct Replica {
     pub raft: Raft,
@@ -40,11 +40,10 @@ pub struct Replica {
     applied: watch::Receiver<Arc<Applied>>,
     /// When this node last knew that it had applied all that was committed.
     confirmed: Mutex<Option<Instant>>,
-    /// When gateways will have had their chance to show that the disks have gone back. It is set when
+    /// When witnesses will have had their chance to show that the disks have gone back. It is set when
     /// the node is first current.
     hearing_ends: OnceLock<Instant>,
-    /// The newest head of this history that a witness has shown before this node had it.
-    pub shown: Mutex<Option<Head>>,
+    pub witnesses: Witnesses,
     waiting_deposits: Semaphore,
     waiting_changes: Semaphore,
 }
@@ -53,9 +52,9 @@ impl Replica {
     pub async fn start(node: &Node, applied: Applied) -> anyhow::Result<Self> {
         let clock = Clock::new(applied.state.time, Instant::now()).into();
         node.peers.history.get_or_init(|| applied.state.history);
-        // Nobody can hold a head of a history that has only just begun.
-        let hearing_ends =
-            if applied.index() == 0 { Instant::now().into() } else { OnceLock::new() };
+        // Nobody can hold a milestone of a ledger that has only just been founded.
+        let is_new = applied.index() == 0 && !applied.state.map.is_restoring();
+        let hearing_ends = if is_new { Instant::now().into() } else { OnceLock::new() };
         let (publish, applied) = watch::channel(Arc::new(applied));
         let agreement = Arc::<Agreement>::default();
         let machine = Machine::new(node.disk.clone(), publish, agreement.clone());
@@ -74,7 +73,7 @@ impl Replica {
             applied,
             confirmed: Mutex::default(),
             hearing_ends,
-            shown: Mutex::default(),
+            witnesses: Witnesses::default(),
             waiting_deposits: Semaphore::new(WAITING_DEPOSITS),
             waiting_changes: Semaphore::new(WAITING_CHANGES),
         })
@@ -125,16 +124,6 @@ impl Replica {
             tokio::time::sleep_until((*end).into()).await;
         }
         self.account_for_shown().await
-    }
-
-    /// A node that had no majority when it was shown a head could not judge it then.
-    pub async fn account_for_shown(&self) -> Result<(), Failure> {
-        let Some(head) = *self.shown.lock() else { return Ok(()) };
-        if !self.applied().state.has_passed(&head) && !self.current().await?.state.has_passed(&head)
-        {
-            return Err(unavailable("a gateway has shown a head that the ledger no longer has"));
-        }
-        Ok(())
     }
 
     /// `limit`, stretched if the other members are far away.

@@ -16,7 +16,7 @@ use crate::recover::{self, Setback, recover};
 use crate::replica::Replica;
 use crate::{
     Config, agree, billing, calendar, controller, depose, rejoin, scrub, sealing, serve, timers,
-    upgrade,
+    upgrade, witness,
 };
 
 /// Runs a ledger node on threads of its own until `shutdown`, or fails if its disk cannot be used
@@ -168,6 +168,8 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             upgrade::upgrade_when_ready(replica),
             depose::watch_progress(node, replica),
             depose::watch_leader(replica),
+            witness::sign_milestones(node, replica),
+            witness::judge(node, replica),
         )
     };
     let wait = replica.raft.wait(None);

@@ -177,6 +177,16 @@ pub struct Added {
     /// The digest of the newest sealing keys, and the [`Now::time`] at which they were made.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sealing_keys: Option<([u8; 32], u64)>,
+    /// The histories that this one was restored from, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub forebears: Vec<u64>,
+    /// How often payouts have been set since the ledger came to format 3.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub payout_settings: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// The furthest that a lost ledger can have come by the date of its restore.
@@ -257,6 +267,7 @@ impl State {
         heads: &[Head],
     ) -> Result<Self, Refusal> {
         self.added.payouts.pause(Pause::Restored);
+        self.added.forebears.push(self.history);
         // They have long been replaced.
         self.added.sealing_keys = None;
         if !self.added.dates.is_empty() {
@@ -432,6 +443,10 @@ impl State {
                 return Ok(Outcome::Map(outcome));
             }
             Change::Payouts(entry) => {
+                // Members of format 2 do not count.
+                if matches!(entry, payouts::Entry::Set(_)) && self.format >= 3 {
+                    self.added.payout_settings += 1;
+                }
                 let now = self.now();
                 return self.added.payouts.apply(entry, now, &mut stubs).map(Outcome::Payouts);
             }

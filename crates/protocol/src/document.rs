@@ -20,6 +20,7 @@ pub enum Document {
     Voucher,
     Fate,
     Recap,
+    Milestone,
 }
 
 impl Document {
@@ -68,6 +69,7 @@ impl Document {
             Self::Voucher => b"quietmeter voucher",
             Self::Fate => b"quietmeter fate",
             Self::Recap => b"quietmeter recap",
+            Self::Milestone => b"quietmeter milestone",
         };
         [tag, &deployment.0, &[VERSION], content].concat()
     }

@@ -17,7 +17,7 @@ use quietmeter_shardmap::{Command, Version};
 use quietmeter_transport::{Identity, Role};
 
 use super::deposit::{check_code, deposit};
-use super::{notices, showing, witness};
+use super::{notices, showing};
 use crate::controller::liveness;
 use crate::copy::{Part, serve_part};
 use crate::disk::{Applied, Reading};
@@ -26,13 +26,14 @@ use crate::node::Node;
 use crate::payment::Order;
 use crate::peers::{mismatch, refused, unavailable};
 use crate::state::{Change, Outcome, State};
-use crate::{payouts, rejoin, sealing};
+use crate::{payouts, rejoin, sealing, witness};
 
 fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
         Request::SealingKeys(_) | Request::ReturnSealingKeys(_) => role == Role::Gateway,
-        Request::WatchNotices(_) | Request::Witness { .. } => true,
+        Request::WatchNotices(_) => true,
+        Request::Witness(_) => matches!(role, Role::Gateway | Role::Store),
         Request::DiskMark(_) => role == Role::Store,
         Request::Payouts(question) => payouts::serve::is_allowed(role, question),
         Request::WatchMap(_) | Request::OfferNotices(_) => role != Role::Billing,
@@ -94,7 +95,7 @@ pub async fn answer(
         Request::Status => status(&node).await.map(|status| Success::Status(status.into())),
         Request::Change(command) => change_map(&node, &caller, command).await.map(Success::Changed),
         Request::WatchHeads(known) => watch_heads(&node, format, known).await,
-        Request::Witness { history, head } => witness::answer(&node, &caller, history, &head).await,
+        Request::Witness(shown) => witness::answer(&node, &caller.name, shown).await,
         Request::WatchNotices(known) => watch_notices(&node, known).await,
         Request::OfferNotices(chain) => notices::offer(&node, &chain).await.map(Success::Notices),
         Request::Switch { generation, at_once } => {

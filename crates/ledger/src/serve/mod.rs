@@ -6,7 +6,6 @@ mod marks;
 pub mod notices;
 mod peer;
 mod showing;
-mod witness;
 
 use std::future::ready;
 use std::sync::Arc;

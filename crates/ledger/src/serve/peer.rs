@@ -9,6 +9,7 @@ use crate::copy::{Part, serve_part};
 use crate::node::Node;
 use crate::peers::{PeerAnswer, PeerCall, PeerRequest, PeerResponse, unavailable};
 use crate::rejoin::{Holdings, serve_entries};
+use crate::witness;
 
 pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerResponse {
     let is_append = matches!(request, PeerRequest::Append(_));
@@ -71,11 +72,14 @@ pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerRespon
             PeerAnswer::SealingKeys(replica().map(|_| node.keys.answer(&request))?)
         }
         PeerRequest::Mark(index) => {
-            // The leader may be out of the gateways' reach, and confirms nothing without this answer.
+            // The leader may be out of the witnesses' reach, and confirms nothing without this answer.
             replica()?.account_for_shown().await?;
             PeerAnswer::Mark(replica()?.mark(index).await)
         }
         PeerRequest::Suspect(term) => PeerAnswer::Seconded(replica()?.second(term).await),
+        PeerRequest::Witness(name, shown) => {
+            witness::pass_on(&node, &name, shown).await.map(|()| PeerAnswer::Noted)?
+        }
         PeerRequest::Heard => PeerAnswer::Heard(node.heard.list()),
     })
 }

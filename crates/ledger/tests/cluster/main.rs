@@ -11,6 +11,7 @@ mod map;
 mod payouts;
 mod rejoin;
 mod restore;
+mod rollback;
 mod sealing;
 mod showing;
 mod upgrade;

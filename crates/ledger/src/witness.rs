@@ -1,0 +1,190 @@
+//! Noticing that every disk has gone back to an earlier state, which no node can see in its peers.
+//!
+//! Gateways and store nodes each keep the newest [`Milestone`] that the ledger has signed, and keep
+//! showing it. A stolen one can hide its own, and cannot make one up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use quietmeter_ledger_client::limits::WATCH_HOLD;
+use quietmeter_ledger_client::message::{Failure, Response, Success};
+use quietmeter_protocol::Document;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::disk::{Applied, Reading};
+use crate::limits::{PEER_POLL, RETRY, TOUCH_LASTS};
+use crate::milestone::Milestone;
+use crate::node::Node;
+use crate::payouts::Stub;
+use crate::peers::{PeerRequest, refused, unavailable};
+use crate::replica::Replica;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Testimony {
+    milestone: Milestone,
+    /// The last of the tally, which shows a loss even after others have made up the number.
+    last_stub: Option<Stub>,
+}
+
+struct Signed {
+    testimony: Testimony,
+    bytes: Bytes,
+}
+
+#[derive(Default)]
+pub struct Witnesses {
+    /// What this node hands out.
+    newest: watch::Sender<Option<Arc<Signed>>>,
+    /// What each witness has shown that this node did not have then. It may only have been lagging.
+    unjudged: watch::Sender<BTreeMap<String, Arc<Signed>>>,
+}
+
+/// Answers with a newer milestone than the one that `witness` shows, if one comes soon.
+pub async fn answer(node: &Node, witness: &str, shown: Option<Bytes>) -> Response {
+    let replica = node.replica()?;
+    let shown = match shown {
+        Some(bytes) => Some(hear(node, witness, bytes).await?),
+        None => None,
+    };
+    let is_news = |newest: &Option<Arc<Signed>>| match (newest, &shown) {
+        (Some(newest), Some(shown)) => {
+            let (ours, theirs) = (&newest.testimony.milestone, &shown.testimony.milestone);
+            // A node that is left over from before a restore must not take the witness back.
+            let may_speak =
+                ours.history == theirs.history || replica.was_current_within(TOUCH_LASTS);
+            ours != theirs && ours.lacks(theirs).is_none() && may_speak
+        }
+        (newest, _) => newest.is_some(),
+    };
+    let mut newest = replica.witnesses.newest.subscribe();
+    let news = timeout(WATCH_HOLD, newest.wait_for(is_news)).await;
+    let news = news.ok().and_then(|news| news.ok()?.clone());
+    Ok(news.map_or(Success::Done, |news| Success::Milestone(news.bytes.clone())))
+}
+
+/// Checks the signature, and leaves the milestone to [`judge`] if this node has not passed it.
+async fn hear(node: &Node, witness: &str, bytes: Bytes) -> Result<Arc<Signed>, Failure> {
+    let (replica, deployment) = (node.replica()?, &node.config.deployment);
+    let newest = replica.witnesses.newest.borrow().clone();
+    if let Some(own) = newest.filter(|own| own.bytes == bytes) {
+        return Ok(own);
+    }
+    let applied = replica.applied();
+    let content =
+        Document::Milestone.verify(&bytes, &applied.state.deployment, &deployment.head_key);
+    let testimony = postcard::from_bytes(content.map_err(refused)?).map_err(refused)?;
+    let shown = Arc::new(Signed { testimony, bytes });
+    if replica.lacks(&applied, &shown.testimony).await?.is_some() {
+        let unjudged = &replica.witnesses.unjudged;
+        unjudged.send_modify(|all| drop(all.insert(witness.to_owned(), shown.clone())));
+    }
+    Ok(shown)
+}
+
+/// From a ledger node that is about to halt. This one judges for itself.
+pub async fn pass_on(node: &Node, witness: &str, bytes: Bytes) -> Result<(), Failure> {
+    hear(node, witness, bytes).await.map(drop)
+}
+
+/// Halts the node if a majority lacks what a witness has shown.
+pub async fn judge(node: &Node, replica: &Replica) {
+    let mut unjudged = replica.witnesses.unjudged.subscribe();
+    let (witness, shown, lost) = loop {
+        drop(unjudged.wait_for(|all| !all.is_empty()).await);
+        match replica.find_loss().await {
+            Ok(Some(loss)) => break loss,
+            Ok(None) => {}
+            Err(_) => sleep(RETRY).await,
+        }
+    };
+    // The others may be out of every witness's reach, and would go on without this node.
+    let request = PeerRequest::Witness(witness.clone(), shown.bytes.clone());
+    node.peers.poll(replica.members(), &request, PEER_POLL).count().await;
+    let _ = node.rolled_back.set(format!(
+        "{witness} holds this ledger's signed record of {lost} that it no longer has, so its disks \
+         were put back to an earlier state. Restart no gateway or store node, and restore the ledger \
+         as docs/restore.md says"
+    ));
+}
+
+/// Signs each milestone that the ledger reaches.
+pub async fn sign_milestones(node: &Node, replica: &Replica) {
+    let newest = &replica.witnesses.newest;
+    let last = || newest.borrow().as_ref().map(|signed| signed.testimony.clone());
+    loop {
+        let applied = replica.applied();
+        let sign = |testimony: Testimony| {
+            let content = postcard::to_stdvec(&testimony).expect("it is plain data");
+            let (key, id) = (&node.config.head_key, &applied.state.deployment);
+            let bytes = Document::Milestone.sign(key, id, &content).into();
+            newest.send_replace(Some(Arc::new(Signed { testimony, bytes })));
+        };
+        let milestone = Milestone::of(&applied.state);
+        // A head is on its way to wallets already, and a majority has worked its root out.
+        if let Some(mut early) = last().filter(|last| last.milestone.head != milestone.head) {
+            early.milestone.head = milestone.head;
+            sign(early);
+        }
+        if last().is_none_or(|last| last.milestone != milestone) {
+            // One node that has gone wrong could otherwise halt the others.
+            let agreed = replica.agree(applied.index()).await;
+            let (Ok(()), Ok(last_stub)) = (agreed, replica.last_stub(&milestone).await) else {
+                sleep(RETRY).await;
+                continue;
+            };
+            sign(Testimony { milestone, last_stub });
+        }
+        replica.applied_when(Duration::MAX, |newer| newer.last != applied.last).await;
+    }
+}
+
+impl Replica {
+    /// Fails unless the ledger has all that witnesses have shown to this node.
+    pub async fn account_for_shown(&self) -> Result<(), Failure> {
+        match self.find_loss().await? {
+            Some(_) => Err(unavailable("a witness has shown what the ledger no longer has")),
+            None => Ok(()),
+        }
+    }
+
+    /// A witness, what it has shown, and what a majority lacks of that. It forgets what is accounted for.
+    async fn find_loss(&self) -> Result<Option<(String, Arc<Signed>, &'static str)>, Failure> {
+        let unjudged = &self.witnesses.unjudged;
+        let all = unjudged.borrow().clone();
+        for (witness, shown) in all {
+            // The witness may have it from a node that is ahead of this one.
+            if self.lacks(&self.applied(), &shown.testimony).await?.is_some()
+                && let Some(lost) = self.lacks(&*self.current().await?, &shown.testimony).await?
+            {
+                return Ok(Some((witness, shown, lost)));
+            }
+            unjudged.send_modify(|all| all.retain(|_, other| other.bytes != shown.bytes));
+        }
+        Ok(None)
+    }
+
+    async fn lacks(
+        &self,
+        Applied { state, .. }: &Applied,
+        Testimony { milestone, last_stub }: &Testimony,
+    ) -> Result<Option<&'static str>, Failure> {
+        let is_overtaken = state.history == milestone.history
+            && state.added.payouts.tally.count > milestone.tally.count;
+        if is_overtaken && self.last_stub(milestone).await? != *last_stub {
+            return Ok(Some("a redemption or a void"));
+        }
+        Ok(state.lacks(milestone))
+    }
+
+    /// This node's, at the end of the milestone's tally, which it must have reached.
+    async fn last_stub(&self, milestone: &Milestone) -> Result<Option<Stub>, Failure> {
+        let Some(last) = milestone.tally.count.checked_sub(1) else { return Ok(None) };
+        let read = move |disk: &Reading| disk.stubs(last..last + 1);
+        Ok(self.disk.read(read).await.map_err(unavailable)?.pop())
+    }
+}

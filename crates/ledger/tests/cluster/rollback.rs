@@ -1,0 +1,203 @@
+//! Every disk goes back to a snapshot: what witnesses and backups show of it, and what they must not.
+
+use std::fs;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use quietmeter_ledger::{SinceBackup, backup};
+use quietmeter_ledger_client::message::{Request, Success};
+use quietmeter_ledger_client::{Error, LedgerClient, PayoutSetting, Phase, Redemption};
+use quietmeter_shardmap::{NodeId, Showing};
+use quietmeter_testkit::{PATIENCE, eventually};
+use quietmeter_transport::Role;
+
+use crate::backup::restore;
+use crate::harness::Cluster;
+use crate::map::start_store;
+use crate::payouts::{paying, voucher};
+use crate::showing::show;
+
+/// Each node's file, if it has one.
+type Snapshots = Vec<Option<Vec<u8>>>;
+
+/// Of stopped nodes, which it starts.
+async fn snapshot_and_start(cluster: &mut Cluster) -> Snapshots {
+    let snapshots = (0..3).map(|node| fs::read(cluster.file(node)).ok()).collect();
+    cluster.start_all();
+    cluster.all_ready().await;
+    snapshots
+}
+
+async fn snapshot(cluster: &mut Cluster) -> Snapshots {
+    cluster.stop_all().await;
+    snapshot_and_start(cluster).await
+}
+
+async fn put_back(cluster: &mut Cluster, snapshots: &Snapshots) {
+    cluster.stop_all().await;
+    for (node, snapshot) in snapshots.iter().enumerate() {
+        match snapshot {
+            Some(bytes) => fs::write(cluster.file(node), bytes).unwrap(),
+            None => cluster.wipe(node),
+        }
+    }
+    cluster.start_all();
+}
+
+async fn back_up(cluster: &Cluster) -> PathBuf {
+    let file = cluster.directory.path().join("backup");
+    backup(&cluster.operator(), &file).await.map(|_| file).unwrap()
+}
+
+/// It forgets all since `file`, and leaves the nodes stopped.
+async fn lose_and_restore(cluster: &mut Cluster, file: &std::path::Path) {
+    cluster.stop_all().await;
+    (0..3).for_each(|node| cluster.wipe(node));
+    restore(&cluster.config(0), file, &SinceBackup::default()).await.unwrap();
+}
+
+/// A gateway that reaches one node alone.
+fn gateway_at(cluster: &Cluster, node: usize) -> LedgerClient {
+    let credentials = cluster.authority.credentials("gateway-0", Role::Gateway).unwrap();
+    LedgerClient::new(credentials, vec![cluster.peers[node].clone()]).with_patience(PATIENCE)
+}
+
+/// What a witness that held `shown` comes to hold, once the ledger has no more news.
+async fn newest(cluster: &Cluster, mut shown: Option<Bytes>) -> Bytes {
+    cluster.operator_at(0).totals().await.unwrap();
+    let (gateway, first) = (gateway_at(cluster, 0), shown.clone());
+    eventually("a new milestone", async || {
+        match gateway.call(&Request::Witness(shown.clone())).await.unwrap() {
+            Success::Milestone(newer) => shown = Some(newer),
+            _ if shown != first => return shown.clone(),
+            _ => {}
+        }
+        None
+    })
+    .await
+}
+
+/// Shows `milestone` to one node, until so many have halted that no majority is left.
+async fn halts(cluster: &Cluster, milestone: &Bytes, lost: &str) {
+    let (gateway, request) = (gateway_at(cluster, 0), Request::Witness(Some(milestone.clone())));
+    let says_so = |(_, phase): &(_, Result<Phase, Error>)| matches!(phase, Ok(Phase::Halted(cause)) if cause.contains(lost));
+    let halted = eventually(lost, async || {
+        (cluster.operator().phases().await.iter().filter(|it| says_so(it)).count() > 1)
+            .then_some(())
+    });
+    let showing = async {
+        while gateway.call(&request).await.is_ok() {}
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = halted => {}
+        () = showing => {}
+    }
+}
+
+async fn redeem(cluster: &Cluster, number: u64) {
+    let verdict = cluster.operator().redeem(voucher(cluster, 0, number, "a")).await.unwrap();
+    assert_eq!(verdict, Ok(Redemption::Redeemed));
+}
+
+#[tokio::test]
+async fn a_loss_that_made_no_head_halts_the_ledger_though_only_one_node_hears_of_it() {
+    let mut cluster = paying().await;
+    let snapshots = snapshot(&mut cluster).await;
+    for lost in ["a redemption", "a setting of payouts", "a change of the shard map"] {
+        let before = newest(&cluster, None).await;
+        match lost {
+            "a redemption" => redeem(&cluster, 0).await,
+            "a setting of payouts" => {
+                _ = cluster.operator().set_payouts(PayoutSetting::Off).await.unwrap()
+            }
+            _ => _ = start_store(&cluster.client("store-0", Role::Store), NodeId(0)).await,
+        }
+        let milestone = newest(&cluster, Some(before)).await;
+        put_back(&mut cluster, &snapshots).await;
+        halts(&cluster, &milestone, lost).await;
+        put_back(&mut cluster, &snapshots).await;
+    }
+}
+
+#[tokio::test]
+async fn a_late_witness_shows_a_lost_redemption_that_others_have_outnumbered() {
+    let mut cluster = paying().await;
+    let (snapshots, before) = (snapshot(&mut cluster).await, newest(&cluster, None).await);
+    redeem(&cluster, 0).await;
+    let milestone = newest(&cluster, Some(before)).await;
+    put_back(&mut cluster, &snapshots).await;
+    redeem(&cluster, 1).await;
+    redeem(&cluster, 2).await;
+    halts(&cluster, &milestone, "a redemption").await;
+}
+
+#[tokio::test]
+async fn snapshots_from_before_a_restore_or_from_its_first_moment_halt_the_ledger() {
+    let mut cluster = Cluster::founded(3).await;
+    let (before, file) = (snapshot(&mut cluster).await, back_up(&cluster).await);
+    lose_and_restore(&mut cluster, &file).await;
+    let unstarted = snapshot_and_start(&mut cluster).await;
+    let first = newest(&cluster, None).await;
+    show(&cluster, 0, Showing::default()).await.unwrap();
+    let milestone = newest(&cluster, Some(first)).await;
+    for (snapshots, lost) in [(before, "a restore"), (unstarted, "a change of the shard map")] {
+        put_back(&mut cluster, &snapshots).await;
+        halts(&cluster, &milestone, lost).await;
+    }
+}
+
+#[tokio::test]
+async fn nothing_that_a_witness_can_show_halts_a_ledger_that_was_restored() {
+    let mut cluster = Cluster::founded(3).await;
+    let (file, first) = (back_up(&cluster).await, newest(&cluster, None).await);
+    cluster.fund(0..3).await;
+    let mut held = vec![first.clone(), newest(&cluster, Some(first)).await];
+    for _ in 0..2 {
+        lose_and_restore(&mut cluster, &file).await;
+        cluster.start_all();
+        let mut latest = None;
+        for old in &held {
+            latest = Some(newest(&cluster, Some(old.clone())).await);
+        }
+        held.extend(latest);
+        let mut forged = held[held.len() - 1].to_vec();
+        forged[1] ^= 1;
+        let answer = gateway_at(&cluster, 0).call(&Request::Witness(Some(forged.into()))).await;
+        assert!(matches!(answer, Err(Error::Refused(_))), "{answer:?}");
+        for node in 0..3 {
+            assert_eq!(cluster.operator_at(node).totals().await.unwrap().deposits, 0);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backup_gives_up_nothing_to_a_ledger_that_has_gone_back() {
+    let mut cluster = paying().await;
+    let snapshots = snapshot(&mut cluster).await;
+    let is_refused = async |cluster: &Cluster, file: &PathBuf, lost: &str| {
+        let said = backup(&cluster.operator(), file).await.unwrap_err().to_string();
+        assert!(said.contains(lost) && said.contains("put back"), "{said}");
+    };
+    redeem(&cluster, 0).await;
+    let file = back_up(&cluster).await;
+    put_back(&mut cluster, &snapshots).await;
+    is_refused(&cluster, &file, "a redemption").await;
+
+    fs::remove_file(&file).unwrap();
+    cluster.fund(0..2).await;
+    back_up(&cluster).await;
+    put_back(&mut cluster, &snapshots).await;
+    is_refused(&cluster, &file, "a deposit").await;
+    // The lost deposits come again, behind others.
+    cluster.operator().deposit_all(&[7, 8, 0, 1].map(|it| cluster.deposit(it))).await.unwrap();
+    is_refused(&cluster, &file, "a deposit").await;
+
+    lose_and_restore(&mut cluster, &file).await;
+    cluster.start_all();
+    for node in 0..3 {
+        show(&cluster, node, Showing { epoch: 1, ..Default::default() }).await.unwrap();
+    }
+    cluster.fund(0..2).await;
+    cluster.check(0, 2).await;
+}
