@@ -1,5 +1,7 @@
 //! Follows what the reply to a job that is sold by the unit says of how the job went.
 
+use std::hash::{DefaultHasher, Hasher};
+
 use crate::last_words::LastWords;
 use crate::notice::{NOTICE_BYTES, is_bad_state, is_of_an_error, sounds_bad};
 
@@ -20,6 +22,8 @@ pub(crate) struct Outcome {
     since_error: Option<usize>,
     /// Before that event: the bytes of text and lists, which unlike figures of progress are work.
     work: usize,
+    /// The hash of what first stood under one of [`REQUEST_NAMES`]. Anything else there is work.
+    request: Option<u64>,
     /// Something, anywhere, may mean a failure. That is too little to give a fixed job away.
     pub is_in_doubt: bool,
     /// The last that a stream has said is that it is over.
@@ -47,12 +51,20 @@ struct Event {
     work: usize,
     /// Whether the latest value counts as each.
     latest: (bool, bool),
+    /// The part of that work which may only repeat the request, and whether the latest value does.
+    echo: usize,
+    echo_hash: DefaultHasher,
+    is_echo: bool,
 }
 
 impl Event {
     fn count(&mut self, bytes: usize) {
         self.words += bytes * usize::from(self.latest.0);
         self.work += bytes * usize::from(self.latest.1);
+        if self.latest.1 && self.is_echo {
+            self.echo += bytes;
+            self.echo_hash.write_usize(bytes);
+        }
     }
 }
 
@@ -63,7 +75,7 @@ fn names_an_error(name: &[u8]) -> bool {
 impl Outcome {
     /// Takes the start of a line that holds no JSON.
     pub fn take_line(&mut self, line: &[u8]) {
-        self.event.latest = (false, false);
+        (self.event.latest, self.event.is_echo) = ((false, false), false);
         if line.is_empty() {
             return self.end_event();
         }
@@ -113,9 +125,11 @@ impl Outcome {
         let is_figure =
             text.first().is_some_and(u8::is_ascii_digit) && text.len() <= FIGURE_BYTES && !is_item;
         let is_type = matches!(at, b"/type" | b"/object" | b"/event");
-        let is_echo = steps().any(|step| REQUEST_NAMES.contains(&step));
-        let is_work = !is_figure && !is_echo && (is_more || first == b"message");
-        event.latest = (!is_figure && !is_type, is_work);
+        event.latest = (!is_figure && !is_type, !is_figure && (is_more || first == b"message"));
+        event.is_echo = steps().any(|step| REQUEST_NAMES.contains(&step));
+        if event.is_echo {
+            event.echo_hash.write(text);
+        }
         event.count(text.len());
         event.is_bad |= first == last && is_bad_state(last, text);
         let says_something = !matches!(text, b"" | b"0" | b"false");
@@ -142,8 +156,12 @@ impl Outcome {
     fn end_event(&mut self) {
         self.since_error = self.words_since_error();
         let is_failure = self.is_failure();
-        let event = std::mem::take(&mut self.event);
-        self.work += if is_failure { 0 } else { event.work };
+        let Event { work, echo, echo_hash, .. } = std::mem::take(&mut self.event);
+        if !is_failure {
+            let hash = echo_hash.finish();
+            let repeats = echo > 0 && *self.request.get_or_insert(hash) == hash;
+            self.work += work - if repeats { echo } else { 0 };
+        }
     }
 
     /// After real work, an event with more than an error is about one part of the job, which the

@@ -56,7 +56,12 @@ fn neither_an_errors_text_nor_a_repeated_request_is_work() {
         data(json!({"type": "job.created", "input": {"text": long}})),
     ] {
         assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{first}{failed}")), 0, "{first}");
+        assert_eq!(units(r#"{"n":5}"#, EVENTS, &(first.repeat(3) + &failed)), 0, "{first}");
     }
+    let result =
+        |number| data(json!({"output": {"prompt": format!("A picture of {number:03} cats")}}));
+    let results: String = (0..99).map(result).collect();
+    assert_eq!(units(r#"{"n":5}"#, EVENTS, &(results + &failed)), 5);
 }
 
 #[test]
