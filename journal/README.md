@@ -98,6 +98,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 
 - [Testing the store's rules](simulator.md). A seeded simulator and exhaustive models, on the production rules.
 - [Checking the promises from outside](chaos.md). Real processes under faults, judged by what clients saw.
+- [Records of clients' requests, checked against the promises](record-against-promises.md). What held under a thousand faults, and what was not checked.
 - [Checking the books from outside](reconciling.md). Real wallets through faults and rotations, reconciled to the nano-dollar.
 - [Fuzzing, bad input and installation](fuzzing.md). How the targets get past checksums, and what they found.
 - [Running the tests side by side](overlapping-tests.md). Nextest, with one test for each core.
@@ -162,7 +163,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A healthy ledger refused deposits when over 32 came at once](bug-few-deposits-at-once-refused.md)
 - [A name whose first address was silent was never reached](bug-first-address-silent.md)
 - [With five replicas, shards stayed shut beside a working majority](bug-five-replicas-two-benched-stay-shut.md)
-- [A back-up answered the ping for a gateway that was cut off](bug-free-call-hangs-behind-balancer.md). Not wholly fixed
+- [A back-up answered the ping for a gateway that was cut off](bug-free-call-hangs-behind-balancer.md)
 - [An answer in an unexpected shape was nearly free](bug-free-embeddings.md)
 - [A job whose units were not reported cost the base fee](bug-free-transcription.md)
 - [A frozen ledger node hid new epochs from store nodes](bug-frozen-leader-hides-epoch.md)
@@ -170,6 +171,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A sound compressed reply was lost, and charged in full](bug-gzip-piece-breaks-reply.md)
 - [A provider could tag an app in two steps, or have it send an uncleaned body](bug-header-tag-in-two-steps.md)
 - [A provider could tag a wallet with a header](bug-header-tag.md)
+- [A proxy called a provider inconsistent that had just caught up](bug-healed-provider-called-inconsistent.md)
 - [Followers deposed a healthy leader that had once restarted](bug-healthy-leader-deposed.md)
 - [Holding JSON timed apps out, and a 502 had curl pay twice](bug-held-json-times-app-out.md)
 - [The wallet gave calls up by the clock](bug-hiccup-pays-for-nothing.md)
@@ -182,8 +184,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`--instead-of` forgot the first voucher, paid twice, or took the whole balance](bug-instead-of-pays-twice.md)
 - [A pause for unsteady keys looked like a final error](bug-key-breaks-look-final.md)
 - [A caller could read the backend's key](bug-key-shows-in-pieces.md)
+- [LangChain and viem repeated a lost call unrecognised](bug-langchain-retry-pays-twice.md)
 - [A large request aborted a gateway that could start no thread](bug-large-request-needs-a-thread.md)
 - [A ledger node on a narrow link never got a large entry](bug-large-request-strands-ledger-node.md)
+- [A call that a busy HTTP/2 backend turned away unread was reported as run](bug-late-goaway-fails-call.md)
 - [A relay that was 2 s behind threw away paid answers](bug-late-relay-loses-calls.md)
 - [A late void destroyed a good voucher](bug-late-void-destroys-voucher.md)
 - [A pause could end a lease, and a repeat could prolong one](bug-leases-after-pauses-and-repeats.md)
@@ -207,7 +211,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The gateway and its backend read one request differently](bug-nested-repeated-key.md)
 - [A gateway that restarted with the ledger got the sealing keys replaced](bug-new-gateway-spoils-key-return.md)
 - [A new model's prompts went to the default backend](bug-new-model-goes-to-wrong-backend.md)
-- [A seat that is moving needs the ledger to vote again](bug-newcomer-needs-ledger-to-vote.md). Not wholly fixed
+- [A seat that is moving needed the ledger to vote again](bug-newcomer-needs-ledger-to-vote.md). Not wholly fixed
 - [A wallet could go back one root and no more](bug-no-fallback-after-two-roots.md)
 - [A crossing used up a gate that other money needed](bug-old-backup-burns-gate.md)
 - [An old backup counted one payout twice](bug-old-backup-counts-payout-twice.md)
@@ -216,7 +220,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An old `wallet` file brought back a relay that was dropped under 0.3.0](bug-old-file-brings-dropped-relay.md)
 - [An old `wallet` file changed or erased the owner's relay or proxy](bug-old-file-drops-chosen-relay.md)
 - [A call waited for a payout as if it were a running call](bug-old-gateway-payout-hangs-call.md)
-- [A wallet that had ever withdrawn could not cross a switch while the ledger was down](bug-old-payout-needs-ledger.md). Not wholly fixed
+- [A wallet that had ever withdrawn could not cross a switch while the ledger was down](bug-old-payout-needs-ledger.md)
 - [A replaced store process took its name back](bug-old-store-ousts-replacement.md)
 - [One crash while a seat moved shut shards until that node returned](bug-one-crash-during-drain-shuts-shards.md)
 - [One cut link had a running call refunded](bug-one-cut-link-makes-calls-free.md)
@@ -231,13 +235,16 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Two commands took the wrong branch when run a second time](bug-prices-differ-needs-secrets.md)
 - [`provision` took settings on which no gateway starts](bug-provision-takes-unusable-settings.md)
 - [How the proxy's connections ended](bug-proxy-cut-reply-looks-whole.md)
+- [A restarted proxy paid for the repeat of the call that it had dropped](bug-proxy-restart-pays-twice.md). Not wholly fixed
 - [One proof that was raced at dozens of gateways ran nowhere](bug-race-runs-nowhere.md)
+- [A rebuilt directory let a restore turn payouts back on](bug-rebuilt-directory-turns-payouts-on.md)
 - [`redeem` said "nothing changed" of what it had just done](bug-redeem-says-nothing-changed.md)
 - [Across a rotation and a restore, a payout was neither paid nor returned](bug-redemption-lost.md)
-- [A refill over a thin link is slow, but ends](bug-refill-over-thin-link.md)
+- [A refill over a thin link fetched its pages again and again](bug-refill-over-thin-link.md)
 - [After a stall of the store, repeating `withdraw` took the money twice](bug-refused-payout-made-twice.md)
 - [A stall between relay and gateway lost paid answers](bug-relay-stall-loses-paid-answers.md)
 - [Relayed calls used up a gateway's descriptors](bug-relayed-calls-use-up-descriptors.md)
+- [A ping did not say which call it was about](bug-relayed-free-call-hangs-behind-balancer.md). Not wholly fixed
 - [`renew` failed beside a healthy call](bug-renew-fails-beside-running-call.md)
 - [`renew` succeeded and left a due payout to expire](bug-renew-skips-due-voucher.md)
 - [`renew` succeeded without renewing](bug-renew-succeeds-unrenewed.md)
@@ -246,22 +253,26 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A ledger that had lost roots left wallets dead](bug-repair-keeps-lost-tree.md)
 - [The worse of two copies of the state won](bug-repair-undoes-newer-state.md)
 - [A replay printed a number that `resume` refused](bug-replay-counts-repeats.md)
-- [After a restore, a voucher was both refunded and paid](bug-replayed-voucher-paid-twice.md). Not wholly fixed
+- [A voucher was refunded and paid, if every gateway restarted during a restore](bug-replay-without-gateways-pays-twice.md)
+- [After a restore, a voucher was both refunded and paid](bug-replayed-voucher-paid-twice.md)
 - [The wallet guessed where a reply came from](bug-reply-without-ticket-dropped.md)
 - [A reset after half a close ran a call twice](bug-reset-after-half-close-runs-twice.md)
 - [After a cut that reset connections, a gateway dialled up to 1 s late](bug-reset-links-redial-late.md)
 - [`restore` as root left files that the node could not open](bug-restore-as-root-locks-node-out.md)
-- [A restore beside one benched seat and one empty disk leaves shards shut](bug-restore-beside-bench-stays-shut.md). Not wholly fixed
+- [A restore beside one benched seat and one empty disk left shards shut](bug-restore-beside-bench-stays-shut.md)
 - [A restore funded deposits that had been refused](bug-restore-funds-refused.md)
+- [A restore could keep a notice that was never committed](bug-restore-keeps-uncommitted-notice.md)
 - [A restore by the manual signed heads that contradicted earlier ones](bug-restore-misses-held-head.md)
 - [After a restore, a relay served the lost tree](bug-restore-relay-old-tiles.md)
 - [A restore took skipped epochs for time that had passed](bug-restore-resets-daily-limit.md)
 - [A restore turned payouts back on, and forgot a failed audit](bug-restore-turns-payouts-on.md)
 - [A third restore within 71 minutes never ended](bug-restore-version-falls.md)
-- [Four restores in an hour stop running wallets](bug-restores-stop-wallets.md). Not wholly fixed
+- [After a restore with payouts off, the audit said that credit was minted](bug-restore-with-payouts-off-fails-audit.md)
+- [Four restores in an hour stopped running wallets](bug-restores-stop-wallets.md)
 - [A payout that had come back locked a backup's money](bug-returned-payout-locks-backup.md)
 - [One `revoke` with a wrong date spoiled the name's next certificates](bug-revoke-with-fast-clock.md)
 - [`revoke` succeeded while the revoked gateway went on selling](bug-revoked-gateway-goes-on.md)
+- [A ledger that went back was noticed only if it had lost a head](bug-rolled-back-ledger-redeems-again.md)
 - [A private root with no basicConstraints was refused](bug-root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](bug-rotate-now-reuses-seed.md)
 - [Old generations and old deposits outgrew memory, or were forgotten](bug-rotations-outgrow-memory.md)
@@ -274,7 +285,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Any user of the machine could spend through `wallet run`](bug-run-open-to-other-users.md)
 - [A spend that ran was called `not_spent`](bug-run-spend-called-unspent.md)
 - [A cut reply had SDKs pay twice](bug-sdk-pays-twice-for-cut-reply.md)
-- [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md). Not wholly fixed
+- [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md)
 - [Only one of several choices was billed](bug-second-choice-is-free.md). Not wholly fixed
 - [The gateway's check of the rates was both too lax and too strict](bug-second-price-rise-paid-unseen.md)
 - [A restored wallet withdrew again for a reference from `--instead-of`](bug-second-reference-withdraws-again.md). Not wholly fixed
@@ -282,15 +293,17 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The secret alone lost a young deposit that was merged into an old lane](bug-secret-misses-young-deposit.md)
 - [`serve` exited if it started offline after a change of key](bug-serve-exits-after-rotation.md)
 - [A cut of 3.5 s cost a gateway its running calls' charges](bug-short-cut-makes-calls-free.md)
+- [`wallet run` with a short command never renewed](bug-short-run-never-renews.md)
 - [When open links fell silent, a deposit took 9 to 21 s](bug-silent-links-hide-deposits.md)
 - [A slow free call ran twice, and a frozen gateway behind a balancer hung one](bug-slow-free-call-runs-twice.md)
 - [Three more ways to lose a paid answer by pausing or on a slow line](bug-slow-json-cut-pays-twice.md)
 - [A leader that was slow, or whose clock had stopped, kept the lead](bug-slow-leader-stops-ledger.md)
 - [Deposits failed when every ledger node's disk was slow](bug-slow-ledger-disks-stop-deposits.md)
 - [`balance` called a wrong figure current](bug-snapshot-balance.md)
+- [A snapshot missed a payout that 0.3.0 had made](bug-snapshot-misses-old-payout.md)
 - [A snapshot missed a payout from a lane that it took for expired](bug-snapshot-with-expired-lane-withdraws-again.md)
-- [A disk snapshot withdrew again](bug-snapshot-withdraws-again.md). Not wholly fixed
-- [Behind a proxy that buffers, a slow upload never arrived](bug-socks-upload-never-arrives.md). Not wholly fixed
+- [A disk snapshot withdrew again](bug-snapshot-withdraws-again.md)
+- [Behind a proxy that buffers, a slow upload never arrived](bug-socks-upload-never-arrives.md)
 - [A request that had run was sent again, or the app was told to send it again](bug-spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](bug-spent-ticket-called-unspent.md)
 - [`status` and `node` went by the topology where the ledger knows better](bug-status-dead-member.md)
@@ -305,8 +318,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Stored amounts pair one wallet's calls](bug-stored-amounts-pair-calls.md). Not wholly fixed
 - [A flood of HTTP/2 streams took a gateway past its memory](bug-streams-outgrow-their-count.md)
 - [A replaced store process came back and ousted its replacement](bug-superseded-store-fights-back.md)
-- [A suspended call kept its lane](bug-suspended-call-blocks-wallet.md)
-- [A call that was suspended in its proof kept its lane](bug-suspended-proof-blocks-wallet.md). Not wholly fixed
+- [A suspended call kept its lane](bug-suspended-call-blocks-wallet.md). Not wholly fixed
+- [A call that was suspended in its proof kept its lane](bug-suspended-proof-blocks-wallet.md)
 - [A gateway that thawed ran calls that had been refunded](bug-thawed-gateway-runs-cancelled-call.md)
 - [A thief behind a relay could keep its other users from crossing](bug-thief-uses-up-crossings.md)
 - [Stalled TLS callers, and a large tree, took a gateway past its memory](bug-tls-outgrows-its-count.md)
@@ -323,5 +336,6 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An upload silently lost its type](bug-upload-loses-type.md)
 - [Large uploads made a gateway close a relay's shared connection](bug-uploads-drop-relay-link.md)
 - [The money in a voucher that was never redeemed could not come back](bug-voucher-lost.md)
+- [The waits of a call, measured against the manual](bug-waits-against-the-manual.md). Not wholly fixed
 - [`withdraw` took only a part, or gave a false reason for failing](bug-withdraw-all.md)
 - [Lists of names mistook work for errors, and errors for work](bug-work-after-error-is-free.md)

@@ -1,0 +1,24 @@
+# Records of clients' requests, checked against the promises
+
+A model that wrote none of the code ran real wallets, relays and gateways under faults, recorded what clients sent and got back, and checked the record against a list of 115 promises from the README and the manual.
+It used `tests/bugs/promises`, and checks of its own for what a record does not show. The build was ec53a76, on six cores of a busy machine.
+
+| Runs | Seeds | Result |
+|---|---|---|
+| `storm`, three replicas, with clocks, disks, prices, damage, rotations, members and payouts | 770201, 770202, 770205 | Passed |
+| `storm`, three replicas, with killed and copied wallets | 770104 | One slow recovery |
+| `storm`, five replicas and five ledger nodes | 770101, 770103 | One slow recovery. Its seed passed in a shorter run on free cores |
+| `single` | 770102, 770105, 770204, 770206 | One bug, `healed-provider-called-inconsistent` |
+| `roots` | 770203 | Passed |
+| A rolling upgrade from 0.3.0 amid a storm | 770301, 770302 | One slow recovery. Gateways that still ran 0.3.0 twice said that a call had run which had not |
+
+In all: 19,340 calls of apps, 63,800 direct exchanges and 1,032 faults. No money was lost, and no spend ran twice. Clusters of 200 and 300 store nodes also served every call through a lost region and a power cut, with an exact audit.
+
+The three slow recoveries took 64 to 92 s against a limit of 60. Each followed a rotation, with ten wallets proving their crossings on full cores. Starvation is the likely cause, and was shown for only one.
+
+**Seen, and not explained.** A gateway's memory held the X25519 half of an old sealing key after 2.4 periods in three runs of four, and a script made to show that found nothing in 55 tries.
+One direct call of nine took 15 s to fall back to an earlier root, where the manual says 3.
+
+**Not checked.** Forged credit with a stolen key, which needs a client that forges. The full size. An upgrade from 0.2.0. Packet loss alone, and a network that heals only in part, were covered only within storms.
+
+The control `single --only 'over budget'` had stopped working, since the store now notices that all its disks were rolled back and stays shut. It now reopens the store, and the checker reports 58 breaches, as it should.
