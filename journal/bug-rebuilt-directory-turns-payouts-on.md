@@ -11,6 +11,6 @@ It gets a note from the next `payouts on` or `off`, or from the next `backup`, s
 
 **What lost.** A copy of the note in `secrets/` passes the script. But `secrets/` is offline when payouts are turned off, and is backed up once. Taking every missing note for "off" would catch each directory that 0.3.0 made.
 
-**Test.** `a_rebuilt_directory_leaves_payouts_off_until_it_has_learnt_their_setting`. The script failed before the fix and holds after it. The test was not run without the fix.
+**Test.** `a_rebuilt_directory_leaves_payouts_off_until_it_has_learnt_their_setting`. It was seen to fail without the fix.
 
 **Cost and limit.** One empty file. An operator who loses both at once has to run `payouts on`. A failed audit is still forgotten with the directory, until the audit that ends every restore.
