@@ -16,4 +16,6 @@ neither needs it.
 
 **Tests.** `a_restored_ledger_takes_back_true_keys_once_it_knows_who_is_revoked`, seen to fail without the fix, and `a_ring_is_genuine_only_with_its_own_secrets_in_order`.
 
+The script of [`restore-version-falls`](bug-restore-version-falls.md) wanted a higher key number after each restore. It holds if the very same key counts too, and a new one must still be higher.
+
 **Cost and limits.** If no gateway has the keys, those that start after a restore wait up to 5 s. A restore in which all gateways or all store nodes are down still counts against the wallet's limit. A stolen gateway that is first to answer can cause one change out of turn.
