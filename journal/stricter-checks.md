@@ -36,3 +36,8 @@ The tests take 1,000 seeds in place of 800, and `planted` 40,000 in place of 32,
 
 One seed of 80,000 filed a ticket twice on one disk. Its shard had been reopened from an outdated disk, and refunded a ticket whose first refund only a given-up disk held, under another epoch. That is the loss which `reopen` names,
 and real disks keep epochs apart. So the simulated disk now allows it after a reopening, and only across epochs.
+
+## A healthy store node that was found down
+
+A cluster test on a busy machine once saw that, and it has not been seen since. It did not come of freezing one, two or all ledger nodes for 5.5 s, nor of restarting them, nor in 254 runs of `status` beside twelve busy loops on three cores.
+A store node that is frozen for 4.3 s is found down, and one that is frozen for 3.8 s is not. Its runtime also stands still during a sync on its serving thread, so a stall of the machine or its disk is the likely cause. Nothing was changed.
