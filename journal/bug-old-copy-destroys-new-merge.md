@@ -44,7 +44,7 @@ Two live copies in the model, one of which knows no holds, each made one call af
 
 With more lanes the two copies can see different sets, and so pair them differently. One merge at a time does not close that either, and would slow every wallet's crossing, so it was dropped.
 On real processes, with $28 in three lanes, 4 of 20 such pairs lost $3 or $11 before, and none of 20 after.
-`a_crossing_of_a_few_lanes_survives_a_copy_that_runs_a_release_without_holds` covers the first two rows.
+`a_crossing_of_a_few_lanes_survives_a_copy_that_runs_a_release_without_holds` covers the first two rows, holds on 100,000 seeds, and fails with the old order.
 
 Reversing every pair was wrong. The first half renews its lane, so a large lane in its last epoch expired if the merge was interrupted, which `no_gate_is_used_while_a_spend_of_an_expired_lane_may_yet_arrive` caught.
 A lane in the last quarter of its lifetime is still the target. The change costs nothing.

@@ -53,8 +53,9 @@ still believed its old look-up and could take that gate. It now asks again.
 |---|---|
 | `a_late_deposit_keeps_out_of_the_gate_that_a_stopped_copy_has_sent_to`, over one switch and two | The rule |
 | `late_deposits_that_the_stopped_copy_has_begun_to_move_keep_out_of_its_gate_too`, which stops that copy at every step | The rule |
+| `a_late_deposit_takes_its_own_gate_after_a_meeting_too` | The choice of that gate after a meeting |
 | `a_copy_that_slept_while_a_lane_expired_asks_again_before_it_takes_that_lanes_gate` | The second look-up |
-| `two_copies_that_give_up_what_they_cannot_reach_destroy_no_money`, with random faults | Neither, in its usual seeds. It guards the new rule |
+| `two_copies_that_give_up_what_they_cannot_reach_destroy_no_money`, with random faults | Neither, in its usual seeds. It guards the new rule, and holds on 100,000 |
 
 The rule costs no fee, since a gate costs what a merge does. Where credit has expired, it saves the meeting's three for a young deposit in one lane, so
 `a_lane_that_had_expired_before_crossing_is_not_taken_for_a_newer_copys` asks for two fees again. The state has two more fields, and a lane that expires in mid-crossing is looked up once more.
