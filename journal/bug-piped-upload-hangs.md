@@ -7,7 +7,7 @@ Scripts: `piped-upload-hangs` and `early-refusal-hangs-upload`. Found by a teste
 **Cause.** The gateway read no reply until the request had left, except for an error in HTTP/1.1. Each end waited for the other for ten minutes.
 
 **Fix.** While a request cannot be written, its reply is read and kept, and counted against the call. It is passed on once the request has left.
-A whole error in HTTP/2 ends the sending. Any other whole reply does so only once the backend has taken nothing for 10 s, since one may answer 202 and then go on reading.
+An error in HTTP/2 ends the sending, as in HTTP/1.1. A success [never does](bug-early-answer-cuts-upload.md).
 
 **Considered and dropped.** Passing the reply on while the request is still being sent would need no buffer. But a reply that ended first would settle the call and cut off an upload that was paid for.
 

@@ -59,8 +59,8 @@ pub const LINGER_TIME: Duration = Duration::from_secs(2);
 pub const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// The backend's longest silence, which is also how long the official SDKs wait.
 pub const BACKEND_TIME: Duration = Duration::from_secs(600);
-/// How long an HTTP/2 backend that has answered a request may leave the rest of it untaken.
-pub const ANSWERED_UPLOAD_TIME: Duration = Duration::from_secs(10);
+/// How long an HTTP/2 backend that has begun an error may leave the rest of its request untaken.
+pub const REFUSED_UPLOAD_TIME: Duration = Duration::from_secs(10);
 /// For one server of a pool to take a connection, when another could.
 pub const FAIL_OVER_TIME: Duration = Duration::from_secs(2);
 /// Gunicorn closes idle connections after 2 s, and model servers after 5.

@@ -9,6 +9,12 @@ use crate::load::holder::Memory;
 /// The bytes lie in a buffer that grows by doubling, and are copied once on their way to the caller.
 const COPIES: usize = 3;
 
+/// Whether an early reply ends the sending. None does that could be charged as a success, since a
+/// backend may say that it has a job, and read it only when a worker is free.
+pub(super) fn refuses_the_rest(status: u16) -> bool {
+    status >= 300 && status != 303
+}
+
 pub(super) struct EarlyRoom {
     bytes: usize,
     /// A health check has none, nor any body to send.

@@ -8,7 +8,7 @@ use quietmeter_mux::{Client, Error, Fields, Stream};
 use quietmeter_protocol::api::UNITS_HEADER;
 use tokio::time::{Instant, timeout};
 
-use super::early::EarlyRoom;
+use super::early::{EarlyRoom, refuses_the_rest};
 use crate::http::{Alarm, BackendHead, Body, Fault, Wire, as_headers};
 use crate::limits;
 use crate::load::io_thread;
@@ -65,7 +65,7 @@ impl Shared {
     }
 
     /// Waits for room to send `unsent` bytes, or for more of an early reply. False if the backend has
-    /// answered, and wants no more.
+    /// refused the request.
     fn poll_stalled(
         &mut self,
         cx: &mut Context,
@@ -84,16 +84,13 @@ impl Shared {
         if self.early.len() > before || pin!(self.stream.room(unsent)).poll(cx).is_ready() {
             return Poll::Ready(Ok(true));
         }
-        let is_error = self.head.as_ref().is_some_and(|head| head.status() >= Some(300));
-        let patience = match (is_error, self.stream.is_read()) {
-            (true, true) => return Poll::Ready(Ok(false)),
-            (false, false) => {
-                return self.alarm.poll(cx, since + limits::BACKEND_TIME).map_ok(|()| true);
-            }
-            // A backend may say that it has a job, and then go on reading it.
-            _ => limits::ANSWERED_UPLOAD_TIME,
-        };
-        self.alarm.poll::<()>(cx, since + patience).map(|_| Ok(false))
+        if !self.head.as_ref().and_then(|head| head.status()).is_some_and(refuses_the_rest) {
+            return self.alarm.poll(cx, since + limits::BACKEND_TIME);
+        }
+        if self.stream.is_read() {
+            return Poll::Ready(Ok(false));
+        }
+        self.alarm.poll::<()>(cx, since + limits::REFUSED_UPLOAD_TIME).map(|_| Ok(false))
     }
 
     fn poll_body(

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Backend;
 use super::backend::Connection;
-use super::early::EarlyRoom;
+use super::early::{EarlyRoom, refuses_the_rest};
 use super::line::{Line, Shared};
 use super::server::Running;
 use super::{BackendReply, Pool, Pools};
@@ -326,7 +326,7 @@ async fn write_part(
 fn is_refusal(mut arrived: &[u8]) -> bool {
     while let Ok(Some((head, length))) = BackendHead::parse(arrived, &[]) {
         if head.status >= 200 {
-            return head.status >= 300;
+            return refuses_the_rest(head.status);
         }
         arrived = &arrived[length..];
     }
@@ -443,6 +443,20 @@ mod tests {
         assert!(!request.memory.has_room_for(1));
         drop(sent);
         assert!(request.memory.has_room_for(1));
+    }
+
+    #[tokio::test]
+    async fn a_backend_that_points_to_the_result_at_once_still_gets_the_whole_body() {
+        let sent = send_to(async |mut socket| {
+            socket
+                .write_all(b"HTTP/1.1 303 \r\nlocation: /1\r\ncontent-length: 0\r\n\r\n")
+                .await
+                .unwrap();
+            tokio::time::timeout(limits::WRITE_TIME, read_all(socket))
+                .await
+                .expect("it was cut off")
+        });
+        assert!(matches!(sent.await, Ok(Some(_))));
     }
 
     #[tokio::test]

@@ -343,19 +343,23 @@ async fn an_http2_backend_may_answer_an_upload_before_it_has_read_it() {
         quietmeter_mux::serve(socket, Vec::new(), settings, std::future::pending(), accept).await
     });
     let upload = "a".repeat(LONG_UPLOAD / 8);
-    for (status, reads, echoes) in [(415, false, false), (202, true, false), (200, true, true)] {
+    for (status, reads, echoes) in
+        [(415, false, false), (202, true, false), (303, true, false), (200, true, true)]
+    {
         let call = rig.pay(Call::post("/echo", &*upload));
         let (reply, _unread) = tokio::join!(soon(call.to(&gateway)), async {
             let (mut stream, mut piece) = (arrivals.recv().await.unwrap(), Vec::new());
             stream.send_fields([(":status", status.to_string().as_bytes())], false).unwrap();
             stream.send(b"early", !echoes).await.unwrap();
+            // A job may wait for a worker for longer than the rest of an error is waited for.
+            tokio::time::sleep(Duration::from_secs(if status == 202 { 12 } else { 0 })).await;
             while reads && soon(stream.read(&mut piece)).await.unwrap() {
                 if echoes {
                     let is_last = stream.is_read();
                     soon(stream.send(&std::mem::take(&mut piece), is_last)).await.unwrap();
                 }
             }
-            assert_eq!(piece.len() == upload.len(), status == 202);
+            assert_eq!(piece.len() == upload.len(), reads && !echoes);
             stream
         });
         let body = format!("early{}", if echoes { &*upload } else { "" });
