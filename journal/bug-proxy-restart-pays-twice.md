@@ -10,7 +10,8 @@ Script: `proxy-restart-pays-twice`, found by a model that tested the real client
 the repeat is served. A proxy on a port that the system picks does not, or a script that is interrupted under `wallet run` and started again would fail at its first call.
 
 **A second way round the guard.** A gateway that loses its backend's reply answers 502 with `x-should-retry: false`. The proxy passed that on as any answer, so `curl --retry` ran the job again. It now expects that repeat too,
-except on a model's route, where a failure costs the base fee and a second run does no harm.
+except on a model's route, where a failure costs the base fee and a second run does no harm. The first version also refused the repeat of a job that the backend had turned away with a 401, for no charge.
+A model that tested it found that, as `unrun-call-refused-as-repeat`, and a 502 that cost nothing is now exempt.
 
 **Tests.** `a_proxy_that_was_killed_in_mid_call_does_not_pay_for_the_repeat` and `a_job_whose_reply_the_gateway_lost_is_not_run_again_by_a_repeat` failed without their fixes.
 

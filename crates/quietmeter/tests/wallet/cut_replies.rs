@@ -163,6 +163,12 @@ async fn a_job_whose_reply_the_gateway_lost_is_not_run_again_by_a_repeat() -> Re
     assert_is_final(&as_an_sdk(&url, "/echo", job, 0).await?);
     assert_eq!(as_an_sdk(&url, "/echo", job, 0).await?.status(), 400);
     assert_eq!(testbed.runs("job").await?, 1);
+
+    // One that the backend turned away has cost nothing, and may be sent again at once.
+    for _ in 0..2 {
+        assert_is_final(&as_an_sdk(&url, "/echo", "[sim mark=refused fail=401]", 0).await?);
+    }
+    assert_eq!(testbed.runs("refused").await?, 2);
     Ok(())
 }
 

@@ -235,7 +235,10 @@ impl Answer {
     /// backend's reply. A model that fails costs only the base fee, and running it again does no harm.
     pub(crate) fn is_of_a_job_that_may_have_run(&self) -> bool {
         let is_final = self.headers.get("x-should-retry").is_some_and(|it| it == "false");
-        self.status == StatusCode::BAD_GATEWAY && is_final && !self.is_free() && !self.is_a_models
+        // So it is when the backend has refused the gateway's key.
+        let cost_nothing =
+            self.is_free() || self.receipt_so_far().is_some_and(|it| it.charge == Money::ZERO);
+        self.status == StatusCode::BAD_GATEWAY && is_final && !cost_nothing && !self.is_a_models
     }
 
     /// How long a proxy should read on before it sends the head, once it has `bytes` of the body.
