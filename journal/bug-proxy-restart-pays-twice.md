@@ -6,8 +6,11 @@ Script: `proxy-restart-pays-twice`, found by a model that tested the real client
 
 **Cause.** The proxy remembers lost answers in memory. The state on disk held the open spend with its request's digest, but nothing looked there.
 
-**Fix.** A proxy that starts puts each recent call that no process attends to among the wallet's doubts, which already make a repeat wait for the store's decision. If the first spend was charged the repeat gets `answer_lost`, and if it never arrived
+**Fix.** A proxy that starts puts each recent call that is unsettled among the wallet's doubts, which already make a repeat wait for the store's decision. If the first spend was charged the repeat gets `answer_lost`, and if it never arrived
 the repeat is served. A proxy on a port that the system picks does not, or a script that is interrupted under `wallet run` and started again would fail at its first call.
+
+The first version passed over calls that another process still had. A tester, also a model, then restarted the proxy while the old one was draining, and the call that this cut a minute later was paid twice: `overlapping-restart-pays-twice`.
+Those now count too, and a process that gets its answer removes the doubt. `nor_does_one_that_started_before_the_last_had_stopped` covers it. The script failed before this change, and that test was not run without it.
 
 **A second way round the guard.** A gateway that loses its backend's reply answers 502 with `x-should-retry: false`. The proxy passed that on as any answer, so `curl --retry` ran the job again. It now expects that repeat too,
 except on a model's route, where a failure costs the base fee and a second run does no harm. The first version also refused the repeat of a job that the backend had turned away with a 401, for no charge.

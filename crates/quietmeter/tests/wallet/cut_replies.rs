@@ -174,19 +174,35 @@ async fn a_job_whose_reply_the_gateway_lost_is_not_run_again_by_a_repeat() -> Re
 
 #[tokio::test]
 async fn a_proxy_that_was_killed_in_mid_call_does_not_pay_for_the_repeat() -> Result<()> {
+    is_repeated_after_a_restart(false).await
+}
+
+#[tokio::test]
+async fn nor_does_one_that_started_before_the_last_had_stopped() -> Result<()> {
+    is_repeated_after_a_restart(true).await
+}
+
+async fn is_repeated_after_a_restart(overlaps: bool) -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     testbed.wallet("w", "1").await?;
     let port = quietmeter::local::reserve_ports(testbed.directory(), 1)?[0];
     let (cli, address) = (Cli(testbed.scratch("w")), format!("127.0.0.1:{port}"));
-    let (mut proxy, url) = cli.serve(&address, &[]).await?;
-    let job = "[sim mark=job delay=8s]";
+    let (mut proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let job = "[sim mark=job delay=30s]";
     let kill = async {
         until_runs(&testbed, "job", 1).await?;
-        anyhow::Ok(proxy.kill().await?)
+        if !overlaps {
+            proxy.kill().await?;
+        }
+        let next = cli.serve(&address, &[]).await?;
+        if overlaps {
+            proxy.kill().await?;
+        }
+        anyhow::Ok(next)
     };
-    let (first, killed) = tokio::join!(as_an_sdk(&url, "/echo", job, 0), kill);
-    assert!(killed.is_ok() && first.is_err());
-    let _proxy = cli.serve(&address, &[]).await?;
+    let (first, next) = tokio::join!(as_an_sdk(&url, "/echo", job, 0), kill);
+    let (_proxy, url) = next?;
+    assert!(first.is_err());
     let mut repeat = as_an_sdk(&url, "/echo", job, 1).await?;
     while repeat.status() == 503 {
         repeat = as_an_sdk(&url, "/echo", job, 1).await?;

@@ -42,8 +42,8 @@ pub(crate) async fn close(wallet: &Wallet, lane: LaneId, patience: &mut Patience
     }
 }
 
-/// Puts in doubt the recent calls that no process is attending to. Their apps may have seen a proxy die,
-/// and be about to repeat them.
+/// Puts in doubt the recent calls of other processes. Their apps may see a proxy die, or have seen it,
+/// and repeat them. A process that does get its answer takes the doubt away with the refund ticket.
 pub(crate) async fn doubt_orphans(wallet: &Wallet) -> Result<()> {
     let (home, leases) = (&wallet.home, wallet.home.lane_leases.clone());
     let open = |state: &State| state.lanes.open_calls(limits::DOUBT_MEMORY, now());
@@ -52,9 +52,7 @@ pub(crate) async fn doubt_orphans(wallet: &Wallet) -> Result<()> {
     }
     let note = move |state: &mut State| {
         for (ticket, digest) in open(state) {
-            let lane = lane_of(ticket);
-            let is_attended = leases.busy().contains_key(&lane) || leases.is_elsewhere(lane)?;
-            if !is_attended && !state.doubts.has(digest, ticket) {
+            if !leases.busy().contains_key(&lane_of(ticket)) && !state.doubts.has(digest, ticket) {
                 state.doubts.add(digest, ticket, now());
             }
         }
