@@ -45,3 +45,5 @@ Merges that 0.3.0 made have no mark, and are [a bug of their own](bug-unmarked-m
 - Ending a hold once the source's lane is seen at a later ticket looks free, and is wrong: a copy can join a lane in the middle, past the transfer.
 - Putting the unknown source among the lanes, to be followed like any other, would follow closed lanes again and count their payouts twice.
 - Bounding the wait by the epoch of the look-up alone held up a crossing over the wallet's own old merge. The payout model found that within 12,000 seeds.
+- Looking an expired source up every half second before cancelling it. With six of them in a crossing, one was always due and none was ever cancelled, which a run of 100,000 seeds met.
+  A source that can still be spent is now looked up once. `many_sources_that_have_just_expired_are_spent_and_not_looked_up_for_ever` fails without that.

@@ -287,6 +287,22 @@ fn no_gate_is_used_while_a_spend_of_an_expired_lane_may_yet_arrive() {
 }
 
 #[test]
+fn many_sources_that_have_just_expired_are_spent_and_not_looked_up_for_ever() {
+    let mut world = funded(DOLLAR);
+    (1..=8).for_each(|cents| world.deposit(cents * CENT));
+    world.epoch = 300;
+    for cents in 1..=8 {
+        world.deposit(2 * DOLLAR);
+        let [source, target] = [cents * CENT, 2 * DOLLAR].map(|it| holding(&world, it));
+        turn(&mut world, Step::Hold { target, source });
+    }
+    world.switch();
+    world.epoch = 367;
+    small_call(&mut world);
+    assert_eq!((world.paid, world.totals().expired), (1, DOLLAR));
+}
+
+#[test]
 fn unmarked_merges_are_lost_only_where_source_and_target_look_alike() {
     let runs = for_each_seed(500, |seed| {
         let mut world = World::new(seed, 1000);

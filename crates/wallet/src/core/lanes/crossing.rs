@@ -297,9 +297,12 @@ impl Lanes {
             Status::Open | Status::PaidOut => is_due,
             // Its refund may be waiting, and the next ticket still alive.
             Status::Expired => {
+                // A spend decides it too, and with many such lanes some look-up would always be due.
+                let can_be_spent =
+                    self.has_a_last_word(lane, scene) && lane.cancel(scene).is_some();
                 lane.look.is_none()
                     || self.may_have_crossed(lane, scene)
-                    || self.is_awaited(lane) && is_due
+                    || self.is_awaited(lane) && is_due && !can_be_spent
             }
             // The answer is what marks it as left behind.
             Status::Idle | Status::Promised => !lane.left_behind && !self.can_cross(lane, scene),
