@@ -36,6 +36,7 @@ That in turn caused `slow-webhook-refunds-twice`, found by the next tester: a sl
 It now sends every funded order again, a thousand at a time, which changes nothing where the deposit stands. One that the ledger refuses is named and not refunded, since its credit may have been spent before the restore.
 And 0.3.0's payments carry no note of what was sent, so with both stores restored they were still refunded. They now count as sent whole. If the operator funded such an order's code by hand with the very same amount, the shop keeps that payment.
 Each has a test on a real cluster, and both failed on the code before.
+The next tester found `export-breaks-second-restore`: an order that stayed lost kept its old index, so every later export made `restore` refuse. Such an order now loses its index and is left out. That check failed before too.
 
 **A test that failed by chance,** once in 48 runs on a busy machine. It killed the whole ledger just after a deposit was confirmed, and `restore` exited 1. Its message was not kept.
 With the gateways frozen over that moment, `restore` refuses, rightly: billing has an index that no head reaches. The test now waits until the wallet sees the deposit.

@@ -43,7 +43,7 @@ class Order(NamedTuple):
     cents: int
     # What is left of the card payment after refunds and disputes.
     kept_cents: int | None
-    # The deposit's `index` in the ledger.
+    # The deposit's `index` in the ledger. A funded order has none if a restore has lost its deposit.
     position: int | None
     # Why the money goes back.
     reason: str | None
@@ -122,9 +122,8 @@ class Orders:
     def unfinished(self) -> list[Order]:
         return self.run("SELECT * FROM orders WHERE state NOT IN ('funded', 'returned') AND session NOT NULL")
 
-    def paid_credit(self) -> list[Order]:
-        """Funded orders, but for those whose whole payment has gone back."""
-        return self.run("SELECT * FROM orders WHERE state = 'funded' AND kept_cents IS NOT 0")
+    def funded(self) -> list[Order]:
+        return self.run("SELECT * FROM orders WHERE state = 'funded'")
 
     def losses(self) -> list[Order]:
         """Credit whose payment was later taken back. A deposit cannot be undone."""
@@ -140,7 +139,7 @@ class Orders:
     def for_restore(self) -> dict[str, Any]:
         """The file for `quietmeter restore --deposits`: every deposit that was sent, answered or not."""
         sent = self.run(
-            "SELECT * FROM orders WHERE state = 'funded' OR state = 'sending'"
+            "SELECT * FROM orders WHERE state = 'funded' AND position NOT NULL OR state = 'sending'"
             " AND code NOT IN (SELECT code FROM orders WHERE state = 'funded')"
         )
         deposits = [it.deposit() | ({} if it.position is None else {"index": it.position}) for it in sent]

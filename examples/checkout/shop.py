@@ -96,13 +96,19 @@ class Shop:
 
     def send_again(self) -> Iterator[tuple[Order, Any]]:
         """Yields each funded order that a restore has taken from the ledger, and the answer to its repeat."""
-        funded = self.orders.paid_credit()
-        for start in range(0, len(funded), DEPOSITS_AT_ONCE):
-            orders = funded[start : start + DEPOSITS_AT_ONCE]
+        funded = self.orders.funded()
+        # Where the whole payment has gone back, only the deposit's place is kept true.
+        for order in (it for it in funded if it.kept_cents == 0 and it.position is not None):
+            checked = self.ledger.check(order.code)
+            is_there = checked.get("nano_dollars") == order.deposit()["nano_dollars"]
+            self.orders.change(order, position=checked["index"] if is_there else None)
+        paid = [order for order in funded if order.kept_cents != 0]
+        for start in range(0, len(paid), DEPOSITS_AT_ONCE):
+            orders = paid[start : start + DEPOSITS_AT_ONCE]
             results = self.ledger.deposit_all([order.deposit() for order in orders])
             for order, result in zip(orders, results, strict=True):
-                if result.get("index", order.position) != order.position:
-                    self.orders.fund(order, order.cents, result["index"])
+                if result.get("index") != order.position:
+                    self.orders.change(order, position=result.get("index"))
                 if result["status"] != "already_funded":
                     yield order, result
 

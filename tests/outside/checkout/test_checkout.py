@@ -225,6 +225,10 @@ class Payments(Shop):
         self.assertEqual(self.order_of(lost).position, self.ledger.check(lost)["index"])
         self.assertIn(f"order {self.order_of(lost).id} was missing from the ledger", report)
         self.assertIn(f"order {self.order_of(taken).id} is missing from the ledger", report)
+        # A restore refuses an index that the ledger never gave.
+        self.assertEqual(
+            [code in self.tool("export") for code in (lost, taken, unpaid)], [True, False, False]
+        )
         self.stripe.refund(intents[1], 500)
         self.assertNotIn("missing", self.tool("reconcile"))
 
