@@ -15,5 +15,4 @@ A late answer on the old link now ends that dial.
 
 **Cost.** A rejoin from a peer whose disk hangs waits 60 s before it tries again. After an outage, a mirror's first large fetch takes a few more round trips.
 
-**Still open.** `distant-regions-have-no-ledger`: with 1.4 s between all three regions no deposit is funded. This was read, and no change was tried. Longer waits in this project's code cannot mend it: openraft takes a write only while a majority has answered something
-that was sent within `election_timeout_max`, and drops a vote that takes longer than `election_timeout_min`. Both are fixed when Raft starts, and raising them for everybody would slow every failover past the 3 s promised for roots. They would have to come from the topology's round trips.
+`distant-regions-have-no-ledger` needed Raft's own timers to change, and has [its own entry](bug-distant-regions-have-no-ledger.md).

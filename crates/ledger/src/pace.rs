@@ -1,7 +1,7 @@
 //! Stretches a node's time limits while the other members are too far away for the usual ones.
 //!
 //! Limits that allowed for any distance would slow every failover, and Raft's are fixed when it starts.
-//! So a node changes its pace by starting again, and rejoins as after any start. No safety rests on this.
+//! So a node changes its pace by starting again, on the disk that it has just voted with.
 
 use std::time::{Duration, Instant};
 
@@ -47,12 +47,11 @@ pub async fn until_outdated(replica: &Replica) -> Pace {
     other
 }
 
-/// To the nearest majority. `None` while any member is silent, since a rejoin would wait for it.
+/// To the nearest majority. `None` if none answers.
 async fn round_trip(replica: &Replica) -> Option<Duration> {
     let (members, asked) = (replica.members(), Instant::now());
-    let (others, needed) = (members.len().checked_sub(1)?, majority(members.len()) - 1);
+    let nearer = majority(members.len()).checked_sub(2)?;
     // A node answers this from memory, also while it rejoins.
     let answers = replica.peers.poll(members, &PeerRequest::Heard, PEER_CALL);
-    let trips: Vec<Duration> = answers.map(|_| asked.elapsed()).collect().await;
-    trips.get(needed.checked_sub(1)?).copied().filter(|_| trips.len() == others)
+    answers.skip(nearer).next().await.map(|_| asked.elapsed())
 }

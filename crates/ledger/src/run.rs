@@ -1,6 +1,7 @@
 //! A node's life: open the disk, rejoin, serve, hand over. Trouble with the disk or a new pace begins it again.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -46,16 +47,19 @@ fn keep_alive(
     builder.worker_threads(config.threads.max(1)).enable_all();
     // Tokio panics if it has no thread left for the disk and cannot start one.
     builder.thread_keep_alive(Duration::MAX);
-    let (mut is_first, mut pace) = (true, Pace::Near);
+    let (mut last, mut pace) = (None, Pace::Near);
     loop {
-        let ended = builder.build()?.block_on(live(config.clone(), is_first, pace, ready, stop));
+        let ended =
+            builder.build()?.block_on(live(config.clone(), last.as_ref(), pace, ready, stop));
         ready.send_replace(false);
-        is_first = false;
         let Some(setback) = ended? else { return Ok(()) };
         if let Setback::Distance(other) = setback {
             pace = other;
         }
-        match builder.build()?.block_on(stop.run_until_cancelled(recover(config, &setback))) {
+        match builder
+            .build()?
+            .block_on(stop.run_until_cancelled(recover(config, last.insert(setback))))
+        {
             Some(recovered) => recovered?,
             None => return Ok(()),
         }
@@ -66,10 +70,10 @@ pub async fn bind(address: &str) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
-/// From one start to the shutdown, or to a setback.
+/// From one start to the shutdown, or to a setback. `last` is the one that ended the life before.
 async fn live(
     config: Config,
-    is_first: bool,
+    last: Option<&Setback>,
     pace: Pace,
     ready: &watch::Sender<bool>,
     stop: &CancellationToken,
@@ -85,7 +89,7 @@ async fn live(
         Ok(disk) => disk,
         Err(error) => {
             return match error.downcast_ref() {
-                Some(Trouble::Failed(_)) | None if !is_first => {
+                Some(Trouble::Failed(_)) | None if last.is_some() => {
                     Ok(Some(Setback::CannotReopen(format!("{error:#}"))))
                 }
                 Some(Trouble::Failed(_)) => Err(error.context(
@@ -99,6 +103,8 @@ async fn live(
     recover::count(None);
     let (alarm, gone) = (disk.alarm.clone(), scrub::until_gone(config.data_dir.join(FILE_NAME)));
     let node = Arc::new(Node::new(config, me, disk, pace));
+    // It voted with this file a moment ago and had no trouble with it, so it need not wait for a silent member.
+    node.vouched.store(matches!(last, Some(Setback::Distance(_))), Ordering::SeqCst);
     let outpaced = async {
         let replica = node.replica.wait().await;
         let other = pace::until_outdated(replica).await;

@@ -43,6 +43,7 @@ struct Node {
     disk: Option<Disk>,
     process: Process,
     damaged: bool,
+    vouched: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -70,6 +71,8 @@ enum Step {
     Commit,
     CopyDisk,
     Restart,
+    /// A node that votes starts again for a new pace, and vouches for itself.
+    ChangePace,
     Wipe,
     RollBack,
     Ask(u8),
@@ -84,6 +87,8 @@ enum Bug {
     /// Goes on once enough nodes with a ledger have answered, as a store replica does.
     SkipsOneMember,
     CountsEmptyDisks,
+    /// Vouches for itself though it has not yet rejoined.
+    ChangesPaceEarly,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -98,6 +103,7 @@ struct Ledger {
     /// How many disks may be empty or rolled back at once.
     damaged: usize,
     roll_backs: bool,
+    changes_pace: bool,
     /// Whether to begin with one node founded and the others empty.
     founding: bool,
     bug: Option<Bug>,
@@ -105,7 +111,13 @@ struct Ledger {
 
 impl Ledger {
     /// The disk and the process that the production rule leaves `me` with, unless it must wait.
-    fn rejoined(&self, me: u8, own: &Option<Disk>, answers: &Answers) -> Option<(Disk, Process)> {
+    fn rejoined(
+        &self,
+        me: u8,
+        own: &Option<Disk>,
+        answers: &Answers,
+        vouched: bool,
+    ) -> Option<(Disk, Process)> {
         let mut answers = answers.clone();
         answers.insert(me, own.clone());
         match self.bug {
@@ -127,7 +139,7 @@ impl Ledger {
             voters: vec![(0..self.nodes).collect()],
         };
         let summaries = answers.iter().map(|(node, disk)| (*node, disk.as_ref().map(summary)));
-        let plan = decide(me, &summaries.collect(), false).ok()?;
+        let plan = decide(me, &summaries.collect(), vouched).ok()?;
         let (best, own) = (answers[&plan.best].clone()?, own.clone().unwrap_or_default());
         let disk = match self.bug {
             Some(Bug::ForgetsTheVote) => Disk { vote: own.vote, log: best.log },
@@ -144,7 +156,7 @@ impl Ledger {
         let mut waiting: Vec<u8> = (0..self.nodes).collect();
         for _ in 0..2 * self.nodes {
             waiting.retain(|node| {
-                let rejoined = self.rejoined(*node, &disks[node], &disks);
+                let rejoined = self.rejoined(*node, &disks[node], &disks, false);
                 let Some((disk, process)) = rejoined else { return true };
                 disks.insert(*node, Some(disk));
                 process != Process::Following
@@ -182,7 +194,7 @@ impl World {
 
     fn restart(&mut self, at: u8, damaged_disk: Option<Option<Disk>>) {
         let node = &mut self.nodes[at as usize];
-        node.process = Process::Rejoining(Answers::new());
+        (node.process, node.vouched) = (Process::Rejoining(Answers::new()), false);
         if let Some(disk) = damaged_disk {
             (node.disk, node.damaged) = (disk, true);
         }
@@ -206,11 +218,13 @@ impl Model for Ledger {
                 disk: Some(Disk { vote: Some((0, 0)), log: Log::new() }),
                 process: Process::Following,
                 damaged: false,
+                vouched: false,
             },
             true => Node {
                 disk: (number == 0).then(Disk::default),
                 process: Process::Rejoining(Answers::new()),
                 damaged: number != 0,
+                vouched: false,
             },
         };
         vec![World { nodes: (0..self.nodes).map(node).collect(), ..World::default() }]
@@ -224,6 +238,9 @@ impl Model for Ledger {
             let may_restart = world.restarts < self.restarts && at <= self.candidates;
             let may_damage = may_restart && others_damaged < self.damaged;
             offer(may_restart, Step::Restart);
+            let votes = !matches!(node.process, Process::Rejoining(_));
+            let is_early = self.bug == Some(Bug::ChangesPaceEarly);
+            offer(may_restart && self.changes_pace && (votes || is_early), Step::ChangePace);
             offer(may_damage, Step::Wipe);
             offer(may_restart && self.roll_backs && world.copy.is_none(), Step::CopyDisk);
             offer(
@@ -304,6 +321,10 @@ impl Model for Ledger {
             }
             (Step::CopyDisk, _) => world.copy = Some((at, was.disk.clone()?)),
             (Step::Restart, _) => world.restart(at, None),
+            (Step::ChangePace, _) => {
+                world.restart(at, None);
+                world.nodes[at as usize].vouched = true;
+            }
             (Step::Wipe, _) => world.restart(at, Some(None)),
             (Step::RollBack, _) => {
                 let (_, disk) = world.copy.take()?;
@@ -315,8 +336,9 @@ impl Model for Ledger {
                 node.process = Process::Rejoining(answers);
             }
             (Step::Join, Process::Rejoining(answers)) => {
-                let (disk, process) = self.rejoined(at, &was.disk, answers)?;
-                *node = Node { disk: Some(disk), damaged: process != Process::Following, process };
+                let (disk, process) = self.rejoined(at, &was.disk, answers, was.vouched)?;
+                let damaged = process != Process::Following;
+                *node = Node { disk: Some(disk), damaged, process, vouched: false };
             }
             _ => unreachable!("each step is offered only to a process that can take it"),
         }
@@ -352,6 +374,7 @@ const THREE: Ledger = Ledger {
     restarts: 1,
     damaged: 1,
     roll_backs: true,
+    changes_pace: false,
     founding: false,
     bug: None,
 };
@@ -378,6 +401,13 @@ fn three_nodes_never_go_back() {
 }
 
 #[test]
+fn a_node_that_votes_may_vouch_for_itself() {
+    let paced = Ledger { changes_pace: true, ..THREE };
+    check(Ledger { writes: 1, ..paced }).assert_properties();
+    assert!(is_caught(Ledger { restarts: 2, candidates: 2, ..paced }, Bug::ChangesPaceEarly));
+}
+
+#[test]
 fn each_part_of_the_rule_is_needed() {
     for bug in [Bug::TrustsItsDisk, Bug::ForgetsTheVote, Bug::ForgetsTheLog] {
         assert!(is_caught(THREE, bug), "{bug:?}");
@@ -389,7 +419,7 @@ fn each_part_of_the_rule_is_needed() {
 #[ignore = "takes minutes"]
 fn larger_models_never_go_back() {
     check(Ledger { founding: true, ..TWO_EMPTY }).assert_properties();
-    check(Ledger { restarts: 2, ..THREE }).assert_properties();
+    check(Ledger { restarts: 2, changes_pace: true, ..THREE }).assert_properties();
     check(Ledger { elections: 3, ..THREE }).assert_properties();
 }
 

@@ -43,18 +43,33 @@ async fn a_leader_on_a_slow_link_is_replaced() {
     cluster.operator_at((slow + 1) % 3).deposit(cluster.deposit(1)).await.unwrap();
 }
 
-#[tokio::test]
-async fn nodes_that_are_all_far_apart_fund_deposits_and_replace_a_leader() {
-    let (mut cluster, line) = (Cluster::founded(3).await, Line::default());
+/// Three nodes with one deposit, and the line that all their links are on.
+async fn on_one_line() -> (Cluster, Line) {
+    let (cluster, line) = (Cluster::founded(3).await, Line::default());
     for (from, to) in [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)] {
         let hop = line.to(&cluster.peers[to]).await;
         cluster.moved[from].send_modify(|moved| moved.push(hop));
     }
-    let fund = async |cluster: &Cluster, number| {
-        let deposit = async || cluster.operator().deposit(cluster.deposit(number)).await.ok();
-        eventually("a deposit", deposit).await;
-    };
     fund(&cluster, 0).await;
+    (cluster, line)
+}
+
+async fn fund(cluster: &Cluster, number: u64) {
+    let deposit = async || cluster.operator().deposit(cluster.deposit(number)).await.ok();
+    eventually("a deposit", deposit).await;
+}
+
+#[tokio::test]
+async fn two_nodes_change_their_pace_without_the_third() {
+    let (mut cluster, line) = on_one_line().await;
+    cluster.stop(2).await;
+    line.set_round_trip(1400);
+    fund(&cluster, 1).await;
+}
+
+#[tokio::test]
+async fn nodes_that_are_all_far_apart_fund_deposits_and_replace_a_leader() {
+    let (mut cluster, line) = on_one_line().await;
     line.set_round_trip(1400);
     fund(&cluster, 1).await;
     cluster.all_ready().await;
