@@ -151,6 +151,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`deposit` said "nothing changed" of what it had just done](bug-deposit-says-nothing-changed.md)
 - [With 1.4 s between all regions, no deposit is funded](bug-distant-regions-have-no-ledger.md). Not wholly fixed
 - [A draining relay cut the end off a paid answer](bug-drain-cuts-slow-reader.md)
+- [An early success cut its upload off, and was charged in full](bug-early-answer-cuts-upload.md)
 - [An unredeemed payout expired, though its wallet was renewed in time](bug-early-renewal-loses-voucher.md). Not wholly fixed
 - [A wallet that was renewed early lost its unredeemed payout](bug-early-wallet-loses-voucher.md)
 - [An emptied wallet never asked about its unredeemed voucher](bug-emptied-wallet-loses-voucher.md)
@@ -158,7 +159,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A failed job, or one that reported 3 units, cost the whole reserve](bug-failed-job-costs-max-units.md)
 - [One unsigned `paid_out` emptied the balance and linked the next calls](bug-false-paid-out.md)
 - [False proofs from a relay's users got its other users refused](bug-false-proofs-crowd-relay.md)
-- [Fixed waits that a slow link always missed](bug-far-gateway-never-sees-roots.md). Not wholly fixed
+- [Fixed waits that a slow link always missed](bug-far-gateway-never-sees-roots.md)
 - [A relay that was a second from its gateways never became ready](bug-far-relay-is-never-ready.md)
 - [A healthy ledger refused deposits when over 32 came at once](bug-few-deposits-at-once-refused.md)
 - [A name whose first address was silent was never reached](bug-first-address-silent.md)
