@@ -21,11 +21,4 @@ The ledger's rule has `a_payout_is_renewed_once_and_only_if_it_never_had_a_refun
 
 **Cost.** An optional field in two replies and in the wallet's state, a parameter of the look-up, and an entry and a question in the ledger's format 3. `renew` looks up a payout of 0.3.0, which shows the provider that its customer's wallet is awake.
 
-**Still open.** If the refund key also changes between the two renewals, the money is still lost (`a_payout_that_lapsed_at_a_switch_comes_back_to_a_wallet_that_renewed_early`). So it is after a restore that may have lost voids, and `balance` still gives the date.
-A switch closes every id at once, with no record, so nobody knows whether a refund ticket has been signed for one. There are three ways on, which we worked through and did not build.
-
-| Way | Why not |
-|---|---|
-| Every lapse names the generation's last epoch | Wallets of 0.3.0 refuse such a ticket, and the store does not show which release made a payout |
-| Only a counterfoil gets that epoch | One spend then has two refund tickets, against promise 4. Both are signed after the switch, so a spend of either would mostly find the other. But a gateway that lags by an epoch files one too early for that, and credit is minted |
-| The ledger records each lapse before it tells it | [No wallet with a lapsed voucher crosses while the ledger is down](bug-old-payout-needs-ledger.md). The records need a daily limit against made-up ids, which a stolen gateway would use up just when everyone must cross |
+That left payouts which billing had voided, or which had lapsed at a switch. They took [a record of who has been told](bug-voided-payout-expires.md).

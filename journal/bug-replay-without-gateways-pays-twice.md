@@ -13,5 +13,7 @@ which a gateway's reminder does not ensure. The store had been ruled out for a r
 
 **Test.** `store_nodes_keep_a_refunded_voucher_from_being_replayed`, seen to fail without the handing back. The tests of the other reminders now delete these copies, so that each still shows its own.
 
-**Cost and limits.** One file of up to 25 MB on three or five nodes. It holds what the ledger's disks hold of a voucher, and a store node's certificate can now read that. The loss remains if the ledger dies in the moment before the copy and every gateway restarts too,
-or if over 400,000 redemptions follow the backup.
+**Cost and limits.** One file of up to 25 MB on three or five nodes. It holds what the ledger's disks hold of a voucher, and a store node's certificate can now read that.
+
+**Still open.** The loss remains if the ledger dies in the moment before the copy and every gateway restarts too (`a_refunded_voucher_is_not_replayed_when_every_list_of_redemptions_is_lost`),
+or if over 400,000 redemptions follow the backup (`a_refunded_voucher_is_not_replayed_when_the_list_lacks_the_oldest_redemptions`). Refusing those replays would only move the loss to a customer whose redemption had arrived.

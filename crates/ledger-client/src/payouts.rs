@@ -175,7 +175,7 @@ pub struct Redemptions {
 pub struct Voids {
     /// How many billing or the operator asked for.
     pub by_billing: u64,
-    /// How many gateways asked for, or reminded it of.
+    /// How many gateways asked for, reminded it of, or were first told of.
     pub by_age: u64,
     /// Nano-dollars, by the payouts' generation.
     pub amounts: BTreeMap<Generation, u128>,
@@ -225,7 +225,7 @@ pub enum VoucherRefusal {
     #[error("this payout was redeemed, so it cannot be voided")]
     TooLate,
     #[error(
-        "the refund key is over a lifetime old, and so this payout may be. A void would then destroy \
+        "the refund key is over a lifetime old, and so this payout may be. A void could then destroy \
          its money. If its reference was given out lately, void it with --even-if-expired, or \
          `even_if_expired` in the API"
     )]

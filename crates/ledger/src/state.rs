@@ -416,6 +416,10 @@ impl State {
         leaves: &mut impl AppendLeaves,
         mut stubs: impl AppendStubs,
     ) -> io::Result<Outcome> {
+        if self.format < 3 && change.format() >= 3 {
+            let generation = self.generation();
+            self.added.payouts.record_tellings_from(generation);
+        }
         self.format = self.format.max(change.format());
         match change {
             Change::Deposit(offers) => {

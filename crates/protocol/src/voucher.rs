@@ -180,6 +180,12 @@ impl VoucherKey {
         VoucherId(keyed.chain_update(nullifier.0.as_bytes()).finalize().into())
     }
 
+    /// The store's key for which epoch a payout's refund may name after a switch (W9). Only gateways know it.
+    pub fn lapse_note(&self, payout: Nullifier) -> Nullifier {
+        let key = blake3::derive_key("quietmeter lapse note 1", &self.seed);
+        Nullifier(Element::truncating(blake3::keyed_hash(&key, payout.0.as_bytes()).into()))
+    }
+
     /// For a payout that the store has decided, as the refund of its whole amount.
     pub fn counterfoil(&self, payout: Refund) -> Counterfoil {
         Counterfoil::new(&self.seed, payout)

@@ -1,6 +1,7 @@
 //! Settles calls, finds earlier settlements, and signs the refund tickets of both (C9).
 
 mod fates;
+mod lapses;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use quietmeter_store_client::{Claimed, LookUp, Payout, Urgency, wide};
 use tokio::sync::watch;
 
 use self::fates::{Ending, Fates, IfOpen};
+use self::lapses::Naming;
 use super::Unfit;
 use super::signer::Signer;
 use crate::generations::{Era, Eras};
@@ -175,21 +177,36 @@ impl Refunds {
         let window = self.window.borrow().clone();
         let (today, unpaid) =
             (window.newest().epoch, Unpaid { id: key.id(nullifier), generation, amount });
-        let if_open = match today.saturating_sub(epoch) {
+        let last = window.notices().schedule().named(generation, today);
+        let (has_ended, may_be_renewed) =
+            (generation < window.generation(), last.saturating_sub(epoch) >= self.void_ages.end);
+        let agree_on = |naming| self.agree_on(naming, (generation, last), &payout, holder);
+        let mut if_open = match today.saturating_sub(epoch) {
             age if age >= self.void_ages.end => if_expired,
             age if age >= self.void_ages.start => IfOpen::Void,
             _ => IfOpen::Leave,
         };
-        let without_the_ledger = |_| {
-            let last = window.notices().schedule().named(generation, today);
-            let may_be_renewed = last.saturating_sub(epoch) >= self.void_ages.end;
-            // It is true whatever the ledger knows, and no crossing waits for more than that.
-            let open = (generation == window.generation()).then_some(Fate::Open);
-            let fate = self.fates.as_copied(&unpaid, may_be_renewed).or(open);
-            fate.map(Ending::from).ok_or_else(Refusal::no_ledger)
+        let as_copied = || self.fates.as_copied(&unpaid, may_be_renewed);
+        // Another gateway may have told of its lapse without the ledger.
+        if if_open == IfOpen::Renew
+            && has_ended
+            && !may_be_renewed
+            && (as_copied() == Some(Fate::Redeemed) || !agree_on(Naming::Later).await?)
+        {
+            if_open = IfOpen::Void;
+        }
+        let Ending { fate, paid_to, renewed_in } = match self.fates.of(unpaid, if_open).await {
+            Ok(ending) => ending,
+            Err(_) => match as_copied() {
+                Some(Fate::Lapsed) if !has_ended || !agree_on(Naming::Own).await? => {
+                    return Err(Refusal::no_ledger());
+                }
+                Some(fate) => fate.into(),
+                // It is true whatever the ledger knows, and no crossing waits for more than that.
+                None if generation == window.generation() => Fate::Open.into(),
+                None => return Err(Refusal::no_ledger()),
+            },
         };
-        let Ending { fate, paid_to, renewed_in } =
-            self.fates.of(unpaid, if_open).await.or_else(without_the_ledger)?;
         let refund = match fate {
             Fate::Open => {
                 let counterfoil = Some(key.counterfoil(payout));

@@ -1,4 +1,4 @@
-//! The replicated rules for redeeming and voiding vouchers (W3, W4, W6 to W8). No clock, socket or disk.
+//! The replicated rules for redeeming and voiding vouchers (W3, W4, W6 to W9). No clock, socket or disk.
 //!
 //! The redemptions and voids only grow, so they lie beside the state as the deposits do. `serve` checks a voucher's signature before
 //! anything of it enters the log.
@@ -6,6 +6,7 @@
 pub mod copy;
 mod reminders;
 pub mod serve;
+mod tellings;
 #[cfg(test)]
 mod tests;
 
@@ -139,6 +140,8 @@ pub enum Entry {
     Recall(Ended),
     /// A gateway's void, whose refund is credit of this epoch.
     Renew(Unpaid, Epoch),
+    /// A gateway is first told that this was closed unpaid. Its refund is of this epoch, or else its own.
+    Tell(Unpaid, Option<Epoch>),
 }
 
 impl Entry {
@@ -150,7 +153,8 @@ impl Entry {
             | Self::ReplayVoids(_)
             | Self::Remind(_)
             | Self::Recall(_)
-            | Self::Renew(..) => 3,
+            | Self::Renew(..)
+            | Self::Tell(..) => 3,
         }
     }
 }
@@ -191,6 +195,8 @@ pub struct Payouts {
     /// A restore may have lost gateways' voids of this generation, so payouts stay off while it lasts.
     #[serde(skip_serializing_if = "Option::is_none")]
     off_during: Option<Generation>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    recorded: Option<tellings::Recorded>,
 }
 
 impl Payouts {
@@ -269,27 +275,37 @@ impl Payouts {
         now: Now,
         stubs: &impl Stubs,
     ) -> io::Result<Fate> {
-        Ok(match stubs.stub(id, self.tally.count)? {
-            Some(stub) if stub.renewed_in().is_some() => Fate::Open,
-            Some(stub) if stub.voider().is_some() => Fate::Lapsed,
-            Some(_) => Fate::Redeemed,
-            None if generation < self.first_unended(now) => Fate::Lapsed,
-            None => Fate::Open,
-        })
+        let closed =
+            self.closed(Unpaid { id: *id, generation, amount: Money::ZERO }, now, stubs)?;
+        let plain = closed.filter(|(_, stub)| stub.renewed_in().is_none());
+        Ok(plain.map_or(Fate::Open, |(fate, _)| fate))
     }
 
-    /// What to sign for a payout that is closed. One that merely lapsed has no stub, so it gets that of
-    /// a void, with no amount since the ledger knows none.
+    /// Whether nothing has closed the payout of `stub`, as far as the ledger knows.
+    pub fn is_open(&self, stub: &Stub, now: Now, stubs: &impl Stubs) -> io::Result<bool> {
+        Ok(stub.generation >= self.first_unended(now) && self.repeat(stub, stubs)?.is_none())
+    }
+
+    /// What to sign for a payout that is closed and not [untold](Self::is_untold). A lapse that has no stub
+    /// gets that of a void, with no amount since the ledger knows none.
     pub fn closed(
         &self,
         Unpaid { id, generation, .. }: Unpaid,
         now: Now,
         stubs: &impl Stubs,
     ) -> io::Result<Option<(Fate, Stub)>> {
+        if self.is_untold(generation, &id, now, stubs)? {
+            return Ok(None);
+        }
         let lapse = Stub::void(Voider::Gateway, &Unpaid { id, generation, amount: Money::ZERO });
         let stub = stubs.stub(&id, self.tally.count)?;
         let stub = stub.or((generation < self.first_unended(now)).then_some(lapse));
-        Ok(stub.map(|it| (if it.voider().is_some() { Fate::Lapsed } else { Fate::Redeemed }, it)))
+        Ok(match stub {
+            Some(void) if void.voider().is_some() => {
+                Some((Fate::Lapsed, self.renewal_of_void(&id, stubs)?.unwrap_or(void)))
+            }
+            _ => stub.map(|it| (Fate::Redeemed, it)),
+        })
     }
 
     /// Whether a reminder of `stub` would be recorded. A gateway can have any made-up id called lapsed,
@@ -346,6 +362,9 @@ impl Payouts {
             }
             Entry::Renew(unpaid, epoch) => {
                 vec![self.void(&Stub::renewal(unpaid, *epoch), now, stubs)?]
+            }
+            Entry::Tell(unpaid, renewed_in) => {
+                self.tell(*unpaid, *renewed_in, now, stubs).map(|()| Vec::new())?
             }
             Entry::Remind(all) => {
                 let mut verdicts = Vec::new();
@@ -478,6 +497,7 @@ impl Payouts {
                     // `serve` has seen them off, but they may have been turned on since.
                     (self.daily_limit, self.off_during) = (None, Some(now.generation));
                 }
+                self.doubt_tellings(now);
                 self.pause = None;
             }
         }

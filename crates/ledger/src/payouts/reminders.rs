@@ -35,11 +35,17 @@ pub async fn close_for_gateway(
     if let closed @ Some(_) = closure(node, payout).await? {
         return Ok(closed);
     }
-    let state = &node.replica()?.current().await?.state;
-    let (payouts, now) = (&state.added.payouts, state.now());
+    let current = node.replica()?.current().await?;
+    let (state, now) = (&current.clone().state, current.state.now());
+    let read = move |disk: &Reading| {
+        current.state.added.payouts.is_untold(payout.generation, &payout.id, now, disk)
+    };
+    let is_untold = node.disk.read(read).await.map_err(unavailable)?;
+    // A wallet that has yet to see this epoch can spend credit of the one before.
+    let (payouts, epoch) = (&state.added.payouts, state.head().epoch - 1);
     let (entry, is_taken) = match renews {
-        // A wallet that has yet to see this epoch can spend credit of the one before.
-        true => (Entry::Renew(payout, state.head().epoch - 1), payouts.takes_renewals(now)),
+        _ if is_untold => (Entry::Tell(payout, renews.then_some(epoch)), true),
+        true => (Entry::Renew(payout, epoch), payouts.takes_renewals(now)),
         false => (Entry::Void(Voider::Gateway, payout), payouts.takes_old_voids(now)),
     };
     if !is_taken || state.format < entry.format() {

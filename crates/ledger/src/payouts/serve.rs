@@ -6,7 +6,7 @@ use quietmeter_ledger_client::{
     Fate, IfExpired, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Unpaid,
     Verdict, VoucherRefusal,
 };
-use quietmeter_protocol::{Generation, Voucher, VoucherId};
+use quietmeter_protocol::{Generation, Money, Voucher, VoucherId};
 use quietmeter_transport::Role;
 
 use super::reminders::{close_for_gateway, recall, redeemed_before, remind};
@@ -76,12 +76,29 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
     }))
 }
 
-/// A stale state could call an id lapsed that was redeemed just before the switch.
+/// A stale state could call an id lapsed that was redeemed just before the switch. Whoever asks this
+/// signs a lapse with the payout's own epoch, so that is recorded first.
 async fn fate(node: &Node, generation: Generation, id: VoucherId) -> Result<Fate, Failure> {
     let agreed = node.replica()?.agreed().await?;
     let read = move |disk: &Reading| {
-        agreed.state.added.payouts.fate(generation, &id, agreed.state.now(), disk)
+        let (payouts, now) = (&agreed.state.added.payouts, agreed.state.now());
+        Ok((
+            payouts.fate(generation, &id, now, disk)?,
+            payouts.is_untold(generation, &id, now, disk)?,
+        ))
     };
+    let (fate, is_untold) = node.disk.read(read).await.map_err(unavailable)?;
+    if !is_untold {
+        return Ok(fate);
+    }
+    propose(node, Entry::Tell(Unpaid { id, generation, amount: Money::ZERO }, None)).await?;
+    Box::pin(self::fate(node, generation, id)).await
+}
+
+async fn is_open(node: &Node, stub: Stub) -> Result<bool, Failure> {
+    let agreed = node.replica()?.agreed().await?;
+    let read =
+        move |disk: &Reading| agreed.state.added.payouts.is_open(&stub, agreed.state.now(), disk);
     node.disk.read(read).await.map_err(unavailable)
 }
 
@@ -148,7 +165,7 @@ pub async fn void(
     };
     if if_expired == IfExpired::Refuse
         && node.replica()?.applied().state.may_have_expired_payouts()
-        && fate(node, stub.generation, stub.id).await? == Fate::Open
+        && is_open(node, stub).await?
     {
         return Ok(Err(VoucherRefusal::MayHaveExpired));
     }

@@ -279,3 +279,117 @@ fn a_payout_is_renewed_once_and_only_if_it_never_had_a_refund_ticket() {
     restored.set(PayoutSetting::Resume { redemptions: Some(1) }).unwrap();
     assert_eq!(renewed_in(&mut restored, open, 402), None, "it may have forgotten a void");
 }
+
+impl Rig {
+    fn recording() -> Self {
+        let mut rig = Self::open();
+        rig.0.record_tellings_from(0);
+        rig
+    }
+
+    /// The epoch of the refund, after a gateway has asked for this one.
+    fn tell(&mut self, stub: Stub, epoch: Option<Epoch>) -> Option<Epoch> {
+        self.apply(Entry::Tell(stub.into(), epoch)).unwrap();
+        let (fate, stub) = self.0.closed(stub.into(), self.2, &self.1).unwrap().unwrap();
+        assert_eq!(fate, Fate::Lapsed);
+        stub.renewed_in()
+    }
+
+    fn restore(&mut self) {
+        self.0.note_whole_generations(self.2);
+        self.0.pause(Pause::Restored);
+    }
+}
+
+#[test]
+fn the_first_telling_of_a_void_or_a_lapse_decides_its_epoch() {
+    for by_a_switch in [false, true] {
+        let mut rig = Rig::recording();
+        let [early, late, paid] = [1, 2, 3].map(|it| stub(0, it, "1", "a"));
+        rig.redeem(paid).unwrap();
+        rig.apply(Entry::Tell(early.into(), Some(7))).unwrap();
+        assert_eq!(rig.1.len(), 1, "an open payout has nothing to tell");
+        match by_a_switch {
+            true => rig.2.generation = 1,
+            false => drop([early, late].map(|it| rig.void(Voider::Billing, it).unwrap())),
+        }
+        assert_eq!([early, late].map(|it| rig.fate(it)), [Fate::Open; 2]);
+        assert_eq!([None, Some(400)].map(|it| rig.tell(early, it)), [None; 2]);
+        assert_eq!([Some(400), None, Some(401)].map(|it| rig.tell(late, it)), [Some(400); 3]);
+        rig.apply(Entry::Tell(paid.into(), Some(400))).unwrap();
+        let fates = [early, late, paid].map(|it| rig.fate(it));
+        assert_eq!(fates, [Fate::Lapsed, Fate::Open, Fate::Redeemed]);
+        assert_eq!([early, late].map(|it| rig.redeem(it)), [Err(VoucherRefusal::Lapsed); 2]);
+        assert_eq!(rig.0.redemptions(), 1);
+    }
+}
+
+#[test]
+fn nothing_is_renewed_that_may_have_been_told_without_a_record() {
+    let resume = PayoutSetting::Resume { redemptions: Some(0) };
+    let [lapsed, voided, later] = [(0, 1), (1, 2), (1, 3)].map(|(of, it)| stub(of, it, "1", "a"));
+    let mut upgraded = Rig::open();
+    upgraded.2.generation = 1;
+    upgraded.0.record_tellings_from(1);
+    assert_eq!(upgraded.tell(lapsed, Some(400)), None);
+
+    let mut restored = Rig::recording();
+    restored.2.generation = 1;
+    restored.void(Voider::Billing, voided).unwrap();
+    restored.restore();
+    let mut old = restored.clone();
+    for _ in 0..2 {
+        assert_eq!([lapsed, voided].map(|it| restored.tell(it, Some(400))), [None; 2]);
+        restored.set(resume).unwrap();
+    }
+    restored.void(Voider::Billing, later).unwrap();
+    assert_eq!(restored.tell(later, Some(400)), Some(400));
+
+    old.2.has_old_payouts = true;
+    old.set(resume).unwrap();
+    old.void(Voider::Billing, later).unwrap();
+    assert_eq!(old.tell(later, Some(400)), None, "a gateway's void may have been lost");
+
+    let mut flooded = Rig::recording();
+    flooded.2.generation = 1;
+    add_to_day(&mut flooded.0.recent_voids, OLD_VOIDS_A_DAY, flooded.2);
+    assert_eq!((flooded.tell(lapsed, None), flooded.1.len()), (None, 0));
+    flooded.2.time += 48 * HOUR_MS;
+    assert_eq!(flooded.tell(lapsed, Some(400)), None);
+}
+
+#[test]
+#[should_panic(expected = "its refund has expired")]
+fn a_void_from_before_a_restore_comes_back_to_a_late_wallet() {
+    let (mut rig, voided) = (Rig::recording(), stub(0, 1, "1", "a"));
+    rig.void(Voider::Billing, voided).unwrap();
+    rig.restore();
+    rig.set(PayoutSetting::Resume { redemptions: Some(0) }).unwrap();
+    assert_eq!(rig.tell(voided, Some(400)), Some(400), "its refund has expired");
+}
+
+#[test]
+#[should_panic(expected = "its refund has expired")]
+fn a_void_whose_answer_was_lost_comes_back_to_a_late_wallet() {
+    let (mut rig, voided) = (Rig::recording(), stub(0, 1, "1", "a"));
+    rig.void(Voider::Billing, voided).unwrap();
+    rig.tell(voided, None);
+    assert_eq!(rig.tell(voided, Some(400)), Some(400), "its refund has expired");
+}
+
+#[test]
+#[should_panic(expected = "a refunded voucher is paid too")]
+fn a_refunded_voucher_is_not_replayed_when_the_list_lacks_the_oldest_redemptions() {
+    let mut rig = Rig::recording();
+    let [oldest, newest, refunded] = [1, 2, 3].map(|it| stub(0, it, "1", "a"));
+    let mut restored = rig.clone();
+    for paid in [oldest, newest] {
+        rig.redeem(paid).unwrap();
+    }
+    restored.restore();
+    restored.2.generation = 1;
+    for entry in [Entry::Remind(vec![newest]), Entry::Recall(rig.0.ended_before(1))] {
+        restored.apply(entry).unwrap();
+    }
+    assert!(restored.replay(refunded).is_err(), "a refunded voucher is paid too");
+}

@@ -23,6 +23,7 @@ mod old_copies;
 mod old_routes;
 mod payout_accidents;
 mod payout_copies;
+mod payout_lapses;
 mod payout_restores;
 mod payouts;
 mod prices;

@@ -54,7 +54,7 @@ async fn restart_gateways(testbed: &mut Testbed) -> Result<()> {
     until_gateways_are_current(testbed).await
 }
 
-async fn until_gateways_have_copied_one(testbed: &Testbed) -> Result<()> {
+pub async fn until_gateways_have_copied_one(testbed: &Testbed) -> Result<()> {
     for gateway in testbed.operator.cluster.topology.with_role(NodeRole::Gateway) {
         let copied =
             async || testbed.metric(&gateway.name, "quietmeter_gateway_copied_redemptions").await;
@@ -64,14 +64,14 @@ async fn until_gateways_have_copied_one(testbed: &Testbed) -> Result<()> {
     Ok(())
 }
 
-fn kill_the_ledger(testbed: &mut Testbed) {
+pub fn kill_the_ledger(testbed: &mut Testbed) {
     let topology = testbed.operator.cluster.topology.clone();
     for node in topology.with_role(NodeRole::Ledger) {
         testbed.process(&node.name.to_string()).kill();
     }
 }
 
-async fn with_a_lifetime_of(lifetime: u32) -> Result<Testbed> {
+pub async fn with_a_lifetime_of(lifetime: u32) -> Result<Testbed> {
     let credit = Credit { epoch: Duration::from_secs(4), lifetime, ..Credit::default() };
     let testbed = common::start(Shape { credit, ..Shape::default() }).await;
     testbed.operator.open_payouts().await?;
@@ -496,6 +496,17 @@ async fn store_nodes_keep_a_refunded_voucher_from_being_replayed() -> Result<()>
     let (testbed, wallet, vouchers) =
         with_two_redemptions_in_doubt(Restart::WithTheLedger, OnDisk::AtStoreNodes).await?;
     replay_both(&testbed, &wallet, &vouchers).await
+}
+
+#[tokio::test]
+#[should_panic(expected = "a refunded voucher is paid too")]
+async fn a_refunded_voucher_is_not_replayed_when_every_list_of_redemptions_is_lost() {
+    let replayed = async {
+        let (testbed, _, [_, refunded]) =
+            with_two_redemptions_in_doubt(Restart::WithTheLedger, OnDisk::Nowhere).await?;
+        anyhow::Ok(testbed.operator.ledger.replay(&[refunded.parse()?]).await?)
+    };
+    assert!(replayed.await.unwrap()[0].is_err(), "a refunded voucher is paid too");
 }
 
 #[tokio::test]

@@ -56,6 +56,8 @@ pub struct Store {
     /// Every ticket that was ever spent, and what each was sent. A real store knows neither.
     spent: BTreeSet<TicketId>,
     sent: BTreeMap<TicketId, Money>,
+    /// The payouts that have lapsed at a switch, and whose refund tickets nobody has asked for yet.
+    untold: BTreeSet<TicketId>,
     /// The salts of the spends that were made as 0.3.0 makes them.
     pub unmarked: BTreeSet<Salt>,
     /// The tickets at which no rule can save a transfer. See [`Self::is_beyond_saving`].
@@ -239,6 +241,7 @@ impl Store {
             if record.is_paid_out && record.ticket.is_none() && has_ended {
                 record.sign(&self.schedule, Money::ZERO);
                 self.payouts.remove(id);
+                self.untold.insert(*id);
                 self.lapses += 1;
             }
         }
@@ -698,8 +701,9 @@ impl World {
             return;
         }
         self.close_payout(ticket);
-        let forgotten =
-            self.look_up_by_counterfoil(ticket, scene).then(|| &self.store.records[&ticket]);
+        let forgotten = self.look_up_by_counterfoil(ticket, scene).then_some(ticket);
+        self.store.untold.remove(&ticket);
+        let forgotten = forgotten.map(|ticket| &self.store.records[&ticket]);
         match forgotten.or(self.store.find(ticket, generation, search, scene.epoch)) {
             _ if lose => self.lanes.unreachable(ticket, self.now),
             None => {
@@ -717,6 +721,7 @@ impl World {
 
     /// Settles `spent`. The hold of an unmarked merge is known only to a copy that has its attempt.
     pub fn take_in(&mut self, spent: TicketId, sent: Option<Salt>) -> Settled {
+        self.store.untold.remove(&spent);
         let news @ (_, ticket, state) = self.store.ticket(spent).unwrap();
         if !self.ignores_holds && !self.store.unmarked.contains(&ticket.refund.salt) {
             return self.lanes.settle(news, sent, self.now).unwrap();

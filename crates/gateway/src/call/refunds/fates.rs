@@ -11,7 +11,8 @@ use std::time::Duration;
 use metrics::gauge;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::{
-    Closure, Error, Fate, LedgerClient, Pause, Redemptions, SignedFate, SignedRecap, Unpaid, Window,
+    Closure, Error, Fate, LedgerClient, Pause, PayoutQuestion, Redemptions, SignedFate,
+    SignedRecap, Unpaid, Window,
 };
 use quietmeter_protocol::{Epoch, Generation, PaidTo};
 use tokio::sync::watch;
@@ -37,7 +38,7 @@ struct Copied {
     recap: Vec<SignedRecap>,
 }
 
-/// What to have the ledger do with a payout that is still open, if it allows that.
+/// What to have the ledger do with a payout that is still open or untold, if it allows that.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum IfOpen {
     Leave,
@@ -82,18 +83,24 @@ impl Fates {
     }
 
     pub async fn of(&self, payout: Unpaid, if_open: IfOpen) -> Result<Ending, Error> {
+        // The plain question would tie a lapse to the payout's own epoch.
+        if if_open == IfOpen::Renew
+            && !self.ledger.is_older_than(PayoutQuestion::Renew(payout).format()).await
+        {
+            return Ok(self.keep(self.ledger.renew(payout).await?).unwrap_or(Fate::Open.into()));
+        }
         let fate = self.ledger.fate(payout.generation, payout.id).await?;
-        let closed = match if_open {
-            IfOpen::Leave if fate == Fate::Open => return Ok(fate.into()),
-            IfOpen::Leave | IfOpen::Void => self.ledger.close(payout).await,
-            IfOpen::Renew => self.ledger.renew(payout).await,
-        };
-        // A ledger of 0.3.0 neither voids nor signs, and its first answer stands.
-        let Ok(Some(Closure { fate, paid_to, renewed_in, signed })) = closed else {
+        if if_open == IfOpen::Leave && fate == Fate::Open {
             return Ok(fate.into());
-        };
+        }
+        // A ledger of 0.3.0 neither voids nor signs, and its first answer stands.
+        Ok(self.keep(self.ledger.close(payout).await.ok().flatten()).unwrap_or(fate.into()))
+    }
+
+    fn keep(&self, closed: Option<Closure>) -> Option<Ending> {
+        let Closure { fate, paid_to, renewed_in, signed } = closed?;
         self.kept.lock().add(signed);
-        Ok(Ending { fate, paid_to, renewed_in })
+        Some(Ending { fate, paid_to, renewed_in })
     }
 
     /// For when the ledger is down. The copy does not show which payouts were renewed.

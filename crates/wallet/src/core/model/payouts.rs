@@ -38,7 +38,7 @@ impl World {
         }
     }
 
-    /// Whether the wallet shows one, and a gateway takes it. That renews a payout which is still open (W8).
+    /// Whether the wallet shows one, and a gateway takes it. That renews a payout which is open or untold (W8).
     pub(super) fn look_up_by_counterfoil(&mut self, ticket: TicketId, scene: &Scene) -> bool {
         if self.gateways == Gateways::Old || self.lanes.counterfoil_to_show(ticket, scene).is_none()
         {
@@ -51,6 +51,10 @@ impl World {
             record.ticket.as_mut().unwrap().refund.epoch = self.epoch - 1;
             store.payouts.remove(&ticket);
             store.lapses += 1;
+        }
+        if store.untold.contains(&ticket) {
+            let last = store.schedule.named(record.message.draft.generation, self.epoch);
+            record.ticket.as_mut().unwrap().refund.epoch = last;
         }
         let epoch = record.ticket.unwrap().refund.epoch;
         if self.lanes.is_renewal(ticket, epoch, scene) {

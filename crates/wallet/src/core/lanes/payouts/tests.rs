@@ -192,7 +192,6 @@ fn a_forgotten_payout_with_no_counterfoil_is_shown_as_in_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "the lapsed payout is lost")]
 fn a_payout_that_lapsed_at_a_switch_comes_back_to_a_wallet_that_renewed_early() {
     let (mut world, _) = with_a_payout(12, 40 * CENT, false);
     for (epochs, then_switches) in [(4, true), (10, false)] {
