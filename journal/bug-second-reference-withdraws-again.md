@@ -25,5 +25,9 @@ its open payouts as another copy's. The first test above has that case, and was 
 **A disk snapshot from between the two references** still made a new payout, since a second reference spent nothing. We had taken that as given, but it can spend something: the same [witness](bug-snapshot-withdraws-again.md) as a new payout.
 The snapshot then meets that spend before its own payout, and any sign of another copy now puts the references of open payouts in doubt. `a_snapshot_from_between_two_references_withdraws_nothing_more` failed before this. It costs `--instead-of` a base fee.
 
-**Still open.** A wallet that holds nothing has no ticket to spend. If its snapshot then gets a new deposit, and repeats the amount without `--instead-of`, it makes a second payout (`an_emptied_snapshot_from_between_two_references_withdraws_nothing_more`).
-Its state, and every answer that it can get, are those of a wallet whose owner wants a second payout. So the only cure is to refuse that owner too, which 0.3.0 does not. Billing pays the reference once, and the other voucher's money returns when it is voided.
+**A snapshot that held nothing** has no ticket to spend. After a new deposit it repeated the amount without `--instead-of`, and made a second payout. We had argued that it cannot be told from an owner who wants one, so that the only cure was
+to refuse him too. But the gateway sees the second proof, and can leave the trace that the wallet cannot: a note in the store, under a hash of the nullifier and the payee. The wallet looks for it if money has come in since an open payout of that amount.
+`an_emptied_snapshot_from_between_two_references_withdraws_nothing_more` was an expected failure until then, and `an_emptied_wallet_withdraws_the_same_amount_again_unasked` has the honest owner.
+
+A note is free, so each payout has only 256 keys for them. One time in 256, the owner of a payout that was proved twice is asked for `--new` without need. A second proof also needs the note's shard, and counts as a spend of nothing in the audit.
+The look-up shows the provider that two payouts are one wallet's. Gateways of 0.3.0 leave no note.

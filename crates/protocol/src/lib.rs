@@ -44,7 +44,7 @@ pub use spend::{Claim, PROOF_BYTES, Spend};
 pub use typed::{BadPort, port_in};
 pub use voucher::{
     PAYOUT_UNIT, PaidTo, Payee, PayeeError, PayoutClaim, PayoutOffer, PayoutReply, PayoutRequest,
-    RefundReply, Voucher, VoucherId, VoucherKey, void_ages,
+    RefundReply, Voucher, VoucherId, VoucherKey, reference_note, void_ages,
 };
 pub use wire::DecodeError;
 

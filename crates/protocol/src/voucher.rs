@@ -23,6 +23,15 @@ pub fn void_ages(lifetime: Epoch) -> Range<Epoch> {
     lifetime.div_ceil(2)..lifetime
 }
 
+/// The store's key for the note that a payout was proved again for `payee` (W2). A payout has only 256,
+/// since a note costs its maker nothing.
+pub fn reference_note(payout: Nullifier, payee: &Payee) -> Nullifier {
+    let hash =
+        |context, more: &[u8]| blake3::derive_key(context, &[payout.0.as_bytes(), more].concat());
+    let slot = hash("quietmeter reference slot 1", payee.0.as_bytes())[0];
+    Nullifier(Element::truncating(hash("quietmeter reference note 1", &[slot])))
+}
+
 /// The generation, the id and the amount, which come before the payee.
 const FIXED_BYTES: usize = 4 + 32 + 8;
 

@@ -3,7 +3,8 @@
 use quietmeter_ledger_client::{LedgerClient, PayoutStatus};
 use quietmeter_protocol::api::{Code, PAYOUT_PATH};
 use quietmeter_protocol::{
-    Generation, Money, PAYOUT_UNIT, PayoutOffer, PayoutReply, PayoutRequest, Spend, request_digest,
+    Claim, Element, Generation, Money, PAYOUT_UNIT, PayoutOffer, PayoutReply, PayoutRequest, Spend,
+    reference_note, request_digest,
 };
 use quietmeter_store_client::LookUp;
 use tokio::sync::Mutex;
@@ -120,6 +121,15 @@ async fn pay(
     holder.turn().await;
     match found {
         LookUp::PaidOut(payout) => {
+            // A wallet that holds nothing more can leave its snapshots no other trace of this reference.
+            if payout.lapsed().salt != claim.salt {
+                let nullifier = reference_note(claim.nullifier, &payee);
+                let note =
+                    Claim { nullifier, state: Element::default(), reserve: Money::ZERO, ..claim };
+                if matches!(era.store.pay_out(note).await?, LookUp::InProgress | LookUp::NotFound) {
+                    return Err(Refusal::in_progress());
+                }
+            }
             let key = &era.voucher_key;
             let voucher = key.sign(&gateway.id, payout.nullifier(), payout.amount(), payee);
             Ok(PayoutReply { voucher, counterfoil: Some(key.counterfoil(payout.lapsed())) })

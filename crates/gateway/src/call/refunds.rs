@@ -131,6 +131,10 @@ impl Refunds {
             LookUp::NotFound => Err(Unfit::Unseen("epoch").into()),
             LookUp::InProgress => Err(Refusal::in_progress()),
             LookUp::Settled(refund) => Ok(Some(self.sign(generation, &refund)?.into())),
+            // It is a gateway's note, which has no voucher and is no wallet's ticket.
+            LookUp::PaidOut(note) if note.amount() == Money::ZERO => {
+                Ok(Some(self.sign(generation, &note.lapsed())?.into()))
+            }
             LookUp::PaidOut(payout) => {
                 Box::pin(self.close(generation, payout, holder)).await.map(Some)
             }

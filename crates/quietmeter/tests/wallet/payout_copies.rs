@@ -88,20 +88,32 @@ async fn a_snapshot_from_between_two_references_withdraws_nothing_more() -> Resu
 }
 
 #[tokio::test]
-#[should_panic(expected = "one reference has two payouts")]
-async fn an_emptied_snapshot_from_between_two_references_withdraws_nothing_more() {
-    let paid_out = async {
-        let testbed = paying().await?;
-        let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
-        withdraw(&cli, "1", "typo").await?;
-        let put_back = snapshot(&testbed, &cli)?;
-        instead_of(&cli, "1", "r-1", "typo").await?;
-        put_back()?;
-        fund(&testbed, &wallet, "5").await?;
-        until_gateways_are_current(&testbed).await?;
-        // It may print that voucher, or stop and ask.
-        let _ = withdraw(&cli, "1", "r-1").await;
-        anyhow::Ok(testbed.operator.audit().await?.paid_out)
-    };
-    assert_eq!(paid_out.await.unwrap(), DOLLAR.into(), "one reference has two payouts");
+async fn an_emptied_snapshot_from_between_two_references_withdraws_nothing_more() -> Result<()> {
+    let testbed = paying().await?;
+    let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    withdraw(&cli, "1", "typo").await?;
+    let put_back = snapshot(&testbed, &cli)?;
+    let second = instead_of(&cli, "1", "r-1", "typo").await?;
+    put_back()?;
+    fund(&testbed, &wallet, "5").await?;
+    until_gateways_are_current(&testbed).await?;
+    for amount in ["1", "all"] {
+        fails(withdraw(&cli, amount, "r-1").await, "add --new");
+    }
+    redeem(&testbed, &second).await?;
+    fails(withdraw(&cli, "1", "r-1").await, "redeemed already");
+    assert_eq!(testbed.operator.audit().await?.paid_out, DOLLAR.into());
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_emptied_wallet_withdraws_the_same_amount_again_unasked() -> Result<()> {
+    let testbed = paying().await?;
+    let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    withdraw(&cli, "1", "r-1").await?;
+    fund(&testbed, &wallet, "1").await?;
+    until_gateways_are_current(&testbed).await?;
+    withdraw(&cli, "all", "r-2").await?;
+    assert_eq!(testbed.operator.audit().await?.paid_out, (2 * DOLLAR).into());
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! `wallet withdraw`: gathers an amount in one lane, pays that out, and keeps the voucher.
 
 mod choice;
+mod references;
 pub(super) mod salts;
 
 use http::{HeaderMap, Method};
@@ -68,6 +69,7 @@ impl Wallet {
     async fn fulfil(&self, order: &Order) -> Result<Voucher> {
         self.look_for_deposits().await?;
         self.look_for_other_copies_deposits(order).await?;
+        self.rule_out_further_references(order).await?;
         let (mut fell_short, mut witnesses, mut is_witnessed) = (None, Vec::new(), false);
         for _ in 0..2 * limits::SPENDS_PER_CALL {
             self.prepare_payout(order).await?;

@@ -30,6 +30,9 @@ pub(crate) struct Withdrawal {
     pub amount: Money,
     pub ticket: TicketId,
     pub voucher: Option<Voucher>,
+    /// Money has come in since, so the wallet may have had no witness in between.
+    #[serde(default)]
+    has_newer_money: bool,
 }
 
 /// A payout to which another copy may have given a reference that this one has yet to be told.
@@ -207,7 +210,13 @@ impl Lanes {
         let is_redeemed = self.redeemed_elsewhere.iter().any(|it| it.ticket == ticket);
         if self.withdrawal(payee).is_none() && (is_redeemed || self.holding(ticket).is_some()) {
             let payee = payee.clone();
-            self.withdrawals.push(Withdrawal { payee, amount, ticket, voucher: None });
+            self.withdrawals.push(Withdrawal {
+                payee,
+                amount,
+                ticket,
+                voucher: None,
+                has_newer_money: false,
+            });
         }
     }
 

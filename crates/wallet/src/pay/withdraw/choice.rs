@@ -133,7 +133,7 @@ impl Order {
         }
     }
 
-    fn unclear(&self, found: &[FoundPayout]) -> Error {
+    pub fn unclear(&self, found: &[FoundPayout]) -> Error {
         let describe = |it: &FoundPayout| match it.marked {
             Some(_) => format!("{} for another reference", it.amount),
             None => format!("{} for an unknown reference", it.amount),

@@ -180,6 +180,9 @@ impl Lanes {
             true => (left > Money::ZERO).then_some(PayoutNews::Lapsed(payee.clone(), left.nanos())),
             false => (redeemed > 0).then_some(PayoutNews::Made(payee.clone(), redeemed)),
         };
+        if matches!(news, Some(PayoutNews::Lapsed(..))) {
+            self.note_new_money();
+        }
         self.closed_payouts += redeemed;
         self.withdrawals.retain(|it| it.ticket != spent || redeemed > 0);
         let is_to_keep = |claim: &EmptyClaim| match paid_to {

@@ -4,7 +4,9 @@
 //! *witness* first, and the gateway tells whichever comes second.
 
 use quietmeter_credit::TicketId;
+use quietmeter_protocol::Epoch;
 
+use super::FoundPayout;
 use crate::core::lanes::{Job, Lane, Lanes, Millis, Plan, Purpose, Scene, Status};
 
 impl Lanes {
@@ -22,6 +24,25 @@ impl Lanes {
         lanes.sort_by_key(|lane| (lane.used_at, lane.id()));
         let count = if self.is_inherited { lanes.len() } else { 1 };
         lanes.into_iter().take(count).map(|lane| lane.ticket).collect()
+    }
+
+    /// Call it for a deposit, and for a payout that comes back.
+    pub(in crate::core::lanes) fn note_new_money(&mut self) {
+        self.withdrawals.iter_mut().for_each(|it| it.has_newer_money = true);
+    }
+
+    /// The open payouts that may have been given a reference while the wallet held nothing, each with its
+    /// ticket's birth.
+    pub fn unwitnessed_payouts(&self, scene: &Scene) -> Vec<(FoundPayout, Epoch)> {
+        let open = self.lanes.values().filter(|lane| lane.paid_out && lane.is_provable(scene));
+        let unwitnessed = |lane: &Lane| {
+            let ticket = lane.ticket;
+            let mut named = self.withdrawals.iter();
+            let amount = named.find(|it| it.ticket == ticket && it.has_newer_money)?.amount;
+            let payout = FoundPayout { ticket, amount, marked: None, is_open: true, paid_to: None };
+            Some((payout, lane.born))
+        };
+        open.filter_map(unwitnessed).collect()
     }
 
     /// A lane that may have been the witness of a payout which a snapshot has missed, and has expired
