@@ -73,7 +73,8 @@ pub fn for_gateway(node: &Node, request: RingRequest) -> Result<Option<WrappedRi
 /// older keys, or true public keys with false secrets.
 ///
 /// A restore has lost their digest, so any true keys that have not expired must do. A gateway that is not
-/// revoked gains nothing by older ones, since it would be given the new.
+/// revoked gains nothing by older ones, since it would be given the new. But keys that were due to turn may be
+/// far behind the other gateways', and would turn into different keys of the same numbers.
 pub async fn take_back(node: &Node, returned: Option<(WrappedRing, Duration)>) -> Response {
     let state = &node.replica()?.current().await?.state;
     if node.keys.fingerprint().is_some() || !can_come_back(state) {
@@ -90,6 +91,7 @@ pub async fn take_back(node: &Node, returned: Option<(WrappedRing, Duration)>) -
         None => {
             ring.is_genuine(&state.deployment, &node.config.deployment.head_key)
                 && ring.current().last_epoch() >= state.head().epoch
+                && age < key_period(&node.config.deployment)
         }
     };
     let ring = ring.filter(is_it);

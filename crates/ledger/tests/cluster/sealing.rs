@@ -14,11 +14,15 @@ use crate::harness::{Cluster, DAY_MS, head_key};
 
 /// The keys after a restart of the ledger, through which a gateway keeps offering `held`.
 async fn after_a_restart(cluster: &mut Cluster, held: &KeyRing) -> KeyRing {
+    after_an_offer(cluster, held, Duration::ZERO).await
+}
+
+async fn after_an_offer(cluster: &mut Cluster, held: &KeyRing, age: Duration) -> KeyRing {
     cluster.stop_all().await;
     cluster.start_all();
     let gateway = cluster.client("gateway", Role::Gateway).with_patience(Duration::from_secs(1));
     eventually("sealing keys", async || {
-        let _ = gateway.return_sealing_keys(held, Duration::ZERO).await;
+        let _ = gateway.return_sealing_keys(held, age).await;
         let news = gateway.sealing_keys(Some(held.fingerprint())).await.ok()?;
         Some(news.map_or(held.clone(), |ring| *ring))
     })
@@ -56,11 +60,12 @@ async fn a_restored_ledger_takes_back_true_keys_once_it_knows_who_is_revoked() {
     let id = Cluster::new(1, DAY_MS).deployment.id();
     let [expired, good] = [0, 9].map(|last| KeyRing::generate(7, last, &head_key(), &id));
     let forged = KeyRing::generate(7, 9, &HeadKey::from_seed(&[99; 32]), &id);
-    for (held, hears_a_store, is_taken) in [
-        (&good, true, true),
-        (&good, false, false),
-        (&expired, true, false),
-        (&forged, true, false),
+    for (held, minutes_old, hears_a_store, is_taken) in [
+        (&good, 59, true, true),
+        (&good, 61, true, false),
+        (&good, 0, false, false),
+        (&expired, 0, true, false),
+        (&forged, 0, true, false),
     ] {
         let mut cluster = Cluster::founded(1).await;
         let file = cluster.directory.path().join("backup");
@@ -70,7 +75,9 @@ async fn a_restored_ledger_takes_back_true_keys_once_it_knows_who_is_revoked() {
         restore(&cluster.config(0), &file, &Default::default()).await.unwrap();
         let store = cluster.client("store-0", Role::Store);
         let calls = hears_a_store.then(|| tokio::spawn(async move { store.watch_map().await }));
-        assert_eq!(after_a_restart(&mut cluster, held).await == *held, is_taken);
+        let after = after_an_offer(&mut cluster, held, Duration::from_mins(minutes_old)).await;
+        // Keys that are taken when they are due turn at once, so only their numbers show it.
+        assert_eq!((7..=8).contains(&after.current().number()), is_taken);
         calls.iter().for_each(|it| it.abort());
     }
 }
