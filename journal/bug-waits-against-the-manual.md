@@ -11,6 +11,11 @@ A model listed the waits of wallet, relay and gateway, and timed calls on a `dev
 | A paid call outlasted a restart of its only relay, and a free one failed at once | It tries for 3 s. `a_free_call_outlasts_the_restart_of_its_only_relay` failed without that |
 | A direct upload of 1 MB through a tunnel of 20 kB/s ended in `answer_lost` | See below |
 
+## The free call's 3 s fetched a bad reply over and over
+
+A tester, also a model, found that those 3 s took a broken or overlong reply for a restarting relay, and fetched it 8 to 14 times: `broken-free-reply-fetched-often`. A call now gets no further round once any reply has begun.
+Within its round a relay still has two tries. `a_free_reply_that_is_too_large_is_fetched_for_one_round_only` counted 8 fetches without the fix.
+
 ## An upload in a tunnel
 
 The tunnel took the upload at once, and had one queue for all its connections. The wallet's probe waited behind the upload, so after 30 s the connection counted as dead, and its spend then arrived with nobody to hear the answer.

@@ -118,3 +118,22 @@ async fn a_free_call_outlasts_the_restart_of_its_only_relay() -> Result<()> {
     assert_eq!(wallet.call(&model()?).await?.status, 200);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_free_reply_that_is_too_large_is_fetched_for_one_round_only() -> Result<()> {
+    let (backend, sent) = (StandIn::to("").await?, Arc::new(AtomicUsize::new(0)));
+    let counted = sent.clone();
+    backend.rule(move |request| {
+        if request.uri() != MODEL {
+            return Act::Reply(200, "{}".into());
+        }
+        counted.fetch_add(1, Relaxed);
+        Act::Reply(404, vec![b'7'; 17_000_000].into())
+    });
+    let testbed = common::start(Shape { backend_url: Some(backend.url), ..Shape::default() }).await;
+    let (wallet, _relay) = behind_a_relay(&testbed).await?;
+    assert!(wallet.call(&model()?).await.is_err());
+    // A round gives each relay two tries.
+    assert_eq!(sent.load(Relaxed), 2);
+    Ok(())
+}

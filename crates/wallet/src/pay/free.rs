@@ -1,6 +1,7 @@
 //! Requests that have no price.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use http::Response;
@@ -28,25 +29,32 @@ use crate::wallet::Wallet;
 
 /// A slow request is waited for, and is sent again only once no gateway seems to have it.
 pub(crate) async fn call(wallet: &Wallet, request: &Request) -> Result<Answer> {
+    let has_reply = AtomicBool::new(false);
     let (overdue, late_reply) = Overdue::new();
     let reply = tokio::select! {
         biased;
-        reply = persist(wallet, request, &overdue) => reply?,
+        reply = persist(wallet, request, &has_reply, &overdue) => reply?,
         Some(reply) = late_reply => reply,
     };
     Ok(Answer::new(wallet, reply, None).await)
 }
 
 /// A relay that is restarting refuses connections for a moment, and then has no gateway yet.
+/// One that has begun a reply was working, and a broken or overlong reply would only come again.
 async fn persist<'a>(
     wallet: &'a Wallet,
     request: &'a Request,
+    has_reply: &'a AtomicBool,
     overdue: &Overdue<'a>,
 ) -> Result<Reply> {
     let (began, is_relayed) = (Instant::now(), wallet.home.gateways.way()?.route.is_relayed());
     loop {
-        match try_each(wallet, request, overdue).await {
-            Err(Error::Unreachable(_)) if is_relayed && began.elapsed() < limits::RESTART_TIME => {
+        let outcome = try_each(wallet, request, has_reply, overdue).await;
+        let may_be_restarting = is_relayed && !has_reply.load(Relaxed);
+        match outcome {
+            Err(Error::Unreachable(_))
+                if may_be_restarting && began.elapsed() < limits::RESTART_TIME =>
+            {
                 sleep(limits::LOOK_AGAIN).await
             }
             outcome => return outcome,
@@ -57,12 +65,13 @@ async fn persist<'a>(
 async fn try_each<'a>(
     wallet: &'a Wallet,
     request: &'a Request,
+    has_reply: &'a AtomicBool,
     overdue: &Overdue<'a>,
 ) -> Result<Reply> {
     let (mut round, mut sector) = (wallet.home.gateways.shuffled()?, any_sector());
     let mut has_a_spare_try = true;
     while let Some(hop) = round.next() {
-        let begin = |is_overdue| ask(wallet, hop.clone(), request, sector, is_overdue);
+        let begin = |is_overdue| ask(wallet, hop.clone(), request, sector, has_reply, is_overdue);
         // Only one try is doubled. Behind a balancer that ignores sectors, pings may never find any.
         let outcome = match has_a_spare_try {
             true => overdue.attend(begin, Result::ok).await,
@@ -89,6 +98,7 @@ async fn ask(
     hop: Hop,
     request: &Request,
     sector: Sector,
+    has_reply: &AtomicBool,
     overdue: Arc<Notify>,
 ) -> Result<Reply, Miss> {
     let (gateways, call) =
@@ -103,6 +113,7 @@ async fn ask(
             begun = channel.send_in(call, request.to_http(None)) => begun?,
             cause = watch.free_call(call, &overdue) => return Err(cause.into()),
         };
+        has_reply.store(true, Relaxed);
         tokio::select! {
             biased;
             reply = read(wallet, &hop, begun) => reply,
