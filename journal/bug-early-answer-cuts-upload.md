@@ -8,6 +8,6 @@ Script: `early-answer-cuts-upload`. Found by a tester of calls, a model. In HTTP
 
 **Fix.** One rule serves both versions: only a reply that cannot be charged as a success ends the sending. After any other, the backend has its usual 600 s to read on, and the call fails for the base fee if it does not.
 
-**Tests.** `an_http2_backend_may_answer_an_upload_before_it_has_read_it` gained both cases, and `a_backend_that_points_to_the_result_at_once_still_gets_the_whole_body` is for HTTP/1.1. They came with the fix. The script failed before it.
+**Tests.** `an_http2_backend_may_answer_an_upload_before_it_has_read_it` gained both cases, and `a_backend_that_points_to_the_result_at_once_still_gets_the_whole_body` is for HTTP/1.1. The script failed before the fix, and both tests fail when a 303 is again allowed to end the sending. The 202 case was not run without its part of the fix.
 
 **Cost.** A backend that answers with a success, and then neither reads nor closes, holds its call for ten minutes.

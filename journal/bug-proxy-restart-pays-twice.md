@@ -10,7 +10,7 @@ Script: `proxy-restart-pays-twice`, found by a model that tested the real client
 the repeat is served. A proxy on a port that the system picks does not, or a script that is interrupted under `wallet run` and started again would fail at its first call.
 
 The first version passed over calls that another process still had. A tester, also a model, then restarted the proxy while the old one was draining, and the call that this cut a minute later was paid twice: `overlapping-restart-pays-twice`.
-Those now count too, and a process that gets its answer removes the doubt. `nor_does_one_that_started_before_the_last_had_stopped` covers it. The script failed before this change, and that test was not run without it.
+Those now count too, and a process that gets its answer removes the doubt. `nor_does_one_that_started_before_the_last_had_stopped` covers it. The script failed before this change, and so does that test with the change switched off.
 
 **A second way round the guard.** A gateway that loses its backend's reply answers 502 with `x-should-retry: false`. The proxy passed that on as any answer, so `curl --retry` ran the job again. It now expects that repeat too,
 except on a model's route, where a failure costs the base fee and a second run does no harm. The first version also refused the repeat of a job that the backend had turned away with a 401, for no charge.
@@ -20,4 +20,23 @@ A model that tested it found that, as `unrun-call-refused-as-repeat`, and a 502 
 
 **Cost.** After such a restart, an app that means to send the call again within ten minutes gets a 502 and then a 400 first.
 
-**Still open.** A call whose refund was saved before the kill leaves no digest behind, as with a download whose ticket came in its head. Its repeat pays again. Knowing it would take another write to disk at the end of every answer.
+## An open spend is not a waiting app
+
+That fix took the state's open spends for the calls whose apps would come back. A tester, a model, found three ways in which the two differ.
+
+| Case | What happened |
+|---|---|
+| The repeat has a new multipart boundary or JSON-RPC id (`restart-pays-twice-for-form`) | Its digest differs from the spend's, so it was paid for |
+| A download's ticket came in its head | No spend was open, so its repeat was paid for |
+| The app had hung up, or had the start of a model's stream, and the refund was not yet collected | Its next call, an honest one, got 502 and then 400. The fix above had caused this |
+
+**Fix.** The proxy keeps a small file in `locks` for each paid call while its app waits: the request's likeness, the spend's digest, and whether the answer has begun. The file goes when the reply ends or the app leaves, and stays
+when the proxy is killed or cuts its calls off. The next proxy goes by those files alone. It doubts only the spends that they name, and finds a repeat by its likeness, as a running proxy does.
+
+**Why not in the state.** The end of every answer would need a synced write, and a kill just after a hang-up would outrun it. These files need only outlast a process, so they are not synced.
+
+**What they reveal.** Whoever reads the directory can test a guess of a request that is under way, as the digest in `state` already allows. One that a killed proxy left is deleted by its repeat, or by a proxy that starts over ten minutes later.
+
+**Tests.** `nor_is_a_repeat_under_a_new_json_rpc_id_paid_for`, `a_download_that_was_settled_before_the_kill_is_not_paid_for_again` and `a_call_that_its_app_has_left_or_a_begun_stream_may_be_made_anew` all failed without the fix.
+
+**Cost.** Each paid call through the proxy hashes its request once more, and makes, appends to and deletes a file. If an old proxy is still passing on an answer, an identical request to the new one is refused once.

@@ -11,7 +11,7 @@ use http::Method;
 use quietmeter_meter::{Api, Kind, PriceTable};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
-    DeploymentId, DepositCode, Dollars, Epoch, Money, Provider, Spend, Statement,
+    DeploymentId, DepositCode, Dollars, Element, Epoch, Money, Provider, Spend, Statement,
 };
 use serde::Serialize;
 use tokio::time::sleep;
@@ -215,6 +215,15 @@ impl Wallet {
     /// A request to a model first loses the fields that could identify its sender, and is refused
     /// if it has one that the wallet does not know. JSON-RPC calls travel under other ids (P2).
     pub async fn call(&self, request: &Request) -> Result<Answer> {
+        self.call_telling(request, &|_| {}).await
+    }
+
+    /// The same, with the `on_paying` of [`call::pay`].
+    pub(crate) async fn call_telling(
+        &self,
+        request: &Request,
+        on_paying: &(dyn Fn(Element) + Sync),
+    ) -> Result<Answer> {
         let prices = call::get_ready(self).await?;
         let mut request = request.with_plain_headers();
         let is_head = request.method == Method::HEAD;
@@ -241,9 +250,9 @@ impl Wallet {
             _ if is_head => return Err(Error::Input("HEAD is only for free routes".into())),
             Kind::Paid(Api::JsonRpc) => {
                 let (request, ids) = request.renumbered()?;
-                call::pay(self, &request, kind).await?.restoring(ids)
+                call::pay(self, &request, kind, on_paying).await?.restoring(ids)
             }
-            _ => match call::pay(self, &request, kind).await {
+            _ => match call::pay(self, &request, kind, on_paying).await {
                 // The prices have just changed, and no spend is left of this call.
                 Err(Error::FreeRoute) => free::call(self, &request).await?,
                 paid => paid?,

@@ -21,14 +21,14 @@ fn speech(mark: &str) -> String {
     serde_json::json!({"model": "sim", "voice": "a", "input": input}).to_string()
 }
 
-async fn as_an_sdk(url: &str, path: &str, body: &str, tries: u32) -> Result<Response<Bytes>> {
+pub async fn as_an_sdk(url: &str, path: &str, body: &str, tries: u32) -> Result<Response<Bytes>> {
     let request = http::Request::post(format!("{url}{path}"))
         .header("content-type", "application/json")
         .header("x-stainless-retry-count", tries);
     fetch::send(request.body(body.to_owned().into())?).await
 }
 
-async fn sent_in_http_1_0(url: &str, path: &str, body: &str) -> std::io::Result<TcpStream> {
+pub async fn sent_in_http_1_0(url: &str, path: &str, body: &str) -> std::io::Result<TcpStream> {
     let mut socket = TcpStream::connect(("127.0.0.1", port_of(url))).await?;
     let head = "Host: localhost\r\nContent-Type: application/json\r\nContent-Length";
     let request = format!("POST {path} HTTP/1.0\r\n{head}: {}\r\n\r\n{body}", body.len());
@@ -43,7 +43,7 @@ async fn in_http_1_0(url: &str, path: &str, body: &str) -> std::io::Result<Vec<u
 }
 
 #[track_caller]
-fn assert_is_final(reply: &Response<Bytes>) {
+pub fn assert_is_final(reply: &Response<Bytes>) {
     assert_eq!(reply.status(), 502);
     assert_eq!(reply.headers()["x-should-retry"], "false");
 }
@@ -169,46 +169,6 @@ async fn a_job_whose_reply_the_gateway_lost_is_not_run_again_by_a_repeat() -> Re
         assert_is_final(&as_an_sdk(&url, "/echo", "[sim mark=refused fail=401]", 0).await?);
     }
     assert_eq!(testbed.runs("refused").await?, 2);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_proxy_that_was_killed_in_mid_call_does_not_pay_for_the_repeat() -> Result<()> {
-    is_repeated_after_a_restart(false).await
-}
-
-#[tokio::test]
-async fn nor_does_one_that_started_before_the_last_had_stopped() -> Result<()> {
-    is_repeated_after_a_restart(true).await
-}
-
-async fn is_repeated_after_a_restart(overlaps: bool) -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
-    testbed.wallet("w", "1").await?;
-    let port = quietmeter::local::reserve_ports(testbed.directory(), 1)?[0];
-    let (cli, address) = (Cli(testbed.scratch("w")), format!("127.0.0.1:{port}"));
-    let (mut proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
-    let job = "[sim mark=job delay=30s]";
-    let kill = async {
-        until_runs(&testbed, "job", 1).await?;
-        if !overlaps {
-            proxy.kill().await?;
-        }
-        let next = cli.serve(&address, &[]).await?;
-        if overlaps {
-            proxy.kill().await?;
-        }
-        anyhow::Ok(next)
-    };
-    let (first, next) = tokio::join!(as_an_sdk(&url, "/echo", job, 0), kill);
-    let (_proxy, url) = next?;
-    assert!(first.is_err());
-    let mut repeat = as_an_sdk(&url, "/echo", job, 1).await?;
-    while repeat.status() == 503 {
-        repeat = as_an_sdk(&url, "/echo", job, 1).await?;
-    }
-    assert_is_final(&repeat);
-    assert_eq!(testbed.runs("job").await?, 1);
     Ok(())
 }
 

@@ -30,6 +30,7 @@ mod prices;
 mod privacy;
 mod provider;
 mod proxy;
+mod proxy_restarts;
 mod quiet_answers;
 mod relayed;
 mod renewal;

@@ -37,13 +37,20 @@ pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
     }
 }
 
-/// Makes the moves of a [`Call`] until it has an answer or a verdict.
-pub(crate) async fn pay(wallet: &Wallet, request: &Request, kind: Kind) -> Result<Answer> {
+/// Makes the moves of a [`Call`] until it has an answer or a verdict. `on_paying` is told
+/// the digest of its spends before any is made.
+pub(crate) async fn pay(
+    wallet: &Wallet,
+    request: &Request,
+    kind: Kind,
+    on_paying: &(dyn Fn(Element) + Sync),
+) -> Result<Answer> {
     let mut payer = Payer::new(wallet, request, Purpose::Call);
     let is_a_models = matches!(kind, Kind::Paid(api) if api.is_for_models());
     let (mut call, mut cause) = (Call::new(payer.digest, is_a_models), Error::NoProgress);
     Box::pin(clear_doubts(wallet, payer.digest)).await?;
     let mut held = payer.find_lane().await?;
+    on_paying(payer.digest);
     let mut outcome = payer.offer(&held).await;
     loop {
         let next = match outcome {

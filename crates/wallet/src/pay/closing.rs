@@ -42,17 +42,14 @@ pub(crate) async fn close(wallet: &Wallet, lane: LaneId, patience: &mut Patience
     }
 }
 
-/// Puts in doubt the recent calls of other processes. Their apps may see a proxy die, or have seen it,
+/// Puts in doubt the open calls with these digests, whose apps may see a proxy die, or have seen it,
 /// and repeat them. A process that does get its answer takes the doubt away with the refund ticket.
-pub(crate) async fn doubt_orphans(wallet: &Wallet) -> Result<()> {
+pub(crate) async fn doubt_orphans(wallet: &Wallet, digests: Vec<Element>) -> Result<()> {
     let (home, leases) = (&wallet.home, wallet.home.lane_leases.clone());
-    let open = |state: &State| state.lanes.open_calls(limits::DOUBT_MEMORY, now());
-    if open(&*home.state.snapshot().await?).is_empty() {
-        return Ok(());
-    }
     let note = move |state: &mut State| {
-        for (ticket, digest) in open(state) {
-            if !leases.busy().contains_key(&lane_of(ticket)) && !state.doubts.has(digest, ticket) {
+        for (ticket, digest) in state.lanes.open_calls(limits::DOUBT_MEMORY, now()) {
+            let is_own = leases.busy().contains_key(&lane_of(ticket));
+            if digests.contains(&digest) && !is_own && !state.doubts.has(digest, ticket) {
                 state.doubts.add(digest, ticket, now());
             }
         }

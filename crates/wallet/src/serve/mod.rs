@@ -5,6 +5,7 @@ mod cuts;
 mod guard;
 mod receipts;
 mod refusal;
+mod under_way;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -31,11 +32,11 @@ pub use self::guard::Access;
 use self::guard::{Guard, Peer};
 use self::receipts::Receipts;
 use self::refusal::Refusal;
+use self::under_way::{Inherited, UnderWay};
 use crate::error::{Error, Result};
 use crate::home::blocking;
 use crate::limits;
 use crate::pay::answer::Answer;
-use crate::pay::closing::doubt_orphans;
 use crate::read_ahead::read_ahead;
 use crate::request::Request;
 use crate::wallet::Wallet;
@@ -56,6 +57,9 @@ struct Handler {
     guard: Guard,
     receipts: Arc<Receipts>,
     cuts: Arc<Cuts>,
+    inherited: Inherited,
+    /// Given as the calls that are left are dropped.
+    stopped: CancellationToken,
 }
 
 impl Proxy {
@@ -84,13 +88,12 @@ impl Proxy {
         found.sort_by_key(SocketAddr::is_ipv6);
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
         // No app can come back to a port that the system picks. Free calls need no sound state.
-        if found.iter().all(|address| address.port() != 0)
-            && let Err(cause) = doubt_orphans(&wallet).await
-        {
-            wallet.home.options.say(cause);
-        }
-        let (receipts, cuts) = Default::default();
-        Ok(Self { listener, handler: Arc::new(Handler { wallet, guard, receipts, cuts }) })
+        let may_return = found.iter().all(|address| address.port() != 0);
+        let inherited = Inherited::find(&wallet, may_return).await;
+        let inherited = inherited.inspect_err(|it| wallet.home.options.say(it)).unwrap_or_default();
+        let (receipts, cuts, stopped) = Default::default();
+        let handler = Handler { wallet, guard, receipts, cuts, inherited, stopped };
+        Ok(Self { listener, handler: Arc::new(handler) })
     }
 
     /// Also serves programs of this process's user that lack the token, where the system says whose a
@@ -114,6 +117,7 @@ impl Proxy {
     /// [`limits::DRAIN_TIME`] to end, since a call that is cut off is still charged.
     pub async fn run_until(self, stop: impl Future<Output = ()>) {
         let (Self { listener, handler }, mut connections) = (self, JoinSet::new());
+        let _before_the_connections_go = handler.stopped.clone().drop_guard();
         let serve = async {
             let stopping = CancellationToken::new();
             tokio::select! {
@@ -192,14 +196,22 @@ impl Handler {
         if self.cuts.is_repeat(&this) {
             return Err(Refusal::of_a_repeat(is_an_sdks_repeat));
         }
-        let refusal = match self.wallet.call(&request).await {
+        let under_way = UnderWay::new(&self.stopped);
+        let on_paying = |digest| under_way.begin(&self.wallet.home.files, this(), digest);
+        let outcome = match self.inherited.is_repeat(&self.wallet, &this).await {
+            Ok(true) => return Err(Refusal::of_a_repeat(is_an_sdks_repeat)),
+            Ok(false) => self.wallet.call_telling(&request, &on_paying).await,
+            Err(cause) => Err(cause),
+        };
+        let refusal = match outcome {
             Ok(answer) => {
                 // The app has the start of a model's stream, and its user may well ask anew at once.
                 let is_guarded = !answer.is_free() && !answer.is_a_models_stream();
+                let under_way = is_guarded.then_some(under_way).inspect(UnderWay::answered);
                 let cut = is_guarded.then(|| (self.cuts.clone(), this.clone()));
                 let note_cut = move || cut.iter().for_each(|(cuts, this)| cuts.note(this()));
                 let may_have_run = answer.is_of_a_job_that_may_have_run();
-                match self.pass_on(answer, note_cut).await {
+                match self.pass_on(answer, under_way, note_cut).await {
                     Ok(response) => {
                         may_have_run.then(|| self.cuts.note(this()));
                         return Ok(response);
@@ -221,6 +233,7 @@ impl Handler {
     async fn pass_on(
         &self,
         mut answer: Answer,
+        under_way: Option<UnderWay>,
         on_cut: impl Fn() + Send + 'static,
     ) -> Result<Response<Body>> {
         let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
@@ -258,7 +271,7 @@ impl Handler {
         let work = AbortOnDropHandle::new(tokio::spawn(work));
         let rest = rest
             .inspect(move |_| {
-                let _running = &work;
+                let _kept = (&work, &under_way);
             })
             .inspect_err(move |_| on_cut())
             .map_ok(Frame::data);

@@ -1,0 +1,116 @@
+//! Which requests a proxy takes for repeats of the calls that the one before it had under way.
+
+use quietmeter::local::Shape;
+use tokio::io::AsyncReadExt;
+
+use super::cut_replies::{as_an_sdk, assert_is_final, sent_in_http_1_0};
+use super::slow_lines::AT_LAST;
+use super::*;
+
+const JOB: &str = "[sim mark=job delay=30s]";
+
+fn fixed_address(testbed: &Testbed) -> Result<String> {
+    Ok(format!("127.0.0.1:{}", quietmeter::local::reserve_ports(testbed.directory(), 1)?[0]))
+}
+
+/// The status of the reply, of which no more is read.
+async fn status_in(app: &mut tokio::net::TcpStream) -> Result<u16> {
+    let mut start = [0; 12];
+    app.read_exact(&mut start).await?;
+    Ok(std::str::from_utf8(&start[9..])?.parse()?)
+}
+
+#[tokio::test]
+async fn a_proxy_that_was_killed_in_mid_call_does_not_pay_for_the_repeat() -> Result<()> {
+    is_repeated_after_a_restart(false, JOB, JOB).await
+}
+
+#[tokio::test]
+async fn nor_does_one_that_started_before_the_last_had_stopped() -> Result<()> {
+    is_repeated_after_a_restart(true, JOB, JOB).await
+}
+
+#[tokio::test]
+async fn nor_is_a_repeat_under_a_new_json_rpc_id_paid_for() -> Result<()> {
+    let rpc = |id| format!(r#"{{"jsonrpc":"2.0","id":{id},"method":"work","params":["{JOB}"]}}"#);
+    is_repeated_after_a_restart(false, &rpc(8), &rpc(9)).await
+}
+
+async fn is_repeated_after_a_restart(overlaps: bool, job: &str, again: &str) -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (cli, address) = (Cli(testbed.scratch("w")), fixed_address(&testbed)?);
+    let (mut proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let kill = async {
+        until_runs(&testbed, "job", 1).await?;
+        if !overlaps {
+            proxy.kill().await?;
+        }
+        let next = cli.serve(&address, &[]).await?;
+        if overlaps {
+            proxy.kill().await?;
+        }
+        anyhow::Ok(next)
+    };
+    let (first, next) = tokio::join!(as_an_sdk(&url, "/echo", job, 0), kill);
+    let (_proxy, url) = next?;
+    assert!(first.is_err());
+    let mut repeat = as_an_sdk(&url, "/echo", again, 1).await?;
+    while repeat.status() == 503 {
+        repeat = as_an_sdk(&url, "/echo", again, 1).await?;
+    }
+    assert_is_final(&repeat);
+    assert_eq!(testbed.runs("job").await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_download_that_was_settled_before_the_kill_is_not_paid_for_again() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let (mut proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    // It is too long for the buffers on the way to an app that does not read.
+    let long = format!("[sim mark=long] {}", "7".repeat(12 << 20));
+    let mut app = sent_in_http_1_0(&url, "/echo", &long).await?;
+    assert_eq!(status_in(&mut app).await?, 200);
+    assert_eq!(as_an_sdk(&url, "/echo", "other", 0).await?.status(), 200);
+    proxy.kill().await?;
+
+    let (_proxy, url) = cli.serve(&fixed_address(&testbed)?, &[]).await?;
+    assert_eq!(as_an_sdk(&url, "/echo", "other", 0).await?.status(), 200);
+    assert_is_final(&as_an_sdk(&url, "/echo", &long, 1).await?);
+    assert_eq!(testbed.runs("long").await?, 1);
+    assert_eq!(as_an_sdk(&url, "/echo", &long, 0).await?.status(), 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_call_that_its_app_has_left_or_a_begun_stream_may_be_made_anew() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let (mut proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let stream = chat("[sim pace=600s]").replacen('{', r#"{"stream":true,"#, 1);
+    let mut reader = sent_in_http_1_0(&url, CHAT, &stream).await?;
+    assert_eq!(status_in(&mut reader).await?, 200);
+    let (job, notes) = ("[sim mark=job delay=5s]", cli.0.join("locks"));
+    let leaver = sent_in_http_1_0(&url, "/echo", job).await?;
+    until_runs(&testbed, "job", 1).await?;
+    drop(leaver);
+    let has_noticed = async {
+        let is_a_call =
+            |it: std::fs::DirEntry| it.file_name().to_string_lossy().starts_with("call-");
+        while std::fs::read_dir(&notes).unwrap().flatten().any(is_a_call) {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(AT_LAST, has_noticed).await?;
+    proxy.kill().await?;
+
+    let (_proxy, url) = cli.serve(&fixed_address(&testbed)?, &[]).await?;
+    let job = as_an_sdk(&url, "/echo", job, 0).await?.status().as_u16();
+    let stream = status_in(&mut sent_in_http_1_0(&url, CHAT, &stream).await?).await?;
+    assert_eq!((job, stream), (200, 200));
+    Ok(())
+}
