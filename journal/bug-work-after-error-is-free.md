@@ -32,5 +32,5 @@ Script: `long-error-bills-failed-job`, found by the next tester of the clients. 
 **Fix.** A failure's own text is no work, and nor is what stands under four names for the request. The meter keeps no request once it has been sent, so it goes by the names.
 `neither_an_errors_text_nor_a_repeated_request_is_work` was seen to fail without it. A request that is repeated under another name still counts as work.
 
-That caused `written-prompts-are-free`, found by the next tester: a job whose 99 results each stood under `prompt` was free if its last one failed. Now only the first such text is discounted, and exact repeats of it.
+That caused `written-prompts-are-free`, found by the next tester: a job whose 99 results each stood under `prompt` was free if its last one failed. Now only the first such text is discounted, and exact repeats of it. The script still failed, since its 99 results were all the same, so nothing under `output`, `result` or `results` is discounted either.
 The new case of that test was seen to fail before. A job whose only result stands under one of those names, and which then fails, is free.

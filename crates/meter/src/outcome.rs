@@ -126,7 +126,8 @@ impl Outcome {
             text.first().is_some_and(u8::is_ascii_digit) && text.len() <= FIGURE_BYTES && !is_item;
         let is_type = matches!(at, b"/type" | b"/object" | b"/event");
         event.latest = (!is_figure && !is_type, !is_figure && (is_more || first == b"message"));
-        event.is_echo = steps().any(|step| REQUEST_NAMES.contains(&step));
+        event.is_echo = steps().any(|step| REQUEST_NAMES.contains(&step))
+            && !steps().any(|step| matches!(step, b"output" | b"result" | b"results"));
         if event.is_echo {
             event.echo_hash.write(text);
         }

@@ -58,9 +58,10 @@ fn neither_an_errors_text_nor_a_repeated_request_is_work() {
         assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{first}{failed}")), 0, "{first}");
         assert_eq!(units(r#"{"n":5}"#, EVENTS, &(first.repeat(3) + &failed)), 0, "{first}");
     }
-    let result =
-        |number| data(json!({"output": {"prompt": format!("A picture of {number:03} cats")}}));
+    let result = |number| data(json!({"prompt": format!("A picture of {number:03} cats")}));
     let results: String = (0..99).map(result).collect();
+    assert_eq!(units(r#"{"n":5}"#, EVENTS, &(results + &failed)), 5);
+    let results = data(json!({"output": {"prompt": "A picture of a cat"}})).repeat(99);
     assert_eq!(units(r#"{"n":5}"#, EVENTS, &(results + &failed)), 5);
 }
 
