@@ -152,7 +152,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [With 1.4 s between all regions, no deposit is funded](bug-distant-regions-have-no-ledger.md). Not wholly fixed
 - [A draining relay cut the end off a paid answer](bug-drain-cuts-slow-reader.md)
 - [An early success cut its upload off, and was charged in full](bug-early-answer-cuts-upload.md)
-- [An unredeemed payout expired, though its wallet was renewed in time](bug-early-renewal-loses-voucher.md). Not wholly fixed
+- [An unredeemed payout expired, though its wallet was renewed in time](bug-early-renewal-loses-voucher.md)
 - [A wallet that was renewed early lost its unredeemed payout](bug-early-wallet-loses-voucher.md)
 - [An emptied wallet never asked about its unredeemed voucher](bug-emptied-wallet-loses-voucher.md)
 - [Exact reserves linked a wallet's calls](bug-exact-reserve-links-calls.md)
@@ -229,6 +229,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [In an outage, calls took minutes to fail](bug-outage-queues-calls.md)
 - [The fixes for slow readers and cut replies lost paused answers, and held streams back](bug-paused-app-loses-answer.md)
 - [An upload hung if its backend answered before it had read all of it](bug-piped-upload-hangs.md)
+- [Large piped uploads push each other out of a small gateway](bug-piped-uploads-starve-each-other.md). Not wholly fixed
 - [The guard on redirects missed a kept POST, and stopped honest calls](bug-price-guard-by-kept-post.md)
 - [Prices counted as accepted that nobody had accepted](bug-price-guard-by-later-table.md)
 - [A provider got round the limit on price rises](bug-price-guard-by-other-path.md)
@@ -236,7 +237,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Two commands took the wrong branch when run a second time](bug-prices-differ-needs-secrets.md)
 - [`provision` took settings on which no gateway starts](bug-provision-takes-unusable-settings.md)
 - [How the proxy's connections ended](bug-proxy-cut-reply-looks-whole.md)
-- [A restarted proxy paid for the repeat of the call that it had dropped](bug-proxy-restart-pays-twice.md). Not wholly fixed
+- [A restarted proxy paid for the repeat of the call that it had dropped](bug-proxy-restart-pays-twice.md)
 - [One proof that was raced at dozens of gateways ran nowhere](bug-race-runs-nowhere.md)
 - [A rebuilt directory let a restore turn payouts back on](bug-rebuilt-directory-turns-payouts-on.md)
 - [`redeem` said "nothing changed" of what it had just done](bug-redeem-says-nothing-changed.md)
@@ -254,13 +255,14 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A ledger that had lost roots left wallets dead](bug-repair-keeps-lost-tree.md)
 - [The worse of two copies of the state won](bug-repair-undoes-newer-state.md)
 - [A replay printed a number that `resume` refused](bug-replay-counts-repeats.md)
-- [A voucher was refunded and paid, if every gateway restarted during a restore](bug-replay-without-gateways-pays-twice.md)
+- [A voucher was refunded and paid, if every gateway restarted during a restore](bug-replay-without-gateways-pays-twice.md). Not wholly fixed
 - [After a restore, a voucher was both refunded and paid](bug-replayed-voucher-paid-twice.md)
 - [The wallet guessed where a reply came from](bug-reply-without-ticket-dropped.md)
 - [A reset after half a close ran a call twice](bug-reset-after-half-close-runs-twice.md)
 - [After a cut that reset connections, a gateway dialled up to 1 s late](bug-reset-links-redial-late.md)
 - [`restore` as root left files that the node could not open](bug-restore-as-root-locks-node-out.md)
 - [A restore beside one benched seat and one empty disk left shards shut](bug-restore-beside-bench-stays-shut.md)
+- [A restored ledger took back retired sealing keys](bug-restore-forks-sealing-keys.md)
 - [A restore funded deposits that had been refused](bug-restore-funds-refused.md)
 - [A restore could keep a notice that was never committed](bug-restore-keeps-uncommitted-notice.md)
 - [A restore by the manual signed heads that contradicted earlier ones](bug-restore-misses-held-head.md)
@@ -289,7 +291,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Under overload, calls queued without limit and were charged after their callers had left](bug-sealed-overload-collapses.md)
 - [Only one of several choices was billed](bug-second-choice-is-free.md). Not wholly fixed
 - [The gateway's check of the rates was both too lax and too strict](bug-second-price-rise-paid-unseen.md)
-- [A restored wallet withdrew again for a reference from `--instead-of`](bug-second-reference-withdraws-again.md). Not wholly fixed
+- [A restored wallet withdrew again for a reference from `--instead-of`](bug-second-reference-withdraws-again.md)
 - [A repeated `renew` passed over a lane whose call had long ended](bug-second-renew-skips-lane.md)
 - [The secret alone lost a young deposit that was merged into an old lane](bug-secret-misses-young-deposit.md)
 - [`serve` exited if it started offline after a change of key](bug-serve-exits-after-rotation.md)
@@ -336,6 +338,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`provision` wrote a setting on which 0.2.0 could not start](bug-upgrade-bundle-stops-old-ledger.md)
 - [An upload silently lost its type](bug-upload-loses-type.md)
 - [Large uploads made a gateway close a relay's shared connection](bug-uploads-drop-relay-link.md)
+- [A payout that billing voided, or that lapsed at a switch, came back expired](bug-voided-payout-expires.md). Not wholly fixed
 - [The money in a voucher that was never redeemed could not come back](bug-voucher-lost.md)
 - [The waits of a call, measured against the manual](bug-waits-against-the-manual.md). Not wholly fixed
 - [`withdraw` took only a part, or gave a false reason for failing](bug-withdraw-all.md)
