@@ -25,3 +25,5 @@ has shut its spend out, so it pays anew. Every process now judges so, and not on
 
 `a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane` was an expected failure, and now also asks that the first call is answered and runs once. It fails without either half.
 It costs a base fee for the cancellation.
+
+The tests with real processes wait two minutes, so that a busy machine cannot fail them. `a_suspended_process_loses_its_lane_after_15_seconds` pins the promised time on a paused clock.

@@ -7,7 +7,7 @@ pub mod identity;
 pub mod leases;
 pub mod lock;
 #[cfg(test)]
-mod old_formats;
+pub mod old_formats;
 pub mod repair;
 pub mod state;
 pub mod state_file;

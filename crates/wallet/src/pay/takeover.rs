@@ -80,3 +80,29 @@ async fn take_settled(wallet: Wallet, fee: Money) -> Result<()> {
         };
     wallet.home.state.look(move |state| take(state)).await
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::disk::files::Files;
+    use crate::disk::old_formats::copy_of;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_suspended_process_loses_its_lane_after_15_seconds() -> Result<()> {
+        let dir = copy_of("format-1");
+        let wallet = Wallet::open(dir.path())?;
+        let lanes = &wallet.home.state.snapshot().await?.lanes;
+        // This one has no spend out, so no gateway is asked.
+        let lane = lanes.tickets().map(lane_of).find(|it| lanes.sent().all(|sent| sent != *it));
+        let lock = Leases::new(Files::at(dir.path())).try_lock(lane.unwrap())?.unwrap();
+        let began = Instant::now();
+        while lock.metadata().unwrap().len() == 0 && began.elapsed().as_secs() < 60 {
+            consider(&wallet, Money::ZERO, began.elapsed());
+            sleep(limits::POLL).await;
+        }
+        assert_eq!(began.elapsed().as_secs(), 15);
+        Ok(())
+    }
+}
