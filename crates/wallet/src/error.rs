@@ -41,11 +41,11 @@ pub enum Error {
     )]
     OthersMoney { kept: PathBuf, held: u64 },
     #[error(
-        "up to {} may be out of reach. This state is from a backup or was rebuilt, and the provider \
-         no longer knows how that credit was spent. Put back a newer `state` or `state.spare` as \
-         `state`, and do not delete the files named `state.kept-*`. If there is none, or the credit \
-         just went unused, `quietmeter wallet repair --accept-loss` counts it as expired, and frees \
-         any credit that is waiting for it",
+        "up to {} may be out of reach. This state is from a backup, was rebuilt or was told to \
+         catch up, and the provider no longer knows whether that credit was spent. Put back a \
+         newer `state` or `state.spare` as `state`, and do not delete the files named \
+         `state.kept-*`. If there is none, or the credit just went unused, `quietmeter wallet repair \
+         --accept-loss` counts it as expired, and frees any credit that is waiting for it",
         Dollars((*.0).into())
     )]
     OutOfReach(u64),

@@ -76,7 +76,8 @@ pub struct Balance {
     /// either charged or has expired, and the provider no longer knows which.
     pub unresolved: u64,
     /// The part of those two that a newer state may still be able to spend. It is zero unless this
-    /// state is a backup older than the credit lifetime, or was rebuilt from the secret.
+    /// state is a backup older than the credit lifetime, was rebuilt from the secret, or met expired credit
+    /// after [`Wallet::assume_copied`].
     pub out_of_reach: u64,
     /// Credit that cannot be spent because a restored ledger lacks its deposit.
     pub unfunded: u64,
