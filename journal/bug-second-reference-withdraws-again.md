@@ -25,6 +25,14 @@ its open payouts as another copy's. The first test above has that case, and was 
 **A disk snapshot from between the two references** still made a new payout, since a second reference spent nothing. We had taken that as given, but it can spend something: the same [witness](bug-snapshot-withdraws-again.md) as a new payout.
 The snapshot then meets that spend before its own payout, and any sign of another copy now puts the references of open payouts in doubt. `a_snapshot_from_between_two_references_withdraws_nothing_more` failed before this. It costs `--instead-of` a base fee.
 
+**A payout that 0.3.0 made** was left out of both (`old-payout-second-reference`, found by a model that tested the last fix). A backup or snapshot of the upgraded wallet took another $8 for the second reference.
+The doubt counted only if the payout's salt had a mark, since an unmarked candidate is taken as the one that is meant, and that would give a second reference to a payout without being asked.
+Now the doubt always counts, and a candidate says whether it has a reference. Only one without is guessed, and one with a reference makes `withdraw` stop and offer `--new`.
+Such a payout that turns out to be redeemed, behind gateways that do not say to whom, had the same gap and is now kept too.
+
+`a_backup_asks_before_it_repeats_the_amount_of_its_unmarked_payout` was seen to fail without the fix. Simply asking whenever there are two candidates would have left a missed payout of the same amount with no way to its voucher,
+which `a_backup_still_takes_the_one_unmarked_payout_that_it_has_missed` guards against. The cost is the same `--new` as for a marked payout.
+
 **A snapshot that held nothing** has no ticket to spend. After a new deposit it repeated the amount without `--instead-of`, and made a second payout. We had argued that it cannot be told from an owner who wants one, so that the only cure was
 to refuse him too. But the gateway sees the second proof, and can leave the trace that the wallet cannot: a note in the store, under a hash of the nullifier and the payee. The wallet looks for it if money has come in since an open payout of that amount.
 `an_emptied_snapshot_from_between_two_references_withdraws_nothing_more` was an expected failure until then, and `an_emptied_wallet_withdraws_the_same_amount_again_unasked` has the honest owner.

@@ -11,7 +11,7 @@ pub mod heads;
 pub mod keyring;
 pub mod lanes;
 #[cfg(test)]
-mod model;
+pub mod model;
 
 use std::time::Duration;
 

@@ -215,7 +215,8 @@ impl Wallet {
         if order.which == WhichPayout::Any {
             self.home.options.say(format_args!(
                 "another copy of this wallet has withdrawn {amount}: this is a voucher for that same \
-                 payout, which is paid only once. For a new one, run this again with another payee"
+                 payout, which is paid only once. For a new one, run this again with another payee \
+                 and --new"
             ));
         }
         let payee = order.payee.clone();

@@ -42,6 +42,8 @@ pub(crate) struct FoundPayout {
     pub amount: Money,
     /// Its claim, if that can tell for which payee it was made.
     pub marked: Option<EmptyClaim>,
+    /// The wallet knows one of its references.
+    pub is_named: bool,
     /// As far as the wallet knows, it has not been redeemed.
     pub is_open: bool,
     pub paid_to: Option<PaidTo>,
@@ -76,14 +78,16 @@ impl Lanes {
         let open = self.lanes.values().filter(|lane| lane.may_be_paid_out()).filter_map(|lane| {
             let marked = lane.payout.claim.filter(|claim| claim.is_marked);
             let amount = Money::from_nanos(lane.funds()).filter(|it| *it > Money::ZERO)?;
-            let ticket = lane.ticket;
-            (self.payee_of(ticket).is_none() || marked.is_some() && lane.payout.is_anothers)
-                .then_some(FoundPayout { ticket, amount, marked, is_open: true, paid_to: None })
+            let (ticket, is_named) = (lane.ticket, self.payee_of(lane.ticket).is_some());
+            let found =
+                FoundPayout { ticket, amount, marked, is_named, is_open: true, paid_to: None };
+            (!is_named || lane.payout.is_anothers).then_some(found)
         });
         let redeemed = self.redeemed_elsewhere.iter().map(|it| {
             let RedeemedElsewhere { ticket, amount, claim, paid_to } = *it;
             let marked = claim.is_marked.then_some(claim);
-            FoundPayout { ticket, amount, marked, is_open: false, paid_to }
+            let is_named = self.payee_of(ticket).is_some();
+            FoundPayout { ticket, amount, marked, is_named, is_open: false, paid_to }
         });
         open.chain(redeemed)
     }

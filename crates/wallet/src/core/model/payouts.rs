@@ -23,7 +23,8 @@ pub enum Gateways {
 impl World {
     /// The answer for a ticket that has been paid out, and has no refund ticket.
     pub(super) fn say_paid_out(&mut self, ticket: TicketId) -> Option<Settled> {
-        let claim = empty(self.store.records[&ticket].message.claim);
+        let is_marked = self.gateways != Gateways::OfAnOldWallet;
+        let claim = EmptyClaim { is_marked, ..empty(self.store.records[&ticket].message.claim) };
         let shown = (self.gateways != Gateways::Old).then_some(claim);
         let settled = self.lanes.paid_out(ticket, shown, (self.epoch, self.now));
         self.give_counterfoil(ticket);

@@ -82,12 +82,16 @@ impl Order {
             })?;
             return provable(it).map(|()| Choice::Existing(it.ticket, it.amount));
         }
-        match self.candidates(lanes)[..] {
-            [] => {}
-            [FoundPayout { ticket, amount, marked: None, .. }] => {
+        // A payout of 0.3.0 does not show its reference, so the only one that lacks any is taken to be
+        // meant. One that has a reference can be had with `--instead-of`, and is never guessed.
+        let candidates = self.candidates(lanes);
+        let rivals = candidates.iter().filter(|it| it.marked.is_some() || !it.is_named);
+        match Vec::from_iter(rivals)[..] {
+            [&FoundPayout { ticket, amount, marked: None, .. }] => {
                 return Ok(Choice::Existing(ticket, amount));
             }
-            ref several => return Err(self.unclear(several)),
+            _ if !candidates.is_empty() => return Err(self.unclear(&candidates)),
+            _ => {}
         }
         match self.amount {
             None if lanes.tied_up(scene) > 0 => Err(self.held_up(lanes, scene)),
@@ -134,9 +138,9 @@ impl Order {
     }
 
     pub fn unclear(&self, found: &[FoundPayout]) -> Error {
-        let describe = |it: &FoundPayout| match it.marked {
-            Some(_) => format!("{} for another reference", it.amount),
-            None => format!("{} for an unknown reference", it.amount),
+        let describe = |it: &FoundPayout| match it.marked.is_some() || it.is_named {
+            true => format!("{} for another reference", it.amount),
+            false => format!("{} for an unknown reference", it.amount),
         };
         Error::Input(format!(
             "nothing was withdrawn, since {} may be meant for a payout that another copy of this \
@@ -145,5 +149,76 @@ impl Order {
             self.payee,
             found.iter().map(describe).collect::<Vec<_>>().join(", ")
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::core::model::{Gateways, Goal, World, money, payee};
+
+    const AMOUNT: u64 = 80_000_000;
+
+    fn run(world: &mut World, goal: Goal) {
+        world.start(goal);
+        world.finish();
+    }
+
+    /// A wallet of 0.3.0 after a payout to the first payee, which billing has redeemed or never will.
+    fn with_an_unmarked_payout(is_redeemed: bool) -> World {
+        let attempt = |seed| {
+            let mut world = World::new(seed, 365);
+            world.gateways = Gateways::OfAnOldWallet;
+            world.deposit(10 * AMOUNT);
+            let withdraw = Goal::Withdraw(1, money(AMOUNT), world.now);
+            run(&mut world, withdraw);
+            let ticket = *world.store.payouts.keys().next().unwrap();
+            (world.store.ticket(ticket).is_some() == is_redeemed).then_some(world)
+        };
+        (0..).find_map(attempt).unwrap()
+    }
+
+    fn catch_up(world: &mut World) {
+        world.lanes.fall_behind();
+        run(world, Goal::Check(world.now));
+    }
+
+    fn choose(world: &World, to: u64, amount: u64, which: WhichPayout) -> Result<Choice> {
+        let order = Order { amount: Some(money(amount)), payee: payee(to), which, since: 0 };
+        order.choose(&world.lanes, &world.scene())
+    }
+
+    #[test]
+    fn a_backup_asks_before_it_repeats_the_amount_of_its_unmarked_payout() {
+        for is_redeemed in [false, true] {
+            let mut world = with_an_unmarked_payout(is_redeemed);
+            let is_new = |choice| matches!(choice, Ok(Choice::New(_)));
+            assert!(is_new(choose(&world, 2, AMOUNT, WhichPayout::Any)), "it is the original");
+            world.lanes.doubt_references();
+            catch_up(&mut world);
+            let refusal = choose(&world, 2, AMOUNT, WhichPayout::Any).err();
+            assert!(refusal.is_some_and(|it| it.to_string().contains("--new")), "{is_redeemed}");
+            assert!(is_new(choose(&world, 2, AMOUNT, WhichPayout::New)));
+            assert!(is_new(choose(&world, 2, 2 * AMOUNT, WhichPayout::Any)));
+            let again = choose(&world, 2, AMOUNT, WhichPayout::InsteadOf(payee(1)));
+            assert_eq!(matches!(again, Ok(Choice::Existing(..))), !is_redeemed);
+        }
+    }
+
+    #[test]
+    fn a_backup_still_takes_the_one_unmarked_payout_that_it_has_missed() {
+        let attempt = |seed| {
+            let mut world = with_an_unmarked_payout(false);
+            let backup = world.backup();
+            let withdraw = Goal::Withdraw(seed, money(AMOUNT), world.now);
+            run(&mut world, withdraw);
+            let missed = world.lanes.withdrawal(&payee(seed)).unwrap().ticket;
+            world.restore(&backup);
+            world.store.ticket(missed).is_none().then_some((world, missed))
+        };
+        let (mut world, missed) = (2..100).find_map(attempt).unwrap();
+        catch_up(&mut world);
+        let choice = choose(&world, 100, AMOUNT, WhichPayout::Any);
+        assert!(matches!(choice, Ok(Choice::Existing(ticket, _)) if ticket == missed));
     }
 }

@@ -129,7 +129,8 @@ impl Lanes {
     /// Call before `settle`, for a refund ticket of nothing. Only the claim's mark or a gateway's word
     /// tells another copy's redeemed payout from a call that used up its whole lane.
     pub fn was_redeemed(&mut self, ticket: TicketId, claim: EmptyClaim) {
-        let is_a_payout = |lane: &&mut Lane| claim.is_marked || lane.payout.paid_to.is_some();
+        let is_a_payout =
+            |lane: &&mut Lane| lane.paid_out || claim.is_marked || lane.payout.paid_to.is_some();
         if let Some(lane) = self.at(ticket).filter(is_a_payout) {
             lane.payout.claim = Some(claim);
         }
@@ -187,7 +188,8 @@ impl Lanes {
         self.withdrawals.retain(|it| it.ticket != spent || redeemed > 0);
         let is_to_keep = |claim: &EmptyClaim| match paid_to {
             Some(paid_to) => !self.withdrawals.iter().any(|it| paid_to.is(&it.payee)),
-            None => claim.is_marked && (payee.is_none() || is_anothers),
+            None if payee.is_some() => is_anothers,
+            None => claim.is_marked,
         };
         let amount = Money::from_nanos(redeemed).filter(|_| redeemed > 0);
         if let Some((amount, claim)) = amount.zip(claim.filter(is_to_keep)) {

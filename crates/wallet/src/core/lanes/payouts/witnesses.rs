@@ -39,7 +39,14 @@ impl Lanes {
             let ticket = lane.ticket;
             let mut named = self.withdrawals.iter();
             let amount = named.find(|it| it.ticket == ticket && it.has_newer_money)?.amount;
-            let payout = FoundPayout { ticket, amount, marked: None, is_open: true, paid_to: None };
+            let payout = FoundPayout {
+                ticket,
+                amount,
+                marked: None,
+                is_named: true,
+                is_open: true,
+                paid_to: None,
+            };
             Some((payout, lane.born))
         };
         open.filter_map(unwitnessed).collect()
