@@ -323,7 +323,8 @@ async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them(
     // Only the calls were charged, and the counters have yet to show the last few of them.
     let (name, audit) =
         ("quietmeter_gateway_charged_nano_dollars_total", testbed.operator.audit().await?);
-    let served = u128::from(audit.spends) - paid_out / 1_000_000_000;
+    // Each payout was proved again with another salt, which leaves a note (W2).
+    let served = u128::from(audit.spends) - 2 * paid_out / 1_000_000_000;
     let shown = testbed.metric("gateway-0", &format!("{name}{{model=\"sim\"}}")).await?;
     assert_eq!(shown as u128, audit.charged / served * (served / 20 * 20));
 
