@@ -16,8 +16,9 @@ In all: 19,340 calls of apps, 63,800 direct exchanges and 1,032 faults. No money
 
 The three slow recoveries took 64 to 92 s against a limit of 60. Each followed a rotation, with ten wallets proving their crossings on full cores. Starvation is the likely cause, and was shown for only one.
 
-**Seen, and not explained.** A gateway's memory held the X25519 half of an old sealing key after 2.4 periods in three runs of four, and a script made to show that found nothing in 55 tries.
-One direct call of nine took 15 s to fall back to an earlier root, where the manual says 3.
+**Seen, and explained later.** A gateway's memory held the X25519 half of an old sealing key after 2.4 periods in three runs of four, and a script made to show that found nothing in 55 tries. That was [a bug](bug-old-sealing-key-stays-in-memory.md).
+One direct call of nine took 15 s to fall back to an earlier root, where the manual said 3. There the manual was wrong. A serving wallet whose root is called stale waits for its next scheduled fetch,
+up to 12.5 s away, and the 3 s begin then. To fetch at once would let a provider give that wallet a root of its own (R5). With the gateway killed just after a round of fetches, both calls that had to fall back took 12 s.
 
 **Not checked.** Forged credit with a stolen key, which needs a client that forges. The full size. An upgrade from 0.2.0. Packet loss alone, and a network that heals only in part, were covered only within storms.
 

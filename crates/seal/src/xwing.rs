@@ -5,20 +5,22 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::digest::{SHA3_256, digest};
 use aws_lc_rs::kem::{DecapsulationKey, EncapsulationKey, ML_KEM_768};
 use quietmeter_curve::{Engine, x25519};
-use zeroize::Zeroizing;
+use zeroize::{Zeroizing, zeroize_stack};
 
 const POINT_BYTES: usize = 32;
 pub const PUBLIC_BYTES: usize = 1184 + POINT_BYTES;
 pub const CIPHERTEXT_BYTES: usize = 1088 + POINT_BYTES;
 const LABEL: &[u8] = br"\.//^\";
+/// More than any work with the scalar takes.
+const STACK_BYTES: usize = 32 << 10;
 
 pub type Shared = Zeroizing<[u8; 32]>;
 
 pub struct Secret {
     lattice: DecapsulationKey,
     scalar: PrivateKey,
-    /// The same, for [`x25519`].
-    scalar_bytes: Zeroizing<[u8; POINT_BYTES]>,
+    /// The same, for [`x25519`]. On the heap, or every move would leave a copy behind.
+    scalar_bytes: Zeroizing<Vec<u8>>,
     point: [u8; POINT_BYTES],
 }
 
@@ -35,15 +37,30 @@ pub fn generate() -> (Zeroizing<Vec<u8>>, Vec<u8>) {
         let public = [public.as_ref(), &Secret::new(&secret)?.point].concat();
         Some((secret, public))
     };
-    make().expect("the system has randomness")
+    wiping_the_stack(make).expect("the system has randomness")
+}
+
+/// Work on the curve copies the scalar to the stack, where it would stay until a call goes as deep.
+fn wiping_the_stack<T>(work: impl FnOnce() -> T) -> T {
+    #[inline(never)]
+    fn in_its_own_frame<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+    let outcome = in_its_own_frame(work);
+    zeroize_stack::<STACK_BYTES>();
+    outcome
 }
 
 impl Secret {
     pub fn new(bytes: &[u8]) -> Option<Self> {
+        wiping_the_stack(|| Self::read(bytes))
+    }
+
+    fn read(bytes: &[u8]) -> Option<Self> {
         let (lattice, scalar_bytes) = bytes.split_last_chunk::<POINT_BYTES>()?;
         let scalar = PrivateKey::from_private_key(&X25519, scalar_bytes).ok()?;
         Some(Self {
-            scalar_bytes: (*scalar_bytes).into(),
+            scalar_bytes: scalar_bytes.to_vec().into(),
             lattice: DecapsulationKey::new(&ML_KEM_768, lattice).ok()?,
             point: scalar.compute_public_key().ok()?.as_ref().try_into().ok()?,
             scalar,
@@ -52,12 +69,17 @@ impl Secret {
 
     /// With IFMA, up to eight share the cost of one exchange on the curve.
     pub fn decapsulate_all(&self, ciphertexts: &[&[u8; CIPHERTEXT_BYTES]]) -> Vec<Option<Shared>> {
+        wiping_the_stack(|| self.decapsulate_in_rows(ciphertexts))
+    }
+
+    fn decapsulate_in_rows(&self, ciphertexts: &[&[u8; CIPHERTEXT_BYTES]]) -> Vec<Option<Shared>> {
+        let scalar = self.scalar_bytes.first_chunk().expect("it has 32 bytes");
         let mut secrets = Vec::with_capacity(ciphertexts.len());
         for row in ciphertexts.chunks(x25519::POINTS) {
             let point = |at: usize| *row[at % row.len()].last_chunk().expect("it ends in a point");
             let points = std::array::from_fn(point);
             let engine = if row.len() > 1 { Engine::detect() } else { Engine::PORTABLE };
-            let seconds = x25519::multiply(engine, &self.scalar_bytes, &points).map(Zeroizing::new);
+            let seconds = x25519::multiply(engine, scalar, &points).map(Zeroizing::new);
             secrets.extend(row.iter().enumerate().map(|(at, ciphertext)| {
                 let second = match &seconds {
                     // As the library does, for a point of low order.
