@@ -1,6 +1,6 @@
 # A ledger that went back was noticed only if it had lost a head
 
-Scripts: `rolled-back-ledger-redeems-again`, `snapshot-from-before-restore-goes-on` and `backup-shrinks-after-rollback`. Found by a model that tested the operator's tools.
+Scripts: `rolled-back-ledger-redeems-again`, `snapshot-from-before-restore-goes-on`, `far-witnesses-miss-a-rollback` and `backup-shrinks-after-rollback`. Found by a model that tested the operator's tools.
 This goes on from [the first fix](bug-ledger-snapshots-lose-deposits.md).
 
 **How it showed.** All ledger disks went back to snapshots while every gateway ran, and nothing halted. A voucher was redeemed twice, `payouts off` was undone, and a confirmed deposit was lost.
@@ -35,8 +35,28 @@ A node that finds that a majority lacks any of it passes it to its peers, which 
 Four of the five cluster tests were seen to fail with only heads compared and `backup` unchecked. The fifth, of honest restores, fails if an earlier history's head counts.
 Without the word to the peers, those that show one node fail. The script's first two cases moved money before the fix. The third did not in its one run, so the skipped hearing was closed on reading alone.
 
-**What is left.** If every gateway and store node has restarted too, only a later backup shows it. A witness that is cut off during the hearing halts the ledger only later, and by then further changes of the map
-or of the payout settings can hide lost ones. A snapshot of an unfinished restore is not halted by a later restore of an earlier backup: it goes on as the restore that it is, with payouts paused.
+**After a power cut.** At first witnesses kept the milestone in memory alone, so a site that lost power and got its ledger back from snapshots had none. Store nodes now write it to their disks.
+
+- They show it before they open their records, which can take longer than the hearing, and write it only once the directory is known to be theirs.
+- They check its signature as they read it. The ledger refuses a damaged one and answers with nothing better, so that node would never have been a witness again.
+- Writing the test showed that a forked ledger whose redemptions had outnumbered the lost one handed the witness a newer milestone as it halted. That replaced the only proof, and a restart ended the halt.
+  A node now gives no news to a witness whose milestone it lacks. `a_late_witness_shows_a_lost_redemption_that_others_have_outnumbered` was seen to fail without that.
+
+The test is `one_store_nodes_disk_halts_a_ledger_that_went_back_while_everything_was_off`, on real processes. It was seen to fail when the file is not read.
+The privacy scan allowed no root on a store's disk. It now allows one in this file, if the ledger has signed the file's contents.
+
+**Distant witnesses.** A model that tested the store put all witnesses 1 to 1.9 s from the ledger. Dialling took them longer than the hearing, and a voucher was redeemed again in four runs of four.
+A node now refuses money for up to 8 s more, until a store node has shown its milestone. Gateways do not end the wait, since one that has restarted shows what the rolled-back ledger gave it.
+Nothing waits if no store node has ever started, or once one of 0.3.0 has called. `a_ledger_that_starts_waits_for_a_store_node_but_not_for_ever` was seen to fail without it.
+
+**Still open.** Each has an expected failure in `rollback.rs`. The fixes below were weighed and not built.
+
+| Case | Why it stays |
+|---|---|
+| No witness reaches the ledger in its first 10 s, and it moves money until one does | It cannot tell that from an honest start while the store is down, cut off or of version 0.3.0. To wait without end would stop deposits in all of those. The runbook now starts store nodes first |
+| By then new changes of the map or of the payout settings have outnumbered the lost ones | Only their numbers are compared. Telling them apart takes a hash for every past version, which the state does not keep |
+| A snapshot of an unfinished restore comes back after a later restore of an earlier backup | It is then shown a finished history with a later date. So is an honest restore that follows one with a date in the future, and that must not halt |
 
 **Cost.** Within format 3, one request has changed, and there is one more between ledger nodes, one kind of signed document and two fields of state. Store nodes now send six small messages a second too.
 Each ledger node makes a signature and compares states once for each change, and a redemption costs a message to each gateway. A restored ledger waits 2 s before its first deposit. Nothing is on a call's path.
+A ledger node that starts while no store node can reach it takes deposits and payouts 8 s later. A store node syncs one small file whenever the milestone changes, which it hears of twice a second at most. It lacks what came in the last half second before a power cut.

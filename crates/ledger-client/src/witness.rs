@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use quietmeter_transport::Role;
+use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
 use crate::LedgerClient;
@@ -13,16 +14,17 @@ use crate::members::Connection;
 use crate::message::{Request, Success};
 
 impl LedgerClient {
-    /// Keeps the newest milestone that the ledger has signed, and keeps showing it to every ledger node.
-    /// It never returns. Gateways and store nodes only.
-    pub async fn bear_witness(self) {
+    /// Keeps the newest milestone that the ledger has signed in `newest`, and keeps showing it to every
+    /// ledger node. It never returns. Gateways and store nodes only.
+    pub async fn bear_witness(self, newest: watch::Sender<Option<Bytes>>) {
         // Store nodes are too many to follow every redemption.
         let is_eager = self.members.credentials.identity().role == Role::Gateway;
         let show = |node: Connection, shown: Option<Bytes>, round: u64| async move {
             let answer = attempt(&node, &Request::Witness(shown.clone()), ATTEMPT).await;
             (node, shown, round, answer)
         };
-        let (mut held, mut round, mut answers) = (None, 0, FuturesUnordered::new());
+        let held = || newest.borrow().clone();
+        let (mut round, mut answers) = (0, FuturesUnordered::new());
         let mut polls = tokio::time::interval(WITNESS_POLL);
         polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -31,16 +33,16 @@ impl LedgerClient {
                 _ = polls.tick() => {
                     round += 1;
                     let nodes = self.members.connections();
-                    answers.extend(nodes.iter().map(|node| show(node.clone(), held.clone(), round)));
+                    answers.extend(nodes.iter().map(|node| show(node.clone(), held(), round)));
                 }
                 Some((node, shown, asked_in, answer)) = answers.next() => {
                     let Ok(Success::Milestone(newer)) = answer else { continue };
                     // It is only known to be newer than the one that was shown.
-                    if shown == held {
-                        held = Some(newer);
+                    if shown == held() {
+                        newest.send_replace(Some(newer));
                     }
                     if is_eager && asked_in == round {
-                        answers.push(show(node, held.clone(), round));
+                        answers.push(show(node, held(), round));
                     }
                 }
             }

@@ -16,8 +16,8 @@ use crate::clock::Clock;
 use crate::depose::Doubts;
 use crate::disk::{Applied, Disk};
 use crate::limits::{
-    HEARING, LEAST_DEPOSITS, LONGEST_WRITE, PEER_CALL, READY_LASTS, SYNCS_PER_WRITE,
-    WAITING_CHANGES, WAITING_DEPOSITS,
+    HEARING, LEAST_DEPOSITS, LONGER_HEARING, LONGEST_WRITE, PEER_CALL, READY_LASTS,
+    SYNCS_PER_WRITE, WAITING_CHANGES, WAITING_DEPOSITS,
 };
 use crate::marks::MarkQueue;
 use crate::node::Node;
@@ -122,6 +122,12 @@ impl Replica {
         }
         if let Some(end) = self.hearing_ends.get().filter(|end| **end > Instant::now()) {
             tokio::time::sleep_until((*end).into()).await;
+        }
+        // Refused and not held, since the caller would give up first and never learn the outcome.
+        if self.hearing_ends.get().is_some_and(|end| end.elapsed() < LONGER_HEARING)
+            && self.witnesses.awaits_a_store_node(&self.applied().state.map)
+        {
+            return Err(unavailable("it has just started, and waits to hear from a store node"));
         }
         self.account_for_shown().await
     }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,8 @@ use futures_util::StreamExt;
 use quietmeter_ledger_client::limits::WATCH_HOLD;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_protocol::Document;
+use quietmeter_shardmap::ShardMap;
+use quietmeter_transport::{Identity, Role};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -42,15 +45,32 @@ pub struct Witnesses {
     newest: watch::Sender<Option<Arc<Signed>>>,
     /// What each witness has shown that this node did not have then. It may only have been lagging.
     unjudged: watch::Sender<BTreeMap<String, Arc<Signed>>>,
+    /// A gateway does not count, since it may have restarted and know nothing.
+    has_heard_a_store_node: AtomicBool,
+}
+
+impl Witnesses {
+    /// A store node has shown all that it can.
+    pub fn note_store_node(&self) {
+        self.has_heard_a_store_node.store(true, Ordering::SeqCst);
+    }
+
+    pub fn awaits_a_store_node(&self, map: &ShardMap) -> bool {
+        !self.has_heard_a_store_node.load(Ordering::SeqCst)
+            && map.nodes().any(|(_, node)| node.incarnation > 0)
+    }
 }
 
 /// Answers with a newer milestone than the one that `witness` shows, if one comes soon.
-pub async fn answer(node: &Node, witness: &str, shown: Option<Bytes>) -> Response {
+pub async fn answer(node: &Node, witness: &Identity, shown: Option<Bytes>) -> Response {
     let replica = node.replica()?;
     let shown = match shown {
-        Some(bytes) => Some(hear(node, witness, bytes).await?),
+        Some(bytes) => Some(hear(node, &witness.name, bytes).await?),
         None => None,
     };
+    if witness.role == Role::Store {
+        replica.witnesses.note_store_node();
+    }
     let is_news = |newest: &Option<Arc<Signed>>| match (newest, &shown) {
         (Some(newest), Some(shown)) => {
             let (ours, theirs) = (&newest.testimony.milestone, &shown.testimony.milestone);
@@ -63,8 +83,16 @@ pub async fn answer(node: &Node, witness: &str, shown: Option<Bytes>) -> Respons
     };
     let mut newest = replica.witnesses.newest.subscribe();
     let news = timeout(WATCH_HOLD, newest.wait_for(is_news)).await;
-    let news = news.ok().and_then(|news| news.ok()?.clone());
-    Ok(news.map_or(Success::Done, |news| Success::Milestone(news.bytes.clone())))
+    let Some(news) = news.ok().and_then(|news| news.ok()?.clone()) else {
+        return Ok(Success::Done);
+    };
+    // Higher numbers may be a fork's, and the witness would give up the proof of that for them.
+    match shown {
+        Some(shown) if replica.lacks(&replica.applied(), &shown.testimony).await?.is_some() => {
+            Ok(Success::Done)
+        }
+        _ => Ok(Success::Milestone(news.bytes.clone())),
+    }
 }
 
 /// Checks the signature, and leaves the milestone to [`judge`] if this node has not passed it.

@@ -52,6 +52,21 @@ fn lose_ledger(testbed: &mut Testbed) -> Result<()> {
     Ok(LEDGERS.iter().try_for_each(|name| fs::remove_dir_all(&testbed.process(name).data_dir))?)
 }
 
+/// Restarts the ledger, and takes snapshots of its disks meanwhile, or puts those back.
+fn copy_disks(testbed: &mut Testbed, goes_back: bool) -> Result<()> {
+    LEDGERS.iter().for_each(|name| testbed.process(name).kill());
+    for name in LEDGERS {
+        let (disk, copy) = (testbed.process(name).data_dir.clone(), testbed.scratch(name));
+        if goes_back {
+            copy_dir(&copy, &disk)?
+        } else {
+            copy_dir(&disk, &copy)?
+        }
+        testbed.process(name).start()?;
+    }
+    Ok(())
+}
+
 /// Restores `ledger-1`, starts the ledger, and starts every store node again but those that are `gone`.
 fn restore(
     testbed: &mut Testbed,
@@ -418,19 +433,6 @@ async fn restore_writes_nothing_into_a_store_nodes_directory() -> Result<()> {
 #[tokio::test]
 async fn a_ledger_whose_disks_all_go_back_halts_and_is_restored_from_one_of_them() -> Result<()> {
     let mut testbed = common::start(quick()).await;
-    let copy_disks = |testbed: &mut Testbed, goes_back: bool| {
-        LEDGERS.iter().for_each(|name| testbed.process(name).kill());
-        for name in LEDGERS {
-            let (disk, copy) = (testbed.process(name).data_dir.clone(), testbed.scratch(name));
-            if goes_back {
-                copy_dir(&copy, &disk)?
-            } else {
-                copy_dir(&disk, &copy)?
-            }
-            testbed.process(name).start()?;
-        }
-        anyhow::Ok(())
-    };
     copy_disks(&mut testbed, false)?;
     let lost = deposit(&testbed, 1);
     testbed.operator.ledger.deposit(lost).await?;
@@ -457,4 +459,39 @@ async fn a_ledger_whose_disks_all_go_back_halts_and_is_restored_from_one_of_them
     let state = eventually("the restored ledger answers", asks).await?;
     assert!(matches!(state, CodeState::Funded { .. }), "{state:?}");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_store_nodes_disk_halts_a_ledger_that_went_back_while_everything_was_off() -> Result<()>
+{
+    let mut testbed = common::start(quick()).await;
+    copy_disks(&mut testbed, false)?;
+    let backup = back_up(&testbed)?;
+    testbed.operator.ledger.deposit(deposit(&testbed, 1)).await?;
+    save_heads(&testbed).await?;
+    let file = |testbed: &mut Testbed, name| testbed.process(name).data_dir.join("milestone");
+    let (kept, damaged) = (file(&mut testbed, "store-0"), file(&mut testbed, "store-1"));
+    let has_head = async |file: &Path| {
+        let head = postcard::to_stdvec(&testbed.head().await?)?;
+        let bytes = fs::read(file).unwrap_or_default();
+        anyhow::Ok(bytes.windows(head.len()).any(|it| it == head).then_some(bytes))
+    };
+    let mut spoilt = eventually("a store node keeps it", async || has_head(&kept).await).await?;
+
+    testbed.processes.iter_mut().for_each(|process| process.kill());
+    fs::remove_file(file(&mut testbed, "store-2")).ok();
+    spoilt[10] ^= 1;
+    fs::write(&damaged, &spoilt)?;
+    for process in testbed.processes.iter_mut().filter(|it| it.node.role != NodeRole::Ledger) {
+        process.start()?;
+    }
+    copy_disks(&mut testbed, true)?;
+    until_status_says(&testbed, "store-0 holds this ledger's signed record of a head").await?;
+
+    // What they keep does not halt a restored ledger, and a damaged file is replaced.
+    lose_ledger(&mut testbed)?;
+    restore(&mut testbed, &backup, &[&"--forget-later-heads"], &[])?;
+    let funds = async || Ok(testbed.operator.ledger.deposit(deposit(&testbed, 2)).await.ok());
+    eventually("the restored ledger takes a deposit", funds).await?;
+    eventually("it is replaced", async || Ok((fs::read(&damaged)? != spoilt).then_some(()))).await
 }

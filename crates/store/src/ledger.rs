@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::limits::{LEDGER_RETRY, REPORTS};
+use crate::milestone::{self, Milestones};
 use crate::{Config, redemptions};
 
 /// The ledger counts the node as up for as long as this lives.
@@ -25,12 +26,12 @@ pub struct Ledger {
     reports: mpsc::Sender<Command>,
     /// These wait apart, since a ledger of version 0.2.0 keeps each waiting and never takes it.
     later_reports: mpsc::Sender<Command>,
-    _tasks: [AbortOnDropHandle<()>; 6],
+    _tasks: [AbortOnDropHandle<()>; 7],
 }
 
 impl Ledger {
     /// Waits, for as long as it takes, until the ledger answers and its map has a node of this name.
-    pub async fn join(config: &Config) -> (Self, NodeId) {
+    pub async fn join(config: &Config, milestones: Milestones) -> (Self, NodeId) {
         let Config { ledger: client, data_dir, address, .. } = config;
         let name = config.credentials.identity().name.as_str();
         // Before the node shows its epoch, or a restored ledger could reach a switch unawares (K4).
@@ -68,6 +69,7 @@ impl Ledger {
         let keeps = redemptions::keep(keeper, maps.clone(), schedules.clone(), epochs.clone());
         let tasks = [
             tokio::spawn(async { _ = keeps.await }),
+            tokio::spawn(milestone::keep(data_dir.clone(), milestones)),
             tokio::spawn(send_marks(client.clone(), unsent_marks, answers)),
             tokio::spawn(send_reports(client.clone(), unsent)),
             tokio::spawn(send_reports(client.clone(), later)),

@@ -12,6 +12,7 @@ mod ledger;
 mod life;
 mod limits;
 mod metrics;
+mod milestone;
 mod owner;
 mod redemptions;
 mod restarts;

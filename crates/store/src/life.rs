@@ -11,8 +11,10 @@ use quietmeter_store_core::Tenancy;
 use quietmeter_transport::Rest;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::Ledger;
+use crate::milestone::{self, Milestones};
 use crate::restarts::Restarts;
 use crate::serving::{End, Serving};
 use crate::{Config, Mount, Superseded, owner};
@@ -31,6 +33,9 @@ pub async fn live_until_shutdown(
         .await
         .and_then(|listener| listener.into_std())
         .with_context(|| format!("cannot listen on {listen}"))?;
+    // Before the disk is opened, which can take longer than a starting ledger waits for witnesses.
+    let (newest, milestones) = watch::channel(milestone::read(data_dir, &config.deployment));
+    let _witness = AbortOnDropHandle::new(tokio::spawn(config.ledger.clone().bear_witness(newest)));
     let (mut restarts, mut has_served) = (Restarts::load(data_dir), false);
     let mut tenancy = Tenancy::at(config.address.clone());
     loop {
@@ -42,7 +47,8 @@ pub async fn live_until_shutdown(
         });
         let starting = async {
             let disk = open(&config, mount.clone(), wake).await?;
-            start(&config, epochs_ahead, &listener, disk, &mut restarts, tenancy.clone()).await
+            let (tenancy, milestones) = (tenancy.clone(), milestones.clone());
+            start(&config, epochs_ahead, &listener, disk, &mut restarts, tenancy, milestones).await
         };
         let Some(serving) = shutdown.run_until_cancelled(starting).await else { return Ok(()) };
         let serving = match serving {
@@ -105,6 +111,7 @@ async fn start(
     disk: Disk,
     restarts: &mut Restarts,
     tenancy: Tenancy,
+    milestones: Milestones,
 ) -> anyhow::Result<Serving> {
     if let Some(cause) = disk.salvaged() {
         tracing::error!(cause, "the disk may have lost records: copying from the other replicas");
@@ -115,7 +122,7 @@ async fn start(
         tracing::warn!(?pause, "the last few starts did not last: waiting before this one");
         tokio::time::sleep(pause).await;
     }
-    let (ledger, id) = Ledger::join(config).await;
+    let (ledger, id) = Ledger::join(config, milestones).await;
     let listener = listener.try_clone()?.try_into()?;
     Ok(Serving::new(id, disk, ledger, listener, config.credentials.clone(), epochs_ahead, tenancy))
 }

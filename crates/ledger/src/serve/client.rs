@@ -84,6 +84,12 @@ pub async fn answer(
     }
     if caller.role == Role::Store {
         node.heard.note(&caller.name, Duration::ZERO);
+        // One of an older release has no milestone to wait for.
+        if format < Request::Witness(None).format()
+            && let Ok(replica) = node.replica()
+        {
+            replica.witnesses.note_store_node();
+        }
     }
     let done = |()| Success::Done;
     match request {
@@ -95,7 +101,7 @@ pub async fn answer(
         Request::Status => status(&node).await.map(|status| Success::Status(status.into())),
         Request::Change(command) => change_map(&node, &caller, command).await.map(Success::Changed),
         Request::WatchHeads(known) => watch_heads(&node, format, known).await,
-        Request::Witness(shown) => witness::answer(&node, &caller.name, shown).await,
+        Request::Witness(shown) => witness::answer(&node, &caller, shown).await,
         Request::WatchNotices(known) => watch_notices(&node, known).await,
         Request::OfferNotices(chain) => notices::offer(&node, &chain).await.map(Success::Notices),
         Request::Switch { generation, at_once } => {

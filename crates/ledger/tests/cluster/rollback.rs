@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quietmeter_ledger::{SinceBackup, backup};
 use quietmeter_ledger_client::message::{Request, Success};
 use quietmeter_ledger_client::{Error, LedgerClient, PayoutSetting, Phase, Redemption};
-use quietmeter_shardmap::{NodeId, Showing};
+use quietmeter_shardmap::{NodeId, Roster, Showing};
 use quietmeter_testkit::{PATIENCE, eventually};
 use quietmeter_transport::Role;
 
@@ -95,6 +96,13 @@ async fn halts(cluster: &Cluster, milestone: &Bytes, lost: &str) {
     }
 }
 
+/// Whether the node that is shown `milestone` takes a deposit afterwards.
+async fn goes_on(cluster: &Cluster, milestone: Bytes) -> bool {
+    cluster.operator_at(0).totals().await.unwrap();
+    gateway_at(cluster, 0).call(&Request::Witness(Some(milestone))).await.unwrap();
+    cluster.operator_at(0).deposit(cluster.deposit(99)).await.is_ok()
+}
+
 async fn redeem(cluster: &Cluster, number: u64) {
     let verdict = cluster.operator().redeem(voucher(cluster, 0, number, "a")).await.unwrap();
     assert_eq!(verdict, Ok(Redemption::Redeemed));
@@ -129,7 +137,21 @@ async fn a_late_witness_shows_a_lost_redemption_that_others_have_outnumbered() {
     put_back(&mut cluster, &snapshots).await;
     redeem(&cluster, 1).await;
     redeem(&cluster, 2).await;
+    // The witness would keep it in place of the only proof, and a restart would end the halt.
+    let answer = gateway_at(&cluster, 0).call(&Request::Witness(Some(milestone.clone()))).await;
+    assert!(!matches!(answer, Ok(Success::Milestone(_))), "the witness was given a newer one");
     halts(&cluster, &milestone, "a redemption").await;
+}
+
+#[tokio::test]
+async fn a_ledger_that_starts_waits_for_a_store_node_but_not_for_ever() {
+    let mut cluster = paying().await;
+    start_store(&cluster.client("store-0", Role::Store), NodeId(0)).await;
+    cluster.stop_all().await;
+    let started = Instant::now();
+    cluster.start_all();
+    redeem(&cluster, 0).await;
+    assert!(started.elapsed() >= Duration::from_secs(10), "a distant witness had no time");
 }
 
 #[tokio::test]
@@ -200,4 +222,54 @@ async fn a_backup_gives_up_nothing_to_a_ledger_that_has_gone_back() {
     }
     cluster.fund(0..2).await;
     cluster.check(0, 2).await;
+}
+
+/// Still open, as are the next two: see `journal/bug-rolled-back-ledger-redeems-again.md`.
+#[tokio::test]
+#[should_panic(expected = "a voucher was redeemed twice")]
+async fn a_ledger_that_starts_before_any_witness_redeems_nothing_again() {
+    let mut cluster = paying().await;
+    let snapshots = snapshot(&mut cluster).await;
+    redeem(&cluster, 0).await;
+    put_back(&mut cluster, &snapshots).await;
+    let again = cluster.operator().redeem(voucher(&cluster, 0, 0, "a")).await;
+    assert!(!matches!(again, Ok(Ok(Redemption::Redeemed))), "a voucher was redeemed twice");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a later change hides a lost one")]
+async fn a_late_witness_shows_a_lost_change_of_the_map_that_others_have_outnumbered() {
+    let mut cluster = Cluster::founded(3).await;
+    let (snapshots, before) = (snapshot(&mut cluster).await, newest(&cluster, None).await);
+    start_store(&cluster.client("store-0", Role::Store), NodeId(0)).await;
+    let milestone = newest(&cluster, Some(before)).await;
+    put_back(&mut cluster, &snapshots).await;
+    for _ in 0..2 {
+        start_store(&cluster.client("store-1", Role::Store), NodeId(1)).await;
+    }
+    assert!(!goes_on(&cluster, milestone).await, "a later change hides a lost one");
+}
+
+#[tokio::test]
+#[should_panic(expected = "an abandoned restore goes on")]
+async fn a_snapshot_of_an_unfinished_restore_gives_way_to_a_later_restore_of_the_same_backup() {
+    let finish = async |cluster: &Cluster, version| {
+        for node in 0..3 {
+            let roster = Roster { version, nodes: vec![] };
+            show(cluster, node, Showing { roster, epoch: 1, ..Default::default() }).await.unwrap();
+        }
+        cluster.operator().watch_map().await.borrow().version()
+    };
+    let mut cluster = Cluster::founded(3).await;
+    let file = back_up(&cluster).await;
+    lose_and_restore(&mut cluster, &file).await;
+    let unfinished = snapshot_and_start(&mut cluster).await;
+    lose_and_restore(&mut cluster, &file).await;
+    cluster.start_all();
+    let (version, before) = (finish(&cluster, 0).await, newest(&cluster, None).await);
+    cluster.fund(0..2).await;
+    let milestone = newest(&cluster, Some(before)).await;
+    put_back(&mut cluster, &unfinished).await;
+    finish(&cluster, version).await;
+    assert!(!goes_on(&cluster, milestone).await, "an abandoned restore goes on");
 }

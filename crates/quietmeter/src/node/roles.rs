@@ -49,6 +49,8 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         Ok(())
     });
     let pools = bundle.pools()?;
+    let ledger = standing::ledger(&bundle, &credentials);
+    tokio::spawn(ledger.clone().bear_witness(watch::Sender::default()));
     let config = quietmeter_gateway::Config {
         listen: listen(&bundle),
         tls: node.tls.as_ref().map(|tls| public_tls(&bundle, tls)).transpose()?,
@@ -59,7 +61,7 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         relays,
         backends: pools.iter().cloned().map(|it| pool(&bundle, it)).collect::<Result<_>>()?,
         memory: node.memory.map_or(quietmeter_gateway::DEFAULT_MEMORY, Memory::bytes),
-        ledger: standing::ledger(&bundle, &credentials),
+        ledger,
         credentials,
     };
     reload::follow("prices", vec![bundle.prices_path()], move || {

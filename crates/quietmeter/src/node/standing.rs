@@ -43,12 +43,11 @@ async fn report(credentials: Credentials) {
     }
 }
 
-/// A client that is a witness to the ledger, and follows its members. A node that has missed their whole
-/// replacement finds the new ones when its bundle is copied.
+/// A client that follows the ledger's members. A node that has missed their whole replacement
+/// finds the new ones when its bundle is copied.
 pub fn ledger(bundle: &Bundle, credentials: &Credentials) -> LedgerClient {
     let client = LedgerClient::new(credentials.clone(), bundle.settings.ledger.clone());
     tokio::spawn(client.clone().follow_members());
-    tokio::spawn(client.clone().bear_witness());
     let followed = client.clone();
     follow_ledger_nodes(bundle, move |nodes| followed.configure(nodes));
     client

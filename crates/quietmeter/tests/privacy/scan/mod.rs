@@ -15,6 +15,7 @@ use quietmeter::local::Shape;
 use quietmeter_deploy::{NodeRole, Tls};
 use quietmeter_lab::{Lane, Testbed};
 use quietmeter_ledger_client::LedgerClient;
+use quietmeter_protocol::Document;
 use quietmeter_wallet::Setup;
 use rustls::ClientConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -154,6 +155,8 @@ impl Run {
                 [search.kinds_in(bytes), search.kinds_in(place.as_bytes())].into_iter().flatten()
             {
                 let belongs = match kind {
+                    // The ledger's newest root, which no spend has a say in.
+                    Kind::Root if place.ends_with("/milestone") => self.is_milestone(bytes),
                     Kind::Commitment | Kind::Root => place.starts_with("data/ledger"),
                     // A node may name itself and its peers, but not beside a record.
                     Kind::Gateway => !place.starts_with("data/store"),
@@ -163,6 +166,14 @@ impl Run {
             }
         }
         leaks
+    }
+
+    /// Whether the ledger has signed what the file holds.
+    fn is_milestone(&self, file: &[u8]) -> bool {
+        let deployment = &self.testbed.operator.cluster.deployment;
+        postcard::from_bytes(file).is_ok_and(|signed| {
+            Document::Milestone.verify(signed, &deployment.id(), &deployment.head_key).is_ok()
+        })
     }
 
     async fn plant_leaks(&mut self) -> Result<()> {
