@@ -40,3 +40,22 @@ when the proxy is killed or cuts its calls off. The next proxy goes by those fil
 **Tests.** `nor_is_a_repeat_under_a_new_json_rpc_id_paid_for`, `a_download_that_was_settled_before_the_kill_is_not_paid_for_again` and `a_call_that_its_app_has_left_or_a_begun_stream_may_be_made_anew` all failed without the fix.
 
 **Cost.** Each paid call through the proxy hashes its request once more, and makes, appends to and deletes a file. If an old proxy is still passing on an answer, an identical request to the new one is refused once.
+
+## A refund that was collected before the restart
+
+A tester, a model, ran `wallet balance` between the kill and the restart (`balance-hides-dropped-call`). That settled the spend, so the next proxy had nothing to doubt, and took a note with no answer and no doubt for a call that was never charged.
+
+**Fix.** Whoever saves the refund of a charged call that it did not itself just send marks one waiting note with that digest as answered, unless a doubt already carries the charge. It does so while it holds the state, so a proxy that starts
+meanwhile gets the doubt or the mark. `a_dropped_call_is_known_after_a_command_has_collected_its_refund` failed without this.
+
+**Why not a doubt.** An app that hung up and asked anew has a live note with the same digest. A doubt would then refuse its next call. A mark goes with the note, and counts only for another proxy.
+Nor is every note without an open spend taken as charged, since that would refuse the repeat of a call that never arrived.
+
+**Cost.** Collecting such a refund lists `locks` once. A call that gets its own ticket does no more than before. A killed proxy of 0.3.0 leaves no note, so its repeats are paid for, as they were in that release.
+
+## The tail of a download
+
+**Still open.** The same tester found `restart-pays-twice-for-short-download`. The note goes when hyper has buffered the last piece, about 400 kB before the app has it. A kill then resets the connection, and the repeat pays again.
+
+Two fixes were weighed, and neither was built. Tying the note to the pieces that hyper holds leaves the kernel's unsent bytes uncovered. Keeping it until the socket is empty covers those. But both delete it after the app may have its last byte,
+so a kill just after a whole answer would have the next identical call refused. A sound fix would hold the last byte back until the socket is empty, delete the note, and then send that byte.

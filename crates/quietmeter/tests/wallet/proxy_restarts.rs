@@ -114,3 +114,25 @@ async fn a_call_that_its_app_has_left_or_a_begun_stream_may_be_made_anew() -> Re
     assert_eq!((job, stream), (200, 200));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_dropped_call_is_known_after_a_command_has_collected_its_refund() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (cli, job) = (Cli(testbed.scratch("w")), "[sim mark=job delay=5s]");
+    let (mut proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let _app = sent_in_http_1_0(&url, "/echo", job).await?;
+    until_runs(&testbed, "job", 1).await?;
+    proxy.kill().await?;
+    let is_collected = async {
+        while cli.balance().await?.1 > 0 {}
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(AT_LAST, is_collected).await??;
+
+    let (_proxy, url) = cli.serve(&fixed_address(&testbed)?, &[]).await?;
+    assert_is_final(&as_an_sdk(&url, "/echo", job, 1).await?);
+    assert_eq!(testbed.runs("job").await?, 1);
+    assert_eq!(as_an_sdk(&url, "/echo", job, 0).await?.status(), 200);
+    Ok(())
+}

@@ -1,5 +1,6 @@
 //! The wallet's directory: its files, their formats, and the locks that processes share it by.
 
+pub mod call_notes;
 pub mod copies;
 pub mod envelope;
 pub mod files;

@@ -14,6 +14,7 @@ use crate::clock::now;
 use crate::core::Millis;
 use crate::core::deposits::Rescan;
 use crate::core::lanes::{PayoutNews, Purpose, Settled, lane_of};
+use crate::disk::call_notes;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::history::{Event, Remarks};
@@ -79,6 +80,14 @@ pub(crate) async fn absorb(
         // A spend that was just sent is reported by its own call.
         let unreported =
             if sent == Some(ticket.refund.salt) { &Settled::default() } else { &settled };
+        // Its proxy may have died. Short of a doubt, only its note can tell the next one of the charge.
+        if let Some((attempt, charge)) = &unreported.own
+            && attempt.purpose == Purpose::Call
+            && *charge != Money::ZERO
+            && !state.doubts.has(attempt.digest, spent)
+        {
+            call_notes::mark_charged(&own.home.files, attempt.digest);
+        }
         state.doubts.decided(spent, unreported, now());
         let paid_for = settled.own.as_ref().filter(|(it, _)| it.purpose != Purpose::Payout);
         if let Some((attempt, charge)) = paid_for {

@@ -1,9 +1,7 @@
-//! A file for each paid call whose app is waiting, by which the next proxy knows the repeats of those
-//! that this one drops. It is not synced, since it need only outlast the process.
+//! The notes of calls by which the next proxy knows the repeats of those that this one drops.
 
 use std::fs;
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::Element;
@@ -11,13 +9,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::clock::now;
 use crate::core::{Millis, elapsed};
-use crate::disk::files::{Files, failed, open_private};
+use crate::disk::call_notes::{self, Entry, recent};
+use crate::disk::files::Files;
 use crate::error::{Error, Result};
 use crate::limits;
 use crate::pay::closing::{clear_doubts, doubt_orphans};
 use crate::wallet::Wallet;
-
-const PREFIX: &str = "call-";
 
 /// One request's file, which goes when this is dropped.
 pub(super) struct UnderWay {
@@ -33,20 +30,12 @@ impl UnderWay {
 
     /// Before the first spend. A file that cannot be written stops no call.
     pub fn begin(&self, files: &Files, likeness: Element, digest: Element) {
-        let path = files.lock_path(&format!("{PREFIX}{:032x}", rand::random::<u128>()));
-        if let Ok(mut file) = open_private(&path) {
-            let _ = file.write_all(format!("{likeness} {digest}").as_bytes());
-            *self.path.lock() = Some(path);
-        }
+        *self.path.lock() = call_notes::write(files, likeness, digest);
     }
 
     /// The call has run, which the wallet's state stops showing once its refund is saved.
     pub fn answered(&self) {
-        if let Some(path) = &*self.path.lock()
-            && let Ok(mut file) = fs::OpenOptions::new().append(true).open(path)
-        {
-            let _ = file.write_all(b" answered");
-        }
+        self.path.lock().as_deref().into_iter().for_each(call_notes::mark_answered);
     }
 }
 
@@ -56,38 +45,6 @@ impl Drop for UnderWay {
             let _ = fs::remove_file(path);
         }
     }
-}
-
-struct Entry {
-    /// Of the app's request.
-    likeness: Element,
-    /// Of the request as it was paid for.
-    digest: Element,
-    is_answered: bool,
-}
-
-impl Entry {
-    fn read(path: &Path) -> Option<Self> {
-        let text = fs::read_to_string(path).ok()?;
-        let mut words = text.split(' ');
-        let (likeness, digest) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
-        Some(Self { likeness, digest, is_answered: words.next().is_some() })
-    }
-}
-
-/// The recent files of other proxies, which have stopped or may be about to.
-fn recent(files: &Files) -> Result<Vec<PathBuf>> {
-    let (dir, mut recent) = (files.lock_path(""), Vec::new());
-    let all = fs::read_dir(&dir).map_err(failed("list", &dir))?.flatten();
-    for file in all.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX)) {
-        let age =
-            file.metadata().and_then(|it| it.modified()).ok().and_then(|at| at.elapsed().ok());
-        match age.is_some_and(|age| age < limits::DOUBT_MEMORY) {
-            true => recent.push(file.path()),
-            false => _ = fs::remove_file(file.path()),
-        }
-    }
-    Ok(recent)
 }
 
 /// The calls that other proxies had under way when this one started.

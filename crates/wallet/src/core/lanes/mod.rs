@@ -196,7 +196,7 @@ pub(crate) struct Attempt {
     /// The model that it names, likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
-    digest: Element,
+    pub digest: Element,
     /// The epoch in its proof, if its generation had ended before the one that it is filed under (K3).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     named: Option<Epoch>,
