@@ -80,3 +80,28 @@ The other medians of CPU, the wallet's included, are inside the old ranges. The 
 These runs cannot rule out a cost of that size. The p99 of sealed chat is above the old range in two new runs and below it in the third, and both medians miss the goal of 25.
 
 Not timed: a backend that is far away or behind TLS, where each new connection also costs round trips and a handshake. Nor were the highest rate, overload, faults, memory, a processor with IFMA, or any one fix alone.
+
+## From 9000d68 to 40e9f17
+
+These 78 commits were timed together: `9000d68` (old) against `40e9f17` (new), in turn, four times each with no warm-up run, on the same kind of machine.
+The commands are those above for `sealed.toml`, `new-tls.toml` and `paced.toml`. Each figure is a median, with the range of all runs.
+
+| Load | Commit | Server, µs a call | Relay, µs | p99, ms |
+|---|---|---:|---:|---:|
+| Short, sealed | Old | 1,017 (880 to 1,082) | 181 (178 to 184) | 21.2 (20.5 to 21.9) |
+| | New | 919 (887 to 1,210) | 174 (164 to 205) | 21.5 (20.7 to 22.3) |
+| Short, direct | Old | 1,090 (1,080 to 1,183) | | 24.1 (23.9 to 24.3) |
+| | New | 1,077 (981 to 1,181) | | 23.6 (23.2 to 24.1) |
+| Chat, sealed | Old | 3,842 (3,411 to 4,075) | 3,962 (3,852 to 4,513) | 25.3 (23.9 to 26.4) |
+| | New | 3,737 (3,177 to 4,284) | 3,926 (3,608 to 4,358) | 24.9 (24.1 to 26.4) |
+
+In every run, `failed` and `wrong` were 0, and none was void. Cores were held back for 1.2, 0.7, 0.3 and 0.5 s in the old runs, and for 0.3, 3.6, 1.0 and 0.5 s in the new.
+
+No new median is above its old range. Three are just below it, by too little to call a gain.
+The second new run had the worst figures for short sealed calls, during which cores were held back for 2.9 s.
+For chat, two new runs took about 4,280 µs of server CPU, 5% above the worst old run, with cores held back for under a second. The other two took under 3,200.
+These runs cannot rule out a cost of several percent. Chat's p99 missed the goal of 25 in three old runs and one new one.
+
+The ledger's part of server CPU is 10% to 14% higher in all three loads: under 2 µs for a short call, and 16 µs for chat.
+
+Not timed: direct chat, the `per-call` route, the wallet, large uploads, distant nodes or backends, the highest rate, overload, faults, memory, a processor with IFMA, or any one fix alone.
