@@ -24,6 +24,10 @@ Three objections had kept us from this.
 **Tests.** `a_voided_payout_comes_back_after_its_lifetime`, `a_payout_that_lapsed_at_a_switch_comes_back_after_its_lifetime` and `a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the_ledger` were seen to fail without the fix.
 The ledger's rules have `the_first_telling_of_a_void_or_a_lapse_decides_its_epoch` and `nothing_is_renewed_that_may_have_been_told_without_a_record`. The wallet needed no change, and its model's expected failure now passes.
 
+**What the fix broke.** `renewed-void-is-replayed`, found by the next tester: after a restore from before the void, billing's replay redeemed a voucher whose wallet had been refunded.
+The renewal of a void stands beside the payout's id, and gateways were given only that record to remind the ledger of. They now get the void too, under the same signature.
+The script failed before. `a_reminder_of_a_renewed_void_closes_the_voucher_and_keeps_its_epoch` came with the fix.
+
 **Cost.** An entry and a field in the ledger's format 3, and one write for each void or lapse. A note counts as a spend of nothing in the audit, and needs its shard. A wallet whose lapsed payout is a lifetime old waits for the ledger, where it used to take expired credit.
 
 **Still open.** The money is lost if the wallet stays away until the payout is a lifetime old, and the ledger cannot rule out an earlier ticket.

@@ -57,16 +57,19 @@ pub async fn close_for_gateway(
 
 async fn closure(node: &Node, payout: Unpaid) -> Result<Option<Closure>, Failure> {
     let agreed = node.replica()?.agreed().await?;
-    let read =
-        move |disk: &Reading| agreed.state.added.payouts.closed(payout, agreed.state.now(), disk);
-    Ok(node.disk.read(read).await.map_err(unavailable)?.map(|(fate, stub)| Closure {
+    let read = move |disk: &Reading| {
+        let (payouts, now) = (&agreed.state.added.payouts, agreed.state.now());
+        let Some((fate, stub)) = payouts.closed(payout, now, disk)? else { return Ok(None) };
+        Ok(Some((fate, stub, payouts.reminders(&payout.id, stub, disk)?)))
+    };
+    Ok(node.disk.read(read).await.map_err(unavailable)?.map(|(fate, stub, reminders)| Closure {
         fate,
         paid_to: stub
             .voider()
             .is_none()
             .then_some(PaidTo { id: stub.id.0, payee_hash: stub.payee }),
         renewed_in: stub.renewed_in(),
-        signed: SignedFate(sign(node, Document::Fate, &stub)),
+        signed: SignedFate(sign(node, Document::Fate, &reminders)),
     }))
 }
 
@@ -91,8 +94,9 @@ pub async fn remind(node: &Node, fates: Vec<SignedFate>) -> Result<Vec<Verdict>,
         return Err(refused(format!("one message holds at most {BATCH} fates")));
     }
     let deployment = node.config.deployment.clone();
-    let read = move |SignedFate(signed)| verified(&deployment, Document::Fate, &signed);
-    record_forgotten(node, fates.into_iter().filter_map(read)).await
+    let read =
+        move |SignedFate(signed)| verified::<Vec<Stub>>(&deployment, Document::Fate, &signed);
+    record_forgotten(node, fates.into_iter().filter_map(read).flatten()).await
 }
 
 /// Returns whether the ledger has no use for the older pages.

@@ -325,6 +325,19 @@ fn the_first_telling_of_a_void_or_a_lapse_decides_its_epoch() {
 }
 
 #[test]
+fn a_reminder_of_a_renewed_void_closes_the_voucher_and_keeps_its_epoch() {
+    let (mut rig, voided) = (Rig::recording(), stub(0, 1, "1", "a"));
+    let mut restored = rig.clone();
+    rig.void(Voider::Billing, voided).unwrap();
+    rig.tell(voided, Some(400));
+    let (_, closed) = rig.0.closed(voided.into(), rig.2, &rig.1).unwrap().unwrap();
+    restored.restore();
+    restored.apply(Entry::Remind(rig.0.reminders(&voided.id, closed, &rig.1).unwrap())).unwrap();
+    assert_eq!(restored.replay(voided), Err(VoucherRefusal::Lapsed));
+    assert_eq!((restored.tell(voided, None), &restored.0.voids), (Some(400), &rig.0.voids));
+}
+
+#[test]
 fn nothing_is_renewed_that_may_have_been_told_without_a_record() {
     let resume = PayoutSetting::Resume { redemptions: Some(0) };
     let [lapsed, voided, later] = [(0, 1), (1, 2), (1, 3)].map(|(of, it)| stub(of, it, "1", "a"));
