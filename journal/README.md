@@ -135,6 +135,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Reported tokens were billed twice](bug-cache-billed-twice.md)
 - [After a restore, a cache served the lost tree](bug-cache-keeps-lost-tiles.md)
 - [A full refund was read as "did not run"](bug-call-run-again.md)
+- [`balance --catch-up` said that a wallet was from a backup when it was not](bug-catch-up-blames-a-backup.md)
 - [A wallet that had ever withdrawn could not catch up while the ledger was down](bug-catch-up-needs-ledger.md)
 - [Chaos stalled healthy links on a busy machine](bug-chaos-cut-stalls-bystanders.md)
 - [Failures were billed as work, and work as failure](bug-charged-for-nothing.md)
@@ -222,6 +223,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An old `wallet` file changed or erased the owner's relay or proxy](bug-old-file-drops-chosen-relay.md)
 - [A call waited for a payout as if it were a running call](bug-old-gateway-payout-hangs-call.md)
 - [A wallet that had ever withdrawn could not cross a switch while the ledger was down](bug-old-payout-needs-ledger.md)
+- [Half of an erased sealing key stayed in a gateway's memory](bug-old-sealing-key-stays-in-memory.md)
 - [A replaced store process took its name back](bug-old-store-ousts-replacement.md)
 - [One crash while a seat moved shut shards until that node returned](bug-one-crash-during-drain-shuts-shards.md)
 - [One cut link had a running call refunded](bug-one-cut-link-makes-calls-free.md)
@@ -237,7 +239,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Two commands took the wrong branch when run a second time](bug-prices-differ-needs-secrets.md)
 - [`provision` took settings on which no gateway starts](bug-provision-takes-unusable-settings.md)
 - [How the proxy's connections ended](bug-proxy-cut-reply-looks-whole.md)
-- [A restarted proxy paid for the repeat of the call that it had dropped](bug-proxy-restart-pays-twice.md)
+- [A restarted proxy paid for the repeat of the call that it had dropped](bug-proxy-restart-pays-twice.md). Not wholly fixed
 - [One proof that was raced at dozens of gateways ran nowhere](bug-race-runs-nowhere.md)
 - [A rebuilt directory let a restore turn payouts back on](bug-rebuilt-directory-turns-payouts-on.md)
 - [`redeem` said "nothing changed" of what it had just done](bug-redeem-says-nothing-changed.md)
@@ -275,7 +277,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A payout that had come back locked a backup's money](bug-returned-payout-locks-backup.md)
 - [One `revoke` with a wrong date spoiled the name's next certificates](bug-revoke-with-fast-clock.md)
 - [`revoke` succeeded while the revoked gateway went on selling](bug-revoked-gateway-goes-on.md)
-- [A ledger that went back was noticed only if it had lost a head](bug-rolled-back-ledger-redeems-again.md)
+- [A ledger that went back was noticed only if it had lost a head](bug-rolled-back-ledger-redeems-again.md). Not wholly fixed
 - [A private root with no basicConstraints was refused](bug-root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](bug-rotate-now-reuses-seed.md)
 - [Old generations and old deposits outgrew memory, or were forgotten](bug-rotations-outgrow-memory.md)
