@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::holder::{Account, Holder, Standing};
 use crate::victims::{Candidate, rank};
+use crate::waiters::Waiters;
 use crate::{Source, limits};
 
 /// So much of something, in sixteenths of which the budget's rules are stated.
@@ -40,6 +41,16 @@ impl Stock {
         self.sixteenths(14)
     }
 
+    /// How far below that a search for room goes, so that one lasts a while.
+    fn margin(&self) -> usize {
+        self.sixteenths(1)
+    }
+
+    /// What is kept for those who wait: the margin, which small callers soon use up, and as much again.
+    pub fn kept_for_waiters(&self) -> usize {
+        2 * self.margin()
+    }
+
     pub fn is_nearly_gone(&self) -> bool {
         self.used.load(Relaxed) >= self.sixteenths(15)
     }
@@ -48,10 +59,10 @@ impl Stock {
         self.limit.load(Relaxed)
     }
 
-    /// What must go for `wanted` more to fit, with a margin that makes one search last a while.
+    /// What must go for `wanted` more to fit, with the margin.
     fn excess(&self, wanted: usize) -> usize {
         let total = self.used.load(Relaxed) + wanted;
-        if total > self.high() { total - self.sixteenths(13) } else { 0 }
+        if total > self.high() { total - self.high() + self.margin() } else { 0 }
     }
 }
 
@@ -62,6 +73,7 @@ pub struct Budget<S> {
     pub(crate) memory: Stock,
     pub(crate) connections: Stock,
     pub(crate) accounts: Mutex<Slab<Arc<Account<S>>>>,
+    pub(crate) waiters: Waiters,
     pub(crate) started: Instant,
     /// The most bytes that anyone has waited for since the last search.
     wanted: AtomicUsize,
@@ -86,6 +98,7 @@ impl<S: Source> Budget<S> {
             memory: stock(0),
             connections: stock(connections),
             accounts: Mutex::default(),
+            waiters: Waiters::new(),
             started: Instant::now(),
             wanted: 0.into(),
             is_short: Notify::new(),
@@ -214,7 +227,7 @@ impl<S: Source> Budget<S> {
         let lacking = evictor.among_unpaid(&self.memory, bytes, Account::bytes, Account::stall);
         if wanted > 0 {
             // No margin is taken from those who have paid.
-            evictor.among_paid(lacking.saturating_sub(self.memory.sixteenths(1)));
+            evictor.among_paid(lacking.saturating_sub(self.memory.margin()));
         }
         let has_hope = evictor.has_found.get() || evictor.leaving(Account::bytes) > 0;
         self.is_hopeless.store(is_urgent && !has_hope, Relaxed);

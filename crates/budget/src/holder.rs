@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::task::AtomicWaker;
 use tokio::time::{Instant, sleep};
 
+use crate::waiters::Place;
 use crate::{Budget, Source, limits};
 
 const GROWTH: usize = 8;
@@ -406,8 +407,8 @@ impl<S: Source> Memory<S> {
     /// Waits for room to hold `bytes` in all. False if none came within 20 s.
     pub async fn grow_to(&mut self, bytes: usize) -> bool {
         // Boxed, or a timer would count in the size of every task.
-        let fits =
-            self.fits(bytes) || Box::pin(self.holder.held_up_by(self.until_fits(bytes))).await;
+        let fits = self.fits(bytes, None)
+            || Box::pin(self.holder.held_up_by(self.until_fits(bytes))).await;
         if fits {
             self.set(bytes.max(self.bytes));
         }
@@ -431,7 +432,11 @@ impl<S: Source> Memory<S> {
 
     /// Whether there is room to hold `bytes` in all. If not, a search for it begins.
     pub fn has_room_for(&self, bytes: usize) -> bool {
-        let fits = self.fits(bytes);
+        self.has_room_at(bytes, None)
+    }
+
+    fn has_room_at(&self, bytes: usize, place: Option<&Place>) -> bool {
+        let fits = self.fits(bytes, place);
         if !fits {
             self.holder.0.budget.want(bytes - self.bytes);
         }
@@ -455,17 +460,27 @@ impl<S: Source> Memory<S> {
         fits
     }
 
-    fn fits(&self, bytes: usize) -> bool {
-        let (Entry { budget, account, .. }, more) =
-            (&*self.holder.0, bytes.saturating_sub(self.bytes));
-        let is_large = account.bytes() + more > limits::LARGE_HOLDING;
-        let ceiling = if is_large { budget.memory.high() } else { budget.memory.limit() };
-        more == 0 || budget.memory.used.load(Relaxed) + more <= ceiling
+    /// Whether its holder would be a large one, if this were `bytes` in all.
+    fn would_be_large(&self, bytes: usize) -> bool {
+        self.holder.0.account.bytes() + bytes.saturating_sub(self.bytes) > limits::LARGE_HOLDING
+    }
+
+    fn fits(&self, bytes: usize, place: Option<&Place>) -> bool {
+        let Budget { memory, waiters, .. } = &*self.holder.0.budget;
+        let kept = || waiters.kept_from(place, memory.kept_for_waiters(), self.holder.now());
+        let ceiling = || match self.would_be_large(bytes) {
+            true => memory.high().saturating_sub(kept()),
+            false => memory.limit(),
+        };
+        bytes <= self.bytes || memory.used.load(Relaxed) + bytes - self.bytes <= ceiling()
     }
 
     async fn until_fits(&self, bytes: usize) -> bool {
+        let Entry { budget, account, .. } = &*self.holder.0;
+        let place = (account.may_pay.load(Relaxed) && self.would_be_large(bytes))
+            .then(|| budget.waiters.join(self.holder.now()));
         let (since, mut pause) = (Instant::now(), Duration::from_millis(1));
-        while !self.has_room_for(bytes) {
+        while !self.has_room_at(bytes, place.as_ref()) {
             if since.elapsed() > limits::MEMORY_WAIT {
                 return false;
             }

@@ -10,12 +10,14 @@
 //! | `holder` | One connection's or one request's share |
 //! | `tls` | What the buffers of a TLS connection take |
 //! | `victims` | Who gives way first |
+//! | `waiters` | Who gets the room that is made |
 
 mod budget;
 mod holder;
 mod limits;
 mod tls;
 mod victims;
+mod waiters;
 
 pub use budget::Budget;
 pub use holder::{Holder, Memory, Paying};

@@ -142,3 +142,49 @@ async fn one_small_stream_keeps_no_connection_open() {
     a_while().await;
     assert!(gone(&open) > 0);
 }
+
+/// The longest of twenty waits for a large body's room, beside uploads that stall and come straight back.
+async fn longest_wait_beside_a_flood(flood_may_pay: bool) -> Duration {
+    let budget = start(10_000);
+    for number in 0..600 {
+        let budget = budget.clone();
+        tokio::spawn(async move {
+            sleep(Duration::from_millis(number)).await;
+            loop {
+                let upload = connect(&budget);
+                upload.may_pay(flood_may_pay);
+                _ = hold(upload, MIB / 2, Standing::Unpaid).await;
+            }
+        });
+    }
+    a_while().await;
+    let mut longest = Duration::ZERO;
+    for _ in 0..20 {
+        let (caller, began) = (connect(&budget), Instant::now());
+        caller.may_pay(true);
+        assert!(caller.memory().grow_to(2 * MIB).await, "no room came");
+        longest = longest.max(began.elapsed());
+        sleep(Duration::from_millis(77)).await;
+    }
+    longest
+}
+
+#[tokio::test(start_paused = true)]
+async fn room_that_is_made_goes_to_whoever_may_pay_and_has_waited_longest() {
+    let before_unpaid = longest_wait_beside_a_flood(false).await;
+    assert!(before_unpaid <= 2 * limits::GRACE_TIME, "{before_unpaid:?}");
+    // After eight times its grace, one who waits would have to give way itself.
+    let in_its_turn = longest_wait_beside_a_flood(true).await;
+    assert!(in_its_turn <= 4 * limits::GRACE_TIME, "{in_its_turn:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_who_waits_for_more_than_can_be_found_holds_up_nobody() {
+    let budget = start(1000);
+    let _claiming = hold(connect(&budget), 100 * MIB, Standing::Claiming);
+    let greedy = connect(&budget);
+    greedy.may_pay(true);
+    tokio::spawn(async move { greedy.memory().grow_to(100 * MIB).await });
+    a_while().await;
+    assert!(connect(&budget).memory().has_room_for(15 * MIB));
+}
