@@ -165,6 +165,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A healthy ledger refused deposits when over 32 came at once](bug-few-deposits-at-once-refused.md)
 - [A name whose first address was silent was never reached](bug-first-address-silent.md)
 - [With five replicas, shards stayed shut beside a working majority](bug-five-replicas-two-benched-stay-shut.md)
+- [A flood took the memory that was freed for a paid upload](bug-flood-takes-the-room-that-is-made.md)
 - [A back-up answered the ping for a gateway that was cut off](bug-free-call-hangs-behind-balancer.md)
 - [An answer in an unexpected shape was nearly free](bug-free-embeddings.md)
 - [A job whose units were not reported cost the base fee](bug-free-transcription.md)
