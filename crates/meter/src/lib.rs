@@ -7,6 +7,7 @@ mod calls;
 mod choices;
 mod content;
 pub mod dialect;
+mod echo;
 mod events;
 mod features;
 pub mod form;

@@ -1,15 +1,12 @@
 //! Follows what the reply to a job that is sold by the unit says of how the job went.
 
-use std::hash::{DefaultHasher, Hasher};
-
+use crate::echo::{Echo, Shown, is_of_the_request};
 use crate::last_words::LastWords;
 use crate::notice::{NOTICE_BYTES, is_bad_state, is_of_an_error, sounds_bad};
 
 /// The types of event that end a whole job. Any other, such as `upload.completed`, may end a step.
 const LAST_TYPES: [&[u8]; 5] =
     [b"job.completed", b"job.done", b"task.completed", b"task.done", b"transcript.text.done"];
-/// The members under which a job repeats what it was asked for.
-const REQUEST_NAMES: [&[u8]; 4] = [b"input", b"negative_prompt", b"prompt", b"request"];
 /// A number, a date or an id that begins with a digit is no longer than this.
 const FIGURE_BYTES: usize = 40;
 
@@ -22,8 +19,7 @@ pub(crate) struct Outcome {
     since_error: Option<usize>,
     /// Before that event: the bytes of text and lists, which unlike figures of progress are work.
     work: usize,
-    /// The hash of what first stood under one of [`REQUEST_NAMES`]. Anything else there is work.
-    request: Option<u64>,
+    request: Shown,
     /// Something, anywhere, may mean a failure. That is too little to give a fixed job away.
     pub is_in_doubt: bool,
     /// The last that a stream has said is that it is over.
@@ -52,8 +48,7 @@ struct Event {
     /// Whether the latest value counts as each.
     latest: (bool, bool),
     /// The part of that work which may only repeat the request, and whether the latest value does.
-    echo: usize,
-    echo_hash: DefaultHasher,
+    echo: Echo,
     is_echo: bool,
 }
 
@@ -61,9 +56,8 @@ impl Event {
     fn count(&mut self, bytes: usize) {
         self.words += bytes * usize::from(self.latest.0);
         self.work += bytes * usize::from(self.latest.1);
-        if self.latest.1 && self.is_echo {
-            self.echo += bytes;
-            self.echo_hash.write_usize(bytes);
+        if self.is_echo {
+            self.echo.count(bytes);
         }
     }
 }
@@ -126,10 +120,9 @@ impl Outcome {
             text.first().is_some_and(u8::is_ascii_digit) && text.len() <= FIGURE_BYTES && !is_item;
         let is_type = matches!(at, b"/type" | b"/object" | b"/event");
         event.latest = (!is_figure && !is_type, !is_figure && (is_more || first == b"message"));
-        event.is_echo = steps().any(|step| REQUEST_NAMES.contains(&step))
-            && !steps().any(|step| matches!(step, b"output" | b"result" | b"results"));
+        event.is_echo = event.latest.1 && is_of_the_request(steps());
         if event.is_echo {
-            event.echo_hash.write(text);
+            event.echo.begin(text);
         }
         event.count(text.len());
         event.is_bad |= first == last && is_bad_state(last, text);
@@ -157,11 +150,9 @@ impl Outcome {
     fn end_event(&mut self) {
         self.since_error = self.words_since_error();
         let is_failure = self.is_failure();
-        let Event { work, echo, echo_hash, .. } = std::mem::take(&mut self.event);
+        let Event { work, echo, .. } = std::mem::take(&mut self.event);
         if !is_failure {
-            let hash = echo_hash.finish();
-            let repeats = echo > 0 && *self.request.get_or_insert(hash) == hash;
-            self.work += work - if repeats { echo } else { 0 };
+            self.work += work - self.request.discount(echo);
         }
     }
 

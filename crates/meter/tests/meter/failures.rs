@@ -66,6 +66,24 @@ fn neither_an_errors_text_nor_a_repeated_request_is_work() {
 }
 
 #[test]
+fn a_request_that_the_backend_fills_in_is_still_no_work() {
+    let long = "an owl at dusk ".repeat(140);
+    let failed = data(json!({"type": "job.failed", "model": "v1", "status": "failed"}));
+    let many: Vec<_> = (0..99).map(|number| format!("picture {number} of an owl")).collect();
+    for (queued, started) in [
+        (json!({"input": {"prompt": long}}), json!({"input": {"prompt": long, "seed": 7}})),
+        (json!({"prompt": long}), json!({"prompt": long, "negative_prompt": "blurry and dark"})),
+        (json!({"input": {"prompt": long}}), json!({"request": {"mode": "quick", "text": long}})),
+        (json!({"input": {"texts": many}}), json!({"input": {"texts": many, "seed": 7}})),
+    ] {
+        let reply = data(&queued) + &data(started).repeat(99) + &failed;
+        assert_eq!(units(r#"{"n":5}"#, EVENTS, &reply), 0, "{queued}");
+    }
+    let growing: String = (1..99).map(|count| data(json!({"prompt": many[..count]}))).collect();
+    assert_eq!(units(r#"{"n":5}"#, EVENTS, &(growing + &failed)), 5);
+}
+
+#[test]
 fn an_error_in_one_part_does_not_make_the_rest_of_the_work_free() {
     let (text, error) = ("The text of one page.", "event: error\r\ndata: unreadable\r\n\r\n");
     let last = data(json!({"type": "page.failed", "page": 99}));
