@@ -37,6 +37,8 @@ It now sends every funded order again, a thousand at a time, which changes nothi
 And 0.3.0's payments carry no note of what was sent, so with both stores restored they were still refunded. They now count as sent whole. If the operator funded such an order's code by hand with the very same amount, the shop keeps that payment.
 Each has a test on a real cluster, and both failed on the code before.
 The next tester found `export-breaks-second-restore`: an order that stayed lost kept its old index, so every later export made `restore` refuse. Such an order now loses its index and is left out. That check failed before too.
+Its fix knew a refunded order's deposit by code and amount alone. So in `refunded-order-takes-anothers-index`, found by a tester of the operator's tools, a model, that order took the index of a later payment for the same code.
+`reconcile` now repeats such a deposit once the code is known to be funded, and the ledger says whose it is. `test_a_refunded_order_keeps_its_own_deposits_index_and_takes_no_others` failed before. It costs one more request for each such order.
 
 **A test that failed by chance,** once in 48 runs on a busy machine. It killed the whole ledger just after a deposit was confirmed, and `restore` exited 1. Its message was not kept.
 With the gateways frozen over that moment, `restore` refuses, rightly: billing has an index that no head reaches. The test now waits until the wallet sees the deposit.

@@ -99,9 +99,11 @@ class Shop:
         funded = self.orders.funded()
         # Where the whole payment has gone back, only the deposit's place is kept true.
         for order in (it for it in funded if it.kept_cents == 0 and it.position is not None):
-            checked = self.ledger.check(order.code)
-            is_there = checked.get("nano_dollars") == order.deposit()["nano_dollars"]
-            self.orders.change(order, position=checked["index"] if is_there else None)
+            found = self.ledger.check(order.code)
+            if found["status"] == "already_funded":
+                # A repeat funds nothing now, and shows whether the deposit is this payment's.
+                found = self.ledger.deposit(order.deposit())
+            self.orders.change(order, position=found.get("index"))
         paid = [order for order in funded if order.kept_cents != 0]
         for start in range(0, len(paid), DEPOSITS_AT_ONCE):
             orders = paid[start : start + DEPOSITS_AT_ONCE]

@@ -232,6 +232,20 @@ class Payments(Shop):
         self.stripe.refund(intents[1], 500)
         self.assertNotIn("missing", self.tool("reconcile"))
 
+    def test_a_refunded_order_keeps_its_own_deposits_index_and_takes_no_others(self):
+        kept, paid_again = self.code(), self.code()
+        intents = [self.pay(self.session(code))[0] for code in (kept, paid_again)]
+        self.tool("reconcile")
+        # As a restore that forgot this order's deposit leaves it, once another payment has funded the code.
+        Orders(self.database).change(self.order_of(paid_again), payment="lost", position=10**6)
+        for intent in intents:
+            self.stripe.refund(intent, 500)
+        self.tool("reconcile")
+        self.assertEqual(
+            [self.order_of(code).position for code in (kept, paid_again)],
+            [self.ledger.check(kept)["index"], None],
+        )
+
     def test_stripe_keeps_what_was_sent_unless_the_ledger_refused_it(self):
         code = self.code()
         (one, first), (other, second) = map(self.pay, [self.session(code), self.session(code)])
