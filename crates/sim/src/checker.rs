@@ -28,6 +28,8 @@ pub struct Ticket {
     /// Claims of it that have yet to end, and whether one was lost with its gateway.
     pub claiming: usize,
     pub interrupted: bool,
+    /// Its shard was reopened, and is not said to remember it.
+    pub is_given_up: bool,
 }
 
 #[derive(Default)]
@@ -77,6 +79,7 @@ impl Checker {
             orphaned: None,
             claiming: 0,
             interrupted: false,
+            is_given_up: false,
         });
         number
     }
@@ -99,7 +102,10 @@ impl Checker {
     pub fn settled(&mut self, number: usize, settlement: Settlement) -> Verdict {
         let ticket = &mut self.tickets[number];
         let first = *ticket.settlement.get_or_insert(settlement);
-        ensure(first == settlement, || format!("ticket {number} has two settlements"))?;
+        ensure(
+            first == settlement || ticket.is_given_up && settlement.charge == Money::ZERO,
+            || format!("ticket {number} has two settlements"),
+        )?;
         let made_of = |terms: &Terms, charge: Money, is_payout: bool| {
             let Settlement { salt, state, refund, epoch, .. } = settlement;
             (salt, state, epoch, settlement.charge, settlement.is_payout)

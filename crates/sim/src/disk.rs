@@ -97,8 +97,8 @@ pub struct SimDisk {
     pub batch: usize,
     /// Every settlement filed since the checker last looked.
     pub filed: Vec<(Slot, Settlement)>,
-    /// A shard that is reopened may settle a ticket again, under another epoch than this disk has it in.
-    pub has_met_reopening: bool,
+    /// What a reopening has given up. It may be settled again, under another epoch than this disk has it in.
+    pub given_up: Vec<Slot>,
 }
 
 fn totals(settlements: &[Entry]) -> Totals {
@@ -184,7 +184,7 @@ impl SimDisk {
             dice,
             batch: 2,
             filed: Vec::new(),
-            has_met_reopening: false,
+            given_up: Vec::new(),
         }
     }
 
@@ -330,7 +330,7 @@ impl Storage for SimDisk {
 
     fn settle(&mut self, slot: Slot, settlement: &Settlement) {
         let own = settlement.epoch..=settlement.epoch;
-        let epochs = if self.has_met_reopening { own } else { 0..=Epoch::MAX };
+        let epochs = if self.given_up.contains(&slot) { own } else { 0..=Epoch::MAX };
         assert!(self.locate(slot, epochs).is_none(), "a slot was filed twice");
         let pruned = self.current.shards.get(&slot.shard).map_or(0, |saved| saved.pruned.below);
         assert!(settlement.epoch >= pruned, "a settlement was filed under a pruned epoch");

@@ -254,6 +254,13 @@ impl World {
         }
     }
 
+    /// A waiver says nothing of the next cover.
+    pub(super) fn note_ended_covers(&mut self) {
+        self.waived.retain(|shard| {
+            self.restores.seating(*shard).seats.iter().any(|seat| seat.bench == Bench::Covered)
+        });
+    }
+
     fn is_damaged(&mut self, shard: ShardId, node: NodeId) -> bool {
         let seat = self.restores.seating(shard).seat_of(node);
         seat.is_some_and(|seat| seat.standing == Standing::Copying)
@@ -262,7 +269,7 @@ impl World {
     }
 
     /// S13: a covered seat's damage does not count, unless a process that has not met it could still
-    /// end the cover, or a waiver could (S21).
+    /// end the cover, or another seat has waived it (S21).
     fn is_excused(&mut self, shard: ShardId, node: NodeId) -> bool {
         let seat = *self.restores.seating(shard).seat_of(node).expect("it has a seat");
         seat.bench == Bench::Covered

@@ -165,10 +165,12 @@ impl World {
         })
     }
 
-    fn try_everything_again(&mut self) -> Verdict {
+    pub(super) fn try_everything_again(&mut self) -> Verdict {
         for number in 0..self.checker.tickets.len() {
-            self.look_up(number)?;
-            self.spend(number)?;
+            if !self.checker.tickets[number].is_given_up {
+                self.look_up(number)?;
+                self.spend(number)?;
+            }
         }
         self.finish_errands()
     }

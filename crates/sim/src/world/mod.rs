@@ -93,13 +93,11 @@ pub struct World {
     machines: Vec<Machine>,
     gateways: Vec<Pid>,
     zombies: BTreeSet<Pid>,
-    /// The shards in which a newcomer has asked for a waiver.
+    /// The shards in which a seat has waived a cover that the ledger has yet to end.
     waived: BTreeSet<ShardId>,
     errands: BTreeMap<Job, (Pid, Errand)>,
     calls: BTreeMap<usize, Pid>,
     checker: Checker,
-    /// Tickets below this number are from before a reopening, which promises nothing of them.
-    lapsed: usize,
     healing: bool,
     trace: bool,
     history: FxHasher,
@@ -150,7 +148,6 @@ impl World {
             errands: BTreeMap::new(),
             calls: BTreeMap::new(),
             checker: Checker::default(),
-            lapsed: 0,
             healing: false,
             trace,
             history: FxHasher::default(),
@@ -292,6 +289,7 @@ impl World {
         self.map = Arc::new(map);
         self.note_seatings();
         self.note_repairs();
+        self.note_ended_covers();
         self.publish_map();
     }
 }

@@ -316,10 +316,9 @@ impl World {
         match output {
             Output::Reply(to, reply) => self.send(pid, to as Pid, Input::Reply(node, reply)),
             Output::Peer(to, message) => {
-                match message {
-                    PeerMessage::Waive { shard, .. } => _ = self.waived.insert(shard),
-                    PeerMessage::Waived { .. } => self.counts.waivers += 1,
-                    _ => {}
+                if let PeerMessage::Waived { shard, .. } = message {
+                    self.waived.insert(shard);
+                    self.counts.waivers += 1;
                 }
                 self.send_to_node(pid, to, Input::Peer(node, message));
             }

@@ -43,7 +43,7 @@ impl World {
         })?;
         self.pass(QUIET)?;
         let (map, mut commands, mut kept) = (self.map.clone(), Vec::new(), Vec::new());
-        let mut filed = Vec::new();
+        let (mut filed, mut reopened) = (Vec::new(), Vec::new());
         for (id, shard) in map.shards() {
             let mut said = BTreeMap::new();
             for node in shard.nodes() {
@@ -57,6 +57,7 @@ impl World {
                 Prospect::Recovers => {}
                 Prospect::Reopens { command, window } => {
                     commands.push(command);
+                    reopened.push(id);
                     // A slow clock makes the window too short.
                     let window = window.filter(|_| !self.profile.skew).unwrap_or(self.now);
                     let promised = self.checker.tickets.iter().filter(|ticket| {
@@ -82,8 +83,13 @@ impl World {
                 filed.extend(found.map(|settlement| (slot, settlement)));
             }
         }
-        self.lapsed = self.checker.tickets.len();
-        self.nodes().for_each(|node| self.disk(node).has_met_reopening = true);
+        let mut given_up = Vec::new();
+        for ticket in &mut self.checker.tickets {
+            ticket.is_given_up = reopened.contains(&ticket.slot.shard)
+                && filed.iter().all(|(slot, _)| *slot != ticket.slot);
+            given_up.extend(ticket.is_given_up.then_some(ticket.slot));
+        }
+        self.nodes().for_each(|node| self.disk(node).given_up = given_up.clone());
         commands.iter().for_each(|command| self.apply(command));
         self.counts.reopened += commands.len() as u64;
         self.wait_for("the reopened shards to catch up", Self::is_healthy)?;
@@ -98,6 +104,7 @@ impl World {
             })?;
         }
         self.pids().into_iter().for_each(|pid| self.report_links(pid));
+        self.try_everything_again()?;
         self.check_service()
     }
 }

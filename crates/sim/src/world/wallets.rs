@@ -171,9 +171,6 @@ impl World {
     /// Any gateway may sign what a replica has filed.
     pub(super) fn on_filed(&mut self, slot: Slot, settlement: Settlement) -> Verdict {
         let number = Checker::number(slot);
-        if number < self.lapsed {
-            return Ok(());
-        }
         let ticket = &self.checker.tickets[number];
         let waited =
             ticket.orphaned.filter(|_| ticket.settlement.is_none()).map(|at| self.now - at);
