@@ -284,7 +284,7 @@ async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them(
     testbed.operator.open_payouts().await?;
     let (gateways, mut lanes) = (testbed.gateways(), testbed.lanes(66).await?);
     until_gateways_are_current(&testbed).await?;
-    let (head, mut paid_out) = (testbed.head().await?, 0);
+    let (head, mut served, mut paid_out) = (testbed.head().await?, 0, 0);
     let send = async |gateway: usize, claim: Claim, target: &str, body: String| {
         let spend = testbed.mint.spend(claim, &head, target, body.as_bytes());
         loop {
@@ -310,6 +310,7 @@ async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them(
         };
         if called.0.is_none() {
             assert_eq!((cashed.0, number % 3 < 2), (Some(Code::AlreadySpent), true));
+            served += 1;
             continue;
         }
         assert_eq!((called.0, cashed.0, number % 3 > 0), (Some(Code::PaidOut), None, true));
@@ -324,7 +325,7 @@ async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them(
     let (name, audit) =
         ("quietmeter_gateway_charged_nano_dollars_total", testbed.operator.audit().await?);
     // Each payout was proved again with another salt, which leaves a note (W2).
-    let served = u128::from(audit.spends) - 2 * paid_out / 1_000_000_000;
+    assert_eq!(u128::from(audit.spends), served + 2 * (lanes.len() as u128 - served));
     let shown = testbed.metric("gateway-0", &format!("{name}{{model=\"sim\"}}")).await?;
     assert_eq!(shown as u128, audit.charged / served * (served / 20 * 20));
 

@@ -200,10 +200,10 @@ async fn each_report_is_charged_and_counted_and_a_hang_up_reads_on_to_it() -> Re
     for app in rig.apps(Default::default()).await? {
         for report in ["1", "75", "750", "many", ""] {
             let header = [(if report.is_empty() { "x-other" } else { UNITS_HEADER }, report)];
-            // The proxy refuses the repeat of a job that ran and got 502, so each is another.
-            let (job, reply) = (format!("job {report}"), whole(200, &header, "done"));
+            let (is_valid, reply) = (report.parse::<u64>().is_ok(), whole(200, &header, "done"));
+            // The proxy refuses the repeat of a job that ran and got 502. Any other may be repeated.
+            let job = if is_valid { String::new() } else { format!("job {report}") };
             let (_, reply) = rig.exchange(app.to("/work"), &job, reply).await?;
-            let is_valid = report.parse::<u64>().is_ok();
             assert_eq!(reply.status(), if is_valid { 200 } else { 502 });
             assert_eq!(reply.collect().await?.to_bytes() == "done", is_valid);
         }

@@ -17,24 +17,47 @@ fn model() -> Result<Request> {
     Ok(Request::new(http::Method::GET, MODEL, &Default::default(), "".into())?)
 }
 
+/// Each wallet asks for a model of its own name, so that its calls are counted apart.
 #[tokio::test]
 async fn a_slow_free_call_is_sent_once() -> Result<()> {
-    let (backend, sent) = (StandIn::to("").await?, Arc::new(AtomicUsize::new(0)));
-    let counted = sent.clone();
-    backend.rule(move |request| {
-        if request.uri() != MODEL {
-            return Act::Reply(200, "{}".into());
-        }
-        counted.fetch_add(1, Relaxed);
-        Act::Late(Duration::from_secs(35), "{}".into())
+    let (backend, (arrivals, arrived)) = (StandIn::to("").await?, std::sync::mpsc::channel());
+    let watch = |place: &'static str, stand_in: &StandIn, act: fn(bool) -> Act| {
+        let arrivals = arrivals.clone();
+        stand_in.rule(move |request| {
+            let name = request.uri().path().strip_prefix("/v1/models/");
+            name.inspect(|name| _ = arrivals.send(format!("{name} at the {place}")));
+            act(name.is_some())
+        });
+    };
+    watch("backend", &backend, |is_call| {
+        Act::Late(Duration::from_secs(if is_call { 35 } else { 0 }), "{}".into())
     });
     let testbed = common::start(Shape { backend_url: Some(backend.url), ..Shape::default() }).await;
     let gateways = testbed.gateways();
-    let direct = wallet_via(&testbed, "direct", &[&gateways[0], &gateways[1]]).await?;
-    let (relayed, model) = (testbed.wallet("relayed", "1").await?, model()?);
-    let answers = tokio::try_join!(direct.call(&model), relayed.call(&model))?;
-    assert_eq!([answers.0.status, answers.1.status], [200; 2]);
-    assert_eq!(sent.load(Relaxed), 2);
+    let hops = [StandIn::to(&gateways[0]).await?, StandIn::to(&gateways[1]).await?];
+    hops.iter().for_each(|hop| watch("hop", hop, |_| Act::Pass));
+    let wallets = [
+        ("direct", wallet_via(&testbed, "direct", &[&gateways[0], &gateways[1]]).await?),
+        ("proxied", wallet_via(&testbed, "proxied", &[&hops[0].url, &hops[1].url]).await?),
+        ("relayed", testbed.wallet("relayed", "1").await?),
+    ];
+    let calls = wallets.iter().map(async |(name, wallet)| {
+        let path = format!("/v1/models/{name}");
+        let request = Request::new(http::Method::GET, &path, &Default::default(), "".into())?;
+        anyhow::Ok(wallet.call(&request).await?.status)
+    });
+    assert_eq!(futures_util::future::try_join_all(calls).await?, [200; 3]);
+    let mut arrived: Vec<_> = arrived.try_iter().collect();
+    arrived.sort();
+    assert_eq!(
+        arrived,
+        [
+            "direct at the backend",
+            "proxied at the backend",
+            "proxied at the hop",
+            "relayed at the backend"
+        ]
+    );
     Ok(())
 }
 

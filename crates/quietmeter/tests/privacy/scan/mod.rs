@@ -86,6 +86,10 @@ async fn no_server_keeps_a_trace_of_a_caller() -> Result<()> {
     run.plant_leaks().await
 }
 
+fn is_a_stores_milestone(place: &str) -> bool {
+    place.starts_with("data/store") && place.ends_with("/milestone")
+}
+
 impl Run {
     async fn new(mut testbed: Testbed, roots: rustls::RootCertStore) -> Result<Self> {
         // The most talkative level shows all that the others would.
@@ -156,7 +160,9 @@ impl Run {
             {
                 let belongs = match kind {
                     // The ledger's newest root, which no spend has a say in.
-                    Kind::Root if place.ends_with("/milestone") => self.is_milestone(bytes),
+                    Kind::Root if is_a_stores_milestone(place) => self
+                        .after_milestone(bytes)
+                        .is_some_and(|rest| !search.kinds_in(rest).contains(&kind)),
                     Kind::Commitment | Kind::Root => place.starts_with("data/ledger"),
                     // A node may name itself and its peers, but not beside a record.
                     Kind::Gateway => !place.starts_with("data/store"),
@@ -168,12 +174,12 @@ impl Run {
         leaks
     }
 
-    /// Whether the ledger has signed what the file holds.
-    fn is_milestone(&self, file: &[u8]) -> bool {
+    /// The rest of a file that begins with a milestone which the ledger has signed.
+    fn after_milestone<'a>(&self, file: &'a [u8]) -> Option<&'a [u8]> {
         let deployment = &self.testbed.operator.cluster.deployment;
-        postcard::from_bytes(file).is_ok_and(|signed| {
-            Document::Milestone.verify(signed, &deployment.id(), &deployment.head_key).is_ok()
-        })
+        let (signed, rest) = postcard::take_from_bytes(file).ok()?;
+        Document::Milestone.verify(signed, &deployment.id(), &deployment.head_key).ok()?;
+        Some(rest)
     }
 
     async fn plant_leaks(&mut self) -> Result<()> {
@@ -223,6 +229,10 @@ impl Run {
         let label = format!("calls_total{{peer=\"{source}\"}} 1\n");
         self.evidence.insert(("metrics/gateway-0".into(), label.into()));
         planted.insert((Kind::Address, "metrics/gateway-0".into()));
+        let milestone = self.evidence.iter().find(|(place, _)| is_a_stores_milestone(place));
+        let (place, file) = milestone.cloned().context("no store node has kept a milestone")?;
+        self.evidence.insert((place.clone(), [&*file, &examples[&Kind::Root]].concat()));
+        planted.insert((Kind::Root, place));
         assert_eq!(self.leaks(), planted);
         println!("found all {} planted leaks", planted.len());
         Ok(())
