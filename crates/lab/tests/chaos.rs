@@ -64,4 +64,7 @@ fn a_survived_fault_refuses_no_call_and_costs_no_charge() {
     let report = chaos("--duration 40s --faults survived --distance 40ms");
     assert!(report["fault_kinds"]["CutLink(Gateway, Store)"].as_u64() > Some(0), "{report}");
     assert!(report["beside_survived"].as_u64() > Some(0), "{report}");
+    // Only stalls of the machine may leave the rules of a calm nothing to judge.
+    let is_judged = report["held_beside_survived"].as_u64() > Some(0);
+    assert!(is_judged || report["stalls"].as_u64() > Some(0), "{report}");
 }

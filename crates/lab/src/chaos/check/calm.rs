@@ -20,6 +20,9 @@ const RELAY_WITHIN: Micros = micros(Duration::from_secs(3));
 const AFTER_STALL: Micros = micros(Duration::from_secs(10));
 
 pub(super) fn check(index: &Index<'_>, findings: &mut Findings) {
+    if index.is_alone {
+        check_stalls(index, findings);
+    }
     for (nullifier, story) in &index.stories {
         let evidence = || format!("{}: it ran and was refunded in full", nullifier.0);
         findings.require(!is_robbed(index, story), Promise::RightCharge, evidence);
@@ -54,6 +57,16 @@ pub(super) fn check(index: &Index<'_>, findings: &mut Findings) {
             _ => {}
         }
     }
+}
+
+/// With no other work on the machine, stalls are the cluster's own doing, or the run has proved little.
+fn check_stalls(index: &Index<'_>, findings: &mut Findings) {
+    let second = micros(Duration::from_secs(1)) as usize;
+    let moments = || index.calms.iter().flat_map(|calm| (calm.from..calm.to).step_by(second));
+    let calm = moments().count();
+    let excused = moments().filter(|&at| !index.is_steady(Span { from: at, to: at })).count();
+    let evidence = || format!("stalls excuse {excused} of {calm} calm seconds, despite --alone");
+    findings.require(2 * excused <= calm, Promise::NoTrouble, evidence);
 }
 
 /// Whether a call ran for nothing, though its gateway lived and could reach its shard (S5).

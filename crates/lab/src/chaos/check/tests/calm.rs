@@ -38,6 +38,14 @@ fn only_a_machine_with_other_work_is_overloaded() {
 }
 
 #[test]
+fn stalls_may_excuse_only_half_of_a_calm_on_a_machine_with_no_other_work() {
+    let stall = |second| Event::Stall(at(second));
+    assert_eq!(with([calm(), Event::Alone, stall(1)]), []);
+    assert_eq!(with([calm(), Event::Alone, stall(1), stall(12), stall(23)]), [NoTrouble]);
+    assert_eq!(with([calm(), stall(1), stall(12), stall(23)]), []);
+}
+
+#[test]
 fn a_sealed_call_is_lost_only_as_its_gateway_dies() {
     let lost = || sealed(8, Ask::Pay(0), Ending::Lost);
     assert_eq!(with([calm(), dead(7, "b"), lost()]), []);
