@@ -35,7 +35,27 @@ New weathers had thinned the storms with outdated disks and single cuts, from ab
 The tests take 1,000 seeds in place of 800, and `planted` 40,000 in place of 32,000. [Orphans are timed strictly again](bug-leases-after-pauses-and-repeats.md).
 
 One seed of 80,000 filed a ticket twice on one disk. Its shard had been reopened from an outdated disk, and refunded a ticket whose first refund only a given-up disk held, under another epoch. That is the loss which `reopen` names,
-and real disks keep epochs apart. So the simulated disk now allows it after a reopening, and only across epochs.
+and real disks keep epochs apart. So the simulated disk allows it, across epochs.
+
+That excuse first covered every ticket of every shard. It now covers only a ticket of a reopened shard that neither ended before the window nor lay on a surviving disk, and its second settlement must be a full refund.
+All other tickets are looked up and spent again after the reopening. Likewise a mere request for a waiver made a covered seat's damage count for the rest of the run, which spared the shard further faults.
+Now only a given waiver does, until the cover ends. Neither change brought a violation in 20,000 seeds.
+
+## Tests that had been loosened
+
+A model that had written none of these changes read them.
+
+| Check | What it let through | Now |
+|---|---|---|
+| The privacy scan | A root in any node's file `milestone`, also behind the signed part | Only the signed part, on a store node. A root is planted behind it |
+| One claim for a call and a payout | It derived the number of calls from the audit, and so never checked the audit's count | It counts the calls itself |
+| Reports of units | No job was repeated any more | Those that get 200 are the same again |
+| A slow free call | It counted two wallets' calls together, and only at the backend | Three wallets are counted apart, one of them also at its hops |
+| Chaos | Stalls could excuse a whole run | With `--alone` at most half of its calm. Without it any cap would fail on a busy machine, so the test demands judged requests only if nothing stalled |
+| `tests/reconcile` | Four charges as unrun for each call that met a fault | One for each fault that it met |
+| The recorder's rule 16 | Any `stale_root` whose gateway did not then give its held heads | A later head of that gateway judges it |
+
+The recorder's rule 65 gave a false alarm with `--more prices`, whose rate for cache writes has the gateway [read on](../docs/pricing.md#when-the-caller-leaves). There it now demands just that.
 
 ## A healthy store node that was found down
 

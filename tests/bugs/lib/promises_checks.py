@@ -240,14 +240,26 @@ class Check:
                 verdict == (200 if age < 64 else "stale_root"),
                 f"age {age} got {verdict} at {gateway}",
             )
-        for it in honest:
-            for height, _, _, epoch, _ in it.get("held", []):
-                spend = spend_of(it["spend"])
-                require(
-                    "16 no fresh root is called stale",
-                    height - spend.height >= 64 or epoch - spend.epoch >= 2,
-                    f"{spend[:3]} was stale at {it['gateway']}, at height {height} of epoch {epoch}",
-                )
+        seen_at = grouped(r["seen"], lambda seen: seen["node"])
+        for it in (it for it in honest if it["code"] == "stale_root"):
+            # If it did not say which heads it held, it shows at least those once it has had time to recover.
+            due = 3 + max([it["ended"], *(fault["over"] for fault in self.during(it["sent"], it["ended"]))])
+            held = [("", height, epoch) for height, _, _, epoch, _ in it.get("held", [])]
+            shown = (
+                (", by a later head", seen["height"], seen["epoch"])
+                for seen in seen_at[it["gateway"]]
+                if seen["sent"] > due
+            )
+            how, height, epoch = next(itertools.chain(held, shown), (None, 0, 0))
+            if how is None:
+                self.count["(stale roots that no head judged)"] += 1
+                continue
+            spend = spend_of(it["spend"])
+            require(
+                f"16 no fresh root is called stale{how}",
+                height - spend.height >= 64 or epoch - spend.epoch >= 2,
+                f"{spend[:3]} was stale at {it['gateway']}, at height {height} of epoch {epoch}",
+            )
 
     def majorities(self):
         """Between a request's first leaving and its run, its gateway must have been able to ask, and hear from, a majority."""
@@ -647,11 +659,7 @@ class Check:
                 and runs[0]["ended"]
                 and not self.during(it["sent"], it["ended"] + 2)
             ):
-                self.require(
-                    "65 hanging up stops the call",
-                    runs[0]["ended"] - it["ended"] < 0.5 + r["options"].get("distance", 0) / 300,
-                    lambda: f"{runs[0]} left at {it['ended']:.2f}",
-                )
+                self.hang_up(it, runs[0])
             if (
                 it["code"] == "answer_lost"
                 and "was charged" in (it["note"] or "")
@@ -701,6 +709,16 @@ class Check:
                     <= (seen["at"] - first["at"] + 3) / length + 2 + 2 * len(r["switches"]),
                     seen,
                 )
+
+    def hang_up(self, call, run):
+        """The rate for cache writes of `--more prices` leaves over a fifth of every price in doubt until the end."""
+        options, detail = self.r["options"], f"{run} left at {call['ended']:.2f}"
+        if "prices" not in options["more"]:
+            limit = 0.5 + options.get("distance", 0) / 300
+            self.require("65 hanging up stops the call", run["ended"] - call["ended"] < limit, detail)
+        elif not self.during(call["sent"], run["ended"]):
+            whole = run["tokens"] // 2 if run["fail"] == "break" else run["tokens"]
+            self.require("65 a call whose price is in doubt is read on", run["sent"] == whole, detail)
 
     def stored(self):
         r = self.r
@@ -790,6 +808,7 @@ def plants(r):
         whole=False,
         headers={},
     )
+    stale = later | dict(status=400, code="stale_root")
     first = min(it["sent"] for it in r["spends"] if it["tag"] == served["tag"])
     fault = dict(
         kind="planted",
@@ -844,7 +863,12 @@ def plants(r):
             more("spends", later | dict(status=404, code="not_spent")),
         ),
         ("16 the last 64 roots", more("roots", (63, "planted", "stale_root"))),
-        ("16 no fresh root is called stale", edit("spends", served, held=[(0, b"", 0, 0, 0)])),
+        ("16 no fresh root is called stale", more("spends", stale | dict(held=[(0, b"", 0, 0, 0)]))),
+        (
+            "16 no fresh root is called stale, by a later head",
+            more("spends", stale | dict(gateway="planted"))
+            | more("seen", seen | dict(node="planted", sent=2e9, height=0, epoch=0)),
+        ),
         (
             "18 a root is everywhere in 3 s",
             more("seen", seen | dict(node="relay-9", sent=deposit["answered"] + 3.1, size=0)),
