@@ -14,3 +14,11 @@ That stays open in any case, since a node that is only slow drops its work when 
 **Tests.** `a_client_dials_anew_beside_a_link_that_has_fallen_silent` and `a_silent_connection_is_replaced_long_before_its_calls_are_given_up`.
 
 **Cost.** A handshake, and one spare connection, whenever a peer stalls for that long.
+
+## It came back
+
+A tester of the core, a model, saw roots take 3.2 to 3.5 s in a record of this fault, and a new wallet was told `insufficient funds`. The script allows 5 s for a busy machine, so it still held.
+The fix for [far gateways](bug-far-gateway-never-sees-roots.md) had raised the wait for heads from 1.5 s to 4 s, and a call that is under way stays on its dead link.
+
+Now the first question stays open, and after 1.5 s the nodes are asked again: for 100 ms, which marks a silent link as doubted, and then on a new one. Going back to the short wait would have made far gateways drop answers that were on their way.
+`a_watcher_whose_links_fall_silent_hears_of_a_root_in_time` took 4 s in ten tries of ten without it. It costs two more small messages for each watch at round trips over 0.75 s, and nothing otherwise.

@@ -18,6 +18,8 @@ pub const MEMBERSHIP_ATTEMPT: Duration = Duration::from_secs(30);
 pub const WATCH_HOLD: Duration = Duration::from_millis(750);
 /// For a watch at one node, unless the ledger has been found to be too far away for it.
 pub const WATCH_ATTEMPT: Duration = Duration::from_millis(1500);
+/// For a call that only finds out whether a link has fallen silent.
+pub const PROBE: Duration = Duration::from_millis(100);
 
 /// How often a gateway or a store node asks who the ledger's members are.
 pub const MEMBERS_POLL: Duration = Duration::from_millis(500);

@@ -12,7 +12,7 @@ use quietmeter_protocol::{
 use quietmeter_shardmap::ShardMap;
 use tokio::sync::watch;
 
-use crate::limits::{ATTEMPT, LAST_RETRY};
+use crate::limits::{ATTEMPT, LAST_RETRY, PROBE, WATCH_ATTEMPT};
 use crate::message::{Request, Success};
 use crate::{Error, LedgerClient, notices};
 
@@ -193,6 +193,24 @@ impl LedgerClient {
         receiver
     }
 
+    /// Neither a node that freezes nor links that fall silent may hide a root (promise 3). Silent nodes may
+    /// only be far away, so the first question stays open while they are asked again.
+    async fn watch_at_all(&self, request: &Request) -> Result<Success, Error> {
+        let ask = || self.call_any(request, ATTEMPT, Duration::ZERO);
+        let ask_anew = async {
+            tokio::time::sleep(WATCH_ATTEMPT).await;
+            // A silent link is replaced only once a call has timed out on it.
+            match self.clone().with_patience(PROBE).call_any(request, PROBE, Duration::ZERO).await {
+                Err(Error::Unavailable(_)) => ask().await,
+                answer => answer,
+            }
+        };
+        tokio::select! {
+            answer = ask() => answer,
+            answer = ask_anew => answer,
+        }
+    }
+
     /// A node sends only what is newer than `known`, so one that lags cannot move a copy back.
     pub(crate) async fn next<T>(
         &self,
@@ -203,10 +221,7 @@ impl LedgerClient {
         let mut warned = false;
         loop {
             let answer = match ask(known) {
-                // Every node is watched at once, so one that freezes hides no root (promise 3).
-                heads @ Request::WatchHeads(Some(_)) => {
-                    self.call_any(&heads, ATTEMPT, Duration::ZERO).await
-                }
+                heads @ Request::WatchHeads(Some(_)) => self.watch_at_all(&heads).await,
                 request if known.is_some() => self.watch_at_one(&request).await,
                 request => self.call(&request).await,
             };

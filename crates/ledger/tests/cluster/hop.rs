@@ -1,5 +1,7 @@
-//! A TCP hop that can be made long or narrow.
+//! A TCP hop that can be made long, narrow or silent.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,7 +14,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// Shared by the hops that it applies to, in both directions.
 #[derive(Clone, Default)]
-pub struct Line(Arc<Mutex<Quality>>);
+pub struct Line {
+    quality: Arc<Mutex<Quality>>,
+    /// A connection carries bytes only until this changes.
+    silences: Arc<AtomicUsize>,
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Quality {
@@ -23,11 +29,16 @@ pub struct Quality {
 
 impl Line {
     pub fn set(&self, quality: Quality) {
-        *self.0.lock().unwrap() = quality;
+        *self.quality.lock().unwrap() = quality;
     }
 
     pub fn set_round_trip(&self, millis: u64) {
         self.set(Quality { round_trip: Duration::from_millis(millis), ..Default::default() });
+    }
+
+    /// As a firewall does that forgets the open connections, and lets new ones through.
+    pub fn forget_connections(&self) {
+        self.silences.fetch_add(1, Relaxed);
     }
 
     /// `peer` as it is reached over this line.
@@ -49,10 +60,14 @@ impl Line {
 
     fn carry(&self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
         let ((sent, mut arriving), line) = (mpsc::unbounded_channel(), self.clone());
+        let silences = line.silences.load(Relaxed);
         tokio::spawn(async move {
             let mut buffer = [0; 4096];
             while let Ok(length @ 1..) = from.read(&mut buffer).await {
-                let Quality { round_trip, byte } = *line.0.lock().unwrap();
+                if line.silences.load(Relaxed) != silences {
+                    continue;
+                }
+                let Quality { round_trip, byte } = *line.quality.lock().unwrap();
                 if !byte.is_zero() {
                     sleep(byte * length as u32).await;
                 }

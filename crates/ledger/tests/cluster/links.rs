@@ -10,7 +10,7 @@ use quietmeter_ledger_client::{LedgerClient, Phase};
 use quietmeter_shardmap::{MarkReport, NodeId};
 use quietmeter_testkit::{PATIENCE, eventually, free_address};
 use quietmeter_transport::{Client, Role, answer_calls};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::harness::{Cluster, DAY_MS};
 use crate::hop::{Line, Quality};
@@ -111,6 +111,25 @@ async fn a_watcher_that_is_far_away_hears_of_roots_and_maps() {
         timeout(PATIENCE, window.wait_for(|it| it.newest().size == size)).await.unwrap().unwrap();
         timeout(PATIENCE, map.wait_for(|it| it.version() >= version)).await.unwrap().unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_watcher_whose_links_fall_silent_hears_of_a_root_in_time() {
+    let (cluster, line) = (Cluster::founded(1).await, Line::default());
+    let credentials = cluster.authority.credentials("gateway", Role::Gateway).unwrap();
+    let gateway = LedgerClient::new(credentials, vec![line.to(&cluster.peers[0]).await]);
+    // A busy machine can make any one try late. To wait for the first call's end makes all of them so.
+    for size in 1..=10 {
+        let known = gateway.next_head(None).await;
+        cluster.fund(size - 1..size).await;
+        line.forget_connections();
+        let began = Instant::now();
+        timeout(PATIENCE, gateway.next_head(Some(&known))).await.unwrap();
+        if began.elapsed() < Duration::from_secs(3) {
+            return;
+        }
+    }
+    panic!("every root took over 3 s");
 }
 
 #[tokio::test]
