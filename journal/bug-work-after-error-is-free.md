@@ -36,5 +36,6 @@ That caused `written-prompts-are-free`, found by the next tester: a job whose 99
 The new case of that test was seen to fail before. A job whose only result stands under one of those names, and which then fails, is free.
 
 That in turn caused `failed-job-pays-for-its-prompt`, found by a tester of clients and connectors, a model. One hash covered all that an event showed of the request, so a seed that the backend filled in made the whole prompt work, and a failed job cost $0.50.
-`meter/src/echo.rs` now remembers up to 64 such values one by one. The first request is no work, and a value that is added later counts once. Discounting each new name too was dropped: a list that grows by one result in each event would be free.
-The test is `a_request_that_the_backend_fills_in_is_still_no_work`, which fails without the fix. It costs a job that shows its request at most 1.5 KiB.
+`meter/src/echo.rs` now remembers up to 128 such values one by one. The first request is no work, and a value that is added later counts once. Discounting each new name too was dropped: a list that grows by one result in each event would be free.
+The test is `a_request_that_the_backend_fills_in_is_still_no_work`, which fails without the fix. It costs a job that shows its request at most 3 KiB.
+The next tester found `failed-job-pays-for-its-list`: a list of 60 texts used up an event's places, so a default beside it made the rest work. A list's items past the tenth now count as one value.

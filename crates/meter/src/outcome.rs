@@ -122,7 +122,7 @@ impl Outcome {
         event.latest = (!is_figure && !is_type, !is_figure && (is_more || first == b"message"));
         event.is_echo = event.latest.1 && is_of_the_request(steps());
         if event.is_echo {
-            event.echo.begin(text);
+            event.echo.begin(steps(), text);
         }
         event.count(text.len());
         event.is_bad |= first == last && is_bad_state(last, text);

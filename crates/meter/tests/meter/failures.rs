@@ -75,6 +75,8 @@ fn a_request_that_the_backend_fills_in_is_still_no_work() {
         (json!({"prompt": long}), json!({"prompt": long, "negative_prompt": "blurry and dark"})),
         (json!({"input": {"prompt": long}}), json!({"request": {"mode": "quick", "text": long}})),
         (json!({"input": {"texts": many}}), json!({"input": {"texts": many, "seed": 7}})),
+        (json!({"input": {"texts": many}}), json!({"input": {"texts": many, "voice": "alto"}})),
+        (json!({"input": {"texts": many}}), json!({"input": {"mode": "quick", "texts": many}})),
     ] {
         let reply = data(&queued) + &data(started).repeat(99) + &failed;
         assert_eq!(units(r#"{"n":5}"#, EVENTS, &reply), 0, "{queued}");
