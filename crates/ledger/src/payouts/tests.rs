@@ -383,6 +383,15 @@ fn a_void_from_before_a_restore_comes_back_to_a_late_wallet() {
 
 #[test]
 #[should_panic(expected = "its refund has expired")]
+fn a_lapse_from_before_the_upgrade_comes_back_to_a_late_wallet() {
+    let (mut rig, lapsed) = (Rig::open(), stub(0, 1, "1", "a"));
+    rig.2.generation = 1;
+    rig.0.record_tellings_from(rig.2.generation);
+    assert_eq!(rig.tell(lapsed, Some(400)), Some(400), "its refund has expired");
+}
+
+#[test]
+#[should_panic(expected = "its refund has expired")]
 fn a_void_whose_answer_was_lost_comes_back_to_a_late_wallet() {
     let (mut rig, voided) = (Rig::recording(), stub(0, 1, "1", "a"));
     rig.void(Voider::Billing, voided).unwrap();
