@@ -120,6 +120,9 @@ pub struct PayoutClaim {
     pub epoch: Epoch,
     #[serde(default)]
     pub counterfoil: Option<Counterfoil>,
+    /// The ledger did not answer. It may have closed the payout, and taken the question for a telling (W9).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unsure: bool,
 }
 
 /// The answer to a look-up that has found a refund ticket.

@@ -199,7 +199,9 @@ impl Refunds {
         {
             if_open = IfOpen::Void;
         }
-        let Ending { fate, paid_to, renewed_in } = match self.fates.of(unpaid, if_open).await {
+        let answer = self.fates.of(unpaid, if_open).await;
+        let is_unsure = answer.is_err();
+        let Ending { fate, paid_to, renewed_in } = match answer {
             Ok(ending) => ending,
             Err(_) => match as_copied() {
                 Some(Fate::Lapsed) if !has_ended || !agree_on(Naming::Own).await? => {
@@ -214,7 +216,8 @@ impl Refunds {
         let refund = match fate {
             Fate::Open => {
                 let counterfoil = Some(key.counterfoil(payout));
-                return Err(Refusal::paid_out(PayoutClaim { salt, state, epoch, counterfoil }));
+                let claim = PayoutClaim { salt, state, epoch, counterfoil, is_unsure };
+                return Err(Refusal::paid_out(claim));
             }
             Fate::Redeemed => Refund { amount: Money::ZERO, ..payout },
             Fate::Lapsed => Refund { epoch: renewed_in.unwrap_or(epoch), ..payout },

@@ -7,8 +7,8 @@ use quietmeter_protocol::{Epoch, RefundTicket};
 use super::payout_accidents::{
     backup_of, figures, kill_the_ledger, until_gateways_have_copied_one, with_a_lifetime_of,
 };
-use super::payouts::{CENT, fails, operator, redeem, withdraw};
-use super::stand_in::{StandIn, spend_in};
+use super::payouts::{CENT, fails, operator, paying, redeem, withdraw};
+use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 const LIFETIME: Epoch = 10;
@@ -35,7 +35,7 @@ async fn comes_back_after(close: impl AsyncFnOnce(&Testbed, &str) -> Result<Stri
     until_epoch(&testbed, made + 6).await?;
     close(&testbed, &voucher).await?;
     until_epoch(&testbed, made + LIFETIME + 1).await?;
-    eventually("a renewal", async || Ok(cli.run(&["renew"]).await.ok())).await?;
+    until_renewed(&cli).await?;
     assert!(figures(&cli, &[]).await?[0] > 99 * CENT, "the payout is lost");
     eventually("a paid call", async || Ok(cli.call("with the payout").await.ok())).await?;
     let [balance, withdrawn] =
@@ -57,6 +57,78 @@ async fn a_voided_payout_comes_back_after_its_lifetime() -> Result<()> {
 #[tokio::test]
 async fn a_payout_that_lapsed_at_a_switch_comes_back_after_its_lifetime() -> Result<()> {
     comes_back_after(async |testbed, _| operator(testbed, &["rotate", "--now"]).await).await
+}
+
+async fn start_the_ledger(testbed: &mut Testbed) -> Result<()> {
+    for node in testbed.operator.cluster.topology.clone().with_role(NodeRole::Ledger) {
+        testbed.process(&node.name.to_string()).start()?;
+    }
+    testbed.until_healthy().await.map(drop)
+}
+
+fn is_a_look_up(request: &http::Request<Bytes>) -> bool {
+    request.uri().path().starts_with(REFUNDS_PATH)
+}
+
+/// A wallet behind a stand-in that has withdrawn all of its $1, and the voucher.
+async fn emptied() -> Result<(Testbed, StandIn, Cli, String)> {
+    let testbed = paying().await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let cli = Cli(testbed.scratch("w"));
+    let voucher = pay_out(&cli, "1", "r-1").await?;
+    Ok((testbed, stand_in, cli, voucher))
+}
+
+async fn until_renewed(cli: &Cli) -> Result<()> {
+    eventually("a renewal", async || Ok(cli.run(&["renew"]).await.ok())).await.map(drop)
+}
+
+/// Its refund now expires a lifetime after the payout, so an owner who has renewed must not be without it.
+#[tokio::test]
+async fn a_renewal_fetches_a_void_whose_answer_was_lost() -> Result<()> {
+    for is_killed in [false, true] {
+        let (testbed, stand_in, cli, voucher) = emptied().await?;
+        operator(&testbed, &["payouts", "void", &voucher]).await?;
+        let (asked, mut has_asked) = tokio::sync::watch::channel(false);
+        stand_in.rule(move |request| match is_a_look_up(request) {
+            true if !is_killed => Act::LoseReply,
+            true => {
+                asked.send_replace(true);
+                Act::Freeze
+            }
+            false => Act::Pass,
+        });
+        let mut repeat = cli.command(&["withdraw", "1", "--payee", "r-1"]);
+        let mut repeat = repeat.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        if is_killed {
+            has_asked.wait_for(|it| *it).await?;
+            repeat.kill().await?;
+        }
+        repeat.wait().await?;
+        stand_in.rule(|_| Act::Pass);
+        until_renewed(&cli).await?;
+        assert_eq!(figures(&cli, &[]).await?, [DOLLAR, 0]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered() -> Result<()> {
+    let (mut testbed, stand_in, cli, voucher) = emptied().await?;
+    kill_the_ledger(&mut testbed);
+    until_renewed(&cli).await?;
+    assert_eq!(withdraw(&cli, "1", "r-1").await?, voucher);
+    fails(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
+    start_the_ledger(&mut testbed).await?;
+    until_renewed(&cli).await?;
+    // A look-up that is slow to arrive could be taken for the next command's.
+    let quiet = async || {
+        stand_in.take();
+        cli.run(&["renew"]).await?;
+        Ok((!stand_in.take().iter().any(|it| is_a_look_up(&it.request))).then_some(()))
+    };
+    eventually("a renewal that does not name the customer", quiet).await
 }
 
 async fn ticket_at(url: &str) -> Result<RefundTicket> {
@@ -96,10 +168,7 @@ async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the
     ticket_at(&payouts[1].1).await?;
     kill_the_ledger(&mut testbed);
     ticket_at(&payouts[2].1).await?;
-    for node in testbed.operator.cluster.topology.clone().with_role(NodeRole::Ledger) {
-        testbed.process(&node.name.to_string()).start()?;
-    }
-    testbed.until_healthy().await?;
+    start_the_ledger(&mut testbed).await?;
     until_epoch(&testbed, made + LIFETIME).await?;
     let mut are_renewed = Vec::new();
     for (by_counterfoil, _, epoch) in &payouts {

@@ -697,6 +697,7 @@ impl World {
     fn look(&mut self, lane: LaneId, scene: &Scene, lose: bool) {
         let Some((ticket, generation, search)) = self.lanes.look_up(lane, scene) else { return };
         self.looks += 1;
+        self.lanes.set_unanswered(ticket, true);
         if self.lies_about(ticket) {
             return;
         }

@@ -295,6 +295,9 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
     if state.lanes.is_behind() {
         sleep(limits::CATCH_UP_PACE.mul_f64(2.0 * rand::random::<f64>())).await;
     }
+    if state.lanes.is_paid_out(ticket) {
+        wallet.home.state.note(move |lanes| lanes.set_unanswered(ticket, true)).await?;
+    }
     let epochs = epochs_of(wallet, search, &scene);
     let nullifier = wallet.home.identity.secret.nullifier(ticket);
     let generation = scene.name_of(generation);

@@ -62,7 +62,7 @@ pub(crate) async fn absorb(
         empty_claim(
             &wallet.home.identity.secret,
             spent,
-            &PayoutClaim { salt, state, epoch, counterfoil: None },
+            &PayoutClaim { salt, state, epoch, counterfoil: None, is_unsure: false },
         )
     };
     let emptied = (amount == Money::ZERO).then(claim).flatten();
@@ -122,11 +122,15 @@ pub(crate) async fn paid_out(
     let shown = claim.and_then(|claim| empty_claim(&wallet.home.identity.secret, spent, claim));
     let counterfoil =
         claim.and_then(|it| it.counterfoil).or(reply.as_ref().and_then(|it| it.counterfoil));
-    let own = wallet.clone();
+    let (own, is_unsure) = (wallet.clone(), claim.is_some_and(|it| it.is_unsure));
     let note = move |state: &mut State| {
         reply.iter().for_each(|reply| state.lanes.keep_voucher(spent, &reply.voucher));
         let settled = state.lanes.paid_out(spent, shown, (state.deposits.epoch(), now()));
         counterfoil.into_iter().for_each(|it| state.lanes.keep_counterfoil(spent, it));
+        // A gateway gives a voucher without asking what has become of it.
+        if reply.is_none() {
+            state.lanes.set_unanswered(spent, is_unsure);
+        }
         if settled.is_none() {
             own.home.mention(UNPROVED.into());
             state.reconcile();

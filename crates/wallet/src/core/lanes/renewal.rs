@@ -50,6 +50,7 @@ impl Lanes {
             _ => None,
         });
         let job = job.or_else(|| self.reclaim_now(since, scene));
+        let job = job.or_else(|| self.ask_again(since, scene));
         let job = job.or_else(|| self.fetch_counterfoil(since, scene));
         let may_come_free = due.iter().any(|lane| !self.awaits_a_newer_state(lane, scene));
         let waiting = || crossing.or(may_come_free.then_some(Plan::Wait));

@@ -28,6 +28,7 @@ impl World {
         let shown = (self.gateways != Gateways::Old).then_some(claim);
         let settled = self.lanes.paid_out(ticket, shown, (self.epoch, self.now));
         self.give_counterfoil(ticket);
+        self.lanes.set_unanswered(ticket, false);
         settled
     }
 

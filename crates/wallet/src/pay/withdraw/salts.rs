@@ -67,7 +67,11 @@ mod tests {
         let (own, ticket, digest) = (secret(1), TicketId::first(1, 2), Element::from(3));
         let claim = |by: &WalletSecret, salt, epoch, state| {
             let state = by.seal(ticket, salt, &state);
-            empty_claim(by, ticket, &PayoutClaim { salt, state, epoch, counterfoil: None })
+            empty_claim(
+                by,
+                ticket,
+                &PayoutClaim { salt, state, epoch, counterfoil: None, is_unsure: false },
+            )
         };
         let (salt, zero) =
             (Salt::from_le_bytes(bytes(&own, ticket, (7, 5), digest)), State::default());

@@ -40,6 +40,9 @@ pub(in crate::core::lanes) struct PayoutNotes {
     paid_to: Option<PaidTo>,
     /// The epoch in which a gateway last answered about it.
     asked_in: Epoch,
+    /// The ledger's answer to the last question about it has not come.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_unanswered: bool,
     pub(super) counterfoil: Option<Counterfoil>,
     pub(super) renewed_in: Option<Epoch>,
 }
@@ -85,12 +88,13 @@ impl Lanes {
         let (amount, by_a_copy) = (lane.funds(), is_news && !is_own);
         let (claim, is_anothers) =
             (lane.payout.claim.or(shown), lane.payout.is_anothers || by_a_copy);
-        let counterfoil = lane.payout.counterfoil;
+        let PayoutNotes { counterfoil, is_unanswered, .. } = lane.payout;
         lane.payout = PayoutNotes {
             claim,
             is_anothers,
             counterfoil,
             asked_in: epoch,
+            is_unanswered,
             ..PayoutNotes::default()
         };
         let fell_behind = by_a_copy && !lane.unchecked;
@@ -109,6 +113,18 @@ impl Lanes {
         self.tidy_up();
         let payout = is_news.then(|| PayoutNews::Made(self.payee_of(ticket), amount));
         Some(Settled { payout, fell_behind, ..Settled::default() })
+    }
+
+    pub fn is_paid_out(&self, ticket: TicketId) -> bool {
+        self.holding(ticket).is_some_and(|lane| lane.paid_out)
+    }
+
+    /// Save `true` before a look-up of a payout leaves. If the payout was closed unpaid, that question
+    /// decides when its refund expires, whether or not the answer arrives (W9).
+    pub fn set_unanswered(&mut self, ticket: TicketId, is_unanswered: bool) {
+        if let Some(lane) = self.at(ticket).filter(|lane| lane.paid_out) {
+            lane.payout.is_unanswered = is_unanswered;
+        }
     }
 
     /// For a backup, and at any sign of another copy. That one may have given the payouts more references.
@@ -150,7 +166,7 @@ impl Lanes {
             return was_believed.then(|| PayoutNews::Lapsed(payee, lane.funds()));
         }
         (lane.unchecked, lane.look) = (false, Some(Look::at(scene.now)));
-        lane.payout.asked_in = scene.epoch;
+        (lane.payout.asked_in, lane.payout.is_unanswered) = (scene.epoch, false);
         // In an ended generation it would otherwise hold up the crossing for good.
         if !lane.is_current(scene) || !lane.can_be_asked_about_in(scene.epoch, scene) {
             let amount = self.lanes.remove(&lane_of(ticket)).map_or(0, |it| it.funds());
@@ -233,10 +249,26 @@ impl Lanes {
         self.lanes.values().find(is_due).map(|lane| Job::Look { lane: lane.id() })
     }
 
-    /// The payouts that a look-up would close, in nano-dollars. If one is left after that, the gateway
-    /// could not reach the ledger, or one of the two would not void it.
+    /// Repeats an unanswered question, once from `since` on. Only the owner's renewal does, or a provider
+    /// that never answered could have the customer named beside each call.
+    pub(in crate::core::lanes) fn ask_again(&self, since: Millis, scene: &Scene) -> Option<Job> {
+        let is_due =
+            |lane: &&Lane| self.may_be_told(lane, scene) && !lane.was_asked_about(since, scene);
+        self.lanes.values().find(is_due).map(|lane| Job::Look { lane: lane.id() })
+    }
+
+    /// The payouts that a look-up would close, or may have closed, in nano-dollars. If one is left after
+    /// another, the gateway could not reach the ledger, or one of the two would not void it.
     pub fn unreclaimed(&self, scene: &Scene) -> u64 {
-        self.lanes.values().filter(|lane| self.is_voidable(lane, scene)).map(Lane::funds).sum()
+        let is_due = |lane: &&Lane| self.is_voidable(lane, scene) || self.may_be_told(lane, scene);
+        self.lanes.values().filter(is_due).map(Lane::funds).sum()
+    }
+
+    /// A crossing asks about those of ended generations.
+    fn may_be_told(&self, lane: &Lane, scene: &Scene) -> bool {
+        lane.payout.is_unanswered
+            && self.status(lane, scene) == Status::PaidOut
+            && lane.is_current(scene)
     }
 
     fn is_voidable(&self, lane: &Lane, scene: &Scene) -> bool {
