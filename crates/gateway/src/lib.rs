@@ -144,7 +144,8 @@ pub async fn run(
     let (id, stats) = (deployment.id(), Arc::new(stats::Stats::new()));
     let (threads, connections) = (config.threads.max(1), front::connection_limit());
     stats.takings.stock(&config.prices.borrow());
-    let payouts = ledger.clone().with_patience(limits::PAYOUT_PATIENCE);
+    let (payouts, measuring) =
+        ledger.clone().with_patience(limits::PAYOUT_PATIENCE).allowing_for_distance();
     let gateway = Arc::new(Gateway {
         verifiers: call::Verifiers::start(threads, &loader.eras, &stats)?,
         refunds: call::Refunds::new(
@@ -183,7 +184,8 @@ pub async fn run(
             gateway.stats.follow(gateway.public.shown.clone()),
             gateway.stats.follow_prices(gateway.prices.clone()),
         ),
-        future::join4(
+        future::join5(
+            measuring,
             gateway.keys.follow(&key_source, &gateway.deployment),
             generations::announce(generations, &ledger),
             loader.follow(),

@@ -234,7 +234,9 @@ pub const SECOND_QUEUE_SHARE: usize = 4;
 
 /// A payout's request, in which a payee's every byte may be escaped.
 pub const PAYOUT_BODY_BYTES: usize = 1024;
-/// For a question to the ledger about payouts.
+/// For a question about payouts to a ledger that is near.
 pub const PAYOUT_PATIENCE: Duration = Duration::from_secs(2);
+/// For all the questions of one look-up, at any distance. Its wallet waits 10 s, for the store too.
+pub const FATE_TIME: Duration = Duration::from_secs(6);
 /// A model's money and tokens are shown for so many calls together.
 pub const CALLS_PER_TAKING: u32 = 20;

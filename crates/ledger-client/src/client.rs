@@ -13,6 +13,7 @@ use quietmeter_seal::{KeyRing, RingRequest};
 use quietmeter_shardmap::{Command, Topology, Version};
 use quietmeter_transport::{Backoff, Credentials, Endpoint, Role};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::limits::{
@@ -74,6 +75,8 @@ pub struct LedgerClient {
     /// Whether the last watch needed more than [`WATCH_ATTEMPT`].
     is_far: Arc<AtomicBool>,
     patience: Duration,
+    /// Added to that, and to the wait for each node.
+    pub(crate) leeway: watch::Receiver<Duration>,
 }
 
 impl LedgerClient {
@@ -82,7 +85,8 @@ impl LedgerClient {
     pub fn new(credentials: Credentials, peers: Vec<Peer>) -> Self {
         let turn = Arc::new(rand::random_range(0..peers.len()).into());
         let members = Members::new(credentials, peers).into();
-        Self { members, turn, is_far: Arc::default(), patience: PATIENCE }
+        let leeway = watch::channel(Duration::ZERO).1;
+        Self { members, turn, is_far: Arc::default(), patience: PATIENCE, leeway }
     }
 
     /// Sets how long each call keeps trying before it returns [`Error::Unavailable`].
@@ -263,7 +267,9 @@ impl LedgerClient {
     ) -> Result<Success, Error> {
         let started = Instant::now();
         let mut backoff = Backoff::new(FIRST_RETRY, LAST_RETRY);
-        let (limit, mut silences) = (limit.min(self.patience), 0);
+        let leeway = *self.leeway.borrow();
+        let patience = self.patience.saturating_add(leeway);
+        let (limit, mut silences) = (limit.min(self.patience) + leeway, 0);
         loop {
             let nodes = self.members.connections();
             let mut causes = vec![None; nodes.len()];
@@ -272,7 +278,7 @@ impl LedgerClient {
                 let at = turn % nodes.len();
                 // Once most nodes have been silent, they may all be slow, and a repeat would be no quicker.
                 let are_slow = nodes.len() > 1 && silences > nodes.len() / 2;
-                let rest = self.patience.saturating_sub(started.elapsed());
+                let rest = patience.saturating_sub(started.elapsed());
                 let (limit, asked) =
                     (if are_slow { rest.clamp(limit, 4 * limit) } else { limit }, Instant::now());
                 match attempt(&nodes[at], request, limit).await {
@@ -283,7 +289,7 @@ impl LedgerClient {
                 // Calls that failed side by side move on by one node, not by one each.
                 self.turn.fetch_max(turn + 1, Ordering::Relaxed);
             }
-            if started.elapsed() >= self.patience {
+            if started.elapsed() >= patience {
                 let causes: Vec<String> = causes.into_iter().flatten().collect();
                 return Err(Error::Unavailable(causes.join("; ")));
             }

@@ -6,6 +6,7 @@
 mod calendar;
 mod client;
 mod deposit;
+mod distance;
 pub mod limits;
 mod marks;
 mod members;

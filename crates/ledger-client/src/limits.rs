@@ -14,6 +14,13 @@ pub const ATTEMPT: Duration = Duration::from_secs(4);
 /// A new ledger node copies every deposit before it becomes a member.
 pub const MEMBERSHIP_ATTEMPT: Duration = Duration::from_secs(30);
 
+/// How often a client that allows for the distance measures it.
+pub const DISTANCE_POLL: Duration = Duration::from_secs(1);
+/// An agreed answer takes round trips to a follower, on to the leader, to confirm that, and to compare.
+pub const TRIPS_PER_ANSWER: u32 = 4;
+/// The most that it adds to its patience for those. A wallet waits 10 s for a gateway.
+pub const MOST_LEEWAY: Duration = Duration::from_secs(6);
+
 /// How long a node holds a watch that has no news. Watches double as store nodes' heartbeats.
 pub const WATCH_HOLD: Duration = Duration::from_millis(750);
 /// For a watch at one node, unless the ledger has been found to be too far away for it.

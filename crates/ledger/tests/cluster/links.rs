@@ -133,6 +133,20 @@ async fn a_watcher_whose_links_fall_silent_hears_of_a_root_in_time() {
 }
 
 #[tokio::test]
+async fn a_client_that_allows_for_distance_is_answered_from_beyond_its_patience() {
+    let (cluster, line) = (Cluster::founded(1).await, Line::default());
+    let credentials = cluster.authority.credentials("gateway", Role::Gateway).unwrap();
+    let hasty = LedgerClient::new(credentials, vec![line.to(&cluster.peers[0]).await]);
+    hasty.payouts().await.unwrap();
+    line.set_round_trip(1400);
+    let hasty = hasty.with_patience(Duration::from_secs(1));
+    assert!(hasty.payouts().await.is_err());
+    let (gateway, measuring) = hasty.allowing_for_distance();
+    tokio::spawn(measuring);
+    eventually("an answer", async || gateway.payouts().await.ok()).await;
+}
+
+#[tokio::test]
 async fn an_empty_node_copies_the_deposits_over_a_narrow_link() {
     let mut cluster = Cluster::founded(3).await;
     cluster.fund(0..3000).await;

@@ -16,7 +16,9 @@ use quietmeter_ledger_client::{
 };
 use quietmeter_protocol::{Epoch, Generation, PaidTo};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::limits::FATE_TIME;
 
 /// The newest so many are kept, in about 20 MB.
 const KEPT: usize = 65_536;
@@ -83,18 +85,21 @@ impl Fates {
     }
 
     pub async fn of(&self, payout: Unpaid, if_open: IfOpen) -> Result<Ending, Error> {
+        let deadline = Instant::now() + FATE_TIME;
         // The plain question would tie a lapse to the payout's own epoch.
         if if_open == IfOpen::Renew
             && !self.ledger.is_older_than(PayoutQuestion::Renew(payout).format()).await
         {
-            return Ok(self.keep(self.ledger.renew(payout).await?).unwrap_or(Fate::Open.into()));
+            let closed = by(deadline, self.ledger.renew(payout)).await?;
+            return Ok(self.keep(closed).unwrap_or(Fate::Open.into()));
         }
-        let fate = self.ledger.fate(payout.generation, payout.id).await?;
+        let fate = by(deadline, self.ledger.fate(payout.generation, payout.id)).await?;
         if if_open == IfOpen::Leave && fate == Fate::Open {
             return Ok(fate.into());
         }
         // A ledger of 0.3.0 neither voids nor signs, and its first answer stands.
-        Ok(self.keep(self.ledger.close(payout).await.ok().flatten()).unwrap_or(fate.into()))
+        let closed = by(deadline, self.ledger.close(payout)).await;
+        Ok(self.keep(closed.ok().flatten()).unwrap_or(fate.into()))
     }
 
     fn keep(&self, closed: Option<Closure>) -> Option<Ending> {
@@ -157,4 +162,13 @@ impl Fates {
         }
         Ok(())
     }
+}
+
+/// The ledger goes on with a question that is given up, so a repeat finds its work done.
+async fn by<T>(
+    deadline: Instant,
+    answer: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    let too_slow = |_| Error::Unavailable("it is too slow".into());
+    timeout_at(deadline, answer).await.map_err(too_slow)?
 }
