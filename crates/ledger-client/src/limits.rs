@@ -40,6 +40,6 @@ pub const KEYS_RETURNED_WITHIN: Duration = Duration::from_secs(5);
 pub const FIRST_RETRY: Duration = Duration::from_millis(20);
 pub const LAST_RETRY: Duration = Duration::from_millis(400);
 
-/// At each switch, the newest so many redemptions are copied. They take 25 MB, and 45 MB in a gateway.
+/// At each switch, a gateway copies the newest so many redemptions. They take 45 MB.
 pub const COPIED_REDEMPTIONS: usize = 400_000;
 pub const BETWEEN_COPIES: Duration = Duration::from_secs(1);

@@ -285,7 +285,7 @@ impl LedgerClient {
     }
 
     /// Waits for as long as it takes, since a restored ledger refuses until payouts are resumed. Gateways
-    /// and store nodes only.
+    /// only.
     pub async fn copy_redemptions(&self) -> Redemptions {
         loop {
             match self.last_redeemed().await {
@@ -298,22 +298,29 @@ impl LedgerClient {
     async fn last_redeemed(&self) -> Result<Redemptions, Error> {
         let (mut ids, mut pages, mut before) = (Vec::new(), Vec::new(), u64::MAX);
         while before > 0 && ids.len() < COPIED_REDEMPTIONS {
-            match self.ask_payouts(PayoutQuestion::RedeemedBefore(before)).await? {
-                PayoutAnswer::Redeemed(more, page, rest) if rest < before => {
-                    ids.extend(more);
-                    pages.push(page);
-                    before = rest;
-                }
-                _ => return Err(Error::Mismatch),
-            }
+            let (more, page, rest) = self.redeemed_before(before).await?;
+            ids.extend(more);
+            pages.push(page);
+            before = rest;
         }
         Ok(Redemptions { ids, pages, is_whole: before == 0 })
     }
 
+    /// The page of redemptions that ends before `position`, and where it begins. Gateways and store nodes only.
+    pub async fn redeemed_before(
+        &self,
+        position: u64,
+    ) -> Result<(Vec<VoucherId>, SignedRecap, u64), Error> {
+        match self.ask_payouts(PayoutQuestion::RedeemedBefore(position)).await? {
+            PayoutAnswer::Redeemed(ids, page, rest) if rest < position => Ok((ids, page, rest)),
+            _ => Err(Error::Mismatch),
+        }
+    }
+
     /// Gives a restored ledger back as many of those pages as it needs. Gateways and store nodes only.
-    pub async fn recall(&self, pages: &[SignedRecap]) -> Result<(), Error> {
+    pub async fn recall(&self, pages: impl IntoIterator<Item = SignedRecap>) -> Result<(), Error> {
         for page in pages {
-            match self.ask_payouts(PayoutQuestion::Recall(page.clone())).await? {
+            match self.ask_payouts(PayoutQuestion::Recall(page)).await? {
                 PayoutAnswer::Recalled(true) => break,
                 PayoutAnswer::Recalled(false) => {}
                 _ => return Err(Error::Mismatch),

@@ -157,7 +157,7 @@ impl Fates {
         if !is_empty && self.ledger.payouts().await?.pause == Some(Pause::Restored) {
             let kept = Vec::from(self.kept.lock().oldest_first.clone());
             self.ledger.remind(&kept).await?;
-            self.ledger.recall(&recap).await?;
+            self.ledger.recall(recap).await?;
             sleep(BETWEEN_REMINDERS).await;
         }
         Ok(())
