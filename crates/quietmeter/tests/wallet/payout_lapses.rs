@@ -90,22 +90,26 @@ async fn a_renewal_fetches_a_void_whose_answer_was_lost() -> Result<()> {
     for is_killed in [false, true] {
         let (testbed, stand_in, cli, voucher) = emptied().await?;
         operator(&testbed, &["payouts", "void", &voucher]).await?;
-        let (asked, mut has_asked) = tokio::sync::watch::channel(false);
-        stand_in.rule(move |request| match is_a_look_up(request) {
-            true if !is_killed => Act::LoseReply,
-            true => {
-                asked.send_replace(true);
-                Act::Freeze
+        let (asked, has_asked) = tokio::sync::watch::channel(false);
+        stand_in.rule(move |request| {
+            if !is_a_look_up(request) {
+                return Act::Pass;
             }
-            false => Act::Pass,
+            asked.send_replace(true);
+            if is_killed { Act::Freeze } else { Act::LoseReply }
         });
-        let mut repeat = cli.command(&["withdraw", "1", "--payee", "r-1"]);
-        let mut repeat = repeat.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        if is_killed {
-            has_asked.wait_for(|it| *it).await?;
-            repeat.kill().await?;
-        }
-        repeat.wait().await?;
+        let repeat = async || {
+            let mut command = cli.command(&["withdraw", "1", "--payee", "r-1"]);
+            let mut process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+            let mut has_asked = has_asked.clone();
+            let asks = async { has_asked.wait_for(|it| *it && is_killed).await.map(drop) };
+            tokio::select! {
+                ended = process.wait() => drop(ended?),
+                _ = asks => process.kill().await?,
+            }
+            Ok((*has_asked.borrow()).then_some(()))
+        };
+        eventually("a look-up with no answer", repeat).await?;
         stand_in.rule(|_| Act::Pass);
         until_renewed(&cli).await?;
         assert_eq!(figures(&cli, &[]).await?, [DOLLAR, 0]);
