@@ -23,5 +23,16 @@ The rejoin's model has that step, and catches a node that takes it before it has
 
 **Cost.** Two and a half small messages a second between each pair of nodes. One restart of each node when the delay begins, and one when it ends. A leader on a slow link now often leaves by that restart before its followers depose it.
 
-**Still open.** `withdraw` is refused, since a gateway waits 2 s for the ledger.
-That wait is also on the path of calls whose wallet has a payout to look up, so raising it would slow those in every outage.
+## Payouts
+
+`withdraw` was still refused, since a gateway waited 2 s for the ledger, and an agreed answer takes up to four round trips. That wait is also on the path of calls whose wallet has a payout to look up, so simply raising it would slow those in every outage.
+
+**Fix.** Once a second a gateway times a question that nodes answer from memory, and adds four of its round trips to the nearest majority. If no majority answers it adds nothing.
+The same client asks for payouts' fates and copies the redemptions, which had the same fault.
+
+**A trap.** A look-up asks the ledger twice, and its wallet waits 10 s. With the longer wait alone, a wallet that used to hear `paid_out` would have heard nothing, and could not have caught up.
+So a look-up gives the ledger 6 s in all, which is what three silent nodes took before. The ledger finishes a void that the gateway has given up on, and the next look-up gets it.
+
+**Test.** `links::a_client_that_allows_for_distance_is_answered_from_beyond_its_patience`, and the script.
+
+**Cost.** One small message a second from each gateway to each ledger node. At such distances a look-up's second question mostly comes too late, so the gateway keeps no reminder of that fate (W7), and does not say whom the payout paid.

@@ -30,9 +30,30 @@ The script failed before. `a_reminder_of_a_renewed_void_closes_the_voucher_and_k
 
 **Cost.** An entry and a field in the ledger's format 3, and one write for each void or lapse. A note counts as a spend of nothing in the audit, and needs its shard. A wallet whose lapsed payout is a lifetime old waits for the ledger, where it used to take expired credit.
 
+**A lost answer.** We had written that a `renew` whose answer is lost fails, so that its owner knows to repeat it. A model that read the code again found two ways round that, for a payout in the first half of its lifetime.
+A repeated `withdraw` whose look-up is lost prints the saved voucher and succeeds. And a gateway that waits in vain for a slow ledger says `paid_out`, although the ledger goes on to record the telling.
+A later `renew` did not ask again and succeeded, and the money expired with the payout.
+
+The wallet now saves that it has asked before the look-up leaves, and a gateway adds `is_unsure` to a `paid_out` that the ledger has not confirmed. `renew` asks again, and fails until it has a sure answer.
+No ticket changes, so this cannot mint. Other commands do not ask early, since a provider that never answered could then have the customer named beside each call.
+The tests are `a_renewal_fetches_a_void_whose_answer_was_lost` and `a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered`.
+It costs one write before each look-up of a payout, and an optional field in a refusal and in the wallet's state. While the ledger is down, `renew` fails for a wallet with such a question open.
+
 **Still open.** The money is lost if the wallet stays away until the payout is a lifetime old, and the ledger cannot rule out an earlier ticket.
 
-- After a restore or the upgrade (`a_void_from_before_a_restore_comes_back_to_a_late_wallet`). The restored ledger is the same whether or not the lost one had told.
-- After an answer that was lost (`a_void_whose_answer_was_lost_comes_back_to_a_late_wallet`). The provider sees the same as if the wallet had spent that ticket, since spends cannot be linked. A `renew` whose answer is lost fails, so its owner knows to repeat it.
+- After a restore (`a_void_from_before_a_restore_comes_back_to_a_late_wallet`). The restored ledger is the same whether or not the lost one had told.
+- After the upgrade (`a_lapse_from_before_the_upgrade_comes_back_to_a_late_wallet`). A ledger of 0.3.0 tells of a lapse by a read, which leaves no trace.
+- After an answer that was lost, if no `renew` of the copy that asked succeeds in time (`a_void_whose_answer_was_lost_comes_back_to_a_late_wallet`).
+
+Each has a twin history, in which the wallet got the ticket and spent it. The provider cannot tell the two apart, since spends cannot be linked, so whatever it signs in one it signs in both.
+A second ticket is safe only if its spend is sure to find a spend of the first, and by C5 that search reaches back only to the second ticket's epoch. These were worked through against the code, and not built:
+
+| Idea | Why it fails |
+|---|---|
+| Name the present | The first spend is before that, so the payout is spent twice |
+| Name the epoch of the first telling, or one shortly before | A gateway goes by the newest epoch that it has seen, and serves on while it is cut off from the ledger. The store takes its records back to the horizon. So the first spend can be filed in any epoch from the payout's on, and only that one is early enough |
+| Have the wallet name its next nullifier, and look that up | Nothing proves that it is the next, and the store forgets it a lifetime after its spend |
+| Give a new wallet's first ticket the epoch of the telling | A restored ledger, and a gateway that tells of a lapse without the ledger, would add a ticket of the payout's own epoch while that can be spent. And a copy that runs 0.3.0 refuses it |
+| File a note in the store at every telling, to outlive a restore | Gateways of 0.3.0 file none, and a note can be pruned as soon as the payout is, which is when it would be needed |
 
 So `balance` still gives the date.
