@@ -467,7 +467,7 @@ pub(crate) struct Totals {
 impl Lanes {
     /// Call once for each deposit.
     pub fn deposit(&mut self, ticket: TicketId, amount: Money, now: Millis) {
-        self.note_new_money();
+        self.doubt_witnesses();
         let lane = Lane { own: amount, ..Lane::new(ticket, ticket.opened(), now) };
         self.lanes.insert(lane.id(), Lane { unchecked: self.is_behind(), ..lane });
     }

@@ -30,9 +30,10 @@ pub(crate) struct Withdrawal {
     pub amount: Money,
     pub ticket: TicketId,
     pub voucher: Option<Voucher>,
-    /// Money has come in since, so the wallet may have had no witness in between.
+    /// It may have been given another reference with no witness spent: by 0.3.0, which spent none, or
+    /// before money came in.
     #[serde(default)]
-    has_newer_money: bool,
+    may_lack_a_witness: bool,
 }
 
 /// A payout to which another copy may have given a reference that this one has yet to be told.
@@ -219,7 +220,7 @@ impl Lanes {
                 amount,
                 ticket,
                 voucher: None,
-                has_newer_money: false,
+                may_lack_a_witness: false,
             });
         }
     }

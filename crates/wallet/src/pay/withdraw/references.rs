@@ -1,4 +1,4 @@
-//! How a disk snapshot that held no money, and so has no witness, learns of a later `--instead-of` (W2).
+//! How a disk snapshot learns of a later `--instead-of` that spent no witness (W2).
 
 use quietmeter_protocol::reference_note;
 

@@ -198,7 +198,7 @@ impl Lanes {
             false => (redeemed > 0).then_some(PayoutNews::Made(payee.clone(), redeemed)),
         };
         if matches!(news, Some(PayoutNews::Lapsed(..))) {
-            self.note_new_money();
+            self.doubt_witnesses();
         }
         self.closed_payouts += redeemed;
         self.withdrawals.retain(|it| it.ticket != spent || redeemed > 0);

@@ -389,3 +389,15 @@ fn a_snapshot_finds_a_payout_that_spent_no_witness_and_only_its_first_payout_loo
     withdraw(&mut world, 2, CENT);
     assert_eq!(world.lanes.witnesses(&world.scene()).len(), 1);
 }
+
+#[test]
+fn a_snapshot_from_a_release_without_witnesses_asks_about_further_references_though_it_holds_money()
+{
+    let (mut world, _) = with_a_payout(365, 40 * CENT, false);
+    assert_eq!(world.lanes.unwitnessed_payouts(&world.scene()), []);
+    world.lanes.inherit();
+    // Its first payout spends every lane, which shows nothing of a reference.
+    withdraw(&mut world, 2, CENT);
+    let doubted = world.lanes.unwitnessed_payouts(&world.scene());
+    assert_eq!(Vec::from_iter(doubted.iter().map(|it| it.0.amount)), [money(40 * CENT)]);
+}

@@ -13,6 +13,7 @@ impl Lanes {
     /// For a state that a release up to 0.3.0 has written.
     pub fn inherit(&mut self) {
         self.is_inherited = true;
+        self.doubt_witnesses();
     }
 
     /// The tickets that must be spent before a new payout. The first will do: that of the lane which has
@@ -26,19 +27,19 @@ impl Lanes {
         lanes.into_iter().take(count).map(|lane| lane.ticket).collect()
     }
 
-    /// Call it for a deposit, and for a payout that comes back.
-    pub(in crate::core::lanes) fn note_new_money(&mut self) {
-        self.withdrawals.iter_mut().for_each(|it| it.has_newer_money = true);
+    /// Call it for a deposit, and for a payout that comes back, since the wallet may have been empty until then.
+    pub(in crate::core::lanes) fn doubt_witnesses(&mut self) {
+        self.withdrawals.iter_mut().for_each(|it| it.may_lack_a_witness = true);
     }
 
-    /// The open payouts that may have been given a reference while the wallet held nothing, each with its
+    /// The open payouts that may have been given a reference with no witness spent, each with its
     /// ticket's birth.
     pub fn unwitnessed_payouts(&self, scene: &Scene) -> Vec<(FoundPayout, Epoch)> {
         let open = self.lanes.values().filter(|lane| lane.paid_out && lane.is_provable(scene));
         let unwitnessed = |lane: &Lane| {
             let ticket = lane.ticket;
             let mut named = self.withdrawals.iter();
-            let amount = named.find(|it| it.ticket == ticket && it.has_newer_money)?.amount;
+            let amount = named.find(|it| it.ticket == ticket && it.may_lack_a_witness)?.amount;
             let payout = FoundPayout {
                 ticket,
                 amount,
