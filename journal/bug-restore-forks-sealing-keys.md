@@ -13,3 +13,5 @@
 **Test.** `a_restored_ledger_takes_back_true_keys_once_it_knows_who_is_revoked` has keys on each side of that age, and was seen to fail without the fix.
 
 **Cost and limits.** A restore that outlasts the keys' period counts as one change out of turn. Keys that are one turn behind can still be taken, from a gateway that started in the last period and was then cut off.
+That forks no key that a wallet has seen. The two rings differ only in the newer one's next key, which is never published, each opens the other's current key, and they are one again at the next turn.
+A wallet that meets both counts one change out of turn, as it would for new keys. `gateways_open_each_others_keys_after_a_restored_ledger_has_taken_back_the_ring_before` shows the gateways' part.

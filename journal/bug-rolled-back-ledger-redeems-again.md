@@ -46,17 +46,11 @@ The test is `one_store_nodes_disk_halts_a_ledger_that_went_back_while_everything
 The privacy scan allowed no root on a store's disk. It now allows one in this file, if the ledger has signed the file's contents.
 
 **Distant witnesses.** A model that tested the store put all witnesses 1 to 1.9 s from the ledger. Dialling took them longer than the hearing, and a voucher was redeemed again in four runs of four.
-A node now refuses money for up to 8 s more, until a store node has shown its milestone. Gateways do not end the wait, since one that has restarted shows what the rolled-back ledger gave it.
-Nothing waits if no store node has ever started, or once one of 0.3.0 has called. `a_ledger_that_starts_waits_for_a_store_node_but_not_for_ever` was seen to fail without it.
+A node then refused money for up to 8 s more, until a store node had shown its milestone. Gateways do not end the wait, since one that has restarted shows what the rolled-back ledger gave it.
 
-**Still open.** Each has an expected failure in `rollback.rs`. The fixes below were weighed and not built.
-
-| Case | Why it stays |
-|---|---|
-| No witness reaches the ledger in its first 10 s, and it moves money until one does | It cannot tell that from an honest start while the store is down, cut off or of version 0.3.0. To wait without end would stop deposits in all of those. The runbook now starts store nodes first |
-| By then new changes of the map or of the payout settings have outnumbered the lost ones | Only their numbers are compared. Telling them apart takes a hash for every past version, which the state does not keep |
-| A snapshot of an unfinished restore comes back after a later restore of an earlier backup | It is then shown a finished history with a later date. So is an honest restore that follows one with a date in the future, and that must not halt |
+**What came after.** That left three cases, which have their own entries: [no witness in time](bug-blank-witness-ends-the-hearing.md), [a loss that new changes outnumber](bug-outnumbered-change-goes-unnoticed.md)
+and [a snapshot of a restore that was given up](bug-abandoned-restore-goes-on.md).
 
 **Cost.** Within format 3, one request has changed, and there is one more between ledger nodes, one kind of signed document and two fields of state. Store nodes now send six small messages a second too.
 Each ledger node makes a signature and compares states once for each change, and a redemption costs a message to each gateway. A restored ledger waits 2 s before its first deposit. Nothing is on a call's path.
-A ledger node that starts while no store node can reach it takes deposits and payouts 8 s later. A store node syncs one small file whenever the milestone changes, which it hears of twice a second at most. It lacks what came in the last half second before a power cut.
+A store node syncs one small file whenever the milestone changes, which it hears of twice a second at most. It lacks what came in the last half second before a power cut.

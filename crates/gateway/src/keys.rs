@@ -111,10 +111,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_key_is_erased_one_period_after_the_ledger_has_replaced_or_lost_it() {
-        let head_key = HeadKey::from_seed(&[1; 32]);
-        let deployment = Deployment {
+    fn deployment(head_key: &HeadKey) -> Deployment {
+        Deployment {
             version: Deployment::VERSION,
             refund_key: [0; 32],
             head_key: head_key.public(),
@@ -123,7 +121,32 @@ mod tests {
             reserve_tiers: vec![Money::MAX],
             lookbacks: vec![1],
             epoch_ms: 86_400_000,
-        };
+        }
+    }
+
+    #[test]
+    fn gateways_open_each_others_keys_after_a_restored_ledger_has_taken_back_the_ring_before() {
+        let head_key = HeadKey::from_seed(&[1; 32]);
+        let (deployment, now) = (deployment(&head_key), Instant::now());
+        let turned = |ring: &KeyRing| ring.turned(99, &head_key, &deployment.id());
+        let mut ring = KeyRing::generate(1, 99, &head_key, &deployment.id());
+        let gateways = [Keys::default(), Keys::default()];
+        gateways[0].adopt(&turned(&ring), &deployment, now);
+        for expected in [[2, 1], [2, 2], [3, 3]] {
+            gateways.iter().for_each(|keys| keys.adopt(&ring, &deployment, now));
+            let published = gateways.each_ref().map(|keys| keys.current().ok().unwrap());
+            assert_eq!(published.each_ref().map(|key| key.public().number()), expected);
+            for (keys, other) in gateways.iter().zip(published.iter().rev()) {
+                assert!(keys.with_id(other.public().id()).unwrap().public() == other.public());
+            }
+            ring = turned(&ring);
+        }
+    }
+
+    #[test]
+    fn a_key_is_erased_one_period_after_the_ledger_has_replaced_or_lost_it() {
+        let head_key = HeadKey::from_seed(&[1; 32]);
+        let deployment = deployment(&head_key);
         let (keys, id, now) = (Keys::default(), deployment.id(), Instant::now());
         let held = || (0..=u8::MAX).filter(|id| keys.with_id(*id).is_some()).collect::<Vec<_>>();
         let mut ring = KeyRing::generate(1, 99, &head_key, &id);

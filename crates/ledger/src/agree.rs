@@ -45,6 +45,9 @@ impl Mark {
         let parts = (deposits, state.head(), state.time, state.map.version());
         let mut bytes = postcard::to_stdvec(&parts).expect("these parts always encode");
         bytes.extend(state.added.payouts.tally.hash().into_iter().flatten());
+        if let Some(step) = state.added.trail.last() {
+            bytes.extend(postcard::to_stdvec(&step).expect("it is plain data"));
+        }
         Self { index: applied.index(), hash: blake3::hash(&bytes).into() }
     }
 }

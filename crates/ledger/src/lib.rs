@@ -37,6 +37,7 @@ mod sealing;
 mod serve;
 mod state;
 mod timers;
+mod trail;
 mod upgrade;
 mod witness;
 

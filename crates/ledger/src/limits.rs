@@ -79,8 +79,11 @@ pub const READY_LASTS: Duration = Duration::from_secs(5);
 
 /// After a start: time for each witness to dial again and show its newest milestone.
 pub const HEARING: Duration = Duration::from_secs(2);
-/// And this much more until a store node has been heard. One that is 2 s away takes four round trips.
+/// Beside members of an older release, which cannot say whom they have heard, a node then waits only
+/// this long for store nodes. One that is 2 s away takes four round trips.
 pub const LONGER_HEARING: Duration = Duration::from_secs(8);
+/// A witness can still show a fork after this many changes of the map, the settings or the notices.
+pub const TRAIL_STEPS: usize = 1024;
 
 /// A follower suspects the leader once it has not been current for this long, or once a tick or a root
 /// is this late.

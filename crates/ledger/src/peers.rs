@@ -66,11 +66,13 @@ pub enum PeerRequest {
     Suspect(u64),
     /// A witness's name, and the signed milestone for which the sender halts.
     Witness(String, Bytes),
+    /// Succeeds if the node has heard enough store nodes, and the ledger has all that it was shown.
+    Witnessed,
 }
 
 impl PeerRequest {
     /// The first format in which this can be read.
-    fn format(&self) -> Format {
+    pub fn format(&self) -> Format {
         match self {
             Self::Append(request) => {
                 request.entries.iter().map(format_of).max().unwrap_or(FIRST_FORMAT)
@@ -87,7 +89,7 @@ impl PeerRequest {
             | Self::Clock
             | Self::Heard => FIRST_FORMAT,
             Self::Payments(_) | Self::SealingKeys(_) | Self::Mark(_) | Self::Stubs(_) => 2,
-            Self::Suspect(_) | Self::Witness(..) => 3,
+            Self::Suspect(_) | Self::Witness(..) | Self::Witnessed => 3,
         }
     }
 }

@@ -52,8 +52,9 @@ impl Replica {
     pub async fn start(node: &Node, applied: Applied) -> anyhow::Result<Self> {
         let clock = Clock::new(applied.state.time, Instant::now()).into();
         node.peers.history.get_or_init(|| applied.state.history);
-        // Nobody can hold a milestone of a ledger that has only just been founded.
-        let is_new = applied.index() == 0 && !applied.state.map.is_restoring();
+        let is_new = applied.index() == 0
+            && !applied.state.map.is_restoring()
+            && node.disk.read(|disk| disk.entries(1..)).await?.is_empty();
         let hearing_ends = if is_new { Instant::now().into() } else { OnceLock::new() };
         let (publish, applied) = watch::channel(Arc::new(applied));
         let agreement = Arc::<Agreement>::default();
@@ -73,7 +74,7 @@ impl Replica {
             applied,
             confirmed: Mutex::default(),
             hearing_ends,
-            witnesses: Witnesses::default(),
+            witnesses: Witnesses::new(is_new),
             waiting_deposits: Semaphore::new(WAITING_DEPOSITS),
             waiting_changes: Semaphore::new(WAITING_CHANGES),
         })
@@ -123,13 +124,13 @@ impl Replica {
         if let Some(end) = self.hearing_ends.get().filter(|end| **end > Instant::now()) {
             tokio::time::sleep_until((*end).into()).await;
         }
-        // Refused and not held, since the caller would give up first and never learn the outcome.
-        if self.hearing_ends.get().is_some_and(|end| end.elapsed() < LONGER_HEARING)
-            && self.witnesses.awaits_a_store_node(&self.applied().state.map)
+        if self.applied().state.format < PeerRequest::Witnessed.format()
+            && self.hearing_ends.get().is_some_and(|end| end.elapsed() >= LONGER_HEARING)
         {
-            return Err(unavailable("it has just started, and waits to hear from a store node"));
+            return self.account_for_shown().await;
         }
-        self.account_for_shown().await
+        // Refused and not held, since the caller would give up first and never learn the outcome.
+        self.check_witnessed().await
     }
 
     /// `limit`, stretched if the other members are far away.

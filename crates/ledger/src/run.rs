@@ -175,6 +175,7 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             depose::watch_progress(node, replica),
             depose::watch_leader(replica),
             witness::sign_milestones(node, replica),
+            witness::ask_peers(replica),
             witness::judge(node, replica),
         )
     };

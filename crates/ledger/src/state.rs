@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{DATE_ERROR_MS, DATES, TICK_MS};
 use crate::payment::{Payment, PaymentsHash};
 use crate::payouts::{self, AppendStubs, Now, Payouts};
+use crate::trail::Trail;
 
 /// The deposits themselves, which are the only part of the state that grows.
 pub trait Leaves {
@@ -183,6 +184,9 @@ pub struct Added {
     /// How often payouts have been set since the ledger came to format 3.
     #[serde(skip_serializing_if = "is_zero")]
     pub payout_settings: u64,
+    /// Since then too.
+    #[serde(skip_serializing_if = "Trail::is_empty")]
+    pub trail: Arc<Trail>,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -411,6 +415,23 @@ impl State {
     }
 
     pub fn apply(
+        &mut self,
+        change: &Change,
+        leaves: &mut impl AppendLeaves,
+        stubs: impl AppendStubs,
+    ) -> io::Result<Outcome> {
+        let counts =
+            |it: &Self| (it.map.version(), it.added.payout_settings, it.added.chain.extent());
+        let before = counts(self);
+        let outcome = self.take(change, leaves, stubs)?;
+        // Members of format 2 keep no trail.
+        if self.format >= 3 && counts(self) != before {
+            Arc::make_mut(&mut self.added.trail).add(change);
+        }
+        Ok(outcome)
+    }
+
+    fn take(
         &mut self,
         change: &Change,
         leaves: &mut impl AppendLeaves,

@@ -3,13 +3,14 @@
 //! Gateways and store nodes each keep the newest [`Milestone`] that the ledger has signed, and keep
 //! showing it. A stolen one can hide its own, and cannot make one up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use parking_lot::Mutex;
 use quietmeter_ledger_client::limits::WATCH_HOLD;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_protocol::Document;
@@ -19,8 +20,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::calendar::date;
 use crate::disk::{Applied, Reading};
-use crate::limits::{PEER_POLL, RETRY, TOUCH_LASTS};
+use crate::limits::{PEER_CALL, PEER_POLL, RETRY, TOUCH_EVERY, TOUCH_LASTS};
 use crate::milestone::Milestone;
 use crate::node::Node;
 use crate::payouts::Stub;
@@ -45,19 +47,49 @@ pub struct Witnesses {
     newest: watch::Sender<Option<Arc<Signed>>>,
     /// What each witness has shown that this node did not have then. It may only have been lagging.
     unjudged: watch::Sender<BTreeMap<String, Arc<Signed>>>,
-    /// A gateway does not count, since it may have restarted and know nothing.
-    has_heard_a_store_node: AtomicBool,
+    /// The store nodes that have shown all that they can. A gateway does not count, since it may have
+    /// restarted and know nothing.
+    stores: Mutex<BTreeSet<String>>,
+    has_heard_enough: AtomicBool,
 }
 
 impl Witnesses {
-    /// A store node has shown all that it can.
-    pub fn note_store_node(&self) {
-        self.has_heard_a_store_node.store(true, Ordering::SeqCst);
+    /// Nobody can hold a milestone of a ledger that `is_new`, so that one waits for nobody.
+    pub fn new(is_new: bool) -> Self {
+        Self { has_heard_enough: is_new.into(), ..Self::default() }
     }
 
-    pub fn awaits_a_store_node(&self, map: &ShardMap) -> bool {
-        !self.has_heard_a_store_node.load(Ordering::SeqCst)
-            && map.nodes().any(|(_, node)| node.incarnation > 0)
+    /// One store node's disk may be empty or old, but not those of a shard's majority. And until some
+    /// shard has a majority, no call can be paid for anyway.
+    fn note_store_node(&self, name: &str, map: &ShardMap) {
+        if self.awaits_the_store() {
+            let mut stores = self.stores.lock();
+            stores.insert(name.to_owned());
+            let is_heard = |id: &_| map.node(*id).is_some_and(|it| stores.contains(&it.spec.name));
+            if map.shards().any(|(_, it)| it.nodes().filter(is_heard).count() >= it.majority()) {
+                self.end_wait();
+            }
+        }
+    }
+
+    pub fn end_wait(&self) {
+        self.has_heard_enough.store(true, Ordering::SeqCst);
+    }
+
+    fn awaits_the_store(&self) -> bool {
+        !self.has_heard_enough.load(Ordering::SeqCst)
+    }
+}
+
+/// Ends this node's wait for the store once a peer's has ended. So a node that restarts alone, or that
+/// store nodes cannot reach, does not wait for them.
+pub async fn ask_peers(replica: &Replica) {
+    while replica.witnesses.awaits_the_store() {
+        let mut answers = replica.peers.poll(replica.members(), &PeerRequest::Witnessed, PEER_CALL);
+        match answers.next().await {
+            Some(_) => replica.witnesses.end_wait(),
+            None => sleep(TOUCH_EVERY).await,
+        }
     }
 }
 
@@ -69,7 +101,7 @@ pub async fn answer(node: &Node, witness: &Identity, shown: Option<Bytes>) -> Re
         None => None,
     };
     if witness.role == Role::Store {
-        replica.witnesses.note_store_node();
+        replica.witnesses.note_store_node(&witness.name, &replica.applied().state.map);
     }
     let is_news = |newest: &Option<Arc<Signed>>| match (newest, &shown) {
         (Some(newest), Some(shown)) => {
@@ -172,6 +204,17 @@ pub async fn sign_milestones(node: &Node, replica: &Replica) {
 }
 
 impl Replica {
+    /// As [`Self::account_for_shown`], and enough store nodes must be among the witnesses.
+    pub async fn check_witnessed(&self) -> Result<(), Failure> {
+        if self.witnesses.awaits_the_store() {
+            return Err(unavailable(
+                "the ledger has restarted, and waits until store nodes show that its disks have not \
+                 gone back: start the store nodes",
+            ));
+        }
+        self.account_for_shown().await
+    }
+
     /// Fails unless the ledger has all that witnesses have shown to this node.
     pub async fn account_for_shown(&self) -> Result<(), Failure> {
         match self.find_loss().await? {
@@ -206,7 +249,9 @@ impl Replica {
         if is_overtaken && self.last_stub(milestone).await? != *last_stub {
             return Ok(Some("a redemption or a void"));
         }
-        Ok(state.lacks(milestone))
+        Ok(state
+            .lacks(milestone)
+            .or(state.was_given_up_for(milestone, date()).then_some("a restore")))
     }
 
     /// This node's, at the end of the milestone's tally, which it must have reached.

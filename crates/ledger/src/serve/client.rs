@@ -88,7 +88,7 @@ pub async fn answer(
         if format < Request::Witness(None).format()
             && let Ok(replica) = node.replica()
         {
-            replica.witnesses.note_store_node();
+            replica.witnesses.end_wait();
         }
     }
     let done = |()| Success::Done;

@@ -80,6 +80,7 @@ pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerRespon
         PeerRequest::Witness(name, shown) => {
             witness::pass_on(&node, &name, shown).await.map(|()| PeerAnswer::Noted)?
         }
+        PeerRequest::Witnessed => replica()?.check_witnessed().await.map(|()| PeerAnswer::Noted)?,
         PeerRequest::Heard => PeerAnswer::Heard(node.heard.list()),
     })
 }

@@ -6,15 +6,17 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use quietmeter_ledger::Config;
+use quietmeter_ledger_client::message::{PROTOCOL, Request, Response};
 use quietmeter_ledger_client::{Deposit, LedgerClient, Peer, Phase};
 use quietmeter_protocol::{Commitment, Deployment, DepositCode, Element, HeadKey, Money};
 use quietmeter_shardmap::{NodeSpec, Topology};
 use quietmeter_testkit::{PATIENCE, eventually, free_address};
-use quietmeter_transport::{Authority, Role};
+use quietmeter_transport::{Authority, Client, Protocol, Role};
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 pub const DAY_MS: u64 = 86_400_000;
 
@@ -31,6 +33,8 @@ pub struct Cluster {
     pub billing: Option<String>,
     /// For each node, the addresses at which it looks for the others, if not their own.
     pub moved: Vec<watch::Sender<Vec<Peer>>>,
+    /// Whether a store node that holds no milestone calls each node that is started from now on.
+    pub has_a_store: bool,
     running: Vec<Option<Running>>,
     pub directory: TempDir,
 }
@@ -39,6 +43,7 @@ struct Running {
     ready: watch::Receiver<bool>,
     stop: CancellationToken,
     task: JoinHandle<anyhow::Result<()>>,
+    _store: Option<AbortOnDropHandle<()>>,
 }
 
 pub fn head_key() -> HeadKey {
@@ -83,6 +88,7 @@ impl Cluster {
             scrub_interval: Duration::from_millis(500),
             billing: None,
             moved: Vec::new(),
+            has_a_store: true,
             running: Vec::new(),
             directory: TempDir::new().unwrap(),
         };
@@ -136,7 +142,22 @@ impl Cluster {
     pub fn start(&mut self, node: usize) {
         let ((report, ready), stop) = (watch::channel(false), CancellationToken::new());
         let task = tokio::spawn(quietmeter_ledger::run(self.config(node), report, stop.clone()));
-        assert!(self.running[node].replace(Running { ready, stop, task }).is_none());
+        let _store = self.has_a_store.then(|| self.call_as_an_old_store(node));
+        assert!(self.running[node].replace(Running { ready, stop, task, _store }).is_none());
+    }
+
+    /// A ledger that restarts waits for the store. A node of 0.3.0 ends that without being in the shard
+    /// map, where it would count as up.
+    fn call_as_an_old_store(&self, node: usize) -> AbortOnDropHandle<()> {
+        let credentials = self.authority.credentials("store-spare", Role::Store).unwrap();
+        let (node, old) = (self.peers[node].clone().into(), Protocol { version: 2, ..PROTOCOL });
+        let store = Client::<Request, Response>::new(credentials, node, old);
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                _ = store.call(&Request::Phase, PATIENCE).await;
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        }))
     }
 
     pub fn start_all(&mut self) {

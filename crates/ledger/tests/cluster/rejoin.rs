@@ -48,7 +48,7 @@ async fn empty_nodes_wait_for_the_operator_who_founds_once() {
 async fn wiping_rolling_back_or_damaging_each_node_in_turn_loses_nothing() {
     let mut cluster = Cluster::founded(3).await;
     let store = cluster.client("store-0", Role::Store);
-    // As a real store node does. Each node that starts would otherwise wait for one.
+    // As a real store node does.
     tokio::spawn(store.clone().bear_witness(Default::default()));
     cluster.fund(0..10).await;
     cluster.stop_all().await;

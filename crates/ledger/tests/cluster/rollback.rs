@@ -2,14 +2,15 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use quietmeter_ledger::{SinceBackup, backup};
 use quietmeter_ledger_client::message::{Request, Success};
 use quietmeter_ledger_client::{Error, LedgerClient, PayoutSetting, Phase, Redemption};
+use quietmeter_protocol::PAYOUT_UNIT;
 use quietmeter_shardmap::{NodeId, Roster, Showing};
-use quietmeter_testkit::{PATIENCE, eventually};
+use quietmeter_testkit::{PATIENCE, eventually, until};
 use quietmeter_transport::Role;
 
 use crate::backup::restore;
@@ -96,13 +97,6 @@ async fn halts(cluster: &Cluster, milestone: &Bytes, lost: &str) {
     }
 }
 
-/// Whether the node that is shown `milestone` takes a deposit afterwards.
-async fn goes_on(cluster: &Cluster, milestone: Bytes) -> bool {
-    cluster.operator_at(0).totals().await.unwrap();
-    gateway_at(cluster, 0).call(&Request::Witness(Some(milestone))).await.unwrap();
-    cluster.operator_at(0).deposit(cluster.deposit(99)).await.is_ok()
-}
-
 async fn redeem(cluster: &Cluster, number: u64) {
     let verdict = cluster.operator().redeem(voucher(cluster, 0, number, "a")).await.unwrap();
     assert_eq!(verdict, Ok(Redemption::Redeemed));
@@ -144,14 +138,28 @@ async fn a_late_witness_shows_a_lost_redemption_that_others_have_outnumbered() {
 }
 
 #[tokio::test]
-async fn a_ledger_that_starts_waits_for_a_store_node_but_not_for_ever() {
+async fn a_ledger_that_starts_waits_until_any_of_its_nodes_has_heard_a_shards_majority() {
     let mut cluster = paying().await;
-    start_store(&cluster.client("store-0", Role::Store), NodeId(0)).await;
+    cluster.fund(0..1).await;
     cluster.stop_all().await;
-    let started = Instant::now();
+    cluster.has_a_store = false;
     cluster.start_all();
-    redeem(&cluster, 0).await;
-    assert!(started.elapsed() >= Duration::from_secs(10), "a distant witness had no time");
+    for name in ["store-0", "store-1"] {
+        let hasty = cluster.operator_at(0).with_patience(Duration::from_secs(5));
+        until("a refusal that names the store", async || {
+            let refusal = hasty.deposit(cluster.deposit(1)).await.unwrap_err();
+            refusal.to_string().contains("start the store nodes")
+        })
+        .await;
+        let credentials = cluster.authority.credentials(name, Role::Store).unwrap();
+        let store = LedgerClient::new(credentials, vec![cluster.peers[0].clone()]);
+        store.clone().with_patience(PATIENCE).call(&Request::Witness(None)).await.unwrap();
+        tokio::spawn(store.bear_witness(Default::default()));
+    }
+    // The other two have only its word.
+    for node in 0..3 {
+        cluster.operator_at(node).deposit(cluster.deposit(1 + node as u64)).await.unwrap();
+    }
 }
 
 #[tokio::test]
@@ -224,20 +232,21 @@ async fn a_backup_gives_up_nothing_to_a_ledger_that_has_gone_back() {
     cluster.check(0, 2).await;
 }
 
-/// Still open, as are the next two: see `journal/bug-rolled-back-ledger-redeems-again.md`.
 #[tokio::test]
-#[should_panic(expected = "a voucher was redeemed twice")]
 async fn a_ledger_that_starts_before_any_witness_redeems_nothing_again() {
     let mut cluster = paying().await;
     let snapshots = snapshot(&mut cluster).await;
     redeem(&cluster, 0).await;
+    cluster.has_a_store = false;
     put_back(&mut cluster, &snapshots).await;
-    let again = cluster.operator().redeem(voucher(&cluster, 0, 0, "a")).await;
+    cluster.all_ready().await;
+    // Longer than a node waits beside members of an older release.
+    let operator = cluster.operator().with_patience(Duration::from_secs(20));
+    let again = operator.redeem(voucher(&cluster, 0, 0, "a")).await;
     assert!(!matches!(again, Ok(Ok(Redemption::Redeemed))), "a voucher was redeemed twice");
 }
 
 #[tokio::test]
-#[should_panic(expected = "a later change hides a lost one")]
 async fn a_late_witness_shows_a_lost_change_of_the_map_that_others_have_outnumbered() {
     let mut cluster = Cluster::founded(3).await;
     let (snapshots, before) = (snapshot(&mut cluster).await, newest(&cluster, None).await);
@@ -247,11 +256,21 @@ async fn a_late_witness_shows_a_lost_change_of_the_map_that_others_have_outnumbe
     for _ in 0..2 {
         start_store(&cluster.client("store-1", Role::Store), NodeId(1)).await;
     }
-    assert!(!goes_on(&cluster, milestone).await, "a later change hides a lost one");
+    halts(&cluster, &milestone, "a change of the shard map").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "an abandoned restore goes on")]
+async fn a_late_witness_shows_a_lost_setting_of_payouts_that_another_has_replaced() {
+    let mut cluster = paying().await;
+    let (snapshots, before) = (snapshot(&mut cluster).await, newest(&cluster, None).await);
+    cluster.operator().set_payouts(PayoutSetting::Off).await.unwrap();
+    let milestone = newest(&cluster, Some(before)).await;
+    put_back(&mut cluster, &snapshots).await;
+    cluster.operator().set_payouts(PayoutSetting::On { daily_limit: PAYOUT_UNIT }).await.unwrap();
+    halts(&cluster, &milestone, "a setting of payouts").await;
+}
+
+#[tokio::test]
 async fn a_snapshot_of_an_unfinished_restore_gives_way_to_a_later_restore_of_the_same_backup() {
     let finish = async |cluster: &Cluster, version| {
         for node in 0..3 {
@@ -268,8 +287,16 @@ async fn a_snapshot_of_an_unfinished_restore_gives_way_to_a_later_restore_of_the
     cluster.start_all();
     let (version, before) = (finish(&cluster, 0).await, newest(&cluster, None).await);
     cluster.fund(0..2).await;
+    cluster.check(0, 2).await;
     let milestone = newest(&cluster, Some(before)).await;
     put_back(&mut cluster, &unfinished).await;
     finish(&cluster, version).await;
-    assert!(!goes_on(&cluster, milestone).await, "an abandoned restore goes on");
+    halts(&cluster, &milestone, "a restore").await;
+
+    // The way out, also where the two dates were wrong.
+    lose_and_restore(&mut cluster, &file).await;
+    cluster.start_all();
+    finish(&cluster, version).await;
+    newest(&cluster, Some(milestone)).await;
+    cluster.fund(0..2).await;
 }

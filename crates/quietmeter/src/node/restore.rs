@@ -125,7 +125,10 @@ pub async fn run(args: Args) -> Result<()> {
              empty the data directory and restore again with billing's records in --deposits"
         ));
     }
-    note("start this node, and the other ledger nodes empty; then restart every store node");
+    note(
+        "start this node, and the other ledger nodes empty, all on this release; then restart every \
+         store node",
+    );
     Ok(())
 }
 
