@@ -64,8 +64,8 @@ mod tests {
 
     #[test]
     fn a_trail_contradicts_every_fork_that_it_has_caught_up_with_and_none_of_its_own_past() {
-        let of_length = |length| {
-            (0..1 << length).map(move |bits| (0..length).map(|at| bits >> at & 1).collect())
+        let of_length = |length: usize| {
+            (0..1usize << length).map(move |bits| (0..length).map(|at| bits >> at & 1).collect())
         };
         let all: Vec<Vec<usize>> = (1..=6).flat_map(of_length).collect();
         for ours in &all {

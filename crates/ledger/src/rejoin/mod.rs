@@ -12,11 +12,11 @@ use futures_util::StreamExt;
 use openraft::{EntryPayload, LogIdOptionExt};
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{Peer, Phase};
-use quietmeter_shardmap::{ShardMap, Topology};
+use quietmeter_shardmap::{ShardMap, Topology, majority};
 use serde::{Deserialize, Serialize};
 
 use self::rule::{Plan, Summary, Wait};
-use crate::disk::{Applied, Disk, Reading, Writing};
+use crate::disk::{Applied, Disk, Reading, Trouble, Writing};
 use crate::limits::{COPY_CALL, ENTRIES_PER_MESSAGE, PEER_CALL, RETRY};
 use crate::node::Node;
 use crate::peers::{PeerAnswer, PeerRequest, mismatch, refused, unavailable};
@@ -108,6 +108,36 @@ impl Survey {
         rule::decide(node.id, &summaries.collect(), vouched).map_err(|wait| self.explain(wait))
     }
 
+    /// The nodes that hold `history`.
+    fn holders(&self, history: u64) -> impl Iterator<Item = MemberId> {
+        let held = self.answers.iter().filter_map(|(id, held)| Some((*id, held.as_ref()?)));
+        held.filter(move |(_, held)| held.history() == history).map(|(id, _)| id)
+    }
+
+    /// Whether `me` is a member of a ledger that was restored from the one on its disk, and whose
+    /// majority has answered. That disk is then of no more use than an empty one.
+    fn is_from_before_a_restore(&self, me: MemberId) -> bool {
+        let Some(Some(own)) = self.answers.get(&me) else { return false };
+        self.answers.values().flatten().any(|other| {
+            let voters: Vec<MemberId> = other.applied.membership.voter_ids().collect();
+            let holders = self.holders(other.history()).filter(|id| voters.contains(id));
+            other.applied.state.added.forebears.contains(&own.history())
+                && voters.contains(&me)
+                && holders.count() >= majority(voters.len())
+        })
+    }
+
+    /// The nodes that hold another history than most do. A restore starts the log again, so the
+    /// longest log is no guide.
+    fn outsiders(&self) -> Vec<MemberId> {
+        let all = || self.answers.iter().filter_map(|(id, held)| Some((*id, held.as_ref()?)));
+        let usual = all().map(|(_, held)| held).max_by_key(|held| {
+            (self.holders(held.history()).count(), held.applied.state.first_version)
+        });
+        let usual = usual.map(|held| held.history());
+        all().filter(|(_, held)| Some(held.history()) != usual).map(|(id, _)| id).collect()
+    }
+
     fn names(&self, ids: impl IntoIterator<Item = MemberId>) -> String {
         let mut names: Vec<&str> = ids.into_iter().map(|id| &*self.asked[&id].name).collect();
         names.sort_unstable();
@@ -128,14 +158,14 @@ impl Survey {
                 self.names(ids)
             ),
             Wait::Empty(ids) => format!(
-                "too few nodes hold the ledger, with {} empty: if this lasts, bring back a lost \
-                 disk or restore a backup",
+                "too few nodes hold the ledger, with {} empty: if this lasts, upgrade any of those \
+                 that runs an older release, or else bring back a lost disk or restore a backup",
                 self.names(ids)
             ),
-            Wait::OtherHistory(ids) => format!(
+            Wait::OtherHistory => format!(
                 "the ledger on {} was founded or restored apart from the others': stop the nodes \
                  that hold the unwanted one and empty their data directories",
-                self.names(ids)
+                self.names(self.outsiders())
             ),
         })
     }
@@ -147,6 +177,10 @@ pub async fn rejoin(node: &Node) -> io::Result<Applied> {
         // A founding between the survey and its outcome would be overwritten.
         let joining = node.joining.lock().await;
         let survey = Survey::take(node).await?;
+        if survey.is_from_before_a_restore(node.id) {
+            let cause = "it is from before the restore that the other ledger nodes go on from";
+            return Err(node.disk.alarm.raise(Trouble::Wrong(cause.into())));
+        }
         let phase = match survey.decide(node) {
             Ok(plan) => match carry_out(node, survey, &plan).await {
                 Ok(applied) if plan.may_vote => return Ok(applied),

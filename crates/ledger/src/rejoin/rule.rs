@@ -39,8 +39,8 @@ pub struct Plan<Id, Vote> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Wait<Id> {
     Unfounded,
-    /// These nodes hold another history than the rest.
-    OtherHistory(Vec<Id>),
+    /// The nodes do not all hold the same history.
+    OtherHistory,
     Silent(Vec<Id>),
     /// Too few hold a ledger, because these are empty.
     Empty(Vec<Id>),
@@ -57,8 +57,9 @@ pub fn decide<Id: Copy + Ord, Vote: Copy + Ord + Default, Last: Ord>(
     let holds = |id: &Id| matches!(answers.get(id), Some(Some(_)));
     let best = held().max_by_key(|(id, summary)| (&summary.last, *id == me));
     let (best, summary) = best.ok_or(Wait::Unfounded)?;
-    let strangers = held().filter(|(_, other)| other.history != summary.history);
-    none_of(strangers.map(|(id, _)| id), Wait::OtherHistory)?;
+    if held().any(|(_, other)| other.history != summary.history) {
+        return Err(Wait::OtherHistory);
+    }
 
     let highest = held().filter_map(|(_, summary)| summary.vote).max();
     let plan = Plan { vote: Some(highest.unwrap_or_default()), best, may_vote: true };

@@ -126,6 +126,8 @@ async fn two_empty_disks_of_three_stop_the_ledger() {
     for node in 0..3 {
         cluster.waits_because(node, "too few nodes hold the ledger").await;
     }
+    // Nodes that cannot read a restored file stay empty too.
+    cluster.waits_because(2, "upgrade any of those that runs an older release").await;
     assert!(matches!(
         cluster.operator().vouch_for_member("ledger-0").await,
         Err(Error::Refused(_))

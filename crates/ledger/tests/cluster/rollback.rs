@@ -178,6 +178,30 @@ async fn snapshots_from_before_a_restore_or_from_its_first_moment_halt_the_ledge
 }
 
 #[tokio::test]
+async fn one_disk_from_before_a_restore_is_named_and_gives_way_to_the_restored_majority() {
+    let mut cluster = Cluster::founded(3).await;
+    let file = back_up(&cluster).await;
+    // Its log is the longer.
+    for number in 0..30 {
+        cluster.operator().deposit(cluster.deposit(100 + number)).await.unwrap();
+    }
+    cluster.operator_at(2).totals().await.unwrap();
+    let before = snapshot(&mut cluster).await;
+    lose_and_restore(&mut cluster, &file).await;
+    cluster.start_all();
+    cluster.all_ready().await;
+    cluster.stop_all().await;
+
+    fs::write(cluster.file(2), before[2].as_ref().unwrap()).unwrap();
+    [0, 2].into_iter().for_each(|node| cluster.start(node));
+    cluster.waits_because(2, "the ledger on ledger-2 was founded or restored apart").await;
+    cluster.start(1);
+    cluster.all_ready().await;
+    assert_eq!(cluster.operator_at(2).totals().await.unwrap().deposits, 0);
+    assert!(cluster.file(2).with_extension("damaged").exists());
+}
+
+#[tokio::test]
 async fn nothing_that_a_witness_can_show_halts_a_ledger_that_was_restored() {
     let mut cluster = Cluster::founded(3).await;
     let (file, first) = (back_up(&cluster).await, newest(&cluster, None).await);

@@ -196,7 +196,7 @@ impl NodeStatus {
 /// For a ledger node that does not serve. One that is halted or rejoining says itself what it needs.
 fn ledger_advice(phase: &Phase) -> &'static str {
     match phase {
-        Phase::Halted(_) => "The node needs no restart.",
+        Phase::Halted(_) => "Do as the node says. A restart alone mends nothing.",
         Phase::Rejoining(_) => "If this lasts, follow LedgerHasNoLeader in docs/runbook.md.",
         Phase::Unfounded => "A new cluster needs `quietmeter found`, and an old one a restore.",
         _ => "Start the other ledger nodes, or check the network between them.",
