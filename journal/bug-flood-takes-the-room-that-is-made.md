@@ -16,6 +16,8 @@ Beside stalled uploads of 32 MB it was up to 0.8 s at a load of 100, most of it 
 **Wrong guesses.** The peak of memory was suspected first, since that had failed before: it stayed under 800 of 1,024 MiB. The first attempt kept a sixteenth, and left waits of 0.9 s.
 The closed connections came back as small ones, which may use all the memory, and ate that sixteenth.
 
+The next tester, a model, read that a full gateway would still hold up others for a request that could never fit. In the budget's test it did, for 15 s. Nothing is kept now while the last search found nobody to give way.
+
 **Tests.** `room_that_is_made_goes_to_whoever_may_pay_and_has_waited_longest` finds no room in 20 s without the fix. `one_who_waits_for_more_than_can_be_found_holds_up_nobody` guards against the strict queue. The flood test is unchanged.
 
 **Cost.** While a request that may pay waits for much memory, other large ones have an eighth less. At other times a large request reads one more atomic and the clock.

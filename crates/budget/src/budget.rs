@@ -46,11 +46,6 @@ impl Stock {
         self.sixteenths(1)
     }
 
-    /// What is kept for those who wait: the margin, which small callers soon use up, and as much again.
-    pub fn kept_for_waiters(&self) -> usize {
-        2 * self.margin()
-    }
-
     pub fn is_nearly_gone(&self) -> bool {
         self.used.load(Relaxed) >= self.sixteenths(15)
     }
@@ -168,6 +163,12 @@ impl<S: Source> Budget<S> {
             sleep(Duration::from_millis(1)).await;
         }
         true
+    }
+
+    /// What is kept for those who wait: the margin, which small callers soon use up, and as much again.
+    /// Nothing is while no room can be made for them.
+    pub(crate) fn kept_for_waiters(&self) -> usize {
+        if self.is_hopeless.load(Relaxed) { 0 } else { 2 * self.memory.margin() }
     }
 
     /// Whether a new caller would be turned away now.

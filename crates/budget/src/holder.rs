@@ -466,8 +466,8 @@ impl<S: Source> Memory<S> {
     }
 
     fn fits(&self, bytes: usize, place: Option<&Place>) -> bool {
-        let Budget { memory, waiters, .. } = &*self.holder.0.budget;
-        let kept = || waiters.kept_from(place, memory.kept_for_waiters(), self.holder.now());
+        let budget @ Budget { memory, waiters, .. } = &*self.holder.0.budget;
+        let kept = || waiters.kept_from(place, budget.kept_for_waiters(), self.holder.now());
         let ceiling = || match self.would_be_large(bytes) {
             true => memory.high().saturating_sub(kept()),
             false => memory.limit(),

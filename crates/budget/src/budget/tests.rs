@@ -181,10 +181,12 @@ async fn room_that_is_made_goes_to_whoever_may_pay_and_has_waited_longest() {
 #[tokio::test(start_paused = true)]
 async fn one_who_waits_for_more_than_can_be_found_holds_up_nobody() {
     let budget = start(1000);
-    let _claiming = hold(connect(&budget), 100 * MIB, Standing::Claiming);
+    let _claiming = hold(connect(&budget), 130 * MIB, Standing::Claiming);
     let greedy = connect(&budget);
     greedy.may_pay(true);
     tokio::spawn(async move { greedy.memory().grow_to(100 * MIB).await });
     a_while().await;
-    assert!(connect(&budget).memory().has_room_for(15 * MIB));
+    let began = Instant::now();
+    assert!(connect(&budget).memory().grow_to(5 * MIB).await);
+    assert!(began.elapsed() <= limits::GRACE_TIME, "{:?}", began.elapsed());
 }
