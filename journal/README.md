@@ -119,6 +119,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 One file for each bug, or for several with one cause: who found it, how it showed, its cause, the fix, its test and its cost.
 [What they cost a call](cost-of-fixes.md) was timed for all together.
 
+- [Snapshots of a restore that was given up went on as the ledger](bug-abandoned-restore-goes-on.md)
 - [Private ports listened on every interface](bug-admin-on-public-address.md)
 - [A provider could alter the state in another copy's refund ticket](bug-altered-state-of-a-copys-spend.md)
 - [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](bug-audit-counts-lapsed-payouts.md)
@@ -129,6 +130,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A mistyped port meant port 80](bug-bad-port-means-80.md)
 - [`balance` ties a wallet's first call to its deposit](bug-balance-shows-first-ticket.md). Not wholly fixed
 - [The shipped balancer dropped paid replies and listed headers](bug-balancer-drops-listed-header.md)
+- [A ledger that had gone back moved money before it met a witness that knew](bug-blank-witness-ends-the-hearing.md)
 - [A stalled log reader hung calls](bug-blocked-stderr-hangs-calls.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](bug-busy-http2-backend.md)
 - [A backend that said it was busy was paid for the prompt](bug-busy-notice-charged-for-prompt.md)
@@ -150,7 +152,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A dead shard was a final error behind a relay](bug-dead-shard-final-error.md)
 - [Cheap calls starved a dear one](bug-dear-call-starves.md)
 - [`deposit` said "nothing changed" of what it had just done](bug-deposit-says-nothing-changed.md)
-- [With 1.4 s between all regions, no deposit is funded](bug-distant-regions-have-no-ledger.md). Not wholly fixed
+- [A ledger disk from before a restore never caught up, and blamed the sound nodes](bug-disk-from-before-restore-blames-others.md)
+- [With 1.4 s between all regions, no deposit is funded](bug-distant-regions-have-no-ledger.md)
 - [A draining relay cut the end off a paid answer](bug-drain-cuts-slow-reader.md)
 - [An early success cut its upload off, and was charged in full](bug-early-answer-cuts-upload.md)
 - [An unredeemed payout expired, though its wallet was renewed in time](bug-early-renewal-loses-voucher.md)
@@ -230,6 +233,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [One cut link had a running call refunded](bug-one-cut-link-makes-calls-free.md)
 - [Another API's request was taken for a model's](bug-other-api-taken-for-model.md)
 - [In an outage, calls took minutes to fail](bug-outage-queues-calls.md)
+- [New changes hid the ones that a ledger had lost](bug-outnumbered-change-goes-unnoticed.md)
 - [The fixes for slow readers and cut replies lost paused answers, and held streams back](bug-paused-app-loses-answer.md)
 - [An upload hung if its backend answered before it had read all of it](bug-piped-upload-hangs.md)
 - [Large piped uploads push each other out of a small gateway](bug-piped-uploads-starve-each-other.md). Not wholly fixed
@@ -267,6 +271,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A restore beside one benched seat and one empty disk left shards shut](bug-restore-beside-bench-stays-shut.md)
 - [A restored ledger took back retired sealing keys](bug-restore-forks-sealing-keys.md)
 - [A restore funded deposits that had been refused](bug-restore-funds-refused.md)
+- [After a restore in mid-upgrade, the ledger asked for another restore](bug-restore-in-mid-upgrade-misleads.md)
 - [A restore could keep a notice that was never committed](bug-restore-keeps-uncommitted-notice.md)
 - [A restore by the manual signed heads that contradicted earlier ones](bug-restore-misses-held-head.md)
 - [After a restore, a relay served the lost tree](bug-restore-relay-old-tiles.md)
@@ -278,7 +283,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A payout that had come back locked a backup's money](bug-returned-payout-locks-backup.md)
 - [One `revoke` with a wrong date spoiled the name's next certificates](bug-revoke-with-fast-clock.md)
 - [`revoke` succeeded while the revoked gateway went on selling](bug-revoked-gateway-goes-on.md)
-- [A ledger that went back was noticed only if it had lost a head](bug-rolled-back-ledger-redeems-again.md). Not wholly fixed
+- [A ledger that went back was noticed only if it had lost a head](bug-rolled-back-ledger-redeems-again.md)
 - [A private root with no basicConstraints was refused](bug-root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](bug-rotate-now-reuses-seed.md)
 - [Old generations and old deposits outgrew memory, or were forgotten](bug-rotations-outgrow-memory.md)
@@ -307,6 +312,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Deposits failed when every ledger node's disk was slow](bug-slow-ledger-disks-stop-deposits.md)
 - [`balance` called a wrong figure current](bug-snapshot-balance.md)
 - [A snapshot missed a payout that 0.3.0 had made](bug-snapshot-misses-old-payout.md)
+- [A snapshot of a 0.3.0 wallet withdrew again for a second reference](bug-snapshot-misses-old-second-reference.md)
 - [A snapshot missed a payout from a lane that it took for expired](bug-snapshot-with-expired-lane-withdraws-again.md)
 - [A disk snapshot withdrew again](bug-snapshot-withdraws-again.md)
 - [Behind a proxy that buffers, a slow upload never arrived](bug-socks-upload-never-arrives.md)
