@@ -53,9 +53,6 @@ Nor is every note without an open spend taken as charged, since that would refus
 
 **Cost.** Collecting such a refund lists `locks` once. A call that gets its own ticket does no more than before. A killed proxy of 0.3.0 leaves no note, so its repeats are paid for, as they were in that release.
 
-## The tail of a download
+## Later finds
 
-**Still open.** The same tester found `restart-pays-twice-for-short-download`. The note goes when hyper has buffered the last piece, about 400 kB before the app has it. A kill then resets the connection, and the repeat pays again.
-
-Two fixes were weighed, and neither was built. Tying the note to the pieces that hyper holds leaves the kernel's unsent bytes uncovered. Keeping it until the socket is empty covers those. But both delete it after the app may have its last byte,
-so a kill just after a whole answer would have the next identical call refused. A sound fix would hold the last byte back until the socket is empty, delete the note, and then send that byte.
+The notes missed [the tail of a download](bug-restart-pays-twice-for-short-download.md), [a call that was waiting for money](bug-restart-pays-twice-for-queued-call.md) and [an answer that the old proxy had lost](bug-restart-pays-twice-for-cut-in-drain.md).

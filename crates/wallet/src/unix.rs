@@ -9,6 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Stdio;
+use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
@@ -63,6 +64,33 @@ pub(crate) fn hold_little_unsent(socket: &TcpStream) -> io::Result<()> {
     #[cfg(not(target_os = "linux"))]
     let _ = socket;
     Ok(())
+}
+
+/// Ready once the kernel has sent all that was written, or the connection has failed. It does not wait
+/// for the acknowledgement, which may be put off for 40 ms. Only Linux says.
+#[cfg(target_os = "linux")]
+pub(crate) fn poll_all_sent(socket: &TcpStream, cx: &mut Context) -> Poll<io::Result<()>> {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+    // The socket is then writable only while it holds nothing unsent.
+    SockRef::from(socket).set_tcp_notsent_lowat(1)?;
+    let check =
+        || match poll(&mut [PollFd::new(socket, PollFlags::OUT)], Some(&Timespec::default())) {
+            Ok(0) => Err(io::ErrorKind::WouldBlock.into()),
+            found => Ok(found),
+        };
+    loop {
+        std::task::ready!(socket.poll_write_ready(cx))?;
+        match socket.try_io(tokio::io::Interest::WRITABLE, check) {
+            Ok(Err(rustix::io::Errno::INTR)) | Err(_) => {}
+            Ok(_) => return Poll::Ready(hold_little_unsent(socket)),
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn poll_all_sent(_: &TcpStream, _: &mut Context) -> Poll<io::Result<()>> {
+    Poll::Ready(Ok(()))
 }
 
 /// Has the kernel end a quiet connection whose other end has been gone for [`limits::DEAD_TIME`].

@@ -1,7 +1,7 @@
 //! Which requests a proxy takes for repeats of the calls that the one before it had under way.
 
 use quietmeter::local::Shape;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::cut_replies::{as_an_sdk, assert_is_final, sent_in_http_1_0};
 use super::slow_lines::AT_LAST;
@@ -82,6 +82,54 @@ async fn a_download_that_was_settled_before_the_kill_is_not_paid_for_again() -> 
     assert_is_final(&as_an_sdk(&url, "/echo", &long, 1).await?);
     assert_eq!(testbed.runs("long").await?, 1);
     assert_eq!(as_an_sdk(&url, "/echo", &long, 0).await?.status(), 200);
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn nor_is_one_whose_end_was_in_the_proxys_buffers() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let (mut proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    // Each is more than its app's socket takes. The proxy's takes the rest of the first.
+    let jobs = [24_000, 200_000].map(|size| format!("[sim mark=short] {}", "7".repeat(size)));
+    let mut apps = Vec::new();
+    for job in &jobs {
+        let app = tokio::net::TcpSocket::new_v4()?;
+        app.set_recv_buffer_size(4096)?;
+        let mut app = app.connect(([127, 0, 0, 1], port_of(&url)).into()).await?;
+        let head = "POST /echo HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json";
+        let request = format!("{head}\r\nContent-Length: {}\r\n\r\n{job}", job.len());
+        app.write_all(request.as_bytes()).await?;
+        assert_eq!(status_in(&mut app).await?, 200);
+        apps.push(app);
+    }
+    assert_eq!(as_an_sdk(&url, "/echo", "other", 0).await?.status(), 200);
+    proxy.kill().await?;
+
+    let (_proxy, url) = cli.serve(&fixed_address(&testbed)?, &[]).await?;
+    for job in &jobs {
+        assert_is_final(&as_an_sdk(&url, "/echo", job, 1).await?);
+    }
+    assert_eq!(testbed.runs("short").await?, 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_answer_that_one_proxy_has_lost_is_not_paid_for_again_at_the_next() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (cli, job) = (Cli(testbed.scratch("w")), "[sim mark=job fail=drop]");
+    let (mut proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    assert_is_final(&as_an_sdk(&url, "/echo", job, 0).await?);
+    proxy.kill().await?;
+
+    let (_proxy, url) = cli.serve(&fixed_address(&testbed)?, &[]).await?;
+    assert_eq!(as_an_sdk(&url, "/echo", job, 0).await?.status(), 400);
+    assert_eq!(testbed.runs("job").await?, 1);
+    assert_is_final(&as_an_sdk(&url, "/echo", job, 0).await?);
+    assert_eq!(testbed.runs("job").await?, 2);
     Ok(())
 }
 

@@ -38,7 +38,7 @@ pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
 }
 
 /// Makes the moves of a [`Call`] until it has an answer or a verdict. `on_paying` is told
-/// the digest of its spends before any is made.
+/// the digest of its spends before it waits for a lane.
 pub(crate) async fn pay(
     wallet: &Wallet,
     request: &Request,
@@ -49,8 +49,8 @@ pub(crate) async fn pay(
     let is_a_models = matches!(kind, Kind::Paid(api) if api.is_for_models());
     let (mut call, mut cause) = (Call::new(payer.digest, is_a_models), Error::NoProgress);
     Box::pin(clear_doubts(wallet, payer.digest)).await?;
-    let mut held = payer.find_lane().await?;
     on_paying(payer.digest);
+    let mut held = payer.find_lane().await?;
     let mut outcome = payer.offer(&held).await;
     loop {
         let next = match outcome {

@@ -16,12 +16,13 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::outlet::{Backlog, Outlet};
 use super::{Body, Peer};
 use crate::{limits, unix};
 
 /// Serves until the app leaves, or until its request under way has ended once `stop` is given.
 pub(super) async fn serve<F: Future<Output = Response<Body>>>(
-    handle: impl Fn(Request<Incoming>, Peer) -> F,
+    handle: impl Fn(Request<Incoming>, Peer, Backlog) -> F,
     mut socket: TcpStream,
     stop: &CancellationToken,
 ) {
@@ -32,7 +33,7 @@ pub(super) async fn serve<F: Future<Output = Response<Body>>>(
     // must be a reset, that of a killed proxy included.
     let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
     let peer = Peer::of(&socket);
-    match converse(|request| handle(request, peer), &mut socket, stop).await {
+    match converse(|request, backlog| handle(request, peer, backlog), &mut socket, stop).await {
         // Only the wait for the next request times out, so the last reply was whole.
         Err(cause) if !cause.is_timeout() => {}
         _ => drop(stop.run_until_cancelled(close(socket, peer)).await),
@@ -40,11 +41,13 @@ pub(super) async fn serve<F: Future<Output = Response<Body>>>(
 }
 
 async fn converse<F: Future<Output = Response<Body>>>(
-    handle: impl Fn(Request<Incoming>) -> F,
+    handle: impl Fn(Request<Incoming>, Backlog) -> F,
     socket: &mut TcpStream,
     stop: &CancellationToken,
 ) -> hyper::Result<()> {
-    let service = service_fn(|request| handle(request).map(Ok::<_, Infallible>));
+    let backlog = Backlog::default();
+    let socket = Outlet(socket, backlog.clone());
+    let service = service_fn(|request| handle(request, backlog.clone()).map(Ok::<_, Infallible>));
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(limits::KEEP_ALIVE);
     let mut connection = pin!(server.serve_connection(TokioIo::new(socket), service));
@@ -90,7 +93,7 @@ mod tests {
             let mut app = app.connect(listener.local_addr().unwrap()).await.unwrap();
             let socket = listener.accept().await.unwrap().0;
             let served = tokio::spawn(async {
-                let handle = |_, _| async { Response::new(whole(REPLY[..].into())) };
+                let handle = |_, _, _| async { Response::new(whole(REPLY[..].into())) };
                 serve(handle, socket, &CancellationToken::new()).await
             });
             let request = format!("GET / HTTP/1.1\r\nConnection: {wish}\r\n\r\n");

@@ -5,23 +5,30 @@
 //! the vendors' SDKs number their tries, but a framework that retries around one sends each as the first.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use quietmeter_protocol::Element;
 
+use super::under_way::UnderWay;
 use crate::clock::now;
 use crate::core::{Millis, elapsed};
 use crate::limits;
 
-/// The [likeness](crate::request::Request::likeness) of each request that is expected again, newest first.
+/// A request's time of loss, its [likeness](crate::request::Request::likeness), and its file. That is
+/// kept since the repeat may come to the next proxy.
+type Cut = (Millis, Element, Arc<UnderWay>);
+
+/// Each request that is expected again, newest first.
 #[derive(Default)]
-pub(super) struct Cuts(Mutex<VecDeque<(Millis, Element)>>);
+pub(super) struct Cuts(Mutex<VecDeque<Cut>>);
 
 impl Cuts {
-    pub fn note(&self, likeness: Element) {
+    pub fn note(&self, likeness: Element, file: &Arc<UnderWay>) {
+        file.answered();
         let mut expected = self.expected();
         expected.truncate(limits::RECEIPTS - 1);
-        expected.push_front((now(), likeness));
+        expected.push_front((now(), likeness, file.clone()));
     }
 
     /// True once for each cut. `this` hashes a request, so it is called only if a repeat is expected.
@@ -30,13 +37,13 @@ impl Cuts {
             return false;
         }
         let (this, mut expected) = (this(), self.expected());
-        let found = expected.iter().position(|(_, next)| *next == this);
-        found.and_then(|at| expected.remove(at)).is_some()
+        let found = expected.iter().position(|(_, next, _)| *next == this);
+        found.and_then(|at| expected.remove(at)).inspect(|(.., file)| file.end()).is_some()
     }
 
-    fn expected(&self) -> MutexGuard<'_, VecDeque<(Millis, Element)>> {
+    fn expected(&self) -> MutexGuard<'_, VecDeque<Cut>> {
         let mut expected = self.0.lock();
-        expected.retain(|(at, _)| elapsed(*at, now()) < limits::CUT_MEMORY);
+        expected.retain(|(at, ..)| elapsed(*at, now()) < limits::CUT_MEMORY);
         expected
     }
 }

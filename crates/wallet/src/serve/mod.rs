@@ -3,6 +3,7 @@
 mod connection;
 mod cuts;
 mod guard;
+mod outlet;
 mod receipts;
 mod refusal;
 mod under_way;
@@ -30,6 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::cuts::Cuts;
 pub use self::guard::Access;
 use self::guard::{Guard, Peer};
+use self::outlet::Backlog;
 use self::receipts::Receipts;
 use self::refusal::Refusal;
 use self::under_way::{Inherited, UnderWay};
@@ -153,14 +155,19 @@ impl Handler {
             };
             let (handler, stopping) = (self.clone(), stopping.clone());
             connections.spawn(async move {
-                let handle = |request, peer| handler.handle(request, peer);
+                let handle = |request, peer, backlog| handler.handle(request, peer, backlog);
                 connection::serve(handle, stream, &stopping).await;
                 drop(place);
             });
         }
     }
 
-    async fn handle(&self, request: http::Request<Incoming>, peer: Peer) -> Response<Body> {
+    async fn handle(
+        &self,
+        request: http::Request<Incoming>,
+        peer: Peer,
+        backlog: Backlog,
+    ) -> Response<Body> {
         let cors = match self.guard.admit(request.headers()) {
             Ok(cors) => cors,
             Err(refusal) => return refusal.into_response().map(whole),
@@ -180,13 +187,17 @@ impl Handler {
                 .into_response()
                 .map(whole)
         } else {
-            self.forward(request).await.unwrap_or_else(|it| it.into_response().map(whole))
+            self.forward(request, backlog).await.unwrap_or_else(|it| it.into_response().map(whole))
         };
         response.headers_mut().extend(cors);
         response
     }
 
-    async fn forward(&self, request: http::Request<Incoming>) -> Result<Response<Body>, Refusal> {
+    async fn forward(
+        &self,
+        request: http::Request<Incoming>,
+        backlog: Backlog,
+    ) -> Result<Response<Body>, Refusal> {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
         let is_an_sdks_repeat = request.headers().get(TRY_HEADER).is_some_and(|it| it != "0");
         let request = self.read(request).await.map_err(refuse)?;
@@ -196,7 +207,7 @@ impl Handler {
         if self.cuts.is_repeat(&this) {
             return Err(Refusal::of_a_repeat(is_an_sdks_repeat));
         }
-        let under_way = UnderWay::new(&self.stopped);
+        let under_way = Arc::new(UnderWay::new(&self.stopped));
         let on_paying = |digest| under_way.begin(&self.wallet.home.files, this(), digest);
         let outcome = match self.inherited.is_repeat(&self.wallet, &this).await {
             Ok(true) => return Err(Refusal::of_a_repeat(is_an_sdks_repeat)),
@@ -207,13 +218,15 @@ impl Handler {
             Ok(answer) => {
                 // The app has the start of a model's stream, and its user may well ask anew at once.
                 let is_guarded = !answer.is_free() && !answer.is_a_models_stream();
-                let under_way = is_guarded.then_some(under_way).inspect(UnderWay::answered);
-                let cut = is_guarded.then(|| (self.cuts.clone(), this.clone()));
-                let note_cut = move || cut.iter().for_each(|(cuts, this)| cuts.note(this()));
+                let note = is_guarded.then(|| under_way.clone()).inspect(|it| it.answered());
+                let cut = note.clone().map(|note| (self.cuts.clone(), this.clone(), note));
+                let note_cut =
+                    move || cut.iter().for_each(|(cuts, this, note)| cuts.note(this(), note));
                 let may_have_run = answer.is_of_a_job_that_may_have_run();
-                match self.pass_on(answer, under_way, note_cut).await {
+                let until_the_end = note.filter(|_| !may_have_run).map(|it| (it, backlog));
+                match self.pass_on(answer, until_the_end, note_cut).await {
                     Ok(response) => {
-                        may_have_run.then(|| self.cuts.note(this()));
+                        may_have_run.then(|| self.cuts.note(this(), &under_way));
                         return Ok(response);
                     }
                     Err(cause) => refuse(cause),
@@ -223,7 +236,7 @@ impl Handler {
             Err(cause) => refuse(cause),
         };
         if refusal.is_of_a_lost_answer() {
-            self.cuts.note(this());
+            self.cuts.note(this(), &under_way);
         }
         Err(refusal)
     }
@@ -233,7 +246,7 @@ impl Handler {
     async fn pass_on(
         &self,
         mut answer: Answer,
-        under_way: Option<UnderWay>,
+        under_way: Option<(Arc<UnderWay>, Backlog)>,
         on_cut: impl Fn() + Send + 'static,
     ) -> Result<Response<Body>> {
         let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
@@ -242,7 +255,7 @@ impl Handler {
             let Ok(chunk) = timeout_at(began + time, next_chunk(&mut answer)).await else { break };
             let chunk = chunk?;
             (bytes, has_ended) = (bytes + chunk.as_ref().map_or(0, Bytes::len), chunk.is_none());
-            held.extend(chunk.map(|chunk| Ok(Frame::data(chunk))));
+            held.extend(chunk.map(Ok));
         }
         let (mut response, name) = (Response::new(()), rand::random());
         *response.status_mut() = answer.status;
@@ -271,12 +284,17 @@ impl Handler {
         let work = AbortOnDropHandle::new(tokio::spawn(work));
         let rest = rest
             .inspect(move |_| {
-                let _kept = (&work, &under_way);
+                let _kept = &work;
             })
-            .inspect_err(move |_| on_cut())
-            .map_ok(Frame::data);
-        Ok(response
-            .map(|()| BodyExt::boxed_unsync(StreamBody::new(stream::iter(held).chain(rest)))))
+            .inspect_err(move |_| on_cut());
+        // A paid reply states no length, so the app has it whole only with the last chunk or the close.
+        let end = stream::iter(under_way).filter_map(|(note, backlog)| async move {
+            backlog.has_left().await;
+            note.end();
+            None
+        });
+        let pieces = stream::iter(held).chain(rest).chain(end).map_ok(Frame::data);
+        Ok(response.map(|()| BodyExt::boxed_unsync(StreamBody::new(pieces))))
     }
 
     async fn read(&self, request: http::Request<Incoming>) -> Result<Request> {

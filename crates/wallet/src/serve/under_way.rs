@@ -16,7 +16,7 @@ use crate::limits;
 use crate::pay::closing::{clear_doubts, doubt_orphans};
 use crate::wallet::Wallet;
 
-/// One request's file, which goes when this is dropped.
+/// One request's file, which goes when this is dropped, if not before.
 pub(super) struct UnderWay {
     path: Mutex<Option<PathBuf>>,
     /// The proxy is dropping its calls, so their apps have not left.
@@ -33,16 +33,23 @@ impl UnderWay {
         *self.path.lock() = call_notes::write(files, likeness, digest);
     }
 
-    /// The call has run, which the wallet's state stops showing once its refund is saved.
+    /// The call has run or may have, which the wallet's state stops showing once its refund is saved.
     pub fn answered(&self) {
         self.path.lock().as_deref().into_iter().for_each(call_notes::mark_answered);
+    }
+
+    /// The app will not repeat its request.
+    pub fn end(&self) {
+        if let Some(path) = self.path.lock().take() {
+            let _ = fs::remove_file(path);
+        }
     }
 }
 
 impl Drop for UnderWay {
     fn drop(&mut self) {
-        if let Some(path) = self.path.get_mut().take_if(|_| !self.stopped.is_cancelled()) {
-            let _ = fs::remove_file(path);
+        if !self.stopped.is_cancelled() {
+            self.end();
         }
     }
 }
@@ -78,6 +85,8 @@ impl Inherited {
         let this = this();
         for (_, path) in self.calls.iter().filter(|(likeness, _)| *likeness == this) {
             if let Some(entry) = Entry::read(path).filter(|it| !it.is_answered) {
+                // It may still have been waiting for a lane when this proxy started.
+                doubt_orphans(wallet, vec![entry.digest]).await?;
                 Box::pin(clear_doubts(wallet, entry.digest)).await.inspect_err(|cause| {
                     if matches!(cause, Error::AnswerLost(_)) {
                         let _ = fs::remove_file(path);

@@ -1,0 +1,13 @@
+# A call that waited for money at a draining proxy was paid twice
+
+Script: `restart-pays-twice-for-queued-call`, found by a model that tested the clients.
+
+**How it showed.** A job was waiting for a lane when its proxy got SIGTERM and the next one started. It was sent during the drain and cut at its end, and the repeat ran it again.
+
+**Cause.** A call got its [note](bug-proxy-restart-pays-twice.md) only with its lane. The next proxy lists the notes, and doubts their spends, once as it starts.
+
+**Fix.** The note is written before the wait for a lane. A repeat that finds a note with no answer also doubts the spend then, since that may have been made after the start.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** The ten minutes of a note count from before that wait.
