@@ -10,4 +10,4 @@ Script: `restart-pays-twice-for-cut-in-drain`, found by a model that tested the 
 
 **Test.** `an_answer_that_one_proxy_has_lost_is_not_paid_for_again_at_the_next`, and the script.
 
-**Cost.** A proxy that starts within ten minutes of such a loss may refuse that request once, where the old one would have done so for one minute. If it also doubts a spend that was still open, it can refuse it three times.
+**Cost.** A proxy that starts within ten minutes of such a loss may refuse that request once, where the old one would have done so for one minute.

@@ -20,6 +20,19 @@ async fn status_in(app: &mut tokio::net::TcpStream) -> Result<u16> {
     Ok(std::str::from_utf8(&start[9..])?.parse()?)
 }
 
+async fn until_no_call_is_noted(cli: &Cli) -> Result<()> {
+    let notes = cli.0.join("locks");
+    let has_noticed = async {
+        let is_a_call =
+            |it: std::fs::DirEntry| it.file_name().to_string_lossy().starts_with("call-");
+        while std::fs::read_dir(&notes).unwrap().flatten().any(is_a_call) {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(AT_LAST, has_noticed).await?;
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_proxy_that_was_killed_in_mid_call_does_not_pay_for_the_repeat() -> Result<()> {
     is_repeated_after_a_restart(false, JOB, JOB).await
@@ -142,18 +155,11 @@ async fn a_call_that_its_app_has_left_or_a_begun_stream_may_be_made_anew() -> Re
     let stream = chat("[sim pace=600s]").replacen('{', r#"{"stream":true,"#, 1);
     let mut reader = sent_in_http_1_0(&url, CHAT, &stream).await?;
     assert_eq!(status_in(&mut reader).await?, 200);
-    let (job, notes) = ("[sim mark=job delay=5s]", cli.0.join("locks"));
+    let job = "[sim mark=job delay=5s]";
     let leaver = sent_in_http_1_0(&url, "/echo", job).await?;
     until_runs(&testbed, "job", 1).await?;
     drop(leaver);
-    let has_noticed = async {
-        let is_a_call =
-            |it: std::fs::DirEntry| it.file_name().to_string_lossy().starts_with("call-");
-        while std::fs::read_dir(&notes).unwrap().flatten().any(is_a_call) {
-            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
-        }
-    };
-    tokio::time::timeout(AT_LAST, has_noticed).await?;
+    until_no_call_is_noted(&cli).await?;
     proxy.kill().await?;
 
     let (_proxy, url) = cli.serve(&fixed_address(&testbed)?, &[]).await?;
@@ -181,6 +187,22 @@ async fn a_dropped_call_is_known_after_a_command_has_collected_its_refund() -> R
     let (_proxy, url) = cli.serve(&fixed_address(&testbed)?, &[]).await?;
     assert_is_final(&as_an_sdk(&url, "/echo", job, 1).await?);
     assert_eq!(testbed.runs("job").await?, 1);
+    assert_eq!(as_an_sdk(&url, "/echo", job, 0).await?.status(), 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_call_that_its_app_has_left_since_the_next_proxy_started_may_be_made_anew() -> Result<()>
+{
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (cli, job) = (Cli(testbed.scratch("w")), "[sim mark=job delay=10s]");
+    let (_old, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let leaver = sent_in_http_1_0(&url, "/echo", job).await?;
+    until_runs(&testbed, "job", 1).await?;
+    let (_new, url) = cli.serve(&fixed_address(&testbed)?, &[]).await?;
+    drop(leaver);
+    until_no_call_is_noted(&cli).await?;
     assert_eq!(as_an_sdk(&url, "/echo", job, 0).await?.status(), 200);
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! A file for each paid call whose app is waiting at a proxy. It is not synced, since it need only
 //! outlast the process.
 
-use std::fs;
+use std::fs::{self, DirEntry};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -34,6 +34,12 @@ pub fn mark_charged(files: &Files, digest: Element) {
     }
 }
 
+/// Whether no app is expected to repeat a call with this digest, however old.
+pub fn are_gone(files: &Files, digest: Element) -> bool {
+    let is_its = |file: DirEntry| Entry::read(&file.path()).is_some_and(|it| it.digest == digest);
+    all(files).is_ok_and(|mut all| !all.any(is_its))
+}
+
 pub struct Entry {
     /// Of the app's request.
     pub likeness: Element,
@@ -51,11 +57,16 @@ impl Entry {
     }
 }
 
+fn all(files: &Files) -> Result<impl Iterator<Item = DirEntry>> {
+    let dir = files.lock_path("");
+    let all = fs::read_dir(&dir).map_err(failed("list", &dir))?.flatten();
+    Ok(all.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX)))
+}
+
 /// The recent files of all proxies. Older ones are deleted.
 pub fn recent(files: &Files) -> Result<Vec<PathBuf>> {
-    let (dir, mut recent) = (files.lock_path(""), Vec::new());
-    let all = fs::read_dir(&dir).map_err(failed("list", &dir))?.flatten();
-    for file in all.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX)) {
+    let mut recent = Vec::new();
+    for file in all(files)? {
         let age =
             file.metadata().and_then(|it| it.modified()).ok().and_then(|at| at.elapsed().ok());
         match age.is_some_and(|age| age < limits::DOUBT_MEMORY) {

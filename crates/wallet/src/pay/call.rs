@@ -13,6 +13,7 @@ use super::closing::{clear_doubts, close};
 use super::deliver::{IfRunning, Outcome, Signed, spend};
 use super::jobs::{self, Next};
 use super::patience::{Patience, Tally};
+use super::settlement::says_unrun;
 use super::takeover;
 use crate::clock::now;
 use crate::core::delivery::{Call, Move, Verdict};
@@ -163,8 +164,7 @@ impl<'a> Payer<'a> {
     /// Whether the ticket says that the caller had left before any backend was called: the charge is
     /// then just under the base `fee`. After a cut in that fee, a call that ran could cost the same.
     async fn is_charged_as_unrun(&self, settled: &Settled, fee: Money) -> bool {
-        let charge = settled.charge_for(self.digest).filter(|charge| *charge != Money::ZERO);
-        charge.is_some_and(|charge| charge.nanos() + 1 == fee.nanos())
+        settled.charge_for(self.digest).is_some_and(|charge| says_unrun(charge, fee))
             && self.wallet.prices.get(Duration::ZERO).await.is_ok_and(|it| it.base_fee() == fee)
     }
 

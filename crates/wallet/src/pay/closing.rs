@@ -11,6 +11,7 @@ use super::jobs::{self, Next};
 use super::patience::Patience;
 use crate::clock::now;
 use crate::core::lanes::{Job, LaneId, Plan, Purpose, Scene, Step, lane_of};
+use crate::disk::call_notes;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::limits;
@@ -50,7 +51,7 @@ pub(crate) async fn doubt_orphans(wallet: &Wallet, digests: Vec<Element>) -> Res
         for (ticket, digest) in state.lanes.open_calls(limits::DOUBT_MEMORY, now()) {
             let is_own = leases.busy().contains_key(&lane_of(ticket));
             if digests.contains(&digest) && !is_own && !state.doubts.has(digest, ticket) {
-                state.doubts.add(digest, ticket, now());
+                state.doubts.add_for_a_note(digest, ticket, now());
             }
         }
         Ok(())
@@ -66,9 +67,10 @@ pub(crate) async fn clear_doubts(wallet: &Wallet, digest: Element) -> Result<()>
         let state = wallet.home.state.snapshot().await?;
         let Some(doubt) = state.doubts.about(digest, now()) else { return Ok(()) };
         let (ticket, lane) = (doubt.ticket, lane_of(doubt.ticket));
-        if doubt.charge.is_some() || !state.lanes.is_next(ticket) {
+        let is_void = doubt.needs_a_note && call_notes::are_gone(&wallet.home.files, digest);
+        if is_void || doubt.charge.is_some() || !state.lanes.is_next(ticket) {
             let is_ours = wallet.home.state.change(move |it| Ok(it.doubts.take(doubt))).await?;
-            match doubt.charge.filter(|_| is_ours) {
+            match doubt.charge.filter(|_| is_ours && !is_void) {
                 Some(charge) => return Err(Error::AnswerLost(charge)),
                 None => continue,
             }

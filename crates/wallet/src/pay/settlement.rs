@@ -46,6 +46,11 @@ pub(crate) async fn await_decision(
     }
 }
 
+/// Whether a charge says that the caller had left before any backend was called.
+pub(crate) fn says_unrun(charge: Money, base_fee: Money) -> bool {
+    charge != Money::ZERO && charge.nanos() + 1 == base_fee.nanos()
+}
+
 /// Checks a refund ticket, and saves it together with its entry in the history. `sent` is the salt
 /// of the spend that the caller has itself just sent, if any.
 pub(crate) async fn absorb(
@@ -70,6 +75,11 @@ pub(crate) async fn absorb(
         true => None,
         false => Some(wallet.prices.get(Duration::MAX).await?.base_fee()),
     };
+    let is_just_sent = sent == Some(salt);
+    let fee = match is_just_sent {
+        true => None,
+        false => wallet.prices.get(Duration::MAX).await.ok().map(|it| it.base_fee()),
+    };
     let settle = move |state: &mut State| {
         emptied.into_iter().for_each(|claim| state.lanes.was_redeemed(spent, claim));
         let settled = match fee_if_unmarked {
@@ -77,9 +87,13 @@ pub(crate) async fn absorb(
             None => state.lanes.settle((spent, ticket, opened), sent, now()),
         };
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
-        // A spend that was just sent is reported by its own call.
-        let unreported =
-            if sent == Some(ticket.refund.salt) { &Settled::default() } else { &settled };
+        // A spend that was just sent is reported by its own call, and one that never ran may be repeated.
+        let is_unrun = settled
+            .own
+            .as_ref()
+            .zip(fee)
+            .is_some_and(|((_, charge), fee)| says_unrun(*charge, fee));
+        let unreported = if is_just_sent || is_unrun { &Settled::default() } else { &settled };
         // Its proxy may have died. Short of a doubt, only its note can tell the next one of the charge.
         if let Some((attempt, charge)) = &unreported.own
             && attempt.purpose == Purpose::Call

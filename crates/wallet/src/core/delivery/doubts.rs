@@ -23,6 +23,9 @@ pub(crate) struct Doubt {
     at: Millis,
     /// The spend arrived after all, and was charged this much.
     pub charge: Option<Money>,
+    /// A proxy's note of the call is its only ground, so it is void once that has gone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_a_note: bool,
 }
 
 impl Doubt {
@@ -37,8 +40,17 @@ impl Doubts {
     }
 
     pub fn add(&mut self, digest: Element, ticket: TicketId, now: Millis) {
-        self.0.retain(|doubt| doubt.is_recent(now));
-        self.0.push(Doubt { digest, ticket, at: now, charge: None });
+        self.push(Doubt { digest, ticket, at: now, charge: None, needs_a_note: false });
+    }
+
+    /// For a call whose app is waiting at another proxy, and may yet hang up there.
+    pub fn add_for_a_note(&mut self, digest: Element, ticket: TicketId, now: Millis) {
+        self.push(Doubt { digest, ticket, at: now, charge: None, needs_a_note: true });
+    }
+
+    fn push(&mut self, new: Doubt) {
+        self.0.retain(|doubt| doubt.is_recent(new.at));
+        self.0.push(new);
     }
 
     pub fn has(&self, digest: Element, ticket: TicketId) -> bool {
