@@ -18,3 +18,7 @@ and pays for the call again. It now knows its own spend by the salt, and otherwi
 
 **Still open.** That long answer is paid for and lost. A stopped process reads nothing, and a gateway cannot tell it from a caller who means to hold its memory and a backend's connection, so any limit there only moves the loss.
 Catching Ctrl-Z in order to read on would leave the shell waiting, and no process can catch SIGSTOP. `suspended-call-loses-long-answer` shows it, and is expected to fail. An app that is suspended behind `wallet serve` keeps up to 16 MiB.
+
+**A second process was tried.** In a prototype outside the program, a front process started `wallet call` in a session of its own, with its output in a nameless file, and printed from that file. With the front stopped for 75 s, all 32 MB came.
+So a fix for Ctrl-Z exists. It was not built into the wallet, for lack of time to test what it changes: Ctrl-Z would no longer stop a call from paying, every signal would have to be passed on, and answers would be written to disk.
+It does nothing for a machine that sleeps or a container that is paused.

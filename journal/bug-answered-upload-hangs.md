@@ -1,0 +1,9 @@
+# An HTTP/2 backend that answers an upload and reads no more holds it for ten minutes
+
+Script: `answered-upload-hangs`, found by a model that tested the clients.
+
+**How it showed.** A Node.js backend read the start of 300 kB, ended a 200, and neither read on nor reset the stream. The app heard nothing for 600 s, and then got 502.
+
+**Cause.** The gateway stops an upload only at an error, since a backend may answer first and read later. `Shared::poll_stalled` then times out although the reply is whole.
+
+**Still open.** No fix was built. Until it reads again, a backend that has only paused looks the same, so a shorter wait would cut its upload. The way to try is to pass the reply on while the upload stays open.
