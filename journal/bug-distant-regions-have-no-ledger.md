@@ -33,6 +33,6 @@ The same client asks for payouts' fates and copies the redemptions, which had th
 **A trap.** A look-up asks the ledger twice, and its wallet waits 10 s. With the longer wait alone, a wallet that used to hear `paid_out` would have heard nothing, and could not have caught up.
 So a look-up gives the ledger 6 s in all, which is what three silent nodes took before. The ledger finishes a void that the gateway has given up on, and the next look-up gets it.
 
-**Test.** `links::a_client_that_allows_for_distance_is_answered_from_beyond_its_patience`, and the script.
+**Test.** `links::a_client_that_allows_for_distance_is_answered_from_beyond_its_patience`, and the script. On real processes at 1.4 s, a `withdraw` took 15 s, and a void came back at the second `balance --catch-up`.
 
 **Cost.** One small message a second from each gateway to each ledger node. At such distances a look-up's second question mostly comes too late, so the gateway keeps no reminder of that fate (W7), and does not say whom the payout paid.

@@ -67,3 +67,7 @@ The rule costs no fee, since a gate costs what a merge does. Where credit has ex
 
 Sending every wallet to a meeting would close this between new copies, and would raise the two fees for a gate that 0.3.0 documented to five for everyone. Wallets that do go to a meeting already pay that, as
 `a_gate_costs_two_fees_also_where_deposits_are_unsearched` shows, which is expected to fail too. Without the meeting, two such copies lose all that one of them sends.
+
+That was then tried in the model, by making every crossing due at a meeting. The scene above no longer loses its deposit. But eight other tests failed. Four count the fees, and one the meetings.
+Two lanes that are too large to merge never finished crossing, a wallet that is killed every 24 spends made no progress, and the runs with unmarked merges and changes of key failed on most seeds, for a cause that was not traced.
+Every wallet would take that path at every change of key, and a stopped copy that runs 0.3.0 would still go to no meeting. So it was undone.
