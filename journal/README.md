@@ -49,6 +49,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [A wallet that survives damage at any age](wallet-damage.md). A spare of the state, since the store forgets old spends.
 - [What the wallet tells an app](telling-apps.md). Cost, balance and tokens, and who counts them.
 - [Telling a customer where to pay, and taking the payment](checkout.md). A signed checkout link, and an example for Stripe.
+- [Four suspected bugs that the manual describes](repeats-and-waits-as-documented.md). Each was run, and none breaks a promise.
 
 ## The gateway
 
@@ -122,6 +123,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Snapshots of a restore that was given up went on as the ledger](bug-abandoned-restore-goes-on.md)
 - [Private ports listened on every interface](bug-admin-on-public-address.md)
 - [A provider could alter the state in another copy's refund ticket](bug-altered-state-of-a-copys-spend.md)
+- [An HTTP/2 backend that answers an upload and reads no more holds it for ten minutes](bug-answered-upload-hangs.md). Not wholly fixed
 - [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](bug-audit-counts-lapsed-payouts.md)
 - [A second upgrade took true disks for outdated ones](bug-back-then-upgrade-shuts-store.md)
 - [A backend's reload failed calls that it never read](bug-backend-reload-fails-calls.md). Not wholly fixed
@@ -175,6 +177,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A frozen ledger node hid new epochs from store nodes](bug-frozen-leader-hides-epoch.md)
 - [A GET with a body made one caller get another's answer](bug-get-body-swaps-answers.md)
 - [A sound compressed reply was lost, and charged in full](bug-gzip-piece-breaks-reply.md)
+- [An app that hung up on a draining proxy was refused twice](bug-hang-up-in-drain-refuses-next-call.md)
 - [A provider could tag an app in two steps, or have it send an uncleaned body](bug-header-tag-in-two-steps.md)
 - [A provider could tag a wallet with a header](bug-header-tag.md)
 - [A proxy called a provider inconsistent that had just caught up](bug-healed-provider-called-inconsistent.md)
@@ -267,6 +270,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The wallet guessed where a reply came from](bug-reply-without-ticket-dropped.md)
 - [A reset after half a close ran a call twice](bug-reset-after-half-close-runs-twice.md)
 - [After a cut that reset connections, a gateway dialled up to 1 s late](bug-reset-links-redial-late.md)
+- [An answer that one proxy lost was paid for again at the next](bug-restart-pays-twice-for-cut-in-drain.md)
+- [A call that waited for money at a draining proxy was paid twice](bug-restart-pays-twice-for-queued-call.md)
+- [A download that a kill cut in its tail was paid twice](bug-restart-pays-twice-for-short-download.md)
+- [After a restart, a call that no backend saw was reported as run](bug-restart-says-unrun-call-ran.md)
 - [`restore` as root left files that the node could not open](bug-restore-as-root-locks-node-out.md)
 - [A restore beside one benched seat and one empty disk left shards shut](bug-restore-beside-bench-stays-shut.md)
 - [A restored ledger took back retired sealing keys](bug-restore-forks-sealing-keys.md)
