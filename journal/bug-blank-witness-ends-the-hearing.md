@@ -23,3 +23,6 @@ The ledger's other tests run with no store, so their harness now calls each node
 
 **Cost and limits.** After a restart of every ledger node, deposits, payouts, backups and audits wait for the store. There is one more request between ledger nodes, within format 3. Nothing is on a call's path.
 A store node of 0.3.0 ends the wait alone, since it has no milestone, and a ledger that is still in format 2 waits 10 s at most. Store nodes lack what came in the last half second before they stopped.
+
+**Still open.** So a voucher that was redeemed in that half second, or while the whole store was down, can be redeemed again if every gateway has restarted too. `a_redemption_that_no_witness_had_heard_of_outlasts_a_rollback` is expected to fail.
+No rule at the start can mend it, since every disk is as it would be had the redemption never been made. The ledger would have to hold each answer until a shard's majority has synced its milestone. That was not tried.

@@ -324,3 +324,20 @@ async fn a_snapshot_of_an_unfinished_restore_gives_way_to_a_later_restore_of_the
     newest(&cluster, Some(milestone)).await;
     cluster.fund(0..2).await;
 }
+
+/// Still open: see `journal/bug-blank-witness-ends-the-hearing.md`.
+#[tokio::test]
+#[should_panic(expected = "the voucher can be redeemed again")]
+async fn a_redemption_that_no_witness_had_heard_of_outlasts_a_rollback() {
+    let mut cluster = paying().await;
+    let (held, snapshots) = (newest(&cluster, None).await, snapshot(&mut cluster).await);
+    redeem(&cluster, 0).await;
+    cluster.has_a_store = false;
+    put_back(&mut cluster, &snapshots).await;
+    for name in ["store-0", "store-1", "store-2"] {
+        let newest = tokio::sync::watch::Sender::new(Some(held.clone()));
+        tokio::spawn(cluster.client(name, Role::Store).bear_witness(newest));
+    }
+    let known = cluster.operator().payouts().await.map(|status| status.redemptions);
+    assert!(!matches!(known, Ok(0)), "the voucher can be redeemed again");
+}
