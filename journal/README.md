@@ -132,7 +132,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A mistyped port meant port 80](bug-bad-port-means-80.md)
 - [`balance` ties a wallet's first call to its deposit](bug-balance-shows-first-ticket.md). Not wholly fixed
 - [The shipped balancer dropped paid replies and listed headers](bug-balancer-drops-listed-header.md)
-- [A ledger that had gone back moved money before it met a witness that knew](bug-blank-witness-ends-the-hearing.md)
+- [A ledger that had gone back moved money before it met a witness that knew](bug-blank-witness-ends-the-hearing.md). Not wholly fixed
 - [A stalled log reader hung calls](bug-blocked-stderr-hangs-calls.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](bug-busy-http2-backend.md)
 - [A backend that said it was busy was paid for the prompt](bug-busy-notice-charged-for-prompt.md)
@@ -247,7 +247,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Two commands took the wrong branch when run a second time](bug-prices-differ-needs-secrets.md)
 - [`provision` took settings on which no gateway starts](bug-provision-takes-unusable-settings.md)
 - [How the proxy's connections ended](bug-proxy-cut-reply-looks-whole.md)
-- [A restarted proxy paid for the repeat of the call that it had dropped](bug-proxy-restart-pays-twice.md). Not wholly fixed
+- [A restarted proxy paid for the repeat of the call that it had dropped](bug-proxy-restart-pays-twice.md)
 - [One proof that was raced at dozens of gateways ran nowhere](bug-race-runs-nowhere.md)
 - [A rebuilt directory let a restore turn payouts back on](bug-rebuilt-directory-turns-payouts-on.md)
 - [`redeem` said "nothing changed" of what it had just done](bug-redeem-says-nothing-changed.md)
@@ -272,7 +272,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [After a cut that reset connections, a gateway dialled up to 1 s late](bug-reset-links-redial-late.md)
 - [An answer that one proxy lost was paid for again at the next](bug-restart-pays-twice-for-cut-in-drain.md)
 - [A call that waited for money at a draining proxy was paid twice](bug-restart-pays-twice-for-queued-call.md)
-- [A download that a kill cut in its tail was paid twice](bug-restart-pays-twice-for-short-download.md)
+- [A download that a kill cut in its tail was paid twice](bug-restart-pays-twice-for-short-download.md). Not wholly fixed
 - [After a restart, a call that no backend saw was reported as run](bug-restart-says-unrun-call-ran.md)
 - [`restore` as root left files that the node could not open](bug-restore-as-root-locks-node-out.md)
 - [A restore beside one benched seat and one empty disk left shards shut](bug-restore-beside-bench-stays-shut.md)
