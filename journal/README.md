@@ -320,6 +320,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`balance` called a wrong figure current](bug-snapshot-balance.md)
 - [A snapshot missed a payout that 0.3.0 had made](bug-snapshot-misses-old-payout.md)
 - [A snapshot of a 0.3.0 wallet withdrew again for a second reference](bug-snapshot-misses-old-second-reference.md)
+- [A snapshot withdrew again when nobody said whom its payout had paid](bug-unnamed-redemption-withdraws-again.md)
 - [A snapshot missed a payout from a lane that it took for expired](bug-snapshot-with-expired-lane-withdraws-again.md)
 - [A disk snapshot withdrew again](bug-snapshot-withdraws-again.md)
 - [Behind a proxy that buffers, a slow upload never arrived](bug-socks-upload-never-arrives.md)

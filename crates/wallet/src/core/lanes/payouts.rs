@@ -84,8 +84,8 @@ impl Lanes {
                 FoundPayout { ticket, amount, marked, is_named, is_open: true, paid_to: None };
             (!is_named || lane.payout.is_anothers).then_some(found)
         });
-        let redeemed = self.redeemed_elsewhere.iter().map(|it| {
-            let RedeemedElsewhere { ticket, amount, claim, paid_to } = *it;
+        let redeemed = self.redeemed_elsewhere.iter().filter(|it| !it.is_presumed_own).map(|it| {
+            let RedeemedElsewhere { ticket, amount, claim, paid_to, .. } = *it;
             let marked = claim.is_marked.then_some(claim);
             let is_named = self.payee_of(ticket).is_some();
             FoundPayout { ticket, amount, marked, is_named, is_open: false, paid_to }

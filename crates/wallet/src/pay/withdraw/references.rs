@@ -33,7 +33,8 @@ impl Wallet {
             if matches!(self.home.gateways.look_up(sought, epochs).await?, Found::NotSpent) {
                 continue;
             }
-            // One that has been redeemed since then says whom it paid.
+            // One that has been redeemed since then may say whom it paid, and else stays in doubt.
+            self.home.state.note(Lanes::doubt_references).await?;
             let since = order.since;
             let check = move |lanes: &Lanes, scene: &Scene| {
                 lanes.check_ticket(ticket, since, scene).unwrap_or(Plan::Nothing)

@@ -61,6 +61,9 @@ pub(in crate::core::lanes) struct RedeemedElsewhere {
     pub(super) claim: EmptyClaim,
     #[serde(default)]
     pub(super) paid_to: Option<PaidTo>,
+    /// Nobody has said whom it paid, and there is no sign yet of a copy that gave it another reference.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_presumed_own: bool,
 }
 
 impl Lanes {
@@ -132,6 +135,7 @@ impl Lanes {
         let is_named =
             |lane: &&mut Lane| self.withdrawals.iter().any(|it| it.ticket == lane.ticket);
         self.lanes.values_mut().filter(is_named).for_each(|lane| lane.payout.is_anothers = true);
+        self.redeemed_elsewhere.iter_mut().for_each(|it| it.is_presumed_own = false);
     }
 
     /// Saves a gateway's word of whom `ticket` has paid. It is not signed, and moves no money: a lie can
@@ -204,8 +208,7 @@ impl Lanes {
         self.withdrawals.retain(|it| it.ticket != spent || redeemed > 0);
         let is_to_keep = |claim: &EmptyClaim| match paid_to {
             Some(paid_to) => !self.withdrawals.iter().any(|it| paid_to.is(&it.payee)),
-            None if payee.is_some() => is_anothers,
-            None => claim.is_marked,
+            None => payee.is_some() || claim.is_marked,
         };
         let amount = Money::from_nanos(redeemed).filter(|_| redeemed > 0);
         if let Some((amount, claim)) = amount.zip(claim.filter(is_to_keep)) {
@@ -214,6 +217,7 @@ impl Lanes {
                 amount,
                 claim,
                 paid_to,
+                is_presumed_own: paid_to.is_none() && payee.is_some() && !is_anothers,
             });
         }
         news

@@ -401,3 +401,15 @@ fn a_snapshot_from_a_release_without_witnesses_asks_about_further_references_tho
     let doubted = world.lanes.unwitnessed_payouts(&world.scene());
     assert_eq!(Vec::from_iter(doubted.iter().map(|it| it.0.amount)), [money(40 * CENT)]);
 }
+
+#[test]
+fn a_payout_that_was_redeemed_for_an_unnamed_payee_is_doubted_once_another_copy_shows() {
+    let (mut world, _) = with_a_payout(365, 40 * CENT, true);
+    world.lanes.fall_behind();
+    let check = Goal::Check(world.now);
+    run(&mut world, check);
+    assert_eq!(world.lanes.found_payouts().count(), 0, "an only copy is asked nothing");
+    world.lanes.doubt_references();
+    let found = Vec::from_iter(world.lanes.found_payouts().map(|it| (it.amount, it.is_open)));
+    assert_eq!(found, [(money(40 * CENT), false)]);
+}
