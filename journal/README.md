@@ -133,6 +133,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`balance` ties a wallet's first call to its deposit](bug-balance-shows-first-ticket.md). Not wholly fixed
 - [The shipped balancer dropped paid replies and listed headers](bug-balancer-drops-listed-header.md)
 - [A ledger that had gone back moved money before it met a witness that knew](bug-blank-witness-ends-the-hearing.md). Not wholly fixed
+- [Store nodes that had been down ended the wait for a witness](bug-stale-witness-ends-the-hearing.md). Not fixed
 - [A stalled log reader hung calls](bug-blocked-stderr-hangs-calls.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](bug-busy-http2-backend.md)
 - [A backend that said it was busy was paid for the prompt](bug-busy-notice-charged-for-prompt.md)
@@ -155,6 +156,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Cheap calls starved a dear one](bug-dear-call-starves.md)
 - [`deposit` said "nothing changed" of what it had just done](bug-deposit-says-nothing-changed.md)
 - [A ledger disk from before a restore never caught up, and blamed the sound nodes](bug-disk-from-before-restore-blames-others.md)
+- [Undoing a restore node by node discarded the true ledger](bug-undone-restore-discards-the-ledger.md)
 - [With 1.4 s between all regions, no deposit is funded](bug-distant-regions-have-no-ledger.md)
 - [A draining relay cut the end off a paid answer](bug-drain-cuts-slow-reader.md)
 - [An early success cut its upload off, and was charged in full](bug-early-answer-cuts-upload.md)

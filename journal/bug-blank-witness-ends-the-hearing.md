@@ -7,7 +7,7 @@ The case with no store node at all was left open by [the fix before](bug-rolled-
 
 **Cause.** The wait for witnesses ended after 10 s, or at the first store node, whatever that one knew.
 
-**Fix.** The wait has no time limit, and ends when a majority of some shard has called. Within the fault budget one of those disks is whole. We had feared for deposits during an outage of the store, but only a restart of the whole ledger need wait:
+**Fix.** The wait has no time limit, and ends when a majority of some shard has called. Within the fault budget one of those disks is whole, though it [may be out of date](bug-stale-witness-ends-the-hearing.md). We had feared for deposits during an outage of the store, but only a restart of the whole ledger need wait:
 a node takes the word of any peer whose wait has ended, once that peer has accounted for all that it was shown. And while no shard has a majority, no deposit could be spent anyway.
 
 It cannot halt an honest ledger for good. Empty disks count, the runbook starts lost nodes on those, and nothing that starts a store node or changes the map waits.

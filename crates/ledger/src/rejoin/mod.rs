@@ -115,13 +115,15 @@ impl Survey {
     }
 
     /// Whether `me` is a member of a ledger that was restored from the one on its disk, and whose
-    /// majority has answered. That disk is then of no more use than an empty one.
+    /// majority has answered. That disk is then of no more use than an empty one. But until the store
+    /// nodes have come to the restored ledger, the operator may be going back to the old one.
     fn is_from_before_a_restore(&self, me: MemberId) -> bool {
         let Some(Some(own)) = self.answers.get(&me) else { return false };
         self.answers.values().flatten().any(|other| {
             let voters: Vec<MemberId> = other.applied.membership.voter_ids().collect();
             let holders = self.holders(other.history()).filter(|id| voters.contains(id));
             other.applied.state.added.forebears.contains(&own.history())
+                && !other.applied.state.map.awaits_nodes()
                 && voters.contains(&me)
                 && holders.count() >= majority(voters.len())
         })

@@ -190,12 +190,15 @@ async fn one_disk_from_before_a_restore_is_named_and_gives_way_to_the_restored_m
     lose_and_restore(&mut cluster, &file).await;
     cluster.start_all();
     cluster.all_ready().await;
-    cluster.stop_all().await;
+    cluster.stop(2).await;
 
     fs::write(cluster.file(2), before[2].as_ref().unwrap()).unwrap();
-    [0, 2].into_iter().for_each(|node| cluster.start(node));
+    cluster.start(2);
+    // The restore can still be undone, so the file stays.
     cluster.waits_because(2, "the ledger on ledger-2 was founded or restored apart").await;
-    cluster.start(1);
+    for node in 0..3 {
+        show(&cluster, node, Showing { epoch: 1, ..Default::default() }).await.unwrap();
+    }
     cluster.all_ready().await;
     assert_eq!(cluster.operator_at(2).totals().await.unwrap().deposits, 0);
     assert!(cluster.file(2).with_extension("damaged").exists());
@@ -325,19 +328,31 @@ async fn a_snapshot_of_an_unfinished_restore_gives_way_to_a_later_restore_of_the
     cluster.fund(0..2).await;
 }
 
-/// Still open: see `journal/bug-blank-witness-ends-the-hearing.md`.
-#[tokio::test]
-#[should_panic(expected = "the voucher can be redeemed again")]
-async fn a_redemption_that_no_witness_had_heard_of_outlasts_a_rollback() {
+/// Rolls a redemption back, and starts only these store nodes, with a milestone from before it.
+async fn lose_a_redemption_beside(stores: &[&str]) {
     let mut cluster = paying().await;
     let (held, snapshots) = (newest(&cluster, None).await, snapshot(&mut cluster).await);
     redeem(&cluster, 0).await;
     cluster.has_a_store = false;
     put_back(&mut cluster, &snapshots).await;
-    for name in ["store-0", "store-1", "store-2"] {
+    for name in stores {
         let newest = tokio::sync::watch::Sender::new(Some(held.clone()));
         tokio::spawn(cluster.client(name, Role::Store).bear_witness(newest));
     }
     let known = cluster.operator().payouts().await.map(|status| status.redemptions);
     assert!(!matches!(known, Ok(0)), "the voucher can be redeemed again");
+}
+
+/// Still open: see `journal/bug-blank-witness-ends-the-hearing.md`.
+#[tokio::test]
+#[should_panic(expected = "the voucher can be redeemed again")]
+async fn a_redemption_that_no_witness_had_heard_of_outlasts_a_rollback() {
+    lose_a_redemption_beside(&["store-0", "store-1", "store-2"]).await;
+}
+
+/// Still open: see `journal/bug-stale-witness-ends-the-hearing.md`.
+#[tokio::test]
+#[should_panic(expected = "the voucher can be redeemed again")]
+async fn a_majority_that_was_down_does_not_end_the_wait_for_the_witness_that_knows() {
+    lose_a_redemption_beside(&["store-0", "store-1"]).await;
 }
