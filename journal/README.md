@@ -273,7 +273,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A reset after half a close ran a call twice](bug-reset-after-half-close-runs-twice.md)
 - [After a cut that reset connections, a gateway dialled up to 1 s late](bug-reset-links-redial-late.md)
 - [An answer that one proxy lost was paid for again at the next](bug-restart-pays-twice-for-cut-in-drain.md)
-- [A call that waited for money at a draining proxy was paid twice](bug-restart-pays-twice-for-queued-call.md)
+- [A call that waited for money at a draining proxy was paid twice](bug-restart-pays-twice-for-queued-call.md). Not wholly fixed
 - [A download that a kill cut in its tail was paid twice](bug-restart-pays-twice-for-short-download.md). Not wholly fixed
 - [After a restart, a call that no backend saw was reported as run](bug-restart-says-unrun-call-ran.md)
 - [`restore` as root left files that the node could not open](bug-restore-as-root-locks-node-out.md)

@@ -11,3 +11,8 @@ Script: `restart-pays-twice-for-cut-in-drain`, found by a model that tested the 
 **Test.** `an_answer_that_one_proxy_has_lost_is_not_paid_for_again_at_the_next`, and the script.
 
 **Cost.** A proxy that starts within ten minutes of such a loss may refuse that request once, where the old one would have done so for one minute.
+
+**`second-restart-pays-twice`** was found by the next tester, a model. A proxy that answered `answer_lost` for a call which it had taken over deleted that call's note, so after one more restart the repeat of that error paid again.
+The repeat now inherits the note. That costs nothing, and only the script shows it.
+
+The same tester found that the fix had caused `run-leaves-notes-that-serve-refuses`: each `wallet run` that lost an answer left its note, and a later `serve` refused that request once for each. The proxy of `wallet run` now leaves none, since its app has ended. Only the script shows it.

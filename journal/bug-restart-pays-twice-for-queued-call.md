@@ -11,3 +11,6 @@ Script: `restart-pays-twice-for-queued-call`, found by a model that tested the c
 **Test.** The script, which failed before the fix.
 
 **Cost.** The ten minutes of a note count from before that wait.
+
+**Still open.** The fix caused `restart-refuses-queued-retry`, found by the next tester, a model. A retry that waits for money now has a note, so the charge of the same request's abandoned call marks it as answered.
+After a kill its repeat is refused once, and nothing is paid twice. No fix was tried, for lack of time. The note would have to say whether its call has been sent. The first fix stays, since its bug cost money.

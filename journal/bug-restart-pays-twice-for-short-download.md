@@ -13,7 +13,10 @@ The first draft also held back the last byte of a stated length, which only free
 
 **Test.** `nor_is_one_whose_end_was_in_the_proxys_buffers`.
 
-**Cost.** Three system calls for each paid reply that is no model's stream, and its end leaves in a write of its own. A draining proxy also waits for an app that has paused within the last 32 kB or so.
+**Cost.** Three system calls for each paid reply that is no model's stream, and its end leaves in a write of its own.
 The note and the end cannot go in one step, so a kill between those two system calls still pays twice.
 `kill-at-a-replys-end-pays-twice` shows that with a library that kills the proxy at the deletion, and is expected to fail. The model that wrote the fix found it. The other order was not built.
 Outside Linux the kernel's unsent bytes are not covered.
+
+**It caused `drain-cuts-tail-of-paused-app`**, found by the next tester, a model. A draining proxy waited 60 s for an app that had paused near a reply's end, and then reset the connection. Before, it had closed in good order and left the rest to the kernel.
+A stopping proxy now skips the wait for the kernel. Only the script shows it.

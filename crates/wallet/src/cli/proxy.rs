@@ -87,7 +87,7 @@ pub(super) async fn run(wallet: Wallet, words: &[OsString]) -> anyhow::Result<i3
     let access = Access { token: Some(token.clone()), ..Access::default() };
     let (mut proxy, url) = listen(wallet.clone(), "127.0.0.1:0", &access).await?;
     // Many clients send no key, such as Ethereum's.
-    proxy.admit_own_user();
+    proxy.serve_one_app();
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(environment(&url, &token));
     let (mut signals, witness) = (Signals::catch()?, Witness::start());

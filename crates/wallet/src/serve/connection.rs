@@ -46,7 +46,7 @@ async fn converse<F: Future<Output = Response<Body>>>(
     stop: &CancellationToken,
 ) -> hyper::Result<()> {
     let backlog = Backlog::default();
-    let socket = Outlet(socket, backlog.clone());
+    let socket = Outlet(socket, backlog.clone(), stop);
     let service = service_fn(|request| handle(request, backlog.clone()).map(Ok::<_, Infallible>));
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(limits::KEEP_ALIVE);

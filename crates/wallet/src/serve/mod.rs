@@ -52,6 +52,8 @@ const TRY_HEADER: &str = "x-stainless-retry-count";
 pub struct Proxy {
     listener: TcpListener,
     handler: Arc<Handler>,
+    /// Its apps may outlive it, and repeat their requests at the next proxy.
+    has_heirs: bool,
 }
 
 struct Handler {
@@ -95,14 +97,15 @@ impl Proxy {
         let inherited = inherited.inspect_err(|it| wallet.home.options.say(it)).unwrap_or_default();
         let (receipts, cuts, stopped) = Default::default();
         let handler = Handler { wallet, guard, receipts, cuts, inherited, stopped };
-        Ok(Self { listener, handler: Arc::new(handler) })
+        Ok(Self { listener, handler: Arc::new(handler), has_heirs: true })
     }
 
-    /// Also serves programs of this process's user that lack the token, where the system says whose a
-    /// connection is. They can read the wallet's files anyway.
-    pub(crate) fn admit_own_user(&mut self) {
-        Arc::get_mut(&mut self.handler).expect("it is not yet running").guard.admits_own_user =
-            true;
+    /// For a proxy that ends with its app. It also serves programs of this process's user that lack the
+    /// token, where the system says whose a connection is. They can read the wallet's files anyway.
+    pub(crate) fn serve_one_app(&mut self) {
+        let handler = Arc::get_mut(&mut self.handler).expect("it is not yet running");
+        handler.guard.admits_own_user = true;
+        self.has_heirs = false;
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -118,8 +121,8 @@ impl Proxy {
     /// The same until `stop`. It then takes no new request, and gives those under way
     /// [`limits::DRAIN_TIME`] to end, since a call that is cut off is still charged.
     pub async fn run_until(self, stop: impl Future<Output = ()>) {
-        let (Self { listener, handler }, mut connections) = (self, JoinSet::new());
-        let _before_the_connections_go = handler.stopped.clone().drop_guard();
+        let (Self { listener, handler, has_heirs }, mut connections) = (self, JoinSet::new());
+        let _before_the_connections_go = has_heirs.then(|| handler.stopped.clone().drop_guard());
         let serve = async {
             let stopping = CancellationToken::new();
             tokio::select! {
@@ -209,7 +212,7 @@ impl Handler {
         }
         let under_way = Arc::new(UnderWay::new(&self.stopped));
         let on_paying = |digest| under_way.begin(&self.wallet.home.files, this(), digest);
-        let outcome = match self.inherited.is_repeat(&self.wallet, &this).await {
+        let outcome = match self.inherited.is_repeat(&self.wallet, &this, &under_way).await {
             Ok(true) => return Err(Refusal::of_a_repeat(is_an_sdks_repeat)),
             Ok(false) => self.wallet.call_telling(&request, &on_paying).await,
             Err(cause) => Err(cause),

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 
 use crate::unix;
 
@@ -31,7 +32,8 @@ impl Backlog {
 }
 
 /// A socket that tells its [`Backlog`] when that is empty. Hyper flushes it only once it holds nothing itself.
-pub(super) struct Outlet<'a>(pub &'a mut TcpStream, pub Backlog);
+/// A proxy that is stopping does not wait for the kernel, which goes on sending after an orderly close.
+pub(super) struct Outlet<'a>(pub &'a mut TcpStream, pub Backlog, pub &'a CancellationToken);
 
 impl AsyncRead for Outlet<'_> {
     fn poll_read(
@@ -65,11 +67,14 @@ impl AsyncWrite for Outlet<'_> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let Self(socket, Backlog(waiting)) = &*self;
+        let Self(socket, Backlog(waiting), stopping) = &*self;
         let mut waiting = waiting.lock();
         if waiting.is_some() {
             // A system that cannot say must not cost the app its reply.
-            let _ = ready!(unix::poll_all_sent(socket, cx));
+            let _ = match stopping.is_cancelled() {
+                true => unix::hold_little_unsent(socket),
+                false => ready!(unix::poll_all_sent(socket, cx)),
+            };
             let _ = waiting.take().map(|tell| tell.send(()));
         }
         Poll::Ready(Ok(()))

@@ -77,8 +77,13 @@ impl Inherited {
     }
 
     /// True once for each call whose answer had begun. One that had none is left to the store, and
-    /// is an error if it was charged.
-    pub async fn is_repeat(&self, wallet: &Wallet, this: impl FnOnce() -> Element) -> Result<bool> {
+    /// is an error if it was charged. Its file then becomes the `heir`'s, since that error may be repeated too.
+    pub async fn is_repeat(
+        &self,
+        wallet: &Wallet,
+        this: impl FnOnce() -> Element,
+        heir: &UnderWay,
+    ) -> Result<bool> {
         if self.calls.is_empty() || elapsed(self.at, now()) > limits::DOUBT_MEMORY {
             return Ok(false);
         }
@@ -89,7 +94,7 @@ impl Inherited {
                 doubt_orphans(wallet, vec![entry.digest]).await?;
                 Box::pin(clear_doubts(wallet, entry.digest)).await.inspect_err(|cause| {
                     if matches!(cause, Error::AnswerLost(_)) {
-                        let _ = fs::remove_file(path);
+                        *heir.path.lock() = Some(path.clone());
                     }
                 })?;
             }
