@@ -21,3 +21,11 @@ The next tester, a model, read that a full gateway would still hold up others fo
 **Tests.** `room_that_is_made_goes_to_whoever_may_pay_and_has_waited_longest` finds no room in 20 s without the fix. `one_who_waits_for_more_than_can_be_found_holds_up_nobody` guards against the strict queue. The flood test is unchanged.
 
 **Cost.** While a request that may pay waits for much memory, other large ones have an eighth less. At other times a large request reads one more atomic and the clock.
+
+## Two other failures by chance
+
+`false_proofs_leave_room_for_paid_calls_from_their_own_address` failed in a whole run, and in 1 of 8 by itself, while other work held the load at 250 to 340 on 32 cores. Both times a paid call was refused as short of time for proofs,
+which is right when 512 proofs wait and the oldest has waited 250 ms. It passed in ten runs at loads near 100. The test is unchanged, and so still needs a machine that is not starved.
+Each flood test now counts as eight cores and not four, so fewer run at once.
+
+In one of four whole runs, one test's cluster did not start, since a port that it had reserved was in use. Its reservation was intact. Other clusters and scripts ran on that machine, and whose the port was is unknown.

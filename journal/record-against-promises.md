@@ -23,3 +23,21 @@ up to 12.5 s away, and the 3 s begin then. To fetch at once would let a provider
 **Not checked.** Forged credit with a stolen key, which needs a client that forges. The full size. An upgrade from 0.2.0. Packet loss alone, and a network that heals only in part, were covered only within storms.
 
 The control `single --only 'over budget'` had stopped working, since the store now notices that all its disks were rolled back and stays shut. It now reopens the store, and the checker reports 58 breaches, as it should.
+
+## The next record
+
+Another model that wrote none of the code did the same on 676b1e9, on seven cores of a busy machine.
+
+| Runs | Seeds | Result |
+|---|---|---|
+| `storm`, three and five replicas, with every `--more` fault | 880101 to 880103, 880201, 880202 | Four passed. The fifth was a false alarm of the checker, since mended |
+| `roots` | 880303 | Passed |
+| `single`, half of its faults | 880301, 880305 | [Late roots over silent links](bug-silent-links-hide-deposits.md), since fixed. Its planted breaches were not run |
+| `single`, five replicas | 880302 | Ended early at [a disk from before a restore](bug-disk-from-before-restore-blames-others.md), since fixed |
+| Upgrades from 0.2.0, and from 0.3.0 amid a storm | 880401 | Passed, but that gateways which still ran 0.3.0 four times said that a call had run which had not |
+
+In some 34,000 calls of apps and 70,000 direct exchanges no spend ran twice, and the books were exact. Its own drills of 64 restores and 8 rollbacks found [a voucher that was redeemed twice](bug-blank-witness-ends-the-hearing.md).
+
+**Seen once, and not followed up.** A direct call lost its paid answer while its gateway lost a third of its packets. At round trips of 1.95 s, a restarted relay spent 120 s on a far gateway's proving key, though a near one was up.
+
+**Not checked.** Forged credit with a stolen key, the full size, and 12 more promises that it covered only in passing or not at all.
