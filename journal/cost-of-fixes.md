@@ -105,3 +105,36 @@ These runs cannot rule out a cost of several percent. Chat's p99 missed the goal
 The ledger's part of server CPU is 10% to 14% higher in all three loads: under 2 µs for a short call, and 16 µs for chat.
 
 Not timed: direct chat, the `per-call` route, the wallet, large uploads, distant nodes or backends, the highest rate, overload, faults, memory, a processor with IFMA, or any one fix alone.
+
+## From 40e9f17 to 9035885
+
+These 56 commits were timed together: `40e9f17` (old) against `9035885` (new), in turn, three times each with no warm-up run, on an otherwise idle machine with 32 virtual cores of an AMD EPYC (no IFMA).
+The wallet ran after the short calls and beside no other load, so its figures do not compare with those above. Each figure is a median, with the range of all runs.
+
+```sh
+cargo build --release --locked -p quietmeter -p quietmeter-lab
+target/release/quietmeter-lab bench --workload crates/lab/workloads/sealed.toml --rate 4000 --duration 5s --json
+taskset -c 4-7 target/release/quietmeter-lab wallet --cpus 0-3 --only stream,sequence target/release/quietmeter
+```
+
+| Load | Commit | Server, µs a call | Relay, µs | p99, ms |
+|---|---|---:|---:|---:|
+| Short, sealed | Old | 1,209 (1,150 to 1,298) | 212 (205 to 213) | 21.6 (21.5 to 22.5) |
+| | New | 1,201 (1,184 to 1,205) | 204 (203 to 210) | 21.5 (21.4 to 22.0) |
+
+| Through `wallet serve`, on four cores | Old | New |
+|---|---:|---:|
+| 320 short calls from eight apps: CPU for each, ms | 187 (173 to 216) | 177 (161 to 223) |
+| Their rate, calls a second | 18.1 (15.7 to 19.6) | 19.0 (15.3 to 21.5) |
+| 40 calls in turn to a backend that takes 400 ms: median wait for payment, ms | 4.3 (4.1 to 5.6) | 5.1 (4.6 to 5.2) |
+| The longest of those waits, ms | 363 (293 to 371) | 339 (268 to 346) |
+
+In every run of `bench`, `failed` and `wrong` were 0, and none was void. Cores were held back for 0.10, 0.21 and 0.11 s in the old runs, and for 0.13, 0.25 and 0.12 s in the new.
+
+Every new median is inside its old range but the relay's, which is under 1 µs below it, too little to call a gain.
+The second new run had the wallet's highest CPU and lowest rate, 223 ms and 15.3 calls a second, both worse than any old run. The third old run had the worst figures for short sealed calls, and the longest wait.
+The wallet's CPU varies by 25% among the old runs and by 39% among the new, so these runs cannot rule out a cost of 10% or more there, nor one of several percent for the server.
+
+The server's figure for `40e9f17` was 919 µs in the section above and is 1,209 here, on another machine. Compare only within a section.
+
+Not timed: chat, direct calls, the `per-call` route, the wallet's other scenes, repeated or dropped calls, jobs, large uploads, distant nodes or backends, the highest rate, overload, faults, memory, a processor with IFMA, or any one fix alone.
