@@ -41,3 +41,18 @@ In some 34,000 calls of apps and 70,000 direct exchanges no spend ran twice, and
 **Seen once, and not followed up.** A direct call lost its paid answer while its gateway lost a third of its packets. At round trips of 1.95 s, a restarted relay spent 120 s on a far gateway's proving key, though a near one was up.
 
 **Not checked.** Forged credit with a stolen key, the full size, and 12 more promises that it covered only in passing or not at all.
+
+## After the last fix
+
+A third such model ran `tests/bugs/promises` on 594de74, eight runs side by side on 24 cores. It used no checker of its own.
+
+| Runs | Seeds | Result |
+|---|---|---|
+| `storm`, three replicas, with every `--more` fault between the two | 940101, 940102 | Passed |
+| `storm`, five replicas and five ledger nodes | 940103 | Passed |
+| `roots` | 940104 | Passed |
+| `single`, 24 kinds of fault: the ledger's, a restore, power cuts and silent links | 940105 to 940108 | Passed. A root took 1.6 s at most |
+
+That was 10,562 calls of apps and 25,570 direct exchanges, with no breach. Every planted breach was caught. While connections to the backend were silent, some calls took up to 60 s, which was not traced.
+
+**Not checked.** The other faults of `single`, short epochs and pruning, reopening, revoked gateways, a rollback of all ledger disks, upgrades, and the promises that a record does not show.
