@@ -26,3 +26,7 @@ A store node of 0.3.0 ends the wait alone, since it has no milestone, and a ledg
 
 **Still open.** So a voucher that was redeemed in that half second, or while the whole store was down, can be redeemed again if every gateway has restarted too. `a_redemption_that_no_witness_had_heard_of_outlasts_a_rollback` is expected to fail.
 No rule at the start can mend it, since every disk is as it would be had the redemption never been made. The ledger would have to hold each answer until a shard's majority has synced its milestone. That was not tried.
+
+**The fix shut a restored ledger.** The checkout's test of a restore found that in a whole run of the tests, and then in 11 runs of 16. Its store nodes had not been restarted, and the restored ledger refused deposits for as long as the test waited.
+Why it counted no majority in those runs was not traced. The backup is taken just after the cluster starts, so its map may have had no seats yet.
+A ledger whose restore is unfinished now waits 10 s at most, as all did before. That test shows it. The cost is that snapshots of an unfinished restore are guarded only by a witness that comes within that time.

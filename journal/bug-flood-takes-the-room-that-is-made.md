@@ -22,10 +22,12 @@ The next tester, a model, read that a full gateway would still hold up others fo
 
 **Cost.** While a request that may pay waits for much memory, other large ones have an eighth less. At other times a large request reads one more atomic and the clock.
 
-## Two other failures by chance
+## Other failures by chance
 
 `false_proofs_leave_room_for_paid_calls_from_their_own_address` failed in a whole run, and in 1 of 8 by itself, while other work held the load at 250 to 340 on 32 cores. Both times a paid call was refused as short of time for proofs,
 which is right when 512 proofs wait and the oldest has waited 250 ms. It passed in ten runs at loads near 100. The test is unchanged, and so still needs a machine that is not starved.
 Each flood test now counts as eight cores and not four, so fewer run at once.
 
 In one of four whole runs, one test's cluster did not start, since a port that it had reserved was in use. Its reservation was intact. Other clusters and scripts ran on that machine, and whose the port was is unknown.
+
+`a_follower_expires_nothing` failed once on a reset while it polled a node's date. A connection that is open while the node's clocks jump a year is past its time limit. That poll now tries again, and must still see the later year.

@@ -124,7 +124,10 @@ impl Replica {
         if let Some(end) = self.hearing_ends.get().filter(|end| **end > Instant::now()) {
             tokio::time::sleep_until((*end).into()).await;
         }
-        if self.applied().state.format < PeerRequest::Witnessed.format()
+        // A restored ledger takes deposits before the store nodes have been restarted for it.
+        let applied = self.applied();
+        if (applied.state.format < PeerRequest::Witnessed.format()
+            || applied.state.map.is_restoring())
             && self.hearing_ends.get().is_some_and(|end| end.elapsed() >= LONGER_HEARING)
         {
             return self.account_for_shown().await;

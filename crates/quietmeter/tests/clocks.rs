@@ -76,7 +76,8 @@ async fn jump(victim: Victim, only_the_date: bool) -> Result<()> {
     let (year, since) = (year_at(&mut testbed, name).await?, Instant::now());
     let epoch = testbed.head().await?.epoch;
     fs::write(testbed.scratch(name), "+366d")?;
-    let has_jumped = async || Ok((year_at(&mut testbed, name).await? > year).then_some(()));
+    // A connection that is open during the jump is a year old, and is closed.
+    let has_jumped = async || Ok(year_at(&mut testbed, name).await.ok().filter(|now| *now > year));
     eventually("its clock has jumped", has_jumped).await?;
     let goes_on = async || Ok(Some(testbed.head().await?.epoch).filter(|now| *now >= epoch + 6));
     let passed = eventually("epochs go on", goes_on).await? - epoch;
