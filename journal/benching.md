@@ -11,7 +11,7 @@ calls until an operator vouched. While a region is down, every restart does that
 | A high-water mark that a peer or the gateways keep | It lets a spend run twice |
 | Keep the distrust, and take the dead seat out of the count (S12, S13). Believe a disk only directly after a clean stop (S14) | Holds in [the model](../crates/sim/src/model/benching). Chosen |
 
-The one new cost is that a benched node cannot vote again while the ledger is down, [unless it is a newcomer](bug-newcomer-needs-ledger-to-vote.md). And since a benched seat is [not always](bug-restore-beside-bench-stays-shut.md) a witness in a restore, one more
+The one new cost is that a benched node cannot vote again while the ledger is down, [unless it is a newcomer](bugs/newcomer-needs-ledger-to-vote.md). And since a benched seat is [not always](bugs/restore-beside-bench-stays-shut.md) a witness in a restore, one more
 lost disk at that moment can keep its shard shut.
 
 ## What building it decided

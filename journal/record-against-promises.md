@@ -16,7 +16,7 @@ In all: 19,340 calls of apps, 63,800 direct exchanges and 1,032 faults. No money
 
 The three slow recoveries took 64 to 92 s against a limit of 60. Each followed a rotation, with ten wallets proving their crossings on full cores. Starvation is the likely cause, and was shown for only one.
 
-**Seen, and explained later.** A gateway's memory held the X25519 half of an old sealing key after 2.4 periods in three runs of four, and a script made to show that found nothing in 55 tries. That was [a bug](bug-old-sealing-key-stays-in-memory.md).
+**Seen, and explained later.** A gateway's memory held the X25519 half of an old sealing key after 2.4 periods in three runs of four, and a script made to show that found nothing in 55 tries. That was [a bug](bugs/old-sealing-key-stays-in-memory.md).
 One direct call of nine took 15 s to fall back to an earlier root, where the manual said 3. There the manual was wrong. A serving wallet whose root is called stale waits for its next scheduled fetch,
 up to 12.5 s away, and the 3 s begin then. To fetch at once would let a provider give that wallet a root of its own (R5). With the gateway killed just after a round of fetches, both calls that had to fall back took 12 s.
 
@@ -32,11 +32,11 @@ Another model that wrote none of the code did the same on 676b1e9, on seven core
 |---|---|---|
 | `storm`, three and five replicas, with every `--more` fault | 880101 to 880103, 880201, 880202 | Four passed. The fifth was a false alarm of the checker, since mended |
 | `roots` | 880303 | Passed |
-| `single`, half of its faults | 880301, 880305 | [Late roots over silent links](bug-silent-links-hide-deposits.md), since fixed. Its planted breaches were not run |
-| `single`, five replicas | 880302 | Ended early at [a disk from before a restore](bug-disk-from-before-restore-blames-others.md), since fixed |
+| `single`, half of its faults | 880301, 880305 | [Late roots over silent links](bugs/silent-links-hide-deposits.md), since fixed. Its planted breaches were not run |
+| `single`, five replicas | 880302 | Ended early at [a disk from before a restore](bugs/disk-from-before-restore-blames-others.md), since fixed |
 | Upgrades from 0.2.0, and from 0.3.0 amid a storm | 880401 | Passed, but that gateways which still ran 0.3.0 four times said that a call had run which had not |
 
-In some 34,000 calls of apps and 70,000 direct exchanges no spend ran twice, and the books were exact. Its own drills of 64 restores and 8 rollbacks found [a voucher that was redeemed twice](bug-blank-witness-ends-the-hearing.md).
+In some 34,000 calls of apps and 70,000 direct exchanges no spend ran twice, and the books were exact. Its own drills of 64 restores and 8 rollbacks found [a voucher that was redeemed twice](bugs/blank-witness-ends-the-hearing.md).
 
 **Seen once, and not followed up.** A direct call lost its paid answer while its gateway lost a third of its packets. At round trips of 1.95 s, a restarted relay spent 120 s on a far gateway's proving key, though a near one was up.
 

@@ -27,7 +27,7 @@ those fixes. None touched money. The arithmetic of X25519 on IFMA was not read: 
 | **Wrap the ring to a key that the asker makes for one answer** | Chosen. It costs a key generation a second on each node, and the buffers see only ciphertext |
 
 Reading the code had passed this rule. Only searching a process's memory showed the fault. The test looks for the ML-KEM half, without which nothing opens.
-The X25519 half is 32 bytes that get copied across stacks, and the test does not require those to be gone. They were [erased later](bug-old-sealing-key-stays-in-memory.md).
+The X25519 half is 32 bytes that get copied across stacks, and the test does not require those to be gone. They were [erased later](bugs/old-sealing-key-stays-in-memory.md).
 
 ### A refusal as stale
 

@@ -7,7 +7,7 @@ though [Faults](../docs/faults.md) promises those through single faults too. A m
 
 `--faults survived` deals 24 single faults and counts the whole run as calm. It is a scope of its own so that the old seeds keep their faults, and because the usual
 episodes almost never hold one survived fault alone. The rules are in [the lab](../docs/lab.md#chaos). Each has a test that doctors a sound history.
-Its first run found [a bug](bug-frozen-leader-hides-epoch.md).
+Its first run found [a bug](bugs/frozen-leader-hides-epoch.md).
 
 - The nodes of 0.3.0 first passed a cut link, which is known to make their calls free. That takes a call that outlasts its lease and a replica that was never asked.
   With `--distance 40ms` and 500 lanes they failed in one run of two. So this scope makes a fifth of the calls long, and its test runs at that distance.
@@ -32,7 +32,7 @@ the wallet's other spends must account for all of its runs. For a signed spend t
 ## The simulator
 
 New weathers had thinned the storms with outdated disks and single cuts, from about one seed in eight to one in 27. Every fifth seed is now an extra one, half of them such storms, and the other seeds play the runs that they did.
-The tests take 1,000 seeds in place of 800, and `planted` 40,000 in place of 32,000. [Orphans are timed strictly again](bug-leases-after-pauses-and-repeats.md).
+The tests take 1,000 seeds in place of 800, and `planted` 40,000 in place of 32,000. [Orphans are timed strictly again](bugs/leases-after-pauses-and-repeats.md).
 
 One seed of 80,000 filed a ticket twice on one disk. Its shard had been reopened from an outdated disk, and refunded a ticket whose first refund only a given-up disk held, under another epoch. That is the loss which `reopen` names,
 and real disks keep epochs apart. So the simulated disk allows it, across epochs.

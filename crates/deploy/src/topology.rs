@@ -150,7 +150,7 @@ pub struct Node {
     /// The one interface on which `address` listens.
     pub bind: Option<IpAddr>,
     // Lets a node start whose private addresses are not its own; nothing to measure. Unset because
-    // a wider interface may be public. Set it behind NAT or in a container. See journal/bug-admin-
+    // a wider interface may be public. Set it behind NAT or in a container. See journal/bugs/admin-
     // on-public-address.md.
     /// The interface on which `admin` and `billing` listen, where their addresses are not the machine's own.
     pub private_bind: Option<IpAddr>,

@@ -96,10 +96,14 @@ fn every_link_leads_to_a_file_and_a_heading() {
 
 #[test]
 fn every_page_is_in_its_index() {
-    for (index, directory) in [("README.md", "docs"), ("journal/README.md", "journal")] {
+    for (index, directory) in [
+        ("README.md", "docs"),
+        ("journal/README.md", "journal"),
+        ("journal/bugs/README.md", "journal/bugs"),
+    ] {
         let (index, page) = pages(&[index]).pop_first().unwrap();
         let mut unlisted = pages(&[directory]);
-        unlisted.remove(&index);
+        unlisted.retain(|path, _| *path != index && path.parent() == Some(&root().join(directory)));
         page.links.iter().for_each(|link| _ = unlisted.remove(&index.with_file_name(link)));
         assert!(unlisted.is_empty(), "{} lacks {:#?}", index.display(), unlisted.keys());
     }

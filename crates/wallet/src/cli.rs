@@ -173,7 +173,7 @@ struct RouteArgs {
 struct LimitArgs {
     // This and the next bound what an app or a provider can take; their cost was not measured. Off
     // because no amount suits every API. Turn them on for an app that runs unattended. See
-    // journal/bug-max-day-processes.md.
+    // journal/bugs/max-day-processes.md.
     /// Refuse a call that could cost more than this, in dollars
     #[arg(long, value_name = "AMOUNT")]
     max_call: Option<Money>,

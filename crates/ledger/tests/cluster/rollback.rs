@@ -343,14 +343,14 @@ async fn lose_a_redemption_beside(stores: &[&str]) {
     assert!(!matches!(known, Ok(0)), "the voucher can be redeemed again");
 }
 
-/// Still open: see `journal/bug-blank-witness-ends-the-hearing.md`.
+/// Still open: see `journal/bugs/blank-witness-ends-the-hearing.md`.
 #[tokio::test]
 #[should_panic(expected = "the voucher can be redeemed again")]
 async fn a_redemption_that_no_witness_had_heard_of_outlasts_a_rollback() {
     lose_a_redemption_beside(&["store-0", "store-1", "store-2"]).await;
 }
 
-/// Still open: see `journal/bug-stale-witness-ends-the-hearing.md`.
+/// Still open: see `journal/bugs/stale-witness-ends-the-hearing.md`.
 #[tokio::test]
 #[should_panic(expected = "the voucher can be redeemed again")]
 async fn a_majority_that_was_down_does_not_end_the_wait_for_the_witness_that_knows() {

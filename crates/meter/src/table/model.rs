@@ -103,7 +103,7 @@ pub(crate) enum Unreported {
     Estimate,
     // Keeps an answer with no count from being undercharged; not measured. Off because the caller
     // then pays the whole reserve for the backend's fault. Turn it on where the estimate misses
-    // most of the work. See journal/bug-stop-costs-more.md.
+    // most of the work. See journal/bugs/stop-costs-more.md.
     FullPrice,
 }
 

@@ -49,7 +49,7 @@ pub enum PayoutsCommand {
         voucher: Voucher,
         // Lets voids go on under an old refund key; nothing to measure. Off because a void destroys a
         // payout that is over a lifetime old. Turn it on for one that is known to be younger. See
-        // journal/bug-late-void-destroys-voucher.md.
+        // journal/bugs/late-void-destroys-voucher.md.
         /// Void it although the refund key is so old that its money may be unable to return
         #[arg(long)]
         even_if_expired: bool,

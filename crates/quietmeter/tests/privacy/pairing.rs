@@ -151,7 +151,7 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
     Ok(())
 }
 
-/// Still open: see `journal/bug-stored-amounts-pair-calls.md`.
+/// Still open: see `journal/bugs/stored-amounts-pair-calls.md`.
 #[test]
 #[should_panic(expected = "stored amounts pair calls of one wallet")]
 fn nor_do_the_amounts_on_a_disk_pair_one_wallets_calls() {

@@ -104,7 +104,7 @@ impl Heist {
     }
 }
 
-/// Still open: see `journal/bug-stolen-store-certificate.md`.
+/// Still open: see `journal/bugs/stolen-store-certificate.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "one store node's certificate has minted credit")]
 async fn one_store_nodes_certificate_mints_nothing() {

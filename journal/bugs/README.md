@@ -1,0 +1,247 @@
+# Bugs
+
+One file for each bug, or for several with one cause: who found it, how it showed, its cause, the fix, its test and its cost.
+[What they cost a call](../cost-of-fixes.md) was timed for all together.
+
+- [Snapshots of a restore that was given up went on as the ledger](abandoned-restore-goes-on.md)
+- [Private ports listened on every interface](admin-on-public-address.md)
+- [A provider could alter the state in another copy's refund ticket](altered-state-of-a-copys-spend.md)
+- [An HTTP/2 backend that answers an upload and reads no more holds it for ten minutes](answered-upload-hangs.md). Not wholly fixed
+- [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](audit-counts-lapsed-payouts.md)
+- [A second upgrade took true disks for outdated ones](back-then-upgrade-shuts-store.md)
+- [A backend's reload failed calls that it never read](backend-reload-fails-calls.md). Not wholly fixed
+- [A restored wallet withdrew again, or printed another payout's voucher](backup-withdraws-again.md)
+- [Bad files on two nodes shut shards that had none](bad-files-shut-other-shards.md)
+- [A mistyped port meant port 80](bad-port-means-80.md)
+- [`balance` ties a wallet's first call to its deposit](balance-shows-first-ticket.md). Not wholly fixed
+- [The shipped balancer dropped paid replies and listed headers](balancer-drops-listed-header.md)
+- [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md). Not wholly fixed
+- [Store nodes that had been down ended the wait for a witness](stale-witness-ends-the-hearing.md). Not fixed
+- [A stalled log reader hung calls](blocked-stderr-hangs-calls.md)
+- [A busy backend or a slow caller was cut off long before the stated limit](busy-http2-backend.md)
+- [A backend that said it was busy was paid for the prompt](busy-notice-charged-for-prompt.md)
+- [Reported tokens were billed twice](cache-billed-twice.md)
+- [After a restore, a cache served the lost tree](cache-keeps-lost-tiles.md)
+- [A full refund was read as "did not run"](call-run-again.md)
+- [`balance --catch-up` said that a wallet was from a backup when it was not](catch-up-blames-a-backup.md)
+- [A wallet that had ever withdrawn could not catch up while the ledger was down](catch-up-needs-ledger.md)
+- [Chaos stalled healthy links on a busy machine](chaos-cut-stalls-bystanders.md)
+- [Failures were billed as work, and work as failure](charged-for-nothing.md)
+- [The checkout both refunded and funded a payment, or did neither](checkout-old-orders.md)
+- [A head said what only the reply's end could know](chunked-estimate-not-marked.md)
+- [An altered wallet can park credit past its lifetime](credit-outlives-its-lifetime.md). Not wholly fixed
+- [A rotation had every wallet read the whole tree](crossing-reads-whole-tree.md)
+- [Ctrl-C missed a command with a process group of its own](ctrl-c-misses-command.md)
+- [One cut link stalled a drain for five minutes](cut-link-stalls-drain.md)
+- [Half a reply arrived as a whole one, and a 204 arrived with a body](cut-reply-looks-whole.md)
+- [A reply that an orderly close had cut looked whole](dead-backend-stream-ends-well.md)
+- [A dead shard was a final error behind a relay](dead-shard-final-error.md)
+- [Cheap calls starved a dear one](dear-call-starves.md)
+- [`deposit` said "nothing changed" of what it had just done](deposit-says-nothing-changed.md)
+- [A ledger disk from before a restore never caught up, and blamed the sound nodes](disk-from-before-restore-blames-others.md)
+- [Undoing a restore node by node discarded the true ledger](undone-restore-discards-the-ledger.md)
+- [With 1.4 s between all regions, no deposit is funded](distant-regions-have-no-ledger.md)
+- [A draining relay cut the end off a paid answer](drain-cuts-slow-reader.md)
+- [An early success cut its upload off, and was charged in full](early-answer-cuts-upload.md)
+- [An unredeemed payout expired, though its wallet was renewed in time](early-renewal-loses-voucher.md)
+- [A wallet that was renewed early lost its unredeemed payout](early-wallet-loses-voucher.md)
+- [An emptied wallet never asked about its unredeemed voucher](emptied-wallet-loses-voucher.md)
+- [Exact reserves linked a wallet's calls](exact-reserve-links-calls.md)
+- [A failed job, or one that reported 3 units, cost the whole reserve](failed-job-costs-max-units.md)
+- [One unsigned `paid_out` emptied the balance and linked the next calls](false-paid-out.md)
+- [False proofs from a relay's users got its other users refused](false-proofs-crowd-relay.md)
+- [Fixed waits that a slow link always missed](far-gateway-never-sees-roots.md)
+- [A relay that was a second from its gateways never became ready](far-relay-is-never-ready.md)
+- [A healthy ledger refused deposits when over 32 came at once](few-deposits-at-once-refused.md)
+- [A name whose first address was silent was never reached](first-address-silent.md)
+- [With five replicas, shards stayed shut beside a working majority](five-replicas-two-benched-stay-shut.md)
+- [A flood took the memory that was freed for a paid upload](flood-takes-the-room-that-is-made.md)
+- [A back-up answered the ping for a gateway that was cut off](free-call-hangs-behind-balancer.md)
+- [An answer in an unexpected shape was nearly free](free-embeddings.md)
+- [A job whose units were not reported cost the base fee](free-transcription.md)
+- [A frozen ledger node hid new epochs from store nodes](frozen-leader-hides-epoch.md)
+- [A GET with a body made one caller get another's answer](get-body-swaps-answers.md)
+- [A sound compressed reply was lost, and charged in full](gzip-piece-breaks-reply.md)
+- [An app that hung up on a draining proxy was refused twice](hang-up-in-drain-refuses-next-call.md)
+- [A provider could tag an app in two steps, or have it send an uncleaned body](header-tag-in-two-steps.md)
+- [A provider could tag a wallet with a header](header-tag.md)
+- [A proxy called a provider inconsistent that had just caught up](healed-provider-called-inconsistent.md)
+- [Followers deposed a healthy leader that had once restarted](healthy-leader-deposed.md)
+- [Holding JSON timed apps out, and a 502 had curl pay twice](held-json-times-app-out.md)
+- [The wallet gave calls up by the clock](hiccup-pays-for-nothing.md)
+- [Callers who paid nothing took a gateway past its memory](http2-memory.md)
+- [A node whose disk hung counted as healthy](hung-disk-is-never-benched.md)
+- [A store node whose sync hung did not end on SIGTERM](hung-store-never-stops.md)
+- [A provider got an app's user ids past the wallet](identity-fields-by-other-path.md)
+- [Gateways and relays said that they were ready when they could not serve](idle-gateway-ready-without-store.md)
+- [`provision` took a PEM file with which the gateway could not start](indented-pem.md)
+- [`--instead-of` forgot the first voucher, paid twice, or took the whole balance](instead-of-pays-twice.md)
+- [A pause for unsteady keys looked like a final error](key-breaks-look-final.md)
+- [A caller could read the backend's key](key-shows-in-pieces.md)
+- [LangChain and viem repeated a lost call unrecognised](langchain-retry-pays-twice.md)
+- [A large request aborted a gateway that could start no thread](large-request-needs-a-thread.md)
+- [A ledger node on a narrow link never got a large entry](large-request-strands-ledger-node.md)
+- [A call that a busy HTTP/2 backend turned away unread was reported as run](late-goaway-fails-call.md)
+- [A relay that was 2 s behind threw away paid answers](late-relay-loses-calls.md)
+- [A late void destroyed a good voucher](late-void-destroys-voucher.md)
+- [A pause could end a lease, and a repeat could prolong one](leases-after-pauses-and-repeats.md)
+- [A ledger node with a new address never rejoined](ledger-address-change.md)
+- [Nodes exited over a passing shortage](ledger-exits-on-failing-sync.md)
+- [A few restarts of the ledger stopped every running wallet](ledger-restarts-stop-wallets.md)
+- [A ledger that was put back from snapshots forked in silence](ledger-snapshots-lose-deposits.md)
+- [Four suspects in the wallet's files](linked-state-has-no-locks.md)
+- [Headers that were too long looked like an outage](long-head-looks-like-outage.md)
+- [One unpaid request cut everybody's running calls](long-path-breaks-others.md)
+- [An app that paused for five minutes lost the end of a paid answer](long-pause-loses-answers-end.md)
+- [When a region lost power, refunds took over 10 s](lost-region-delays-refund.md)
+- [A voucher or code that was pasted from mail was refused](mail-wraps-voucher.md)
+- [With 4,096 shards on three nodes, the store spun and refused everything](many-shards-stall-store.md)
+- [The day's cap let too much through, or nothing](max-day-processes.md)
+- [A copy of the wallet spent a merge's target](merge-lost.md)
+- [A strict backend lost its place in the list of models](model-list-lost-to-added-query.md)
+- [A server's own certificate was taken for an authority](named-certificate-signs-others.md)
+- [A node with a DNS name listened on IPv4 alone](named-node-not-on-ipv6.md)
+- [A nearly full node never pruned](nearly-full-node-never-prunes.md)
+- [The gateway and its backend read one request differently](nested-repeated-key.md)
+- [A gateway that restarted with the ledger got the sealing keys replaced](new-gateway-spoils-key-return.md)
+- [A new model's prompts went to the default backend](new-model-goes-to-wrong-backend.md)
+- [A seat that is moving needed the ledger to vote again](newcomer-needs-ledger-to-vote.md). Not wholly fixed
+- [A wallet could go back one root and no more](no-fallback-after-two-roots.md)
+- [A crossing used up a gate that other money needed](old-backup-burns-gate.md)
+- [An old backup counted one payout twice](old-backup-counts-payout-twice.md)
+- [An old backup showed a voided payout as withdrawn](old-backup-shows-voided-payout.md)
+- [A copy that still runs 0.3.0 destroys a new copy's merge](old-copy-destroys-new-merge.md). Not wholly fixed
+- [An old `wallet` file brought back a relay that was dropped under 0.3.0](old-file-brings-dropped-relay.md)
+- [An old `wallet` file changed or erased the owner's relay or proxy](old-file-drops-chosen-relay.md)
+- [A call waited for a payout as if it were a running call](old-gateway-payout-hangs-call.md)
+- [A wallet that had ever withdrawn could not cross a switch while the ledger was down](old-payout-needs-ledger.md)
+- [Half of an erased sealing key stayed in a gateway's memory](old-sealing-key-stays-in-memory.md)
+- [A replaced store process took its name back](old-store-ousts-replacement.md)
+- [One crash while a seat moved shut shards until that node returned](one-crash-during-drain-shuts-shards.md)
+- [One cut link had a running call refunded](one-cut-link-makes-calls-free.md)
+- [Another API's request was taken for a model's](other-api-taken-for-model.md)
+- [In an outage, calls took minutes to fail](outage-queues-calls.md)
+- [New changes hid the ones that a ledger had lost](outnumbered-change-goes-unnoticed.md)
+- [The fixes for slow readers and cut replies lost paused answers, and held streams back](paused-app-loses-answer.md)
+- [An upload hung if its backend answered before it had read all of it](piped-upload-hangs.md)
+- [Large piped uploads push each other out of a small gateway](piped-uploads-starve-each-other.md). Not wholly fixed
+- [The guard on redirects missed a kept POST, and stopped honest calls](price-guard-by-kept-post.md)
+- [Prices counted as accepted that nobody had accepted](price-guard-by-later-table.md)
+- [A provider got round the limit on price rises](price-guard-by-other-path.md)
+- [A running proxy paid a thirtyfold rise unseen](price-rise-paid-unseen.md)
+- [Two commands took the wrong branch when run a second time](prices-differ-needs-secrets.md)
+- [`provision` took settings on which no gateway starts](provision-takes-unusable-settings.md)
+- [How the proxy's connections ended](proxy-cut-reply-looks-whole.md)
+- [A restarted proxy paid for the repeat of the call that it had dropped](proxy-restart-pays-twice.md)
+- [One proof that was raced at dozens of gateways ran nowhere](race-runs-nowhere.md)
+- [A rebuilt directory let a restore turn payouts back on](rebuilt-directory-turns-payouts-on.md)
+- [`redeem` said "nothing changed" of what it had just done](redeem-says-nothing-changed.md)
+- [Across a rotation and a restore, a payout was neither paid nor returned](redemption-lost.md)
+- [A refill over a thin link fetched its pages again and again](refill-over-thin-link.md)
+- [After a stall of the store, repeating `withdraw` took the money twice](refused-payout-made-twice.md)
+- [A stall between relay and gateway lost paid answers](relay-stall-loses-paid-answers.md)
+- [Relayed calls used up a gateway's descriptors](relayed-calls-use-up-descriptors.md)
+- [A ping did not say which call it was about](relayed-free-call-hangs-behind-balancer.md). Not wholly fixed
+- [`renew` failed beside a healthy call](renew-fails-beside-running-call.md)
+- [`renew` succeeded and left a due payout to expire](renew-skips-due-voucher.md)
+- [`renew` succeeded without renewing](renew-succeeds-unrenewed.md)
+- [A relay that was set up or renewed by the manual reached no gateway](renewal-strands-relay.md)
+- [`reopen` forgot calls from before the time that it printed](reopen-window-too-short.md)
+- [A ledger that had lost roots left wallets dead](repair-keeps-lost-tree.md)
+- [The worse of two copies of the state won](repair-undoes-newer-state.md)
+- [A replay printed a number that `resume` refused](replay-counts-repeats.md)
+- [A voucher was refunded and paid, if every gateway restarted during a restore](replay-without-gateways-pays-twice.md). Not wholly fixed
+- [After a restore, a voucher was both refunded and paid](replayed-voucher-paid-twice.md)
+- [The wallet guessed where a reply came from](reply-without-ticket-dropped.md)
+- [A reset after half a close ran a call twice](reset-after-half-close-runs-twice.md)
+- [After a cut that reset connections, a gateway dialled up to 1 s late](reset-links-redial-late.md)
+- [An answer that one proxy lost was paid for again at the next](restart-pays-twice-for-cut-in-drain.md)
+- [A call that waited for money at a draining proxy was paid twice](restart-pays-twice-for-queued-call.md). Not wholly fixed
+- [A download that a kill cut in its tail was paid twice](restart-pays-twice-for-short-download.md). Not wholly fixed
+- [After a restart, a call that no backend saw was reported as run](restart-says-unrun-call-ran.md)
+- [`restore` as root left files that the node could not open](restore-as-root-locks-node-out.md)
+- [A restore beside one benched seat and one empty disk left shards shut](restore-beside-bench-stays-shut.md)
+- [A restored ledger took back retired sealing keys](restore-forks-sealing-keys.md)
+- [A restore funded deposits that had been refused](restore-funds-refused.md)
+- [After a restore in mid-upgrade, the ledger asked for another restore](restore-in-mid-upgrade-misleads.md)
+- [A restore could keep a notice that was never committed](restore-keeps-uncommitted-notice.md)
+- [A restore by the manual signed heads that contradicted earlier ones](restore-misses-held-head.md)
+- [After a restore, a relay served the lost tree](restore-relay-old-tiles.md)
+- [A restore took skipped epochs for time that had passed](restore-resets-daily-limit.md)
+- [A restore turned payouts back on, and forgot a failed audit](restore-turns-payouts-on.md)
+- [A third restore within 71 minutes never ended](restore-version-falls.md)
+- [After a restore with payouts off, the audit said that credit was minted](restore-with-payouts-off-fails-audit.md)
+- [Four restores in an hour stopped running wallets](restores-stop-wallets.md)
+- [A payout that had come back locked a backup's money](returned-payout-locks-backup.md)
+- [One `revoke` with a wrong date spoiled the name's next certificates](revoke-with-fast-clock.md)
+- [`revoke` succeeded while the revoked gateway went on selling](revoked-gateway-goes-on.md)
+- [A ledger that went back was noticed only if it had lost a head](rolled-back-ledger-redeems-again.md)
+- [A private root with no basicConstraints was refused](root-without-constraints-refused.md)
+- [The rotation after a theft could switch to the stolen seed](rotate-now-reuses-seed.md)
+- [Old generations and old deposits outgrew memory, or were forgotten](rotations-outgrow-memory.md)
+- [Changes to `[[round_trips]]` never reached the ledger](round-trips-never-reach-ledger.md)
+- [A route that became free ran again and again](route-made-free-runs-again.md)
+- [A reply that was packed twice passed unread](rpc-batch-misanswered-gateway.md)
+- [A JSON-RPC reply under the wrong type kept the wallet's ids](rpc-reply-mislabelled.md)
+- [JSON-RPC answers reached the app under other calls' ids](rpc-wrong-ids.md)
+- [An interrupt to a whole job reached the command twice](run-doubles-group-interrupt.md)
+- [Any user of the machine could spend through `wallet run`](run-open-to-other-users.md)
+- [A spend that ran was called `not_spent`](run-spend-called-unspent.md)
+- [A cut reply had SDKs pay twice](sdk-pays-twice-for-cut-reply.md)
+- [Under overload, calls queued without limit and were charged after their callers had left](sealed-overload-collapses.md)
+- [Only one of several choices was billed](second-choice-is-free.md). Not wholly fixed
+- [The gateway's check of the rates was both too lax and too strict](second-price-rise-paid-unseen.md)
+- [A restored wallet withdrew again for a reference from `--instead-of`](second-reference-withdraws-again.md)
+- [A repeated `renew` passed over a lane whose call had long ended](second-renew-skips-lane.md)
+- [The secret alone lost a young deposit that was merged into an old lane](secret-misses-young-deposit.md)
+- [`serve` exited if it started offline after a change of key](serve-exits-after-rotation.md)
+- [A cut of 3.5 s cost a gateway its running calls' charges](short-cut-makes-calls-free.md)
+- [`wallet run` with a short command never renewed](short-run-never-renews.md)
+- [When open links fell silent, a deposit took 9 to 21 s](silent-links-hide-deposits.md)
+- [A slow free call ran twice, and a frozen gateway behind a balancer hung one](slow-free-call-runs-twice.md)
+- [Three more ways to lose a paid answer by pausing or on a slow line](slow-json-cut-pays-twice.md)
+- [A leader that was slow, or whose clock had stopped, kept the lead](slow-leader-stops-ledger.md)
+- [Deposits failed when every ledger node's disk was slow](slow-ledger-disks-stop-deposits.md)
+- [`balance` called a wrong figure current](snapshot-balance.md)
+- [A snapshot missed a payout that 0.3.0 had made](snapshot-misses-old-payout.md)
+- [A snapshot of a 0.3.0 wallet withdrew again for a second reference](snapshot-misses-old-second-reference.md)
+- [A snapshot withdrew again when nobody said whom its payout had paid](unnamed-redemption-withdraws-again.md)
+- [A snapshot missed a payout from a lane that it took for expired](snapshot-with-expired-lane-withdraws-again.md)
+- [A disk snapshot withdrew again](snapshot-withdraws-again.md)
+- [Behind a proxy that buffers, a slow upload never arrived](socks-upload-never-arrives.md)
+- [A request that had run was sent again, or the app was told to send it again](spend-sent-twice.md)
+- [A stale spend was told that its ticket was unspent, after a later proof had spent it](spent-ticket-called-unspent.md)
+- [`status` and `node` went by the topology where the ledger knows better](status-dead-member.md)
+- [`status` was healthy while calls were refused, or an audit had failed](status-healthy-on-full-disks.md)
+- [A restore's pause of payouts did not show](status-hidden-pause.md)
+- [One store node's certificate can mint credit](stolen-store-certificate.md). Not wholly fixed
+- [A stopped call was charged too little or too much](stop-behind-backlog-underpays.md)
+- [A stopped or broken call cost more than the finished one, or far less than its work](stop-costs-more.md)
+- [The documented way back to 0.2.0 failed](store-cannot-go-back.md)
+- [A store node exited on a passing disk fault](store-exits-when-volume-drops-out.md)
+- [One message from a store node expired all credit, or spoilt every later restore](store-sets-epoch.md)
+- [Stored amounts pair one wallet's calls](stored-amounts-pair-calls.md). Not wholly fixed
+- [A flood of HTTP/2 streams took a gateway past its memory](streams-outgrow-their-count.md)
+- [A replaced store process came back and ousted its replacement](superseded-store-fights-back.md)
+- [A suspended call kept its lane](suspended-call-blocks-wallet.md). Not wholly fixed
+- [A call that was suspended in its proof kept its lane](suspended-proof-blocks-wallet.md)
+- [A gateway that thawed ran calls that had been refunded](thawed-gateway-runs-cancelled-call.md)
+- [A thief behind a relay could keep its other users from crossing](thief-uses-up-crossings.md)
+- [Stalled TLS callers, and a large tree, took a gateway past its memory](tls-outgrows-its-count.md)
+- [Two copies sent to one gate](two-copies-one-gate.md). Not wholly fixed
+- [Two store nodes on outdated disks let spends run twice](two-old-disks-run-twice.md)
+- [A job with no report: failed and charged, or finished and free](unknown-failure-costs-max-units.md). Not wholly fixed
+- [A copy destroyed the money in a merge that 0.3.0 made](unmarked-merge-lost.md). Not wholly fixed
+- [A client that did not number its tries paid twice for a cut reply](unnumbered-retry-pays-twice.md)
+- [An unread answer kept its lane](unread-answer-blocks-wallet.md)
+- [A body that the backend left unread failed the next caller's call](unread-post-fails-next-call.md)
+- [The app was told that a call ran which no backend saw](unrun-call-reported-as-run.md)
+- [A restore demanded a rotation of a cluster that never had payouts](unused-payouts-force-rotation.md)
+- [`provision` wrote a setting on which 0.2.0 could not start](upgrade-bundle-stops-old-ledger.md)
+- [An upload silently lost its type](upload-loses-type.md)
+- [Large uploads made a gateway close a relay's shared connection](uploads-drop-relay-link.md)
+- [A payout that billing voided, or that lapsed at a switch, came back expired](voided-payout-expires.md). Not wholly fixed
+- [The money in a voucher that was never redeemed could not come back](voucher-lost.md)
+- [The waits of a call, measured against the manual](waits-against-the-manual.md). Not wholly fixed
+- [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
+- [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)

@@ -1,0 +1,42 @@
+# A backend's reload failed calls that it never read
+
+Script: `backend-reload-fails-calls`. Found by a tester of the gateway's fixes, a model. It came from the fix of [spend-sent-twice](spend-sent-twice.md).
+
+**How it showed.** nginx, 100 ms away, was reloaded each second. Calls that were on their way when it closed its idle connections got a final 502 and paid the base fee. 0.3.0 had sent them again.
+
+**Cause.** 0.3.0's proof that a request was never read, a reset after a close, was false, and was removed with nothing in its place.
+
+**Still open.** The fix below was [undone](reset-after-half-close-runs-twice.md), since it could run a call twice. The script now sends no body, since a `per-call` body no longer uses a kept connection.
+
+**What was tried.** There seemed to be a true proof. Every TCP segment acknowledges all that its sender has received, and so does the one that closes. If some of the request is unacknowledged after an orderly close, the backend closed before it had the request.
+The gateway asked the kernel for that count (`SIOCOUTQ`), waited for the reset that the late bytes draw, and asked again. Only then did it send the request again. A 408 before the close counted as a close.
+
+Each condition shut out one way to run a call twice.
+
+| Condition | Without it |
+|---|---|
+| Bytes are unacknowledged | A backend reads, works, closes and aborts: `spend-sent-twice` |
+| The close was orderly | A reset can overtake a delayed acknowledgement. And after a damaged TLS record, the gateway's own alert is what is unacknowledged: `bad-tls-record-runs-again` |
+| The reset has come, and they still are | A server that has closed only its sending side can still read and run the request, as Node.js does after `socket.end()` |
+
+HTTP/2 needed nothing: a stream above a `GOAWAY`'s last was sent again already.
+
+**What it could not tell.** A close with the request unread in the server's socket sends only a reset, and so does an abort after the work. That window is the time that a server takes to read, and no longer a round trip.
+A server that closes its side, drains and discards, as Apache does, acknowledges the request. Both calls still get a final 502.
+It was known that a server which closes its side, runs a later request, and aborts before its kernel has acknowledged it would fool the proof. Accepting that was the mistake.
+
+## A second attempt: keep no connection
+
+Since no proof exists afterwards, the race has to be avoided. A reload closes only idle connections, so a build gave every HTTP/1.1 call a new one. The script then held: 30 reloads failed none of 303 calls.
+
+It was not kept, because it harmed plain use. Thirty callers went to Python's `http.server`, which queues five connections, and whose answers left together every 200 ms, as a model's batches do.
+
+| | Calls in 15 s | Over a second | Slowest |
+|---|---:|---:|---:|
+| Kept connections | 2,250 | 0 | 0.24 s |
+| A new one for each call | 917 | 241 | 2.6 s |
+
+Each call would also wait for a look-up of the backend's name, and for one or two more round trips.
+
+**Not built.** `Expect: 100-continue` on a kept connection would prove that a close came before the body. It does nothing for a request without one, as in the script, and costs every call a round trip.
+A server that ignores it makes each call wait for a timer. Holding back a request's last byte until the rest is acknowledged waits 40 ms for a delayed acknowledgement.
