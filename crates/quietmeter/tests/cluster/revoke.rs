@@ -1,6 +1,6 @@
 //! Revoked certificates on a cluster of real processes (K2).
 
-mod common;
+use crate::common;
 
 use std::fs;
 use std::process::Command;

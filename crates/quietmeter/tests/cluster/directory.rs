@@ -1,6 +1,6 @@
 //! Commands that meet files which they did not make.
 
-mod common;
+use crate::common;
 
 use std::fs;
 use std::process::Command;

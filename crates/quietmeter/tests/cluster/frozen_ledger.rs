@@ -1,6 +1,6 @@
 //! Promise 3, and calls in a new epoch, while one ledger node is frozen, whichever it is and whenever it freezes.
 
-mod common;
+use crate::common;
 
 use std::time::{Duration, Instant};
 

@@ -1,6 +1,6 @@
 //! The ledger as real processes: kills, lost disks, its billing interface, and a restore.
 
-mod common;
+use crate::common;
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};

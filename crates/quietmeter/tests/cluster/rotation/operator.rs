@@ -9,8 +9,8 @@ use quietmeter_deploy::{Bundle, NodeRole};
 use quietmeter_lab::{CHAT, Testbed};
 use quietmeter_protocol::Statement;
 
-use crate::spender::Spender;
-use crate::{common, quietmeter};
+use super::spender::Spender;
+use super::{common, quietmeter};
 
 /// What the command says when it fails with `path` out of the cluster's directory.
 async fn failure_without(testbed: &Testbed, path: &str, words: &[&str]) -> Result<String> {

@@ -1,7 +1,7 @@
 //! APIs that are no model's chat, from an app through a running wallet to a backend that the test
 //! plays. Each case runs direct and sealed.
 
-mod common;
+use crate::common;
 
 use std::convert::Infallible;
 

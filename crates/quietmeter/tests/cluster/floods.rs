@@ -3,7 +3,7 @@
 //! Each flood comes from one loopback address, and goes on until the paid calls are done.
 //! `QUIETMETER_FLOOD=10` makes each ten times as large, against the default memory budget.
 
-mod common;
+use crate::common;
 
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::PermissionsExt;

@@ -1,6 +1,6 @@
 //! A lost ledger, restored as the manual says, after each thing that can happen since a backup.
 
-mod common;
+use crate::common;
 
 use std::ffi::OsStr;
 use std::fs;

@@ -1,6 +1,6 @@
 //! `status` and `node` where the topology and the running cluster disagree.
 
-mod common;
+use crate::common;
 
 use std::process::Command;
 

@@ -1,6 +1,6 @@
 //! The operator's view of a cluster: status, audit, and files that change under running nodes.
 
-mod common;
+use crate::common;
 
 use std::collections::BTreeSet;
 use std::path::Path;

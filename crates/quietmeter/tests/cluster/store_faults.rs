@@ -1,6 +1,6 @@
 //! Store processes that are killed, paused, wiped, rolled back and moved while calls are paid.
 
-mod common;
+use crate::common;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

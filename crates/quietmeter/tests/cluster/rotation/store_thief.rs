@@ -13,9 +13,9 @@ use quietmeter_store_core::{Fetch, Fetched, PeerMessage, Request, Settlement, Sl
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_transport::{Credentials, Endpoint, Link, Role, connect};
 
-use crate::spender::{Spender, dollars};
-use crate::thief::{BRIDGE, E, NEW, OLD, gate, rich, unprovable};
-use crate::{common, quietmeter};
+use super::spender::{Spender, dollars};
+use super::thief::{BRIDGE, E, NEW, OLD, gate, rich, unprovable};
+use super::{common, quietmeter};
 
 const ROBBED: &str = "store-2";
 const DEPOSIT: &str = "5";

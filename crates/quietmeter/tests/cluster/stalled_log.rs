@@ -1,6 +1,6 @@
 //! Nodes whose standard error nobody reads.
 
-mod common;
+use crate::common;
 
 use std::io::Write;
 use std::os::fd::OwnedFd;

@@ -1,6 +1,6 @@
 //! Wallets go on paying while every ledger node is down.
 
-mod common;
+use crate::common;
 
 use std::time::{Duration, Instant};
 

@@ -1,6 +1,6 @@
 //! The admin and billing ports, and strangers who can reach the machine.
 
-mod common;
+use crate::common;
 
 use std::net::{IpAddr, Ipv4Addr};
 

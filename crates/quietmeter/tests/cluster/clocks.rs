@@ -1,6 +1,6 @@
 //! One process's clocks jump a year ahead (S11). `tests/outside/clocks/run` supplies libfaketime.
 
-mod common;
+use crate::common;
 
 use std::fs;
 use std::time::{Duration, Instant};

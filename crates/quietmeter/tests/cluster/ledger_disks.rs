@@ -1,6 +1,6 @@
 //! Ledger nodes as real processes, whose disks fill or are lost.
 
-mod common;
+use crate::common;
 
 use std::fs;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Two disks of three are lost under load, and the operator reopens their shards.
 
-mod common;
+use crate::common;
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};

@@ -1,6 +1,6 @@
 //! Gateways as real processes: races, lost majorities, crashes and the root window.
 
-mod common;
+use crate::common;
 
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};

@@ -14,8 +14,8 @@ use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, NOTICES_PATH, R
 use quietmeter_protocol::{Claim, Epoch, Money, Notices, Refund, RefundTicket, Statement};
 use quietmeter_store_client::{ClaimOutcome, StoreClient};
 
-use crate::spender::{Key, Offer, Spender, dollars};
-use crate::{common, quietmeter};
+use super::spender::{Key, Offer, Spender, dollars};
+use super::{common, quietmeter};
 
 pub const OLD: Key = (0, Statement::Spend);
 pub const NEW: Key = (1, Statement::Spend);

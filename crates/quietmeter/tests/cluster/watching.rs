@@ -1,6 +1,6 @@
 //! What `status` and the metrics say of troubles that refuse no call yet.
 
-mod common;
+use crate::common;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -1,6 +1,6 @@
 //! A rolling restart of every node, done as the manual says, while a real wallet calls under load.
 
-mod common;
+use crate::common;
 
 use std::time::Duration;
 

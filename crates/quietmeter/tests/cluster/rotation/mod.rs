@@ -1,7 +1,6 @@
 //! Generations of the refund key on a cluster of real processes (K1 to K6).
 
-#[path = "../common/mod.rs"]
-mod common;
+use crate::common;
 mod operator;
 mod spender;
 mod store_thief;

@@ -1,6 +1,6 @@
 //! A pool of backends under a running cluster, and what `status` says of it.
 
-mod common;
+use crate::common;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,6 +1,6 @@
 //! A real relay before a real cluster, with a caller behind it that floods and never pays (R7).
 
-mod common;
+use crate::common;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;

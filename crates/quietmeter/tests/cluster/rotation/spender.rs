@@ -15,7 +15,7 @@ use quietmeter_protocol::{
     Statement, api, request_digest,
 };
 
-use crate::common;
+use super::common;
 
 pub type Key = (Generation, Statement);
 

@@ -1,6 +1,6 @@
 //! Running nodes follow the ledger through the replacement of all its members.
 
-mod common;
+use crate::common;
 
 use anyhow::Result;
 use quietmeter::local::{NodeProcess, Program, Shape, Signal, reserve_ports};

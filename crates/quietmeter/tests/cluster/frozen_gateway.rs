@@ -1,6 +1,6 @@
 //! A gateway that is paused for longer than a lease, as a real process.
 
-mod common;
+use crate::common;
 
 use anyhow::{Result, bail};
 use quietmeter::fetch;
