@@ -37,6 +37,13 @@ pub const CAUGHT_UP_PATH: &str = "/quietmeter/v1/caught-up";
 /// `GET`: nothing. A balancer takes it to the gateway of its [`SECTOR_HEADER`], and waits for that one.
 /// The status is 204 if its [`CALL_HEADER`] names a call that this gateway does not have, and otherwise 200.
 pub const PING_PATH: &str = "/quietmeter/v1/ping";
+/// `POST` with [`RESUME_HEADER`]: a call's answer from an offset on, behind its own head. It is
+/// [`Code::InProgress`] at once if that head has yet to come.
+pub const RESUME_PATH: &str = "/quietmeter/v1/resume";
+/// `POST`: the same, but it waits for the head.
+pub const AWAIT_PATH: &str = "/quietmeter/v1/await";
+/// `POST` with [`RESUME_HEADER`]: stops a call, and gives its refund ticket as a look-up does.
+pub const STOP_PATH: &str = "/quietmeter/v1/stop";
 /// `GET`: the signed key that requests are sealed to in this period.
 pub const SEALING_KEYS_PATH: &str = "/quietmeter/v1/sealing-keys";
 /// `GET`: the same key, unsigned, in the format of RFC 9458.
@@ -113,6 +120,10 @@ pub const TOKENS_COMMENT: &str = ": quietmeter-tokens ";
 pub const SECTOR_HEADER: &str = "quietmeter-sector";
 /// The [`CallName`](crate::CallName) of a free call, or of the call that a ping asks about.
 pub const CALL_HEADER: &str = "quietmeter-call";
+/// The request header that holds a [`Resume`](crate::Resume).
+pub const RESUME_HEADER: &str = "quietmeter-resume";
+/// The reply header with the [`GatewayName`](crate::GatewayName) of the gateway that can resume it.
+pub const GATEWAY_HEADER: &str = "quietmeter-gateway";
 /// With the value 1, asks a balancer for any gateway but that of the spend's sector.
 pub const DETOUR_HEADER: &str = "quietmeter-detour";
 /// How the comment line that carries a refund ticket in an event stream begins.
@@ -140,11 +151,13 @@ pub enum Code {
     GenerationEnded,
     PayoutsClosed,
     PaidOut,
+    AnswerGone,
+    AnswerUnreachable,
 }
 
 impl Code {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 20] = [
         Self::PaymentRequired,
         Self::InvalidSpend,
         Self::InvalidRequest,
@@ -163,6 +176,8 @@ impl Code {
         Self::GenerationEnded,
         Self::PayoutsClosed,
         Self::PaidOut,
+        Self::AnswerGone,
+        Self::AnswerUnreachable,
     ];
 
     pub fn status(self) -> u16 {
@@ -172,11 +187,15 @@ impl Code {
             Self::PayoutsClosed => 403,
             Self::UnknownRoute | Self::NotSpent => 404,
             Self::InProgress | Self::AlreadySpent | Self::PaidOut => 409,
-            Self::GenerationEnded => 410,
+            Self::GenerationEnded | Self::AnswerGone => 410,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::BackendFailed => 502,
-            Self::ShardUnavailable | Self::RootUnknown | Self::Overloaded | Self::UnknownKey => 503,
+            Self::ShardUnavailable
+            | Self::RootUnknown
+            | Self::Overloaded
+            | Self::UnknownKey
+            | Self::AnswerUnreachable => 503,
         }
     }
 
