@@ -11,8 +11,8 @@ use quietmeter_protocol::api::Code;
 use quietmeter_seal::{KeyRing, OpeningKey, key_period};
 use tokio::time::{Instant, sleep};
 
+use crate::exchange::Refusal;
 use crate::limits::KEY_POLL;
-use crate::refusal::Refusal;
 
 #[derive(Default)]
 pub struct Keys {

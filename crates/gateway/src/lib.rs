@@ -5,6 +5,7 @@
 //! describes it for operators.
 
 mod call;
+mod exchange;
 mod front;
 mod generations;
 mod http;
@@ -13,7 +14,6 @@ mod limits;
 mod load;
 mod public;
 mod ready;
-mod refusal;
 mod stats;
 mod takings;
 mod upstream;

@@ -19,12 +19,11 @@ use quietmeter_seal::OpeningKey;
 use tokio::sync::watch;
 
 use crate::call::Unfit;
-use crate::front::{Caller, ReplyHead};
+use crate::exchange::{Caller, JSON, NO_STORE, Refusal, ReplyHead};
 use crate::http::{Header, RequestHead, header};
 use crate::load::holder::Holder;
 use crate::load::quota::Quota;
 use crate::load::source::Source;
-use crate::refusal::{JSON, NO_STORE, Refusal};
 use crate::{Gateway, limits};
 
 const BYTES: Header = header("content-type", "application/octet-stream");

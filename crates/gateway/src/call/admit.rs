@@ -1,7 +1,12 @@
-//! The checks on a spend's root, epoch, floor and generation (C8, K3), which come before any costly work.
+//! Admit: the checks on a spend's root, epoch, floor and generation (C8, K3), which come before any costly work.
 
-use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, PAYOUT_PATH};
+use quietmeter_ledger_client::Window;
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, PAYOUT_PATH};
 use quietmeter_protocol::{Deployment, Epoch, Generation, Head, Root, Schedule, Spend, Statement};
+
+use crate::exchange::Refusal;
+use crate::load::unjudged::InLine;
+use crate::{Gateway, limits};
 
 /// What a spend is offered for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +42,27 @@ pub enum Unfit {
     Ended,
 }
 
+impl From<Unfit> for Refusal {
+    fn from(unfit: Unfit) -> Self {
+        match unfit {
+            Unfit::Stale(part) => Self::new(
+                Code::StaleRoot,
+                format!("the {part} is too old; prove the same ticket again"),
+            ),
+            Unfit::Unseen(part) => {
+                Self::new(Code::RootUnknown, format!("this gateway has not seen the {part} yet"))
+            }
+            Unfit::Ended => Self::new(
+                Code::GenerationEnded,
+                "the refund key has been rotated; take this credit across the bridge, and call again",
+            ),
+            Unfit::Floor => {
+                Self::new(Code::InvalidSpend, "this route does not take the spend's floor")
+            }
+        }
+    }
+}
+
 /// What the proof of an admitted spend has to be about, and under which key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Admitted {
@@ -48,8 +74,34 @@ pub struct Admitted {
     pub is_ended: bool,
 }
 
+/// The spend's root (C8) and generation (K3). A new head reaches the gateways a few milliseconds apart, and a wallet may
+/// have it from the quickest. A short wait spares that wallet a refusal and a second's delay.
+pub async fn admit(
+    gateway: &Gateway,
+    spend: &Spend,
+    purpose: Purpose,
+    in_line: &mut Option<InLine>,
+) -> Result<Admitted, Unfit> {
+    let check = |window: &Window| {
+        let root = window.root_at(spend.height);
+        let (schedule, newest) = (window.notices().schedule(), window.newest());
+        let admitted = check(spend, purpose, &gateway.deployment, schedule, newest, root)?;
+        gateway.refunds.era(admitted.generation).map(|_| admitted)
+    };
+    let admitted = check(&gateway.window.borrow());
+    if !matches!(admitted, Err(Unfit::Unseen(_))) {
+        return admitted;
+    }
+    // Anyone can cause this wait, so no relay is kept waiting for it.
+    *in_line = None;
+    let mut news = gateway.window.clone();
+    let seen = news.wait_for(|window| !matches!(check(window), Err(Unfit::Unseen(_))));
+    _ = tokio::time::timeout(limits::NEWS_TIME, seen).await;
+    check(&gateway.window.borrow())
+}
+
 /// `schedule` holds every switch up to `newest`, and `root` is the window's at the spend's height.
-pub fn check(
+fn check(
     spend: &Spend,
     purpose: Purpose,
     deployment: &Deployment,

@@ -13,11 +13,10 @@ use quietmeter_protocol::api::{
 };
 use tokio::time::{sleep_until, timeout_at};
 
-use super::refunds::Payment;
-use crate::front::{Caller, Ending, ReplyHead, Trailers};
+use super::settle::Payment;
+use crate::exchange::{Caller, Ending, JSON, Refusal, ReplyHead, Trailers, WHOLE_ANSWER};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
-use crate::refusal::{JSON, Refusal, WHOLE_ANSWER};
 use crate::upstream::{BackendReply, Kept, Outgoing, Pool, Tried};
 use crate::{Gateway, limits};
 

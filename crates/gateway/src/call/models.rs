@@ -9,10 +9,9 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::Context;
-use crate::front::{Caller, ReplyHead};
+use crate::exchange::{Caller, JSON, Refusal, ReplyHead, WHOLE_ANSWER};
 use crate::limits;
 use crate::load::holder::Holder;
-use crate::refusal::{JSON, Refusal, WHOLE_ANSWER};
 use crate::upstream::{Outgoing, Pool, Tried};
 
 pub const PATH: &str = "/v1/models";

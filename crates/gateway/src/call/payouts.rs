@@ -12,9 +12,8 @@ use tokio::time::Instant;
 
 use super::verify::Offer;
 use super::{Purpose, Unfit, admit};
-use crate::front::{Caller, ReplyHead, Request};
+use crate::exchange::{Caller, JSON, NO_STORE, Refusal, ReplyHead, Request};
 use crate::load::holder::Holder;
-use crate::refusal::{JSON, NO_STORE, Refusal};
 use crate::{Gateway, limits};
 
 /// Asks the ledger whether payouts may be made.

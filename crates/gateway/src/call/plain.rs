@@ -7,11 +7,10 @@ use quietmeter_meter::{Api, Charge, HangUp, Head, Kind, Label, ReplyMeter};
 use quietmeter_protocol::api::{CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, UNITS_HEADER};
 
 use super::forward::{Expected, Forward, Stop};
-use super::refunds::Payment;
-use crate::front::{Caller, Ending, Trailers};
+use super::settle::Payment;
+use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
 use crate::limits;
-use crate::refusal::Refusal;
 use crate::upstream::BackendReply;
 
 /// A caller that holds up a reply for so long in all may be why its backend gave up on it.

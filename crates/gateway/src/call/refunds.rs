@@ -10,26 +10,23 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use quietmeter_ledger_client::{Fate, LedgerClient, Unpaid, Window};
-use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
     Claim, Counterfoil, Deployment, DeploymentId, Epoch, Generation, Money, Nullifier, PayoutClaim,
     Refund, RefundReply, RefundTicket, void_ages,
 };
-use quietmeter_store_client::{Claimed, LookUp, Payout, Urgency, wide};
+use quietmeter_store_client::{LookUp, Payout, wide};
 use tokio::sync::watch;
 
 use self::fates::{Ending, Fates, IfOpen};
 use self::lapses::Naming;
 use super::Unfit;
-use super::signer::Signer;
+use super::settle::Payment;
+use crate::exchange::Refusal;
 use crate::generations::{Era, Eras};
 use crate::limits;
 use crate::load::holder::Holder;
 use crate::load::quota::{Quota, Share};
-use crate::refusal::Refusal;
-use crate::stats::Stats;
-use crate::takings::Till;
 
 pub struct Refunds {
     eras: Arc<Eras>,
@@ -288,56 +285,4 @@ impl Refunds {
 fn as_signed(window: &Window, generation: Generation, decided: &Refund) -> Option<Refund> {
     let epoch = window.notices().schedule().named(generation, decided.epoch);
     (decided.epoch <= window.newest().epoch).then_some(Refund { epoch, ..*decided })
-}
-
-/// A call that has yet to be settled. Settling consumes it, so nothing is billed twice.
-pub struct Payment<'a> {
-    pub signer: &'a Signer,
-    pub stats: &'a Stats,
-    pub till: &'static Till,
-    pub holder: &'a Holder,
-    /// `None` on a free route.
-    pub claimed: Option<Claimed>,
-    pub tariff: Tariff,
-}
-
-impl<'a> Payment<'a> {
-    pub fn is_free(&self) -> bool {
-        self.claimed.is_none()
-    }
-
-    /// Settling starts at once and goes on even if the result is dropped. Without a ticket the
-    /// caller still gets its answer, and fetches the ticket later from any gateway.
-    pub fn settle(self, charge: Charge) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
-        self.settle_by(Urgency::Unhurried, charge)
-    }
-
-    /// For a reply whose first byte waits for the ticket. It costs the store more.
-    pub async fn settle_now(self, charge: Charge) -> Option<RefundTicket> {
-        self.settle_by(Urgency::Now, charge).await
-    }
-
-    fn settle_by(
-        self,
-        urgency: Urgency,
-        charge: Charge,
-    ) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
-        let (signer, stats) = (self.signer, self.stats);
-        let settling = self.claimed.map(|claimed| {
-            let Claim { reserve, floor, .. } = *claimed.claim();
-            stats.charged(charge, reserve);
-            let amount = charge.amount.min(reserve);
-            self.till.add(amount, charge.tokens);
-            (claimed.settle_with(amount, urgency), floor)
-        });
-        self.holder.settled();
-        async move {
-            let (refund, floor) = settling?;
-            let ticket = signer.ticket(refund, floor, urgency).await;
-            if ticket.is_none() {
-                stats.late_refunds.increment(1);
-            }
-            ticket
-        }
-    }
 }

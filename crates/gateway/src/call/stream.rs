@@ -11,11 +11,10 @@ use tokio::time::{Instant, timeout};
 
 use super::forward::{Forward, Stop};
 use super::gather::{self, Gather};
-use super::refunds::Payment;
-use crate::front::{Caller, Ending, Trailers};
+use super::settle::Payment;
+use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
 use crate::limits;
-use crate::refusal::Refusal;
 use crate::upstream::BackendReply;
 
 const EVENT_STREAM: &str = "text/event-stream";

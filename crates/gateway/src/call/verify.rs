@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use super::admit::Admitted;
 use super::batches::Batches;
 use super::rounds::{Round, Rounds};
-use crate::front::Caller;
+use crate::exchange::{Caller, Refusal};
 use crate::generations::Eras;
 use crate::limits::{
     HEARING_TIME, PRESENCE_TIME, PROMPT_PROOFS, QUEUED_PROOFS, SECOND_QUEUE_SHARE,
@@ -31,7 +31,6 @@ use crate::limits::{
 use crate::load::io_thread::{time_without_pause, time_worked};
 use crate::load::source::Source;
 use crate::load::unjudged::InLine;
-use crate::refusal::Refusal;
 use crate::stats::Stats;
 
 pub struct Verifiers {

@@ -5,12 +5,11 @@ use std::io::Write;
 use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::time::Instant;
 
-use super::{Caller, Ending, ReplyHead, Trailers, Upload};
-use crate::call::Context;
+use super::{Context, Upload};
+use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers};
 use crate::http::{Body, Fault, RequestHead, Wire, push_header};
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
-use crate::refusal::Refusal;
 
 /// A longer body is written from where it lies, and not copied behind its head.
 const COPIED_BYTES: usize = 64 << 10;
@@ -65,7 +64,7 @@ impl Connection {
     pub async fn serve(&mut self, context: &Context) {
         match self.read_head().await {
             Ok(head) => super::serve(context, head, self).await,
-            Err(fault) => Refusal::from(fault).send(&context.gateway, self).await,
+            Err(fault) => Refusal::from(fault).send(&context.calls.gateway, self).await,
         }
         // A close without the last chunk, or a reset, tells the caller that a reply is not whole.
         self.keep_alive &= !self.is_replying;

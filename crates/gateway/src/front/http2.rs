@@ -5,13 +5,12 @@ use quietmeter_mux::{Fields, Room, Stream};
 use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Caller, Ending, ReplyHead, Trailers, Upload};
-use crate::call::Context;
+use super::{Context, Upload};
+use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers};
 use crate::http::{Fault, RequestHead, Wire, as_headers, takes_trailers};
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
 use crate::load::io_thread;
-use crate::refusal::Refusal;
 
 /// A stream's opening event and its first token never wait for other calls' bytes.
 const PROMPT_PIECES: u8 = 2;
@@ -58,7 +57,7 @@ pub async fn serve(context: &Context, holder: Holder, fields: Fields, stream: St
     drop(fields);
     match head {
         Ok(head) => super::serve(context, head, &mut caller).await,
-        Err(fault) => Refusal::from(fault).send(&context.gateway, &mut caller).await,
+        Err(fault) => Refusal::from(fault).send(&context.calls.gateway, &mut caller).await,
     }
 }
 

@@ -12,95 +12,34 @@ mod sealed;
 mod tls;
 mod workers;
 
-use quietmeter_protocol::RefundTicket;
-use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED, REFUND_HEADER, SEALED_PATH};
+use std::sync::Arc;
+
+use quietmeter_protocol::api::SEALED_PATH;
 use quietmeter_seal::sealed_limit;
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 pub use listen::{Listener, bind, connection_limit};
-pub use opener::Opener;
+use opener::Opener;
 pub use tls::PublicTls;
 
-use crate::call::{self, Context};
-use crate::http::{Fault, Header, RequestHead, header};
-use crate::limits;
-use crate::load::holder::{Holder, Memory};
-use crate::load::unjudged::InLine;
-use crate::refusal::Refusal;
+use crate::exchange::{Caller, Refusal, Request};
+use crate::http::{Fault, RequestHead};
+use crate::{Gateway, call, limits};
 
 const TOO_LARGE: Fault = Fault::TooLarge { what: "the body, in bytes,", limit: limits::BODY_BYTES };
 
-/// A request that has arrived whole.
-pub struct Request {
-    pub head: RequestHead,
-    pub body: Vec<u8>,
-    /// What the body takes of the gateway's memory.
-    pub memory: Memory,
-    /// Its relay may be waiting to hear that it has been judged.
-    pub in_line: Option<InLine>,
+/// What the requests of one I/O thread share.
+struct Context {
+    calls: call::Context,
+    opener: Opener,
 }
 
-/// What a reply says before its body.
-pub struct ReplyHead<'a> {
-    pub status: u16,
-    pub headers: &'a [Header],
-    pub ticket: Option<RefundTicket>,
-}
-
-/// What follows the body of a reply that is sent in pieces.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Ending {
-    Plain,
-    /// The refund ticket, as a trailer.
-    Ticket,
-}
-
-/// What a reply says after its body.
-#[derive(Clone, Copy, Default)]
-pub struct Trailers {
-    pub ticket: Option<RefundTicket>,
-    /// The charge is an estimate, which the head was too early to say.
-    pub is_estimate: bool,
-}
-
-impl Trailers {
-    fn fields(self) -> Vec<Header> {
-        let mark = self.is_estimate.then_some(header(CHARGE_HEADER, ESTIMATED));
-        let ticket =
-            self.ticket.map(|it| (REFUND_HEADER.into(), it.to_string().into_bytes().into()));
-        mark.into_iter().chain(ticket).collect()
+impl Context {
+    fn start(gateway: &Arc<Gateway>, runtime: &Handle) -> Self {
+        let opener = Opener::start(gateway.clone(), runtime);
+        Self { calls: call::Context::start(gateway, runtime), opener }
     }
-}
-
-/// Where one request's reply goes: either [`Caller::reply`], or [`Caller::begin`], any number of
-/// [`Caller::send`] and then [`Caller::end`]. A reply that is begun and not ended reaches the caller
-/// as a broken one.
-pub trait Caller: Send {
-    /// What everything that is held for this request is counted against.
-    fn holder(&self) -> &Holder;
-
-    /// Whether a refund ticket may follow the body.
-    fn takes_trailers(&self) -> bool;
-
-    /// Resolves when the caller has left.
-    fn hung_up(&mut self) -> impl Future<Output = ()> + Send;
-
-    /// Resolves when a hang-up cannot be waiting behind other callers' requests.
-    fn hear_out(&mut self) -> impl Future<Output = ()> + Send {
-        async {}
-    }
-
-    /// Sends a whole reply.
-    fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) -> impl Future<Output = ()> + Send;
-
-    /// The head leaves with the first piece.
-    fn begin(&mut self, head: ReplyHead<'_>, ending: Ending);
-
-    /// Waits while the caller is behind, and fails once it has left or stopped reading.
-    fn send(&mut self, piece: &[u8]) -> impl Future<Output = Result<(), Fault>> + Send;
-
-    /// Sends the last piece.
-    fn end(&mut self, piece: &[u8], trailers: Trailers) -> impl Future<Output = ()> + Send;
 }
 
 /// A caller whose request has a body still to be read.
@@ -120,7 +59,7 @@ trait Upload: Caller {
 
 /// Reads the rest of a request and answers it.
 async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
-    let gateway = &context.gateway;
+    let gateway = &context.calls.gateway;
     let is_sealed = head.method == "POST" && is_sealed_path(&head.target);
     let may_pay = is_sealed || head.spend.is_some();
     if may_pay && !caller.holder().source().is_suspect() {
@@ -133,7 +72,7 @@ async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
     };
     match read(head, limit, caller).await {
         Ok(request) if is_sealed => sealed::serve(context, request, caller).await,
-        Ok(request) => call::serve(context, request, caller).await,
+        Ok(request) => call::serve(&context.calls, request, caller).await,
         Err(refusal) => refusal.send(gateway, caller).await,
     }
 }

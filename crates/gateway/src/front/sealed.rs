@@ -6,13 +6,12 @@ use quietmeter_protocol::api::{Code, REFUND_HEADER, SEALED_REPLY_TYPE};
 use quietmeter_seal::{Error, ReplyWriter, key_id};
 
 use super::opener::Unsealed;
-use super::{Caller, Ending, ReplyHead, Request, TOO_LARGE, Trailers};
-use crate::call::{self, Context};
+use super::{Context, TOO_LARGE};
+use crate::exchange::{Caller, Ending, NO_STORE, Refusal, ReplyHead, Request, Trailers};
 use crate::http::{Fault, Header, RequestHead, header, takes_trailers};
-use crate::limits;
 use crate::load::holder::{Holder, Memory};
 use crate::load::io_thread;
-use crate::refusal::{NO_STORE, Refusal};
+use crate::{call, limits};
 
 /// All that a relay sees of any reply, refusals included. The last two ask it not to buffer.
 const OUTER_HEADERS: [Header; 4] = [
@@ -25,7 +24,7 @@ const OUTER: ReplyHead = ReplyHead { status: 200, headers: &OUTER_HEADERS, ticke
 
 /// Opens a request and answers it.
 pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) {
-    let (gateway, Request { body, memory, .. }) = (&context.gateway, outer);
+    let (gateway, Request { body, memory, .. }) = (&context.calls.gateway, outer);
     // A large one waits in a queue of its own, which holds up no small one.
     let is_small = body.len() <= limits::SMALL_BODY_BYTES;
     let in_line = is_small.then(|| caller.holder().source().unjudged.enter());
@@ -55,8 +54,12 @@ pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) 
         Ok(_) if body.len() > limits::BODY_BYTES => TOO_LARGE.into(),
         Ok(_) if is_excess => Refusal::overloaded("time"),
         Ok(head) => {
-            return call::serve(context, Request { head, body, memory, in_line }, &mut sealed)
-                .await;
+            return call::serve(
+                &context.calls,
+                Request { head, body, memory, in_line },
+                &mut sealed,
+            )
+            .await;
         }
     };
     drop(in_line);
@@ -65,7 +68,7 @@ pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) 
 
 /// Also says whether the request is one [too many](Unsealed::is_excess).
 async fn open(
-    Context { gateway, opener, .. }: &Context,
+    Context { calls: call::Context { gateway, .. }, opener }: &Context,
     sealed: Vec<u8>,
     memory: Memory,
     caller: &mut impl Caller,

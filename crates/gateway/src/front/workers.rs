@@ -19,13 +19,13 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::http1::Connection;
-use super::{http2, idle};
+use super::{Context, http2, idle};
+use crate::exchange::Refusal;
 use crate::http::{Following, Socket, Wire};
 use crate::load::holder::Holder;
 use crate::load::spread::Spread;
 use crate::load::{io_thread, turns};
-use crate::refusal::Refusal;
-use crate::{Gateway, PublicTls, call, limits};
+use crate::{Gateway, PublicTls, limits};
 
 pub struct Workers {
     pub gateway: Arc<Gateway>,
@@ -39,7 +39,7 @@ pub struct Workers {
 }
 
 struct Worker {
-    context: Arc<call::Context>,
+    context: Arc<Context>,
     runtime: Handle,
     /// One of its own, which its connections can wait on without sharing a lock.
     draining: CancellationToken,
@@ -67,7 +67,7 @@ impl Workers {
         let start_one = |_| {
             let runtime = io_thread::runtime()?;
             let worker = Worker {
-                context: call::Context::start(gateway, runtime.handle()).into(),
+                context: Context::start(gateway, runtime.handle()).into(),
                 runtime: runtime.handle().clone(),
                 draining: draining.child_token(),
                 calls: Arc::default(),
@@ -103,7 +103,7 @@ impl Workers {
             self.spread.review((worked() - before).div_duration_f64(since.elapsed()));
             self.gateway.stats.io_threads.set(self.spread.width() as f64);
             // A thread that takes no requests would keep them for good.
-            self.all.iter().for_each(|worker| worker.context.kept.close_expired());
+            self.all.iter().for_each(|worker| worker.context.calls.kept.close_expired());
         }
     }
 

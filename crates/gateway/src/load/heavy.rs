@@ -8,8 +8,8 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::holder::Holder;
+use crate::exchange::Refusal;
 use crate::limits;
-use crate::refusal::Refusal;
 
 /// A few threads, in whose queue each source has as many places as there are threads.
 pub struct Heavy(Arc<Semaphore>);

@@ -16,10 +16,10 @@ use super::early::{EarlyRoom, refuses_the_rest};
 use super::line::{Line, Shared};
 use super::server::Running;
 use super::{BackendReply, Pool, Pools};
+use crate::exchange::Refusal;
 use crate::http::{BackendHead, Body, Fault, RequestHead, Wire};
 use crate::limits;
 use crate::load::holder::Memory;
-use crate::refusal::Refusal;
 
 /// One I/O thread's connections to each server.
 pub(crate) struct Kept {

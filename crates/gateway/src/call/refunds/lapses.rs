@@ -7,8 +7,8 @@ use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, Refund, Salt
 use quietmeter_store_client::{LookUp, wide};
 
 use super::Refunds;
+use crate::exchange::Refusal;
 use crate::load::holder::Holder;
-use crate::refusal::Refusal;
 
 /// The epoch that the refund of a lapsed payout may name. It is the note's salt.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -7,8 +7,7 @@ use quietmeter_protocol::api::{ANSWER_HEADER, Code, ErrorBody, ErrorDetail, WHOL
 use quietmeter_protocol::{DecodeError, Money, PayoutClaim, RefundTicket, quoted};
 use quietmeter_store_client::Unavailable;
 
-use crate::call::Unfit;
-use crate::front::{Caller, ReplyHead};
+use super::{Caller, ReplyHead};
 use crate::http::{Fault, Header, header};
 use crate::{Gateway, limits};
 
@@ -170,27 +169,6 @@ impl From<Fault> for Refusal {
 impl From<DecodeError> for Refusal {
     fn from(error: DecodeError) -> Self {
         Self::new(Code::InvalidSpend, format!("the spend cannot be read: {error}"))
-    }
-}
-
-impl From<Unfit> for Refusal {
-    fn from(unfit: Unfit) -> Self {
-        match unfit {
-            Unfit::Stale(part) => Self::new(
-                Code::StaleRoot,
-                format!("the {part} is too old; prove the same ticket again"),
-            ),
-            Unfit::Unseen(part) => {
-                Self::new(Code::RootUnknown, format!("this gateway has not seen the {part} yet"))
-            }
-            Unfit::Ended => Self::new(
-                Code::GenerationEnded,
-                "the refund key has been rotated; take this credit across the bridge, and call again",
-            ),
-            Unfit::Floor => {
-                Self::new(Code::InvalidSpend, "this route does not take the spend's floor")
-            }
-        }
     }
 }
 

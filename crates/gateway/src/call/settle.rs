@@ -1,4 +1,4 @@
-//! Waits for one I/O thread's settlements, and signs together those that are decided together.
+//! Settle: a majority saves a call's charge, and tickets that are decided together are signed together.
 //!
 //! The store answers in bursts, and eight signatures cost as much as one. So a busy thread holds the
 //! odd ones back for the next burst, unless a reply's first byte waits for one of them.
@@ -9,19 +9,75 @@ use std::sync::Arc;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quietmeter_protocol::{Epoch, Refund, RefundTicket};
-use quietmeter_store_client::{Pending, Urgency};
+use quietmeter_meter::{Charge, Tariff};
+use quietmeter_protocol::{Claim, Epoch, Refund, RefundTicket};
+use quietmeter_store_client::{Claimed, Pending, Urgency};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
+use crate::load::holder::Holder;
 use crate::load::io_thread;
+use crate::stats::Stats;
+use crate::takings::Till;
 use crate::{Gateway, limits};
 
 /// Tickets that are signed side by side.
 const SLOTS: usize = 8;
 
 type Settling = Pending<Refund>;
+
+/// A call that has yet to be settled. Settling consumes it, so nothing is billed twice.
+pub struct Payment<'a> {
+    pub signer: &'a Signer,
+    pub stats: &'a Stats,
+    pub till: &'static Till,
+    pub holder: &'a Holder,
+    /// `None` on a free route.
+    pub claimed: Option<Claimed>,
+    pub tariff: Tariff,
+}
+
+impl<'a> Payment<'a> {
+    pub fn is_free(&self) -> bool {
+        self.claimed.is_none()
+    }
+
+    /// Settling starts at once and goes on even if the result is dropped. Without a ticket the
+    /// caller still gets its answer, and fetches the ticket later from any gateway.
+    pub fn settle(self, charge: Charge) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
+        self.settle_by(Urgency::Unhurried, charge)
+    }
+
+    /// For a reply whose first byte waits for the ticket. It costs the store more.
+    pub async fn settle_now(self, charge: Charge) -> Option<RefundTicket> {
+        self.settle_by(Urgency::Now, charge).await
+    }
+
+    fn settle_by(
+        self,
+        urgency: Urgency,
+        charge: Charge,
+    ) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
+        let (signer, stats) = (self.signer, self.stats);
+        let settling = self.claimed.map(|claimed| {
+            let Claim { reserve, floor, .. } = *claimed.claim();
+            stats.charged(charge, reserve);
+            let amount = charge.amount.min(reserve);
+            self.till.add(amount, charge.tokens);
+            (claimed.settle_with(amount, urgency), floor)
+        });
+        self.holder.settled();
+        async move {
+            let (refund, floor) = settling?;
+            let ticket = signer.ticket(refund, floor, urgency).await;
+            if ticket.is_none() {
+                stats.late_refunds.increment(1);
+            }
+            ticket
+        }
+    }
+}
 
 struct Order<R> {
     refund: R,

@@ -1,0 +1,49 @@
+//! Route: whether the gateway answers a request by itself, and if not, which backends may run it.
+
+use quietmeter_protocol::api::{OHTTP_KEYS_PATH, OWN_PATHS};
+use tokio::time::Instant;
+
+use super::pay::Tender;
+use super::{Purpose, models, payouts};
+use crate::Gateway;
+use crate::exchange::{Caller, Refusal, Request};
+use crate::http::RequestHead;
+use crate::load::io_thread;
+use crate::upstream::Pool;
+
+/// `None` means that the gateway has answered by itself.
+pub async fn route(
+    gateway: &Gateway,
+    mut request: Request,
+    caller: &mut impl Caller,
+) -> Result<Option<(Request, Tender)>, Refusal> {
+    let (holder, target) = (caller.holder(), &request.head.target);
+    let purpose = Purpose::at(target);
+    let is_own =
+        (target.starts_with(OWN_PATHS) && purpose == Purpose::Call) || target == OHTTP_KEYS_PATH;
+    let (arrived, spend) = (Instant::now(), request.head.spend.take().filter(|_| !is_own));
+    let in_line = request.in_line.take().filter(|_| spend.is_some() && purpose != Purpose::Payout);
+    if spend.is_none() || holder.source().is_suspect() {
+        holder.turn().await;
+    }
+    if is_own {
+        let Request { head, .. } = { request };
+        return gateway.public.answer(gateway, &head, caller).await.map(|()| None);
+    }
+    if spend.is_some() && io_thread::is_swamped().await {
+        return Err(Refusal::overloaded("time"));
+    }
+    if purpose == Purpose::Payout {
+        let spend = spend.map(|spend| Ok(spend?));
+        return Box::pin(payouts::answer(gateway, request, spend, caller)).await.map(|()| None);
+    }
+    Ok(Some((request, Tender { spend, purpose, in_line, arrived })))
+}
+
+/// The pool of a request for `model`, which a path may name in place of a body.
+pub fn pool_of<'a>(gateway: &'a Gateway, head: &RequestHead, model: Option<&str>) -> &'a Pool {
+    let path = head.target.split('?').next().unwrap_or_default();
+    let in_path = path.strip_prefix(models::PATH).and_then(|rest| rest.strip_prefix('/'));
+    let in_path = in_path.map(|name| name.replace("%2F", "/").replace("%2f", "/"));
+    gateway.pools.choose(model.or(in_path.as_deref()), path)
+}

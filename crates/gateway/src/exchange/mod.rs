@@ -1,0 +1,85 @@
+//! One request and the way back to its caller: what a front hands to a call.
+
+mod refusal;
+
+use quietmeter_protocol::RefundTicket;
+use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED, REFUND_HEADER};
+
+pub use refusal::{JSON, NO_STORE, Refusal, WHOLE_ANSWER};
+
+use crate::http::{Fault, Header, RequestHead, header};
+use crate::load::holder::{Holder, Memory};
+use crate::load::unjudged::InLine;
+
+/// A request that has arrived whole.
+pub struct Request {
+    pub head: RequestHead,
+    pub body: Vec<u8>,
+    /// What the body takes of the gateway's memory.
+    pub memory: Memory,
+    /// Its relay may be waiting to hear that it has been judged.
+    pub in_line: Option<InLine>,
+}
+
+/// What a reply says before its body.
+pub struct ReplyHead<'a> {
+    pub status: u16,
+    pub headers: &'a [Header],
+    pub ticket: Option<RefundTicket>,
+}
+
+/// What follows the body of a reply that is sent in pieces.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Plain,
+    /// The refund ticket, as a trailer.
+    Ticket,
+}
+
+/// What a reply says after its body.
+#[derive(Clone, Copy, Default)]
+pub struct Trailers {
+    pub ticket: Option<RefundTicket>,
+    /// The charge is an estimate, which the head was too early to say.
+    pub is_estimate: bool,
+}
+
+impl Trailers {
+    pub fn fields(self) -> Vec<Header> {
+        let mark = self.is_estimate.then_some(header(CHARGE_HEADER, ESTIMATED));
+        let ticket =
+            self.ticket.map(|it| (REFUND_HEADER.into(), it.to_string().into_bytes().into()));
+        mark.into_iter().chain(ticket).collect()
+    }
+}
+
+/// Where one request's reply goes: either [`Caller::reply`], or [`Caller::begin`], any number of
+/// [`Caller::send`] and then [`Caller::end`]. A reply that is begun and not ended reaches the caller
+/// as a broken one.
+pub trait Caller: Send {
+    /// What everything that is held for this request is counted against.
+    fn holder(&self) -> &Holder;
+
+    /// Whether a refund ticket may follow the body.
+    fn takes_trailers(&self) -> bool;
+
+    /// Resolves when the caller has left.
+    fn hung_up(&mut self) -> impl Future<Output = ()> + Send;
+
+    /// Resolves when a hang-up cannot be waiting behind other callers' requests.
+    fn hear_out(&mut self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
+    /// Sends a whole reply.
+    fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) -> impl Future<Output = ()> + Send;
+
+    /// The head leaves with the first piece.
+    fn begin(&mut self, head: ReplyHead<'_>, ending: Ending);
+
+    /// Waits while the caller is behind, and fails once it has left or stopped reading.
+    fn send(&mut self, piece: &[u8]) -> impl Future<Output = Result<(), Fault>> + Send;
+
+    /// Sends the last piece.
+    fn end(&mut self, piece: &[u8], trailers: Trailers) -> impl Future<Output = ()> + Send;
+}
