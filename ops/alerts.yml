@@ -121,14 +121,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses new claims for lack of room"
           runbook: docs/runbook.md#diskfull
-      - alert: OrderKept
-        expr: >-
-          quietmeter_store_keeps_order == 1
-        for: 6h
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} still writes down the order of calls"
-          runbook: docs/runbook.md#orderkept
       - alert: BackendDown
         expr: >-
           quietmeter_gateway_backend_up == 0 or quietmeter_gateway_backend_key_refused == 1

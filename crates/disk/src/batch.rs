@@ -14,8 +14,6 @@ use crate::state::State;
 pub(crate) enum Fate {
     StaysOpen,
     Closes,
-    /// It closes, and each record keeps its own arrival number, which a peer on 0.2.0 needs.
-    KeepsOrder,
 }
 
 /// One epoch's open batch, with all that is frozen, on its way into one table.
@@ -60,9 +58,7 @@ impl Sizes {
         self.drawn.retain(|epoch, _| all.contains_key(epoch));
         let batch = |(epoch, shards): (Epoch, Vec<Part>)| {
             let records = shards.iter().flat_map(|(_, parts)| parts).map(|part| part.len()).sum();
-            let fate = if state.keeps_order {
-                Fate::KeepsOrder
-            } else if epoch < seal_below || self.is_full(epoch, records) {
+            let fate = if epoch < seal_below || self.is_full(epoch, records) {
                 Fate::Closes
             } else {
                 return news.contains(&epoch).then_some(Batch {

@@ -59,8 +59,6 @@ pub struct Usage {
     /// Of the file system, as measured by a recent poll.
     pub space: Space,
     pub room: Room,
-    /// See [`Disk::keep_order`].
-    pub keeps_order: bool,
 }
 
 impl Disk {
@@ -104,15 +102,6 @@ impl Disk {
             .and_then(|(mut log, _)| log.vouch())
             .and_then(|()| site.directory.sync())
             .map_err(|error| Fatal::new("stopping", error))
-    }
-
-    /// While set, each flush closes its batches and gives every record its own arrival number, as
-    /// version 0.2.0 did. A peer on that version cannot read batches. It lasts across restarts, and a
-    /// directory of that version begins with it set.
-    pub fn keep_order(&mut self, keeps: bool) {
-        if keeps != self.journal.state().keeps_order {
-            self.journal.record(Change::KeepOrder(keeps));
-        }
     }
 
     /// Why this start may have lost synced writes. Every shard's [`Progress`] was then reset, so the
@@ -201,7 +190,6 @@ impl Disk {
             files_aside: self.aside.files() as u64,
             space: self.upkeep.space(),
             room: self.room(),
-            keeps_order: self.journal.state().keeps_order,
             ..Usage::default()
         };
         let bytes = |pages: Range<u64>| (pages.end - pages.start) * PAGE_BYTES as u64;

@@ -50,10 +50,9 @@ pub(crate) fn flush(
             let mut sorted: Vec<_> = entries.map(|(key, entry)| (*key, entry)).collect();
             let (first, count) = (memtables[0].first_arrival(), sorted.len() as u64);
             sorted.sort_unstable_by_key(|(key, _)| *key);
-            let numbered = sorted.into_iter().map(|(key, entry)| {
-                let arrival = if fate == Fate::KeepsOrder { entry.arrival } else { first };
-                Ok((key, Entry { arrival, ..*entry }))
-            });
+            let numbered = sorted
+                .into_iter()
+                .map(|(key, entry)| Ok((key, Entry { arrival: first, ..*entry })));
             let entries = Union::of([Box::new(numbered) as Stream<Entry>])?;
             let label = Label { shard, epoch, file: writer.name };
             sections.push(Section::write(&mut writer, label, level, count, entries)?);

@@ -44,7 +44,7 @@ pub(crate) enum Change {
     },
     Imported(Sealed),
     PutNote(Topic, Option<Vec<u8>>),
-    /// Sets [`State::keeps_order`].
+    /// Only in stored logs, and ignored: it had tables keep the order of arrival.
     KeepOrder(bool),
 }
 
@@ -88,23 +88,18 @@ pub(crate) struct State {
     pub shards: BTreeMap<ShardId, Shard>,
     #[serde(skip)]
     pub notes: Notes,
-    /// Whether tables give each record its own arrival number, for a peer that knows no batches.
-    #[serde(skip)]
-    pub keeps_order: bool,
 }
 
 impl State {
-    /// What starts each log: this value as format 1 had it, and then the fields that it lacked.
+    /// What starts each log: this value as format 1 had it, the notes, and a flag that is never set.
     pub fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self, &self.notes, self.keeps_order))
-            .expect("every field has a known length")
+        postcard::to_stdvec(&(self, &self.notes, false)).expect("every field has a known length")
     }
 
     pub fn from_snapshot(format: u8, snapshot: &[u8]) -> postcard::Result<Self> {
         let (state, rest) = postcard::take_from_bytes(snapshot)?;
-        let (notes, keeps_order) =
-            if format == 1 { (Notes::new(), true) } else { postcard::from_bytes(rest)? };
-        Ok(Self { notes, keeps_order, ..state })
+        let notes = if format == 1 { Notes::new() } else { postcard::take_from_bytes(rest)?.0 };
+        Ok(Self { notes, ..state })
     }
 
     /// Applies a run of changes, and returns whether the last one ended a log.
@@ -234,7 +229,7 @@ impl State {
                 (records.all, records.closed) = (sealed.totals, sealed.totals);
                 records.sealed = Some(sealed);
             }
-            Change::KeepOrder(keeps) => self.keeps_order = keeps,
+            Change::KeepOrder(_) => {}
         }
     }
 

@@ -94,12 +94,12 @@ impl Shard {
 }
 
 impl ShardMap {
-    /// Whether all of a shard's nodes run a release that heeds a benching. An older one would vote on.
+    /// Whether the shard is open, and each of its nodes [heeds benching](crate::Node::heeds_benching).
     pub fn may_bench(&self, shard: &Shard) -> bool {
         shard.open && shard.nodes().all(|id| self.node(id).is_some_and(|node| node.heeds_benching))
     }
 
-    /// Whether `node` must start by [`Command::Show`](crate::Command::Show), which no older release sends.
+    /// Whether a [`Command::Start`](crate::Command::Start) of `node` is refused.
     pub fn wants_showing(&self, node: NodeId) -> bool {
         self.node(node).is_some_and(|node| node.heeds_benching)
             || self.is_restoring()
@@ -123,7 +123,7 @@ impl ShardMap {
         } else if !(1..shard.majority()).contains(&survivors) {
             return refuse("can be reopened only from a minority of its disks");
         } else if !self.may_bench(shard) {
-            return refuse("has a node of version 0.2.0: upgrade it");
+            return refuse("has a node that has yet to start");
         }
         let mut covers = shard.majority() - survivors;
         let shard = &mut self.shards[id.0 as usize];

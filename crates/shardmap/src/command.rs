@@ -15,9 +15,8 @@ use crate::{
 /// member repeats its reports until the map shows them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Command {
-    /// From a starting process: a new incarnation, and a new view of each of the node's shards (S7).
-    /// `nonce` is random, and [`ShardMap::started`] finds the incarnation by it. Nothing happens unless
-    /// `after` is the node's current incarnation, or a dead process's late start would oust a live one.
+    /// [`Show`](Self::Show) with nothing to show. Stored logs have it, and so does the first start of a
+    /// node of the last release.
     Start {
         node: NodeId,
         nonce: u64,
@@ -47,8 +46,10 @@ pub enum Command {
     Drain(NodeId),
     /// From the operator: this process runs on a disk that holds all it ever acknowledged.
     Vouch(Member),
-    /// [`Start`](Self::Start), where the map [wants a showing](ShardMap::wants_showing). It is empty
-    /// unless the map [is being restored](ShardMap::is_restoring) (S15).
+    /// From a starting process: a new incarnation, and a new view of each of the node's shards (S7).
+    /// `nonce` is random, and [`ShardMap::started`] finds the incarnation by it. Nothing happens unless
+    /// `after` is the node's current incarnation, or a dead process's late start would oust a live one.
+    /// `showing` is empty unless the map [is being restored](ShardMap::is_restoring) (S15).
     Show {
         node: NodeId,
         nonce: u64,
@@ -120,8 +121,7 @@ impl ShardMap {
         let mut next = self.version + 1;
         let changed = match command {
             Command::Start { node, .. } if self.wants_showing(*node) => {
-                let cause = "version 0.2.0 can neither show a restored ledger its views nor heed a \
-                             benching: upgrade the node";
+                let cause = "a start must show the ledger its disk: upgrade the node";
                 return Err(Refusal::Invalid(cause.into()));
             }
             Command::Start { node, nonce, after } => {
@@ -272,8 +272,7 @@ impl ShardMap {
             }
         }
         if shard.has_benched() && !heeds_benching {
-            let cause =
-                format!("shard {id} has a benched seat: upgrade the node that is to join it");
+            let cause = format!("shard {id} has a benched seat: start the node that is to join it");
             return Err(Refusal::Invalid(cause));
         }
         if !shard.can_lose(from) {

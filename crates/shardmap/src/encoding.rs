@@ -3,8 +3,7 @@
 //! Whatever later formats have added shows in the upper bits of what was once the horizon alone. So
 //! every earlier map reads as it did, and an earlier build refuses a map that it would misread.
 //!
-//! Benching is in the upper bits of two numbers that gateways never read, so that those of version
-//! 0.2.0 can follow the map. No store node of that version has a seat where any of a seat's bits is set.
+//! Benching is likewise in the upper bits of a number in each seat, and of one in each node.
 
 use std::fmt;
 

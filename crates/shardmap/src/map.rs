@@ -35,9 +35,10 @@ pub struct Node {
     pub spec: NodeSpec,
     pub duty: Duty,
     pub incarnation: Incarnation,
-    /// The number that the process drew for its [`Command::Start`].
+    /// The number that the process drew for its [`Command::Show`].
     pub nonce: u64,
-    /// It runs a release that knows of benching (S12), and no older one may start as this node.
+    /// Set by the node's first [`Command::Show`] or [`Command::Observe`]. A stored log can have commands
+    /// that were refused for the lack of it, and they must be refused again when it is replayed.
     pub heeds_benching: bool,
     pub(crate) changed: Version,
 }

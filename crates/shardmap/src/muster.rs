@@ -249,7 +249,7 @@ impl ShardMap {
         self.muster.as_ref().is_some_and(|muster| !muster.awaited(self).is_empty())
     }
 
-    /// The map as gateways and store nodes get it, which every release can read.
+    /// The map as gateways and store nodes get it.
     pub fn for_watchers(&self) -> Self {
         Self { muster: None, ..self.clone() }
     }

@@ -58,7 +58,6 @@ struct Planner<'a> {
     /// The middle one of each node's shards.
     centres: Vec<Option<ShardId>>,
     copies: Vec<usize>,
-    heeds_benching: Vec<bool>,
     moves: Vec<Command>,
 }
 
@@ -84,7 +83,6 @@ impl<'a> Planner<'a> {
             shard.nodes().for_each(|node| held[node.0 as usize].push(id));
         }
         let centres = held.iter().map(|shards| shards.get(shards.len() / 2).copied()).collect();
-        let heeds_benching = map.nodes.iter().map(|node| node.heeds_benching).collect();
         let moves = Vec::new();
         Self {
             map,
@@ -96,7 +94,6 @@ impl<'a> Planner<'a> {
             fair_load,
             centres,
             copies,
-            heeds_benching,
             moves,
         }
     }
@@ -125,11 +122,7 @@ impl<'a> Planner<'a> {
     fn best_target(&self, id: ShardId, shard: &Shard, from: NodeId) -> Option<(usize, NodeId)> {
         let others: Vec<NodeId> = shard.nodes().filter(|node| *node != from).collect();
         let crowd = |node: NodeId| self.regions.held(&others, self.regions.of(node));
-        let has_benched = shard.has_benched();
-        let fits = |node: &NodeId| {
-            shard.seat_of(*node).is_none() && (self.heeds_benching[node.0 as usize] || !has_benched)
-        };
-        let free = || self.targets.iter().copied().filter(fits);
+        let free = || self.targets.iter().copied().filter(|node| shard.seat_of(*node).is_none());
         // All nodes that are short of their share count as equally light.
         let need = |node| (crowd(node), self.fair_load.max(self.load(node) + 1));
         let least = free().map(need).min()?;

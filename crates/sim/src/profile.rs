@@ -148,7 +148,7 @@ pub struct Profile {
     pub ambush: u64,
     /// Whether clocks run fast and slow.
     pub skew: bool,
-    /// Without it, the ledger is as one that has yet to be upgraded.
+    /// Without it, the ledger's log is one of format 1: no seat is benched, and no disk marked.
     pub benching: bool,
 }
 

@@ -1,7 +1,7 @@
 //! How a payout's flag and totals are stored and sent.
 //!
 //! They show in bits that were once out of range. So whatever holds no payout has the bytes that it
-//! had in version 0.2.0, and that version refuses the rest instead of misreading it.
+//! had in format 1, and every log reads alike.
 
 use std::fmt;
 

@@ -24,8 +24,8 @@ pub use coordinator::{Coordinator, Effect, Job, Outcome, Permit, Unavailable};
 pub use encoding::{pack_amount, unpack_amount};
 pub use key::{Key, Locator, Slot};
 pub use message::{
-    BATCHES_SINCE, Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PROTOCOL_VERSION,
-    PeerMessage, Question, ReplicaAnswer, Reply, Request, ShardAudit, Summary, Tag, Trust,
+    Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PROTOCOL_VERSION, PeerMessage,
+    Question, ReplicaAnswer, Reply, Request, Retired, ShardAudit, Summary, Tag, Trust,
 };
 pub use node::{Barrier, Caller, Node, Output, Tenancy};
 pub use poll::{Poll, Vote};

@@ -15,18 +15,8 @@ use crate::{
 
 /// Raised whenever a message changes its meaning or encoding.
 pub const PROTOCOL_VERSION: u16 = 3;
-/// That of version 0.2.0, so that a cluster can be upgraded node by node.
-pub const OLDEST_PROTOCOL_VERSION: u16 = 1;
-/// A peer that speaks only an earlier version needs every settlement to keep its arrival number.
-pub const BATCHES_SINCE: u16 = 2;
-/// A caller that speaks only an earlier version cannot read a payout.
-const PAYOUTS_SINCE: u16 = 2;
-/// An operator that speaks only an earlier version knows of no outdated disks.
-const MARKS_SINCE: u16 = 3;
-/// A peer that speaks only an earlier version cannot read what a summary has [`LeftOut`].
-const LEFT_OUT_SINCE: u16 = 3;
-/// A peer that speaks only an earlier version waives no cover.
-const WAIVERS_SINCE: u16 = 3;
+/// That of the last release, so that a cluster can be upgraded node by node.
+pub const OLDEST_PROTOCOL_VERSION: u16 = 3;
 
 /// Drawn at random for one question, so that no answer meant for another can be counted for it.
 pub type Tag = u64;
@@ -118,35 +108,6 @@ pub enum ReplicaAnswer {
     InspectedOutdated(Box<Inspection>),
 }
 
-impl Reply {
-    /// This reply as a caller that speaks `version` understands it. One that it could not read would
-    /// end its link, and every call on that.
-    pub fn for_version(self, version: u16) -> Self {
-        let answer = match self.answer {
-            answer if version < PAYOUTS_SINCE && answer.shows_payout() => ReplicaAnswer::Busy,
-            ReplicaAnswer::InspectedOutdated(said) if version < MARKS_SINCE => {
-                ReplicaAnswer::Inspected(said)
-            }
-            answer => answer,
-        };
-        Self { answer, ..self }
-    }
-}
-
-impl ReplicaAnswer {
-    /// Whether it tells of a payout, or of a claim to one.
-    fn shows_payout(&self) -> bool {
-        let is_flagged = |it: &Option<Accepted>| it.is_some_and(|it| it.settlement.is_payout);
-        match self {
-            Self::Promised(accepted) => is_flagged(accepted),
-            Self::Open { record, .. } => record.terms.is_payout || is_flagged(&record.accepted),
-            Self::Decided(settlement) => settlement.is_payout,
-            Self::Audited(audit) => audit.epochs.values().any(|totals| totals.paid_out > 0),
-            _ => false,
-        }
-    }
-}
-
 /// Counts each spend of one shard once. It includes every spend that was settled before the audit
 /// began. A claim that was granted by then is either open or in `epochs`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -191,33 +152,6 @@ pub enum PeerMessage {
     },
 }
 
-impl PeerMessage {
-    /// This message as a peer that speaks `version` understands it.
-    pub fn for_version(self, version: u16) -> Self {
-        let (tag, shard, fetched) = match self {
-            Self::Fetched { tag, shard, fetched } => (tag, shard, fetched),
-            // An answer to no question is ignored, where an unknown message would end the link.
-            Self::Waive { shard, .. } | Self::Waived { shard, .. } if version < WAIVERS_SINCE => {
-                (0, shard, Fetched::OtherView(None))
-            }
-            message => return message,
-        };
-        let fetched = match fetched {
-            Fetched::Summary(mut summary, order, _) | Fetched::BareSummary(mut summary, order)
-                if version < BATCHES_SINCE =>
-            {
-                summary.cursors = order.cursors;
-                Fetched::UnbatchedSummary(summary)
-            }
-            Fetched::Summary(summary, order, _) if version < LEFT_OUT_SINCE => {
-                Fetched::BareSummary(summary, order)
-            }
-            fetched => fetched,
-        };
-        Self::Fetched { tag, shard, fetched }
-    }
-}
-
 /// One step of reading a peer's copy of a shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fetch {
@@ -252,15 +186,17 @@ pub enum Fetched {
         records: Vec<(Key, Record)>,
         more: bool,
     },
-    /// Version 1's summary, from a source in which every settlement keeps its number for good.
-    UnbatchedSummary(Box<Summary>),
+    Retired2(Retired),
     Settled(Page),
     /// Empty at the end of the file.
     Sealed(Vec<u8>),
-    /// Version 2's summary.
-    BareSummary(Box<Summary>, Box<Order>),
+    Retired5(Retired),
     Summary(Box<Summary>, Box<Order>, LeftOut),
 }
+
+/// Has no value. It fills a variant's place, since a message names its variant by position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retired {}
 
 impl Fetched {
     /// For a node with no room for a page. Its round fails, and the next begins with a summary, which
@@ -277,9 +213,7 @@ impl Fetched {
 
     pub fn summary(&self) -> Option<&Summary> {
         match self {
-            Self::UnbatchedSummary(summary)
-            | Self::BareSummary(summary, _)
-            | Self::Summary(summary, ..) => Some(summary),
+            Self::Summary(summary, ..) => Some(summary),
             _ => None,
         }
     }
@@ -305,14 +239,6 @@ pub struct Order {
 }
 
 impl Order {
-    /// What a [`Fetched::UnbatchedSummary`] implies: each arrival ends a batch.
-    pub fn unbatched(summary: &Summary) -> Self {
-        let batches = summary.filed.iter().map(|&(epoch, Filed { all, sealed })| {
-            (epoch, Batches { closed: all, ordered_from: sealed.count })
-        });
-        Self { batches: batches.collect(), cursors: summary.cursors.clone() }
-    }
-
     /// An epoch that is left out has one closed batch, its sealed file.
     pub fn batches_of(&self, epoch: Epoch, Filed { sealed, .. }: Filed) -> Batches {
         let only_sealed = Batches { closed: sealed, ordered_from: sealed.count };

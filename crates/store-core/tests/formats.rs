@@ -93,9 +93,9 @@ fn pruned_totals_stay_bounded_and_exact_however_the_horizon_moves() {
     assert_eq!(at_once.totals.values().map(|totals| totals.paid_out).sum::<u128>(), 35_000);
 }
 
-/// The tuples are these types as version 0.2.0 has them.
+/// The tuples are these types as logs of format 1 have them.
 #[test]
-fn only_a_payout_has_other_bytes_than_in_the_last_release_and_that_release_refuses_them() {
+fn only_a_payout_has_other_bytes_than_in_format_1_where_those_bytes_meant_nothing() {
     fn check<Old: Serialize + DeserializeOwned, New>(old: Old, ordinary: New, payout: New)
     where
         New: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug,

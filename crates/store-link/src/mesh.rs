@@ -127,16 +127,6 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
         self.peers.get(node.0 as usize)?.as_ref()?.version
     }
 
-    /// Those that it keeps links to.
-    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        (0..).zip(&self.peers).filter_map(|(id, peer)| peer.as_ref().map(|_| NodeId(id)))
-    }
-
-    /// The version of every one of them.
-    pub fn versions(&self) -> impl Iterator<Item = Option<u16>> + Clone {
-        self.peers.iter().flatten().map(|peer| peer.version)
-    }
-
     pub fn links_down(&self) -> usize {
         self.peers.iter().flatten().filter(|peer| peer.open.is_none()).count()
     }

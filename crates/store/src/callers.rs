@@ -18,9 +18,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::limits::{BACKLOG, PAGE_UNDER_WAY};
 
-/// A peer that speaks only an earlier version ends its link if one message takes too long.
-const SLOW_PAGES_SINCE: u16 = 3;
-
 pub enum Heard {
     Request(Caller, Request),
     Peer(NodeId, PeerMessage),
@@ -28,7 +25,7 @@ pub enum Heard {
 }
 
 enum News {
-    Opened(Caller, Option<NodeId>, Sender, u16),
+    Opened(Caller, Option<NodeId>, Sender),
     Heard(Heard),
     Closed(Caller, Option<NodeId>),
 }
@@ -50,8 +47,7 @@ impl Latest {
 pub struct Callers {
     inbox: Inbox<News>,
     full_since: Option<Instant>,
-    /// Each with the version of the protocol on its link.
-    senders: HashMap<Caller, (Sender, u16)>,
+    senders: HashMap<Caller, Sender>,
     /// Each store node's newest link.
     peers: HashMap<NodeId, Caller>,
     /// The last fetch of each shard on each peer's link, and when a page went back for it.
@@ -98,8 +94,8 @@ impl Callers {
         loop {
             match self.inbox.take()? {
                 News::Heard(heard) => return Some(heard),
-                News::Opened(caller, node, sender, version) => {
-                    self.senders.insert(caller, (sender, version));
+                News::Opened(caller, node, sender) => {
+                    self.senders.insert(caller, sender);
                     if let Some(node) = node {
                         self.peers.insert(node, caller);
                         return Some(Heard::PeerConnected(node));
@@ -121,8 +117,8 @@ impl Callers {
 
     /// Like any message, the reply is lost if the link is closed or full.
     pub fn reply(&self, caller: Caller, reply: Reply) {
-        let Some((sender, version)) = self.senders.get(&caller) else { return };
-        let _ = sender.send(&Frame::Message(reply.for_version(*version)));
+        let Some(sender) = self.senders.get(&caller) else { return };
+        let _ = sender.send(&Frame::Message(reply));
     }
 
     /// Notes a fetch that came over the peer's own link. Returns false if it asks again for a page
@@ -150,7 +146,7 @@ impl Callers {
         if let PeerMessage::Fetched { tag, shard, fetched } = message
             && fetched.is_page()
             && let Some(caller) = self.peers.get(&node)
-            && let Some((sender, SLOW_PAGES_SINCE..)) = self.senders.get(caller)
+            && let Some(sender) = self.senders.get(caller)
             && let Some((asked, sent @ None)) = self.fetches.get_mut(&(*caller, *shard))
             && asked == tag
         {
@@ -162,7 +158,7 @@ impl Callers {
 
     pub fn send_to_peer(&self, node: NodeId, message: PeerMessage) {
         let link = self.peers.get(&node).and_then(|caller| self.senders.get(caller));
-        link.map(|(sender, version)| sender.send(&Frame::Message(message.for_version(*version))));
+        link.map(|sender| sender.send(&Frame::Message(message)));
     }
 }
 
@@ -176,7 +172,7 @@ async fn attend(
 ) {
     let role = link.peer.role;
     let node = node.filter(|_| role == Role::Store);
-    inbox.send(News::Opened(caller, node, link.sender.clone(), link.version)).await;
+    inbox.send(News::Opened(caller, node, link.sender.clone())).await;
     match (role, node) {
         (Role::Gateway | Role::Operator, _) => {
             let (sender, mut allowed) = (link.sender.clone(), 0);

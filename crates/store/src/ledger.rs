@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use quietmeter_ledger_client::LedgerClient;
-use quietmeter_ledger_client::message::FIRST_FORMAT;
 use quietmeter_protocol::{Chain, Epoch, Schedule};
 use quietmeter_shardmap::{Command, DiskMark, MarkReport, Member, NodeId, ShardMap};
 use tokio::sync::{mpsc, watch};
@@ -24,9 +23,7 @@ pub struct Ledger {
     pub marks: mpsc::Receiver<(Member, Option<DiskMark>)>,
     mark_reports: mpsc::Sender<MarkReport>,
     reports: mpsc::Sender<Command>,
-    /// These wait apart, since a ledger of version 0.2.0 keeps each waiting and never takes it.
-    later_reports: mpsc::Sender<Command>,
-    _tasks: [AbortOnDropHandle<()>; 7],
+    _tasks: [AbortOnDropHandle<()>; 6],
 }
 
 impl Ledger {
@@ -62,7 +59,7 @@ impl Ledger {
             Ok(notices) => drop(schedule.send_replace(notices.schedule().clone())),
             Err(error) => tracing::error!(%error, "the ledger's notices are refused"),
         };
-        let [(reports, unsent), (later_reports, later)] = [(); 2].map(|()| mpsc::channel(REPORTS));
+        let (reports, unsent) = mpsc::channel(REPORTS);
         let (epoch, epochs) = watch::channel(0);
         let ((mark_reports, unsent_marks), (answers, marks)) = (mpsc::channel(1), mpsc::channel(1));
         let keeper = (client.clone(), redeemed, id);
@@ -72,7 +69,6 @@ impl Ledger {
             tokio::spawn(milestone::keep(data_dir.clone(), milestones)),
             tokio::spawn(send_marks(client.clone(), unsent_marks, answers)),
             tokio::spawn(send_reports(client.clone(), unsent)),
-            tokio::spawn(send_reports(client.clone(), later)),
             tokio::spawn(follow_epoch(client.clone(), epoch)),
             tokio::spawn(client.clone().keep_notices(notices, follow_schedule)),
         ];
@@ -84,7 +80,6 @@ impl Ledger {
                 marks,
                 mark_reports,
                 reports,
-                later_reports,
                 _tasks: tasks.map(AbortOnDropHandle::new),
             },
             id,
@@ -93,9 +88,7 @@ impl Ledger {
 
     /// May drop the report. The node repeats each until the map shows it.
     pub fn report(&self, command: Command) {
-        let queue =
-            if command.format() == FIRST_FORMAT { &self.reports } else { &self.later_reports };
-        let _ = queue.try_send(command);
+        let _ = self.reports.try_send(command);
     }
 
     /// May drop the report. The node repeats it until it is answered.

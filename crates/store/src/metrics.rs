@@ -52,5 +52,4 @@ pub fn record_usage(usage: Usage) {
     gauge!("quietmeter_store_disk_free_bytes").set(usage.space.free as f64);
     gauge!("quietmeter_store_disk_size_bytes").set(usage.space.total as f64);
     gauge!("quietmeter_store_disk_shortage").set(usage.room as u8);
-    gauge!("quietmeter_store_keeps_order").set(u8::from(usage.keeps_order));
 }

@@ -7,9 +7,7 @@ use std::time::Duration;
 use quietmeter_disk::{Disk, Fatal, Room};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, ShardMap};
-use quietmeter_store_core::{
-    BATCHES_SINCE, Node, Output, PROTOCOL_VERSION, PeerMessage, Question, Request, Tenancy, Tick,
-};
+use quietmeter_store_core::{Node, Output, PeerMessage, Question, Request, Tenancy, Tick};
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Credentials, Rest};
 use tokio::net::TcpListener;
@@ -222,27 +220,6 @@ impl Serving {
         let seats = map.shards_of(self.id).flat_map(|(_, shard)| &shard.seats);
         let others = seats.map(|seat| seat.member.node).filter(|&node| node != self.id);
         self.peers.follow(map, &others.collect());
-        self.follow_versions();
-    }
-
-    /// The disk forgets the order of arrival only once no peer needs it. A peer that has not been
-    /// reached since this start changes nothing. Until all are upgraded, this node may also go back.
-    fn follow_versions(&mut self) {
-        let map = self.ledger.maps.borrow().clone();
-        let may_be_old = |node: NodeId| {
-            map.node(node).is_some_and(|node| !node.heeds_benching)
-                && self.peers.version(node).is_none_or(|version| version < BATCHES_SINCE)
-        };
-        let is_beside = self.peers.nodes().any(may_be_old);
-        self.node.set_beside_old_release(is_beside);
-
-        let mut versions = self.peers.versions().peekable();
-        let has_peers = versions.peek().is_some();
-        if versions.clone().flatten().any(|version| version < BATCHES_SINCE) {
-            self.node.storage().keep_order(true);
-        } else if has_peers && versions.all(|version| version.is_some()) {
-            self.node.storage().keep_order(false);
-        }
     }
 
     fn on_epoch(&mut self) {
@@ -335,7 +312,6 @@ impl Serving {
                 MeshEvent::Message(node, message) => self.from_peers.push_back((node, message)),
                 MeshEvent::Distance(node, distance) => {
                     self.node.on_link(tick, node, distance);
-                    self.follow_versions();
                     self.metrics.peers_down.set(self.peers.links_down() as f64);
                 }
             }
@@ -393,8 +369,6 @@ impl Serving {
                 Output::Reply(caller, reply) => self.callers.reply(caller, reply),
                 Output::Peer(node, message) if self.callers.send_page(now, node, &message) => {}
                 Output::Peer(node, message) => {
-                    let message =
-                        message.for_version(self.peers.version(node).unwrap_or(PROTOCOL_VERSION));
                     // A peer with a newer map may be one that this node does not dial yet.
                     if !self.peers.send(now, node, &message, Duration::ZERO) {
                         self.callers.send_to_peer(node, message);

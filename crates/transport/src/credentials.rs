@@ -17,7 +17,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::{Certificate, CertificateError, Identity, Revocation, Revoked};
 
-/// Offered in TLS by builds that pass revocations on. Those of 0.2.0 neither offer nor choose it.
+/// Offered in TLS. Without it, a peer of the last release would swap no revocations.
 pub(crate) const WITH_REVOCATIONS: &[u8] = b"quietmeter/2";
 
 /// Clones share one certificate, so [`Credentials::renew`] reaches every part of a process.

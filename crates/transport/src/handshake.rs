@@ -102,20 +102,17 @@ async fn greet(
         let session = stream.get_ref().1;
         let peer = session.peer_certificates().and_then(|chain| Certificate::read(chain.first()?));
         let peer = peer.ok_or(CertificateError::NoIdentity)?;
-        let swaps = session.alpn_protocol() == Some(WITH_REVOCATIONS);
         let has_dialled = matches!(stream, Stream::Client(_));
 
         // The dialler's list leaves with its hello, and the answer says that it has been adopted.
-        let (mut told, mut enforcement) = (0, Enforcement::None);
+        let mut told = 0;
         say_hello(&mut stream, protocol).await?;
-        if swaps && has_dialled {
+        if has_dialled {
             told = send_list(&mut stream, revoked, false).await?;
         }
         let version = agree_on_version(&mut stream, protocol).await?;
-        if swaps {
-            enforcement = receive_list(&mut stream, revoked).await?;
-        }
-        if swaps && !has_dialled {
+        let enforcement = receive_list(&mut stream, revoked).await?;
+        if !has_dialled {
             let is_saved = peer.identity.role == Role::Operator && save(revoked).await;
             told = send_list(&mut stream, revoked, is_saved).await?;
         }

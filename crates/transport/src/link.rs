@@ -44,8 +44,6 @@ pub struct Link {
 /// How far a peer has taken in a list of revocations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Enforcement {
-    /// It runs release 0.2.0 or earlier, and refuses nothing.
-    None,
     InMemory,
     /// Only the operator is told this, by a node that it has dialled.
     OnDisk,
@@ -71,15 +69,13 @@ impl Link {
     }
 
     pub(crate) fn handle(&self) -> Handle {
-        let reads_revocations = self.enforcement > Enforcement::None;
-        Handle { shared: Arc::downgrade(&self.sender.0), reads_revocations }
+        Handle { shared: Arc::downgrade(&self.sender.0) }
     }
 }
 
 /// How a list of revocations reaches a link, without keeping it alive.
 pub(crate) struct Handle {
     shared: Weak<Shared>,
-    reads_revocations: bool,
 }
 
 impl Handle {
@@ -92,7 +88,7 @@ impl Handle {
         let Some(shared) = self.shared.upgrade() else { return };
         shared.is_refused.fetch_or(is_refused, Ordering::Relaxed);
         let mut state = shared.state.lock();
-        if self.reads_revocations && !state.closed {
+        if !state.closed {
             frame::encode_revocations(news, &mut state.queue);
             state.flush();
         }

@@ -6,9 +6,7 @@ use quietmeter_transport::{
     Authority, CertificateError, Credentials, Endpoint, Enforcement, Error, Link, Protocol,
     Revocation, Role, connect, serve,
 };
-use rustls::pki_types::ServerName;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -137,28 +135,4 @@ async fn the_list_is_on_disk_when_the_operator_is_told_so_and_outlasts_a_damaged
     let restarted = authority.credentials("store-0", Role::Store).unwrap();
     assert_eq!(restarted.revoked().read(&path).unwrap(), 1);
     assert!(restarted.revoked().refuses(&gateway.certificate()));
-}
-
-/// It speaks as 0.2.0 did: nothing offered in TLS, and messages straight after the hello.
-#[tokio::test]
-async fn an_older_peer_is_sent_no_list_and_can_be_revoked() {
-    let (authority, operator, gateway) = deployment();
-    let mut store = Store::start(&authority, "store-0").await;
-    let socket = TcpStream::connect(&store.endpoint.address).await.unwrap();
-    let name = ServerName::try_from("store-0.store.quietmeter.internal").unwrap();
-    let connector = tokio_rustls::TlsConnector::from(gateway.client());
-    let mut old = connector.connect(name, socket).await.unwrap();
-    let hello = b"\x01\x00\x01\x00\x04test";
-    old.write_all(hello).await.unwrap();
-    let link = store.links.recv().await.unwrap();
-    assert_eq!(link.enforcement, Enforcement::None);
-
-    operator.revoke("billing", gateway.certificate().issued).unwrap();
-    store.link(&operator).await;
-    link.sender.send(&9u8).unwrap();
-    revoke(&operator, &gateway);
-    store.link(&operator).await;
-    let mut heard = Vec::new();
-    old.read_to_end(&mut heard).await.unwrap();
-    assert_eq!(heard, [&hello[..], b"\x01\x00\x00\x00\x09"].concat());
 }

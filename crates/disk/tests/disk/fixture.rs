@@ -102,8 +102,8 @@ fn opens_whole(release: &str, audited: (u64, u128), check: impl Fn(&Disk)) {
 }
 
 #[test]
-fn a_node_that_version_0_2_0_ran_opens_whole_and_keeps_the_order_for_its_peers() {
-    opens_whole("0.2.0", (38, 2_508_000), |disk| assert!(disk.usage().keeps_order));
+fn a_node_that_version_0_2_0_ran_opens_whole() {
+    opens_whole("0.2.0", (38, 2_508_000), |disk| assert!(disk.notes().is_empty()));
 }
 
 #[test]

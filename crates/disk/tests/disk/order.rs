@@ -108,22 +108,3 @@ fn late_settlements_share_one_batch_until_the_next_round_of_sealing() {
     (1..4).for_each(|round| rig.fill(1, round * 100..(round + 1) * 100));
     assert_eq!((rig.disk.usage().most_tables, rig.disk.batches(SHARD, 1).closed.count), (1, 100));
 }
-
-#[test]
-fn for_an_older_peer_the_order_is_kept_across_restarts_until_it_is_let_go() {
-    let memory = Memory::default();
-    let mut rig = Rig::open(&memory, batches_of(1000));
-    rig.fill(1, 0..40);
-    rig.disk.keep_order(true);
-    for round in 1..4 {
-        rig.fill(1, round * 40..(round + 1) * 40);
-        rig.disk.stop().unwrap();
-        rig = Rig::open(&memory, batches_of(1000));
-    }
-    rig.disk.keep_order(false);
-    rig.fill(1, 160..200);
-    rig.disk.stop().unwrap();
-    let mut rig = Rig::open(&memory, batches_of(1000));
-    assert_eq!(listed(&mut rig, 17..160, 200), Vec::from_iter(17..160));
-    assert_ne!(listed(&mut rig, 160..180, 200), Vec::from_iter(160..180));
-}

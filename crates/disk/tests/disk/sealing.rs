@@ -225,11 +225,16 @@ fn files_and_filters_level_off_over_fifty_epochs() {
 #[test]
 fn reading_a_few_arrivals_from_a_large_table_takes_many_short_calls() {
     let memory = Memory::default();
-    let mut rig = Rig::open(&memory, Config::new(""));
-    rig.disk.keep_order(true);
-    rig.fill(1, 0..100_000);
-    rig.disk.stop().unwrap();
-    let mut rig = Rig::open(&memory, Config::new(""));
+    let open = || Rig::open(&memory, Config { batch_records: 5, ..Config::new("") });
+    // One large batch, and then enough small ones for the first of them to be merged with it.
+    let small = (0..20).map(|batch| 99_990 + 10 * batch..100_000 + 10 * batch);
+    for batch in std::iter::once(0..99_990).chain(small) {
+        let mut rig = open();
+        rig.fill(1, batch);
+        rig.disk.stop().unwrap();
+    }
+    let mut rig = open();
+    rig.until(|disk, _| disk.is_idle()).unwrap();
     let reads = memory.inside().reads;
     let first = rig.disk.read(SHARD, 1, 99_990..100_000, None, 1000).unwrap();
     assert!(first.next.is_some() && memory.inside().reads - reads < 50);

@@ -175,7 +175,7 @@ impl From<DecodeError> for Refusal {
 impl From<Unavailable> for Refusal {
     fn from(unavailable: Unavailable) -> Self {
         let code = match unavailable {
-            Unavailable::NoMajority | Unavailable::Outdated => Code::ShardUnavailable,
+            Unavailable::NoMajority => Code::ShardUnavailable,
             Unavailable::Overloaded => Code::Overloaded,
             Unavailable::Expired => Code::StaleRoot,
         };

@@ -171,13 +171,6 @@ impl Handover {
 
     /// Fails unless the nodes that may still accept the certificates are too few to decide anything.
     pub fn check(&self) -> Result<()> {
-        let older = self.names(Some(Enforcement::None));
-        ensure!(
-            older.is_empty(),
-            "nodes of an older release still accept {}: upgrade {}. Each then learns it from its peers",
-            self.name,
-            some_of(&older)
-        );
         let saved = self.names(Some(Enforcement::OnDisk));
         let keepers = self.ledger_members.iter().filter(|member| saved.contains(&&*member.name));
         ensure!(

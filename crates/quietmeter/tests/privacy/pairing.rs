@@ -117,7 +117,7 @@ async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it() -> Result<()> {
 #[test]
 fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -> Result<()> {
     for (traffic, wallets, calls) in [("thin", 48, 3_000), ("heavy", 500, 140_000)] {
-        let records = converse(hasty, false, wallets, calls)?;
+        let records = converse(hasty, wallets, calls)?;
         // In each shard, the first batch has number 0 and each later one a higher number.
         let mut by_shard = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
         for record in records {
@@ -141,12 +141,18 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
         }
     }
 
-    let found = links("planted, numbers", &converse(hasty, true, 48, 3_000)?, &BY_ALL_BUT_AMOUNTS);
+    let (mut numbered, mut arrivals) = (converse(hasty, 48, 3_000)?, BTreeMap::new());
+    numbered.sort_by_key(|it| it.truth.time);
+    for record in &mut numbered {
+        record.number = Some(*arrivals.entry(record.shard).and_modify(|it| *it += 1).or_insert(0));
+    }
+    numbered.sort_by_key(|it| it.place);
+    let found = links("planted, numbers", &numbered, &BY_ALL_BUT_AMOUNTS);
     assert!(
         found.contains(&(NUMBER, Aim::Placing)) && found.contains(&(NUMBER, Aim::Conversation))
     );
     let ageless = |path: &Path| Config { log_age: Duration::MAX / 4, ..Config::new(path) };
-    let found = links("planted, a log", &converse(ageless, false, 48, 3_000)?, &BY_ALL_BUT_AMOUNTS);
+    let found = links("planted, a log", &converse(ageless, 48, 3_000)?, &BY_ALL_BUT_AMOUNTS);
     assert!(found.contains(&(PLACE, Aim::Placing)) && found.contains(&(PLACE, Aim::Conversation)));
     Ok(())
 }
@@ -157,7 +163,7 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
 fn nor_do_the_amounts_on_a_disk_pair_one_wallets_calls() {
     // Each wallet serves an app whose calls are all much alike.
     let alike = |charge| charge + rand::random_range(0..100);
-    let records = call_in_turns(hasty, false, 48, 3_000, alike).unwrap();
+    let records = call_in_turns(hasty, 48, 3_000, alike).unwrap();
     let found = links("amounts", &records, &BY_AMOUNTS);
     assert_eq!(found, [], "stored amounts pair calls of one wallet");
 }
@@ -170,13 +176,8 @@ fn first_charge() -> u64 {
     rand::random_range(100_000..10_000_000)
 }
 
-fn converse(
-    config: impl Fn(&Path) -> Config,
-    keeps_order: bool,
-    wallets: usize,
-    calls: usize,
-) -> Result<Vec<Record>> {
-    call_in_turns(config, keeps_order, wallets, calls, |charge| {
+fn converse(config: impl Fn(&Path) -> Config, wallets: usize, calls: usize) -> Result<Vec<Record>> {
+    call_in_turns(config, wallets, calls, |charge| {
         let dearer = charge * rand::random_range(102..=105) / 100;
         if rand::random_ratio(1, 12) { first_charge() } else { dearer }
     })
@@ -185,14 +186,12 @@ fn converse(
 /// What a copy of the running node's disk shows once it has no more to do within a minute.
 fn call_in_turns(
     config: impl Fn(&Path) -> Config,
-    keeps_order: bool,
     wallets: usize,
     calls: usize,
     next_charge: fn(u64) -> u64,
 ) -> Result<Vec<Record>> {
     let (directory, mut truths) = (tempfile::tempdir()?, Truths::new());
     let mut disk = Disk::open(config(directory.path()), Arc::new(|| ()))?;
-    disk.keep_order(keeps_order);
     let pause = || rand::random_range(500..1500u64);
     let mut due: BinaryHeap<_> =
         (0..wallets).map(|wallet| (Reverse(pause()), wallet, first_charge())).collect();

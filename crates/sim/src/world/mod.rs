@@ -263,6 +263,14 @@ impl World {
     /// The ledger is one map here. Its own replication has its own model.
     fn apply(&mut self, command: &Command) {
         let mut map = ShardMap::clone(&self.map);
+        let command = match *command {
+            Command::Show { node, nonce, after, .. }
+                if !self.profile.benching && !map.wants_showing(node) =>
+            {
+                &Command::Start { node, nonce, after }
+            }
+            _ => command,
+        };
         if self.network.ledger_down_until > self.now
             || (!self.profile.benching && matches!(command, Command::Observe { .. }))
             || map.apply(command).is_err()

@@ -233,11 +233,6 @@ impl World {
                 self.counts.audits += 1;
                 self.checker.audited(shard, audit, signed, accepted)?;
             }
-            (Errand::Claim { ticket, terms, .. }, Outcome::Unavailable(Unavailable::Outdated))
-                if terms.is_payout =>
-            {
-                self.claim(ticket, Terms { is_payout: false, ..terms })?
-            }
             (_, Outcome::Unavailable(cause)) => {
                 self.counts.refused += 1;
                 let expired = cause == Unavailable::Expired;

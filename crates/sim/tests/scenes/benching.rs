@@ -1,18 +1,16 @@
 //! S12 to S14, S16 and S17: schedules that a simulator seldom reaches, each up to the step that would be fatal.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_shardmap::limits::BENCHINGS_PER_MOVE;
 use quietmeter_shardmap::{
-    Bench, Command, Liveness, Member, Mover, NodeId, NodeSpec, Outlook, Refusal, Seat,
+    Bench, Command, Liveness, Member, Mover, NodeId, Outlook, Refusal, Seat,
 };
-use quietmeter_sim::{Dice, SimDisk};
 use quietmeter_store_core::limits::RESEND;
 use quietmeter_store_core::reopening::{Prospect, prospect};
-use quietmeter_store_core::{Effect, Node, Outcome, Record, ReplicaAnswer, Reply, Request};
+use quietmeter_store_core::{Effect, Outcome, Record, ReplicaAnswer, Reply, Request};
 
-use crate::stage::{A, B, Pid, SHARD, Stage, charged, newcomer, proof, slot};
+use crate::stage::{A, B, Pid, SHARD, Stage, charged, proof, slot};
 
 const X: usize = 0;
 const Y: usize = 1;
@@ -339,24 +337,5 @@ fn a_claim_that_a_majority_grants_in_different_views_is_asked_again_and_wins() {
         }
         stage.now += 1;
         gateway.tick(stage.now);
-    }
-}
-
-#[test]
-fn a_node_can_go_back_to_the_older_release_for_as_long_as_it_has_a_peer_of_that() {
-    let mut stage = Stage::new(3, 0);
-    let spec = NodeSpec { name: "new".into(), region: "r".into(), address: "-".into() };
-    stage.map.apply(&Command::Add(spec)).unwrap();
-    let (node, map) = (NodeId(3), Arc::new(stage.map.clone()));
-    stage.processes.push((
-        node,
-        Node::new(stage.now, node, [0; 32], map, SimDisk::blank(Dice::new(0)), newcomer()),
-    ));
-    for is_beside in [true, false] {
-        stage.node(3).set_beside_old_release(is_beside);
-        stage.talk(&[3], A_WHILE);
-        assert!(stage.node(3).is_ready());
-        assert_eq!(stage.map.wants_showing(node), !is_beside);
-        assert_eq!(stage.marks.of(&stage.map, node).is_some(), !is_beside);
     }
 }

@@ -46,15 +46,6 @@ fn a_call_that_was_sealed_while_the_survivor_slept_is_copied_or_not_promised() {
     }
 }
 
-#[test]
-fn a_peer_of_the_last_release_counts_as_copied_only_by_a_full_round() {
-    let mut stage = Stage::new(3, 0);
-    stage.version = 2;
-    let ended = stage.seal_behind_the_survivor();
-    stage.talk(&[X, Y, Z], 20_000);
-    assert!(stage.promised_after_losing([X, Y]) <= ended);
-}
-
 /// The gateway has signed, and died before its marks left. Both its replicas then stall.
 #[test]
 fn a_call_that_no_sweep_has_filed_yet_is_not_promised() {

@@ -8,9 +8,8 @@ use quietmeter_shardmap::{Command, Marks, NodeId, NodeSpec, ShardId, ShardMap, T
 use quietmeter_sim::{Dice, SimDisk};
 use quietmeter_store_core::wide::WideSearch;
 use quietmeter_store_core::{
-    Accepted, Ballot, Coordinator, Effect, Fetched, Key, Node, Outcome, Output, PROTOCOL_VERSION,
-    PeerMessage, Question, ReplicaAnswer, Reply, Request, Settlement, Slot, Storage, Tag, Tenancy,
-    Terms, Tick,
+    Accepted, Ballot, Coordinator, Effect, Fetched, Key, Node, Outcome, Output, PeerMessage,
+    Question, ReplicaAnswer, Reply, Request, Settlement, Slot, Storage, Tag, Tenancy, Terms, Tick,
 };
 
 pub const SHARD: ShardId = ShardId(0);
@@ -35,8 +34,6 @@ pub struct Stage {
     pub deaf: Option<Pid>,
     /// While set, no page of settlements arrives.
     pub loses_pages: bool,
-    /// Of the protocol between nodes.
-    pub version: u16,
     dice: Dice,
 }
 
@@ -99,7 +96,6 @@ impl Stage {
             superseded: Vec::new(),
             deaf: None,
             loses_pages: false,
-            version: PROTOCOL_VERSION,
             dice: Dice::new(0),
         };
         let all: Vec<Pid> =
@@ -262,7 +258,6 @@ impl Stage {
             _ => {}
         }
         let (now, from) = (self.now, self.processes[from].0);
-        let message = message.for_version(self.version);
         self.node(pid).on_peer(now, from, message);
     }
 

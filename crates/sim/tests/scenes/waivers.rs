@@ -83,16 +83,6 @@ fn a_newcomer_that_dies_after_its_waiver_is_covered_anew() {
     assert!(stage.votes(x) && !stage.grants(x, B));
 }
 
-#[test]
-fn peers_of_the_last_release_waive_nothing_and_the_ledger_ends_the_cover() {
-    let mut stage = moved();
-    stage.version = 2;
-    stage.talk_without_ledger(&[], &[X, Y, NEW], A_WHILE);
-    assert!(!stage.votes(NEW));
-    stage.talk(&[X, Y, NEW], 1_500);
-    assert!(stage.votes(NEW));
-}
-
 /// The ledger may have given the seat away unheard, and spends would then rest on a node without one.
 #[test]
 #[should_panic(expected = "only two seats vote")]

@@ -45,8 +45,6 @@ pub enum Unavailable {
     Overloaded,
     #[error("the spend's floor is behind the store's horizon")]
     Expired,
-    #[error("payouts wait until every store node runs a release after 0.2.0")]
-    Outdated,
 }
 
 #[derive(Debug)]
@@ -140,11 +138,7 @@ impl Coordinator {
 
     /// S1. If a dead attempt is in the way, this recovers it and ends in [`Outcome::Settled`].
     pub fn claim(&mut self, now: Tick, job: Job, slot: Slot, terms: Terms) {
-        // A node that heeds benching knows the flag too, and no older release can start in its place.
-        let map = &self.wire.map;
-        if terms.is_payout && !map.shard(slot.shard).is_some_and(|shard| map.may_bench(shard)) {
-            self.wire.done(job, Outcome::Unavailable(Unavailable::Outdated));
-        } else if self.admits(job) {
+        if self.admits(job) {
             self.begin(now, |wire| Operation::claim(wire, job, slot, terms));
         }
     }

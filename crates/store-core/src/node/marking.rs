@@ -51,8 +51,8 @@ impl<S: Storage> Node<S> {
         self.settle_down();
     }
 
-    /// Version 0.3.0 notes neither marks nor rejoins, and may have run since this node's last mark.
-    /// Its views show that, until this release writes its own over them.
+    /// A disk that 0.3.0 wrote has no note of its rejoins, and may be later than this node's last mark.
+    /// Its views show that, until this process writes its own over them.
     pub(super) fn date_earlier_rejoins(&mut self) {
         for replica in self.replicas.values().filter(|it| it.progress.whole_since.is_some()) {
             if self.io.rejoined(replica.id).is_none() {
@@ -126,8 +126,6 @@ impl<S: Storage> Node<S> {
                 .values()
                 .all(|it| it.view.seat_of(self.io.me).is_none() || it.role == Role::Voting)
                 && !self.map.is_restoring()
-                // Until then version 0.2.0 may come back, and nothing would date its disk.
-                && self.map.node(self.io.me).is_some_and(|node| node.heeds_benching)
         };
         (has_news && (is_latest || made > 0)) || (made == 0 && has_caught_up())
     }

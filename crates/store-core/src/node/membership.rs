@@ -148,9 +148,7 @@ impl<S: Storage> Node<S> {
                 shards.push((id, listed.view_number, outlook));
             }
         }
-        let is_known = self.map.node(member.node).is_some_and(|node| node.heeds_benching);
-        let is_news = !is_known && !self.is_beside_old_release;
-        ((is_news || !shards.is_empty()).then_some(Command::Observe { member, shards }), due)
+        ((!shards.is_empty()).then_some(Command::Observe { member, shards }), due)
     }
 
     fn unreported(&self) -> Vec<Command> {
@@ -161,10 +159,7 @@ impl<S: Storage> Node<S> {
             Identity::Starting(_) if self.right() != Right::Starts => return Vec::new(),
             Identity::Starting(nonce) => {
                 let after = self.map.node(node).map_or(0, |entry| entry.incarnation);
-                return vec![match self.map.wants_showing(node) {
-                    true => Command::Show { node, nonce, after, showing: self.showing().into() },
-                    false => Command::Start { node, nonce, after },
-                }];
+                return vec![Command::Show { node, nonce, after, showing: self.showing().into() }];
             }
         };
         let (mut caught_up, mut closed) = (Vec::new(), Vec::new());

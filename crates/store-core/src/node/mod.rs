@@ -96,7 +96,6 @@ pub struct Node<S> {
     restart_due: Option<Tick>,
     /// `None` until the ledger has told it.
     schedule: Option<Schedule>,
-    is_beside_old_release: bool,
 }
 
 impl<S: Storage> Node<S> {
@@ -135,7 +134,6 @@ impl<S: Storage> Node<S> {
             restart_delay: 0,
             restart_due: None,
             schedule: None,
-            is_beside_old_release: false,
         };
         node.date_earlier_rejoins();
         // The last process may have died between an import and dropping what that settled.
@@ -178,14 +176,6 @@ impl<S: Storage> Node<S> {
     /// While set, new claims are refused and everything else goes on.
     pub fn set_overloaded(&mut self, overloaded: bool) {
         self.admission.overloaded = overloaded;
-    }
-
-    /// While set, the ledger is not told that this node heeds benching. Once it knows, version 0.2.0
-    /// can never start as this node again.
-    pub fn set_beside_old_release(&mut self, is_beside: bool) {
-        if std::mem::replace(&mut self.is_beside_old_release, is_beside) != is_beside {
-            self.due = self.io.now;
-        }
     }
 
     /// Cheap when nothing is due.

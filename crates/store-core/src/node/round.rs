@@ -55,7 +55,7 @@ pub(super) struct Round {
     inheritance: [Vec<(NodeId, Epoch, Totals)>; 2],
     /// An import that fails is not tried again in this round. The settlements are read instead.
     imported: Option<Epoch>,
-    /// `None` if the source was blank, or is of a release that does not say.
+    /// `None` if the source was blank.
     left_out: Option<LeftOut>,
     begun: Tick,
     heard: Tick,
@@ -180,12 +180,6 @@ impl Round {
             (Stage::Summary, Fetched::Summary(summary, order, left_out)) => {
                 self.on_summary(replica, io, *order, *summary);
                 self.left_out = (self.reading.trust > Trust::Blank).then_some(left_out);
-            }
-            (Stage::Summary, Fetched::BareSummary(summary, order)) => {
-                self.on_summary(replica, io, *order, *summary);
-            }
-            (Stage::Summary, Fetched::UnbatchedSummary(summary)) => {
-                self.on_summary(replica, io, Order::unbatched(&summary), *summary);
             }
             (Stage::Settled { .. }, Fetched::Settled(page)) => {
                 if let Some(step) = self.on_page(replica, io, page)? {

@@ -1,23 +1,15 @@
 //! A payout's flag: who can set it, where it is counted, and who is shown it (W1, W5).
 
 use quietmeter_protocol::Claim;
-use quietmeter_shardmap::Layout;
-use quietmeter_store_client::{ClaimOutcome, LookUp, StoreClient, Unavailable};
-use quietmeter_store_core::{Locator, Question, ReplicaAnswer, Request, Terms};
-use quietmeter_store_link::wire::{Frame, PROTOCOL};
-use quietmeter_testkit::eventually;
+use quietmeter_store_client::{ClaimOutcome, LookUp, StoreClient};
+use quietmeter_store_link::wire::PROTOCOL;
 use quietmeter_transport::{Endpoint, Protocol, Role, connect};
 
 use crate::support::calls::{fresh_claim, money, win};
 use crate::support::{Cluster, Plan};
 
-/// Waits until the gateway's map shows that every node knows the flag.
 async fn pay_out(gateway: &StoreClient, claim: Claim) -> LookUp {
-    eventually("the nodes have reported their release", async || {
-        let outcome = gateway.pay_out(claim).await;
-        (outcome != Err(Unavailable::Outdated)).then(|| outcome.unwrap())
-    })
-    .await
+    gateway.pay_out(claim).await.unwrap()
 }
 
 #[tokio::test]
@@ -44,22 +36,13 @@ async fn a_ticket_is_served_or_paid_out_and_the_audit_keeps_them_apart() {
 }
 
 #[tokio::test]
-async fn a_gateway_of_the_last_release_is_told_to_try_elsewhere_and_keeps_its_link() {
+async fn a_caller_from_before_the_last_release_is_told_to_upgrade() {
     let cluster = Cluster::start(Plan::default()).await;
     let address = cluster.stores[0].spec.address.clone();
     let endpoint = Endpoint { name: "store-0".into(), role: Role::Store, address };
     let credentials = cluster.credentials("gateway", Role::Gateway);
-    let claim = fresh_claim(1);
-    let slot = Locator::new(&[0; 32]).slot(&claim.nullifier, Layout::of(1));
-    let terms = Terms { is_payout: true, ..Terms::from(&claim) };
-    for (version, question, expected) in [
-        (PROTOCOL.version, Question::Claim(terms), ReplicaAnswer::Yes),
-        (PROTOCOL.oldest_version, Question::LookUp(1..=1), ReplicaAnswer::Busy),
-    ] {
-        let protocol = Protocol { version, ..PROTOCOL };
-        let mut link = connect(&credentials, &endpoint, protocol).await.unwrap();
-        link.sender.send(&Frame::Message(Request::Ask { tag: 1, slot, question })).unwrap();
-        let reply: Frame<quietmeter_store_core::Reply> = link.receiver.receive().await.unwrap();
-        assert!(matches!(reply, Frame::Message(reply) if reply.answer == expected));
-    }
+    let speaking = |version| Protocol { version, oldest_version: 1, ..PROTOCOL };
+    let refusal = connect(&credentials, &endpoint, speaking(2)).await.err().unwrap().to_string();
+    assert!(refusal.contains("upgrade the older one"), "{refusal}");
+    assert_eq!(connect(&credentials, &endpoint, speaking(3)).await.unwrap().version, 3);
 }
