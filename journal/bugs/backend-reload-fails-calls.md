@@ -6,7 +6,7 @@ Script: `backend-reload-fails-calls`. Found by a tester of the gateway's fixes, 
 
 **Cause.** 0.3.0's proof that a request was never read, a reset after a close, was false, and was removed with nothing in its place.
 
-**Still open.** The fix below was [undone](reset-after-half-close-runs-twice.md), since it could run a call twice. The script now sends no body, since a `per-call` body no longer uses a kept connection.
+The last section has the fix. The first attempt was [undone](reset-after-half-close-runs-twice.md), since it could run a call twice. The script now sends no body, since a `per-call` body no longer uses a kept connection.
 
 **What was tried.** There seemed to be a true proof. Every TCP segment acknowledges all that its sender has received, and so does the one that closes. If some of the request is unacknowledged after an orderly close, the backend closed before it had the request.
 The gateway asked the kernel for that count (`SIOCOUTQ`), waited for the reset that the late bytes draw, and asked again. Only then did it send the request again. A 408 before the close counted as a close.
@@ -40,3 +40,26 @@ Each call would also wait for a look-up of the backend's name, and for one or tw
 
 **Not built.** `Expect: 100-continue` on a kept connection would prove that a close came before the body. It does nothing for a request without one, as in the script, and costs every call a round trip.
 A server that ignores it makes each call wait for a timer. Holding back a request's last byte until the rest is acknowledged waits 40 ms for a delayed acknowledgement.
+
+## The fix: the head first
+
+No proof exists afterwards, but one exists beforehand: a backend cannot have run a call whose JSON it was never sent. So on a kept connection the gateway sends the head, waits a round trip, and sends the body only if no close has come.
+A close from before the head arrived is back by then, and a server that has read a head no longer counts the connection as idle. The whole body is held back, since JSON can be complete before its last byte. Any other paid call takes a new connection.
+
+A stand-in for the gateway, 100 ms from nginx, through 20 reloads:
+
+| Connection | Lost | Mean time |
+|---|---|---|
+| Kept | 152 of 963 | 125 ms |
+| New | 0 of 550 | 205 ms |
+| Head first | 0 of 487 | 233 ms |
+
+Head first spares the handshakes of TLS, and the accept queue that sank the second attempt.
+
+- The round trip is the kernel's, from the last handshake. Timing `connect` would count the look-up of the name and a busy thread's pauses, and every later call would wait that long.
+- The timer's step is a millisecond, so a call to a backend on the same network waits about that much longer. Skipping the wait there would leave a window as long as the server takes to wake.
+- A reply to the head alone is that call's reply, and the call is not sent again, since such a backend may have run it. The exception is 408, with which some servers end an idle connection.
+
+**Rejected.** Sending only the first bytes of a bodiless request would check its connection too. But only some servers count a connection as busy from its first byte.
+
+**Not built.** The head could leave while the spend is being claimed, which would hide the wait. The backend would then see the heads of calls that are refused.

@@ -27,3 +27,7 @@ The tester's counts are now a case of the meter's test, seen to fail before. `a_
 The script now makes that call first, and fails. In its old order it passed whenever its control had reached the same gateway.
 
 **Cost.** A server that changes its way of counting can overbill such calls for up to an hour.
+
+## How it ended
+
+The guesses are gone. The price file [declares how a backend counts](../declared-billing.md).

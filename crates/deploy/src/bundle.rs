@@ -533,7 +533,7 @@ fn read_backend_key(path: &Path) -> Result<String> {
     Ok(files::read_filled(path)?.trim().to_owned())
 }
 
-fn read_prices(path: &Path) -> Result<PriceTable> {
+pub(crate) fn read_prices(path: &Path) -> Result<PriceTable> {
     PriceTable::from_toml(&files::read_text(path)?)
         .with_context(|| format!("{} has a wrong setting", path.display()))
 }

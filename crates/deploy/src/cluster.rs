@@ -64,6 +64,14 @@ impl Cluster {
             .map_err(|cause| with_spare(cause, &directory.join(SECRETS).join(TOPOLOGY)))
     }
 
+    /// Fails if the price file leaves open what only the operator can say. Any other fault in the files
+    /// is for [`Self::provision`] to name.
+    pub fn check_declarations(directory: &Path) -> Result<()> {
+        let Ok(Topology { prices, .. }) = Self::read_topology(directory) else { return Ok(()) };
+        let Ok(table) = crate::bundle::read_prices(&prices) else { return Ok(()) };
+        table.check_declarations().with_context(|| format!("{} lacks a setting", prices.display()))
+    }
+
     /// Makes the keys if the directory shows no trace of any, and puts back lost copies of them. It
     /// then writes every bundle and each region's routing, and deletes what an earlier topology needed
     /// and this one does not. It never replaces a key, nor a certificate that has a year left.

@@ -11,6 +11,7 @@ use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use crate::events::without_mark;
 use crate::{QuoteError, limits};
 
 /// A string that borrows from the input unless it has escapes.
@@ -31,7 +32,9 @@ struct Member<'a> {
 type Folded = [u8; limits::KEY_BYTES];
 
 fn letters(key: &str) -> impl Iterator<Item = u8> {
-    key.bytes().filter(|byte| !matches!(byte, b'_' | b'-')).map(|byte| byte.to_ascii_lowercase())
+    key.bytes()
+        .filter(|byte| !matches!(byte, b'_' | b'-' | b' '))
+        .map(|byte| byte.to_ascii_lowercase())
 }
 
 fn fold(key: &str) -> Folded {
@@ -52,6 +55,38 @@ pub(crate) fn alike(one: &str, other: &str) -> bool {
 /// Beyond printable ASCII lie the Kelvin sign, which folds to `k`, and NUL, which ends a C string.
 pub(crate) fn is_plain(key: &str) -> bool {
     key.bytes().all(|byte| byte.is_ascii_graphic())
+}
+
+/// Whether no parser's folding or trimming could make it a plain key that it is not [`alike`].
+fn is_unmistakable(key: &str) -> bool {
+    let stays_apart = |it: char| {
+        let is_wide = matches!(it, '\u{ff00}'..='\u{ff5e}');
+        it.is_alphanumeric()
+            && !is_wide
+            && !it.to_lowercase().chain(it.to_uppercase()).any(|it| it.is_ascii())
+    };
+    is_plain(key) || key.chars().all(|it| matches!(it, ' '..='~') || stays_apart(it))
+}
+
+/// `json` as a lenient backend reads it, if that differs: without the mark that Windows saves at its
+/// start, and with U+FFFD for half of a surrogate pair, which is left where JavaScript cuts a text.
+pub(crate) fn mended(json: &[u8]) -> Result<Option<Vec<u8>>, QuoteError> {
+    str::from_utf8(json).map_err(|cause| QuoteError::Encoding(cause.valid_up_to()))?;
+    let (mut text, mut at) = (without_mark(json).to_vec(), 0);
+    let unit_at = |text: &[u8], at: usize| {
+        let digits = text.get(at..at + 6)?.strip_prefix(b"\\u")?;
+        u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    while let Some(skipped) = text.get(at..).and_then(|rest| memchr::memchr(b'\\', rest)) {
+        at += skipped;
+        match (unit_at(&text, at), unit_at(&text, at + 6)) {
+            (Some(0xd800..0xdc00), Some(0xdc00..0xe000)) => at += 6,
+            (Some(0xd800..0xe000), _) => text[at + 2..at + 6].copy_from_slice(b"fffd"),
+            _ => {}
+        }
+        at += 2;
+    }
+    Ok((text != json).then_some(text))
 }
 
 impl<'a> Object<'a> {
@@ -131,11 +166,16 @@ impl<'de> Visitor<'de> for ObjectVisitor {
         while let Some(Text(key)) = map.next_key()? {
             let folded = fold(&key);
             let problem = if members.len() == limits::MEMBERS {
-                "an object has more than 128 members"
-            } else if key.len() > limits::KEY_BYTES || !is_plain(&key) {
-                "a key is not printable ASCII of at most 64 bytes"
-            } else if members.iter().any(|earlier| earlier.folded == folded) {
-                "a key appears twice"
+                "an object has more than 128 members".into()
+            } else if key.len() > limits::KEY_BYTES {
+                "a key is longer than 64 bytes".into()
+            } else if !is_unmistakable(&key) {
+                format!("the key {key:?} has a character that some parsers drop or read as another")
+            } else if let Some(earlier) = members.iter().find(|it| it.folded == folded) {
+                match earlier.key == key {
+                    true => format!("the key {key:?} appears twice"),
+                    false => format!("some parsers take {:?} and {key:?} for one key", earlier.key),
+                }
             } else {
                 members.push(Member { key, folded, value: map.next_value()? });
                 continue;

@@ -13,7 +13,6 @@ mod features;
 pub mod form;
 mod guess;
 mod json;
-mod last_words;
 pub mod limits;
 mod notice;
 mod outcome;
@@ -31,7 +30,6 @@ mod usage;
 mod walk;
 
 pub use calls::Calls;
-pub use choices::Counting;
 pub use dialect::Api;
 pub use dialect::rpc::UnlistedCalls;
 pub use quote::{BodyType, Kind, Quote, QuoteError};

@@ -1,12 +1,8 @@
 //! Follows what the reply to a job that is sold by the unit says of how the job went.
 
 use crate::echo::{Echo, Shown, is_of_the_request};
-use crate::last_words::LastWords;
 use crate::notice::{NOTICE_BYTES, is_bad_state, is_of_an_error, sounds_bad};
 
-/// The types of event that end a whole job. Any other, such as `upload.completed`, may end a step.
-const LAST_TYPES: [&[u8]; 5] =
-    [b"job.completed", b"job.done", b"task.completed", b"task.done", b"transcript.text.done"];
 /// A number, a date or an id that begins with a digit is no longer than this.
 const FIGURE_BYTES: usize = 40;
 
@@ -22,9 +18,6 @@ pub(crate) struct Outcome {
     request: Shown,
     /// Something, anywhere, may mean a failure. That is too little to give a fixed job away.
     pub is_in_doubt: bool,
-    /// The last that a stream has said is that it is over.
-    has_ended: bool,
-    last_words: LastWords,
     /// It has lines that only an event stream has.
     pub has_events: bool,
 }
@@ -87,11 +80,6 @@ impl Outcome {
         self.event.has_data = true;
         self.event.latest = (true, true);
         self.event.count(text.len());
-        // Amid documents, plain text is a remark and no answer.
-        if self.has_documents() {
-            self.last_words.next_event();
-            self.last_words.take(b"message", b"message", text);
-        }
     }
 
     /// Takes the value `at` a pointer. `text` is `None` for an object or a list.
@@ -99,15 +87,13 @@ impl Outcome {
         let steps = || at.split(|byte| *byte == b'/').skip(1);
         let (Some(first), Some(last)) = (steps().next(), steps().last()) else { return };
         if at == b"/0" && text == Some(b"DONE") {
-            self.has_ended = true;
             return;
         }
         if self.document != document {
             if self.event.has_document {
                 self.end_event();
             }
-            (self.document, self.has_ended) = (document, false);
-            self.last_words.next_event();
+            self.document = document;
         }
         let event = &mut self.event;
         (event.has_data, event.has_document) = (true, true);
@@ -129,8 +115,6 @@ impl Outcome {
         let says_something = !matches!(text, b"" | b"0" | b"false");
         event.has_error_member |= first == b"error" && says_something;
         event.is_error |= is_type && names_an_error(text);
-        self.last_words.take(first, last, text);
-        self.has_ended |= at == b"/type" && LAST_TYPES.contains(&text);
         let is_trouble = matches!(first, b"detail" | b"error" | b"errors");
         self.is_in_doubt |= says_something && is_trouble;
         // The items of long lists are too many to search for words.
@@ -142,9 +126,6 @@ impl Outcome {
     /// Takes the length of what was cut off the latest line or value.
     pub fn take_rest(&mut self, bytes: usize) {
         self.event.count(bytes);
-        if self.event.work > NOTICE_BYTES && self.event.has_more {
-            self.last_words.take_answer();
-        }
     }
 
     fn end_event(&mut self) {
@@ -177,11 +158,6 @@ impl Outcome {
 
     pub fn ends_in_error(&self) -> bool {
         self.words_since_error().is_some()
-    }
-
-    /// Whether a stream has said that it is over, and its last words leave no doubt.
-    pub fn has_ended_well(&self) -> bool {
-        self.has_ended && !self.last_words.leave_doubt()
     }
 
     pub fn has_documents(&self) -> bool {

@@ -4,9 +4,10 @@ use quietmeter_protocol::Money;
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code};
 
 use crate::dialect::rpc;
+use crate::form::Form;
 use crate::request::{self, Rule};
 use crate::table::Route;
-use crate::{Api, Calls, PriceTable, Tariff, UnlistedCalls, units};
+use crate::{Api, Calls, PriceTable, Tariff, UnlistedCalls, json, limits, units};
 
 /// Codex CLI offers the backend's search tool unless it is told not to.
 const CODEX_ADVICE: &str = " (in Codex CLI, with -c web_search=disabled)";
@@ -20,8 +21,15 @@ pub enum QuoteError {
     UnknownModel,
     #[error("the price table does not list this JSON-RPC method")]
     UnknownMethod(Vec<u8>),
-    #[error("this route does not take that query parameter")]
-    Query,
+    #[error("the path has {0}, so a backend could take it for another route's")]
+    Path(&'static str),
+    #[error(
+        "this route does not take the query parameter `{0}`. Leave it out, or ask the provider to \
+        name it in the route's `query`. In a value, write `;` as %3B"
+    )]
+    Query(String),
+    #[error("the body is not UTF-8, as JSON must be, from its byte {0} on. Save it as UTF-8")]
+    Encoding(usize),
     #[error("a GET on this route takes no body")]
     Body,
     #[error("the body is not JSON that can be priced: {0}")]
@@ -180,17 +188,21 @@ impl PriceTable {
             return Quote::new(Kind::BuiltIn, Tariff::fixed(self.base_fee(), Money::ZERO));
         }
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        let route = self.route(method, path).ok_or(QuoteError::UnknownRoute)?;
-        if route.reads_body() && !is_allowed(route, query) {
-            return Err(QuoteError::Query);
+        let route = self.route(method, path).ok_or_else(|| self.no_route(method, path))?;
+        if let Some(name) = unlisted_parameter(route, query).filter(|_| route.reads_body()) {
+            return Err(QuoteError::Query(name.chars().take(limits::KEY_BYTES).collect()));
         }
-        if route.reply_headers.is_empty() {
-            return self.quote_on(route, rule, body);
-        }
-        Ok(Quote {
-            reply_headers: route.reply_headers.clone(),
-            ..self.quote_on(route, rule, body)?
-        })
+        let mut quote = self.quote_on(route, rule, body).or_else(|refusal| {
+            let is_of_json = matches!(refusal, QuoteError::Json(_) | QuoteError::Setting { .. });
+            if !is_of_json || Form::is_one(body) {
+                return Err(refusal);
+            }
+            let mended = json::mended(body)?.ok_or(refusal)?;
+            let quote = self.quote_on(route, rule, &mended)?;
+            Ok(Quote { edited_body: quote.edited_body.or(Some(mended)), ..quote })
+        })?;
+        quote.reply_headers.clone_from(&route.reply_headers);
+        Ok(quote)
     }
 
     fn quote_on(&self, route: &Route, rule: Rule, body: &[u8]) -> Result<Quote, QuoteError> {
@@ -242,9 +254,8 @@ impl PriceTable {
 }
 
 /// Some frameworks merge the query into the body, where `?model=` would override what was priced.
-fn is_allowed(route: &Route, query: &str) -> bool {
-    query.split(['&', ';']).filter(|pair| !pair.is_empty()).all(|pair| {
-        let name = pair.split_once('=').map_or(pair, |(name, _)| name);
-        route.query.iter().any(|allowed| allowed == name)
-    })
+fn unlisted_parameter<'a>(route: &Route, query: &'a str) -> Option<&'a str> {
+    let pairs = query.split(['&', ';']).filter(|pair| !pair.is_empty());
+    let mut names = pairs.map(|pair| pair.split_once('=').map_or(pair, |(name, _)| name));
+    names.find(|name| !route.query.iter().any(|allowed| allowed == name))
 }

@@ -119,6 +119,7 @@ pub(crate) fn price(
         input_bound: input.bound,
         output_bound: output.bound * choices,
         choices,
+        choice_counts: model.choice_counts.unwrap_or_default(),
         streams,
         // Running counts are of one prompt each, so those of a batch tell too little.
         hides_work: (dialect.asks_for_hidden_work)(&request)

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use crate::choices::{Choices, Counting};
+use crate::choices::Choices;
 use crate::dialect::{End, Meaning, chat};
 use crate::events::{Event, Splitter, without_mark};
 use crate::guess::Span;
@@ -170,25 +170,14 @@ impl StreamMeter {
                 Charge { basis: Basis::Overrun, ..tariff.unreported(*report, u64::MAX) }
             }
             (Some(Ending::Error | Ending::Cut), _) if *events == 0 => tariff.failed(),
-            (_, Some(charge)) if self.tally.choices.may_be_apart && !self.tally.is_final => {
-                Charge::new(charge.amount, Basis::Estimated)
+            (_, Some(charge)) if self.tally.choices.are_miscounted => {
+                Charge { basis: Basis::Miscounted, ..charge }
             }
             (_, Some(charge)) => charge,
             (Some(Ending::Complete), _) if self.tally.has_no_answer() => tariff.failed(),
             (Some(Ending::Complete), _) => tariff.unreported(*report, uncounted.least),
             _ => tariff.estimate(*report, uncounted.least),
         }
-    }
-
-    /// What a whole stream has shown of its counts, if those beside its choices were all that it had.
-    pub fn counting(&self) -> Option<Counting> {
-        self.tally.choices.counting.filter(|_| self.has_ended() && !self.tally.is_final)
-    }
-
-    /// Takes counts that are [`Counting::Unclear`] for each choice's own.
-    pub fn add_up_choices(&mut self) {
-        self.tally.report.output = self.tally.report.output.max(Some(self.tally.choices.sum()));
-        self.tally.choices.may_be_apart = true;
     }
 
     /// Whether the backend's report covers all its output, and leaves no rate in doubt.
@@ -334,11 +323,8 @@ impl Tally {
         if meaning.is_opening {
             report.output = None;
         }
-        if let (Some(choice), Some(output)) = (carrier.choice, report.output)
-            && terms.choices > 1
-        {
-            let cap = terms.output_bound / terms.choices;
-            report.output = Some(self.choices.total(choice, output, meaning, self.events, cap));
+        if terms.choices > 1 {
+            report.output = report.output.map(|it| self.choices.total(terms, carrier.choice, it));
         }
         let asks_to_run = terms.added.running_usage || terms.added.running_timings;
         self.looks_final = self.report == Report::default()

@@ -6,7 +6,7 @@ use crate::dialect::Dialect;
 use crate::events::without_mark;
 use crate::notice::may_be_a_notice;
 use crate::rates::Schedule;
-use crate::table::{OnHangUp, Unreported};
+use crate::table::{ChoiceCounts, OnHangUp, Unreported};
 use crate::units::{self, UnitTerms};
 use crate::usage::{Carrier, Report};
 use crate::{Api, Flow, StreamMeter, UnitMeter, Usage, guess, limits, scan};
@@ -36,11 +36,13 @@ pub enum Basis {
     UnitsInvalid,
     /// A wallet's own call to split, merge or renew its credit, which costs the base fee.
     BuiltIn,
+    /// The backend's own count, which contradicts the model's `choice_counts`.
+    Miscounted,
 }
 
 impl Basis {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Fixed,
         Self::Reported,
         Self::Estimated,
@@ -52,6 +54,7 @@ impl Basis {
         Self::UnitsMissing,
         Self::UnitsInvalid,
         Self::BuiltIn,
+        Self::Miscounted,
     ];
 
     /// Its name in metrics.
@@ -68,6 +71,7 @@ impl Basis {
             Self::UnitsMissing => "units_missing",
             Self::UnitsInvalid => "units_invalid",
             Self::BuiltIn => "built_in",
+            Self::Miscounted => "miscounted",
         }
     }
 }
@@ -151,6 +155,7 @@ pub(crate) struct Terms {
     /// Of all choices together.
     pub output_bound: u64,
     pub choices: u64,
+    pub choice_counts: ChoiceCounts,
     pub streams: bool,
     /// The request asks for work that a stream's text does not show, such as thinking.
     pub hides_work: bool,

@@ -7,7 +7,7 @@ use crate::notice::{NOTICE_BYTES, is_of_an_error, is_only_a_notice, is_page};
 use crate::outcome::Outcome;
 use crate::reply::Label;
 use crate::settings::Settings;
-use crate::table::Route;
+use crate::table::{Route, UnreportedStream};
 use crate::walk::{LINE, Value, Walker};
 use crate::{Api, Basis, BodyType, Charge, QuoteError, Tariff};
 
@@ -52,6 +52,8 @@ pub(crate) struct UnitTerms {
     pub most: Units,
     /// The request asks for just so many.
     pub is_fixed: bool,
+    /// What a stream is charged for that ends in good order with no report, unless units are fixed.
+    pub if_unreported: Units,
     /// They are the items of a list that a backend could take for a number.
     is_doubtful: bool,
     /// They are the characters of a text, which the reply may repeat.
@@ -72,6 +74,10 @@ pub(crate) fn price(route: &Route, media: &Media, body: &[u8]) -> Result<Priced,
         unit_price,
         most: fixed.unwrap_or(Units::whole(limit)),
         is_fixed: fixed.is_some(),
+        if_unreported: match (fixed, route.unreported_stream.unwrap_or_default()) {
+            (None, UnreportedStream::Reserve) => Units::whole(limit),
+            _ => Units::ZERO,
+        },
         is_doubtful: false,
         counts_text: route.request_text.is_some(),
     };
@@ -376,13 +382,15 @@ impl UnitMeter {
         }
         let (charge, outcome) = (self.charge_by(&self.found, trailer), &self.found.outcome);
         let has_documents = outcome.has_documents() && !self.is_text();
-        // Behind a proxy, a stream whose backend died before its report ends in good order too.
         let is_finished = match self.label {
             Label::Json | Label::Media => !self.start.is_empty(),
             Label::Other if !has_documents && !outcome.has_events => {
                 self.start.len() > NOTICE_BYTES
             }
-            Label::Other | Label::Stream => outcome.has_ended_well(),
+            Label::Other | Label::Stream => {
+                self.terms.if_unreported > Units::ZERO
+                    && (outcome.has_documents() || outcome.has_events || self.start.contains(&b'{'))
+            }
         };
         match self.falls_short(charge) {
             true if outcome.is_in_doubt || (self.label != Label::Media && is_page(&self.start)) => {

@@ -3,6 +3,7 @@
 pub(crate) mod form;
 mod replies;
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::{Arc, OnceLock};
@@ -12,10 +13,11 @@ use flate2::read::{MultiGzDecoder, ZlibDecoder};
 use http::header::{AUTHORIZATION, CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, TE};
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
+use percent_encoding::{AsciiSet, utf8_percent_encode};
 use quietmeter_meter::dialect::fields::{Field, asks_a_model};
 use quietmeter_meter::dialect::headers;
 use quietmeter_meter::form::Form;
-use quietmeter_meter::{Api, Kind, PriceTable, Quote, QuoteError};
+use quietmeter_meter::{Api, Kind, Label, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
 use quietmeter_protocol::{
     DeploymentId, Element, FORWARDED_HEADERS, Spend, quoted, request_digest_with,
@@ -56,12 +58,20 @@ impl Request {
     /// route lists are sent.
     /// A body that `Content-Encoding` calls `gzip` or `deflate` is decoded, and any other refused.
     pub fn new(method: Method, target: &str, headers: &HeaderMap, body: Bytes) -> Result<Self> {
+        // As a browser does with what is typed.
+        let target = &*Cow::from(utf8_percent_encode(target, const { &AsciiSet::EMPTY.add(b' ') }));
         let parsed = target.parse::<PathAndQuery>().ok();
         if !target.starts_with('/') || parsed.is_none_or(|parsed| parsed != target) {
             let example = "/v1/chat/completions";
             return Err(Error::Input(format!("`{target}` is not a path, such as {example}")));
         }
-        let body = decoded(headers, body)?;
+        let mut body = decoded(headers, body)?;
+        let label = headers.get(CONTENT_TYPE).map(|it| Label::of(it.as_bytes()));
+        if label == Some(Label::Json)
+            && let Some(json) = body.strip_prefix("\u{feff}".as_bytes())
+        {
+            body = body.slice_ref(json);
+        }
         if body.len() > limits::REQUEST_BYTES {
             return Err(Error::TooLarge);
         }

@@ -36,7 +36,6 @@ pub struct Forward<'a, C> {
 /// What the quote says about the reply.
 pub struct Expected {
     pub kind: Kind,
-    pub model: Option<Box<str>>,
     pub added_cap: Option<u64>,
     pub calls: Option<Box<Calls>>,
     pub unlisted_calls: Option<Box<UnlistedCalls>>,
@@ -85,9 +84,7 @@ impl<C: Caller> Forward<'_, C> {
             && head.status != 204
             && tariff.is_stream(head.header("content-type").unwrap_or_default());
         match StreamMeter::new(tariff) {
-            Some(meter) if is_stream => {
-                self.metered_stream(answer, meter, expected.model, payment).await
-            }
+            Some(meter) if is_stream => self.metered_stream(answer, meter, payment).await,
             _ => Box::pin(self.plain(answer, is_stream, expected, payment)).await,
         }
     }

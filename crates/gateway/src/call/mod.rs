@@ -173,6 +173,6 @@ fn prepare<'a>(
         Box::new(Outgoing { head, is_json, body, is_stateful, is_paid, reply_headers, memory });
     let till = gateway.stats.takings.of(model.as_deref());
     let (calls, unlisted_calls) = (calls.map(Box::new), unlisted_calls.map(Box::new));
-    let expected = Expected { kind, model, added_cap, calls, unlisted_calls, units_at };
+    let expected = Expected { kind, added_cap, calls, unlisted_calls, units_at };
     Cleared { request, pool, descriptor, expected, tariff, till, claimed }
 }

@@ -71,7 +71,6 @@ impl<C: Caller> Forward<'_, C> {
         &mut self,
         mut answer: BackendReply,
         mut meter: StreamMeter,
-        model: Option<Box<str>>,
         payment: Payment<'_>,
     ) {
         // Under any other label, a wallet would not look for the ticket and the app would get it.
@@ -93,9 +92,6 @@ impl<C: Caller> Forward<'_, C> {
         if matches!(end, End::Broken(_)) {
             meter.broken();
             self.gateway.stats.refused(Code::BackendFailed);
-        }
-        if let Some(model) = model {
-            answer.habits().compare(model, &mut meter);
         }
         let (charge, events) = (meter.charge(), meter.all_events());
         let ticket = payment.settle(charge);

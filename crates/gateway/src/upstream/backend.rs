@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use quietmeter_budget::{Records, Tls};
@@ -201,7 +202,9 @@ impl Backend {
 
     /// A new connection. One that speaks HTTP/2 runs on the current thread, and is known to be answered.
     pub(super) async fn connect(&self) -> std::io::Result<Connection> {
+        let began = Instant::now();
         let socket = quietmeter_dial::connect(&self.address).await?;
+        let round_trip = crate::http::round_trip(&socket).unwrap_or_else(|| began.elapsed());
         socket.set_nodelay(true)?;
         let (socket, is_shared) = match &self.tls {
             None => (Socket::Left(socket), self.is_h2c),
@@ -212,7 +215,7 @@ impl Backend {
             }
         };
         if !is_shared {
-            return Ok(Connection::Own(Wire::new(socket)));
+            return Ok(Connection::Own(Wire::new(socket), round_trip));
         }
         let (client, driver) = quietmeter_mux::connect(socket, limits::MULTIPLEXING);
         // A server that is busy with a call may answer no ping until that is done.
@@ -227,8 +230,8 @@ impl Backend {
 }
 
 pub(super) enum Connection {
-    /// HTTP/1.1, for one call at a time.
-    Own(Wire),
+    /// HTTP/1.1, for one call at a time, with its round trip.
+    Own(Wire, Duration),
     /// HTTP/2.
     Shared(Client),
 }

@@ -1,9 +1,12 @@
 //! Connections to backends, and getting a request onto one.
 //!
-//! A request is sent again only when the backend cannot have had all of it.
+//! A request is sent again only when the backend cannot have had all of it. In HTTP/1.1 nothing shows
+//! that of a request which crossed a kept connection's close. So a paid one checks the connection with
+//! its head before it sends its body, or takes a new connection if its head alone could run it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_mux::Client;
@@ -58,6 +61,13 @@ pub(crate) struct Outgoing {
     /// The headers to keep of its reply, beyond those of every route.
     pub reply_headers: Vec<String>,
     pub memory: Memory,
+}
+
+impl Outgoing {
+    /// Whether it can take a kept connection in HTTP/1.1.
+    fn may_follow(&self) -> bool {
+        self.is_json || !self.is_paid
+    }
 }
 
 /// A request with a long head needs a connection of its own, whatever its [`Company`].
@@ -140,8 +150,9 @@ impl Kept {
         loop {
             let (server, has_others) = pool.pick(&tried.servers, request.is_stateful)?;
             let running = server.run();
-            if let Some(way) =
-                (!tried.kept_connection).then(|| self.take(server.number, company)).flatten()
+            if let Some(way) = (!tried.kept_connection)
+                .then(|| self.take(server.number, company, request))
+                .flatten()
             {
                 return Some(Link { server: running, way, was_kept: true });
             }
@@ -168,14 +179,14 @@ impl Kept {
         self.servers.iter().for_each(|connections| connections.lock().close_expired());
     }
 
-    fn take(&self, server: usize, company: Option<Company>) -> Option<Way> {
+    fn take(&self, server: usize, company: Option<Company>, request: &Outgoing) -> Option<Way> {
         let mut kept = self.servers[server].lock();
         let mut shared = kept.shared.iter().filter(|(theirs, _)| Some(*theirs) == company);
         if let Some((_, client)) = shared.find(|(_, it)| it.has_room() && it.is_responsive()) {
             return Some(Way::Shared(client.clone()));
         }
         kept.close_expired();
-        std::iter::from_fn(|| kept.idle.pop_back())
+        std::iter::from_fn(|| kept.idle.pop_back_if(|_| request.may_follow()))
             .find_map(|(mut wire, ..)| wire.is_quiet().then_some(Way::Own(wire)))
     }
 
@@ -211,7 +222,7 @@ impl Connections {
 impl Link {
     pub(super) fn new(server: Running, connection: Connection) -> Self {
         let way = match connection {
-            Connection::Own(wire) => Way::Own(wire),
+            Connection::Own(wire, _) => Way::Own(wire),
             Connection::Shared(client) => Way::Shared(client.into()),
         };
         Self { server, way, was_kept: false }
@@ -228,7 +239,12 @@ impl Link {
             wire.count_against(Some(memory.holder()));
         }
         let early = EarlyRoom::new(Some(memory.holder().memory()));
-        self.send_parts(None, head, *is_json, body, early, tried).await
+        let mut sent = self.send_parts(None, head, *is_json, body, early, tried).await?;
+        // Or such calls would fill the pool with connections that none of them takes.
+        if let Some(sent) = sent.as_mut().filter(|_| !request.may_follow()) {
+            sent.reuse = Reuse::Never;
+        }
+        Ok(sent)
     }
 
     /// The head is written for `backend`, if that is given, in place of the server's own.
@@ -248,7 +264,12 @@ impl Link {
             Way::Own(wire) => {
                 let is_last = may_pass_for_a_request(&head.method, body);
                 let head = backend.head(head, is_json, body.len(), is_last);
-                let written = write(wire, head, body, &mut early).await;
+                let written = match was_kept && is_json {
+                    true => {
+                        write_head_first(wire, head, body, &mut early, server.0.round_trip()).await
+                    }
+                    false => write(wire, head, body, &mut early).await,
+                };
                 let reuse = |is_whole: bool| match is_whole && !is_last {
                     true => Reuse::after(body, is_json),
                     false => Reuse::Never,
@@ -281,6 +302,31 @@ fn may_pass_for_a_request(method: &str, body: &[u8]) -> bool {
     let begins_with_a_method = start.next().is_some_and(u8::is_ascii_uppercase)
         && start.find(|byte| !byte.is_ascii_uppercase()).is_none_or(|it| !it.is_ascii_graphic());
     begins_with_a_method || (!body.is_empty() && matches!(method, "GET" | "DELETE"))
+}
+
+/// As [`write()`], on a connection that the backend may be closing as idle. A close from before the head
+/// arrived is back within a round trip, and a server that has read a head no longer takes it for idle.
+async fn write_head_first(
+    mut wire: Wire,
+    head: Vec<u8>,
+    body: &[u8],
+    early: &mut EarlyRoom,
+    round_trip: Duration,
+) -> Result<Option<(Wire, bool)>, Fault> {
+    if write_part(&mut wire, &{ head }, early).await != Ok(true) {
+        return Ok(None);
+    }
+    let wait = (round_trip + round_trip / 8).min(limits::CROSSING_TIME);
+    if wire.fill(Instant::now() + wait).await != Err(Fault::TimedOut) || !wire.is_quiet() {
+        if wire.unread() == 0 {
+            _ = wire.fill(Instant::now() + limits::CROSSING_TIME).await;
+        }
+        // Some servers end an idle connection with a 408. Any other reply is to this head.
+        if wire.unread() == 0 || wire.unread_bytes().get(8..12) == Some(b" 408") {
+            return Ok(None);
+        }
+    }
+    write(wire, Vec::new(), body, early).await
 }
 
 /// Writes a request, and says whether all of it left. `None` means that the backend closed before that,
@@ -398,6 +444,30 @@ mod tests {
     async fn only_a_request_that_the_backend_cannot_have_read_is_missed() {
         assert!(matches!(send_to(async |socket| drop(socket)).await, Ok(None)));
         assert!(matches!(send_to(read_all).await, Ok(Some(_))));
+    }
+
+    #[tokio::test]
+    async fn a_body_never_crosses_the_close_of_a_kept_connection() {
+        let head = RequestHead::new("POST", "/", &[]).unwrap();
+        for (last_words, is_missed) in
+            [("", true), ("HTTP/1.1 408 \r\n\r\n", true), ("HTTP/1.1 200 \r\n\r\n", false)]
+        {
+            let (Link { server, way: Way::Own(wire), .. }, mut socket) = connected().await else {
+                panic!("it speaks HTTP/1.1")
+            };
+            let distant = Connection::Own(wire, limits::CROSSING_TIME);
+            server.0.connected(&distant);
+            let link = Link { was_kept: true, ..Link::new(server, distant) };
+            let (early, mut tried) = (EarlyRoom::new(None), Tried::default());
+            let sending = link.send_parts(None, &head, true, b"{}", early, &mut tried);
+            let (sent, ()) = tokio::join!(sending, async move {
+                let mut arrived = [0; 999];
+                let length = socket.read(&mut arrived).await.unwrap();
+                assert!(arrived[..length].ends_with(b"\r\n\r\n"), "the body came with the head");
+                socket.write_all(last_words.as_bytes()).await.unwrap();
+            });
+            assert_eq!(sent.unwrap().is_none(), is_missed, "{last_words}");
+        }
     }
 
     /// Node.js runs a request that comes after `socket.end()`.

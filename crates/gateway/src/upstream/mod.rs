@@ -2,7 +2,6 @@
 
 mod backend;
 mod early;
-mod habits;
 mod line;
 mod link;
 mod mask;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 
-use super::habits::Habits;
 use super::line::Line;
 use super::link::Sent;
 use super::mask::Mask;
@@ -100,11 +99,6 @@ impl BackendReply {
     /// Whether it has neither a length nor chunks nor frames, and so no trailers.
     pub fn ends_with_its_connection(&self) -> bool {
         matches!((&self.sent.line, &self.head.body), (Line::Own(_), Body::UntilClose))
-    }
-
-    /// What its server has shown of how it counts several choices.
-    pub fn habits(&self) -> &Habits {
-        &self.sent.server.0.habits
     }
 
     /// After the body: the trailer in which the backend reports the units that the call used.

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
@@ -12,7 +12,6 @@ use tokio::time::{sleep, timeout};
 
 use super::backend::Connection;
 use super::early::EarlyRoom;
-use super::habits::Habits;
 use super::link::{Link, Tried};
 use super::{Backend, BackendPool};
 use crate::call::models;
@@ -23,7 +22,8 @@ pub struct Server {
     pub backend: Backend,
     /// Its place among the servers of all pools.
     pub number: usize,
-    pub(super) habits: Habits,
+    /// In microseconds, as the last handshake for HTTP/1.1 took it.
+    round_trip: AtomicU64,
     health: Option<String>,
     check_period: Duration,
     running: AtomicUsize,
@@ -55,7 +55,7 @@ impl Server {
             is_multiplexed: backend.is_h2c.into(),
             backend,
             number,
-            habits: Habits::default(),
+            round_trip: 0.into(),
             health: pool.health.clone(),
             check_period: pool.check_period,
             running: 0.into(),
@@ -83,6 +83,13 @@ impl Server {
 
     pub(super) fn connected(&self, connection: &Connection) {
         self.is_multiplexed.store(matches!(connection, Connection::Shared(_)), Relaxed);
+        if let Connection::Own(_, round_trip) = connection {
+            self.round_trip.store(round_trip.as_micros() as u64, Relaxed);
+        }
+    }
+
+    pub(super) fn round_trip(&self) -> Duration {
+        Duration::from_micros(self.round_trip.load(Relaxed))
     }
 
     pub fn is_multiplexed(&self) -> bool {

@@ -16,6 +16,8 @@ use crate::rig::*;
 use crate::script::*;
 
 const PONG: &str = "HTTP/1.1 200 OK\r\ncontent-length: 4\r\n\r\npong";
+const FIRST: &str = r#"{"model":"sim","max_tokens":1}"#;
+const JOB: &str = r#"{"model":"sim","max_tokens":2}"#;
 const SMUGGLED: &str = "GET /jobs/theirs HTTP/1.1\r\nhost: a\r\n\r\n";
 
 /// With one I/O thread, so that each call can take the last one's connection.
@@ -88,12 +90,12 @@ async fn a_connection_is_used_again_only_if_its_reply_shows_that_the_body_was_re
     for (call, status, is_kept) in [
         (Call::post("/echo", r#"{"job": 1}"#), "200", false),
         (chat.clone(), "429", false),
-        (chat, "200", true),
-        (Call::post("/echo", ""), "429", true),
+        (chat.clone(), "200", true),
+        (Call::post("/echo", ""), "200", false),
     ] {
         // A slow machine may take longer between two calls than a connection is kept.
         let has_followed = async || {
-            let [first, next] = [call.clone(), Call::get("/jobs/1")].map(|it| stage.rig.pay(it));
+            let [first, next] = [call.clone(), chat.clone()].map(|it| stage.rig.pay(it));
             let (_, mut socket) = tokio::join!(first.to(&stage.gateway), async {
                 let (mut socket, _) = stage.request().await;
                 socket.write_all(PONG.replace("200", status).as_bytes()).await.unwrap();
@@ -119,13 +121,28 @@ async fn a_connection_is_used_again_only_if_its_reply_shows_that_the_body_was_re
 }
 
 #[tokio::test]
+async fn a_paid_call_that_its_head_could_run_takes_no_kept_connection() {
+    let stage = stage("http").await;
+    let [first, next] = [Call::post(CHAT, FIRST), Call::get("/jobs/1")].map(|it| stage.rig.pay(it));
+    let mut open = Vec::new();
+    for call in [first, next] {
+        let (reply, ()) = tokio::join!(call.to(&stage.gateway), async {
+            let (mut socket, _) = stage.request().await;
+            socket.write_all(PONG.as_bytes()).await.unwrap();
+            open.push(socket);
+        });
+        assert_eq!(reply.status, 200);
+    }
+}
+
+#[tokio::test]
 async fn a_request_that_was_written_whole_is_neither_sent_nor_advised_again() {
     let Stage { rig, gateway, listener } = stage("http").await;
     let (runs, mut seen) = mpsc::unbounded_channel();
     tokio::spawn(async move {
         while let Ok((mut socket, _)) = listener.accept().await {
             let mut body = read_request(&mut socket).await;
-            if body.is_empty() {
+            if body == FIRST {
                 socket.write_all(PONG.as_bytes()).await.unwrap();
                 body = read_request(&mut socket).await;
             }
@@ -135,10 +152,10 @@ async fn a_request_that_was_written_whole_is_neither_sent_nor_advised_again() {
             abort(socket);
         }
     });
-    let calls = ["", "job"].map(|body| rig.pay(Call::post("/echo", body)));
+    let calls = [FIRST, JOB].map(|body| rig.pay(Call::post(CHAT, body)));
     assert_eq!(calls[0].to(&gateway).await.status, 200);
     let reply = calls[1].to(&gateway).await;
-    assert_eq!((seen.try_recv().unwrap(), seen.try_recv().ok()), ("job".into(), None));
+    assert_eq!((seen.try_recv().unwrap(), seen.try_recv().ok()), (JOB.into(), None));
     assert_eq!((reply.refusal(), rig.charge(&reply)), ("502 backend_failed".into(), BASE_FEE));
     assert_eq!(reply.headers["x-should-retry"], "false");
 }

@@ -15,6 +15,7 @@ const ROUTES: &str = r#"
 [[routes]]
 path = "/work"
 api = "per-unit"
+unreported_stream = "reserve"
 unit_price = "$0.001"
 max_units = 100
 units = "/used"
@@ -150,7 +151,11 @@ async fn an_answer_that_cannot_be_paid_for_is_withheld() {
 async fn a_finished_reply_that_has_passed_unreported_costs_its_reserve() {
     let stage = Stage::start(ROUTES).await;
     assert_eq!(stage.charge(post("/work", json!({})), chunked_film()).await, BASE_FEE + 100 * UNIT);
-    for (label, rest, units) in [(EVENTS, "data: [DONE]\n\n", 100), (EVENTS, "", 0)] {
+    for (label, rest, units) in [
+        (EVENTS, "data: [DONE]\n\n", 100),
+        (EVENTS, "", 100),
+        (EVENTS, "event: error\ndata: oom\n\n", 0),
+    ] {
         let (_, charge) = stage.in_two(post("/work", json!({})), label, &event("{}"), rest).await;
         assert_eq!(charge, BASE_FEE + units * UNIT, "{label} {rest}");
     }
@@ -236,7 +241,7 @@ async fn a_caller_that_asks_for_no_trailers_pays_for_no_call_that_is_turned_away
 }
 
 #[tokio::test]
-async fn equal_counts_are_added_up_while_their_model_is_known_to_count_each_choice() {
+async fn equal_counts_are_added_up_if_their_model_counts_each_choice() {
     let stage = Stage::start(
         "[models.other]\ninput = '$1'\noutput = '$4'\ncontext_tokens = 9000\nmax_choices = 2",
     )
@@ -248,14 +253,10 @@ async fn equal_counts_are_added_up_while_their_model_is_known_to_count_each_choi
         event(json!({"choices": [choice], "usage": usage}))
     };
     for (model, events_each, reason, tokens, due) in [
-        ("sim", 50, "stop", 200, 200),
-        // Each has used all of its cap.
+        ("sim", 50, "stop", 200, 400),
         ("sim", 50, "length", 300, 600),
         ("sim", 200, "stop", 200, 400),
-        ("sim", 50, "stop", 200, 400),
         ("other", 50, "stop", 200, 200),
-        ("sim", 100, "stop", 200, 200),
-        ("sim", 50, "stop", 200, 200),
     ] {
         let text = (choice(0, None, None) + &choice(1, None, None)).repeat(events_each);
         let finishes = [0, 1].map(|index| choice(index, Some(reason), Some(tokens))).concat();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use quietmeter_protocol::Money;
 
-use super::{ANY, PriceTable, Route, named_or_any, path_of};
+use super::{ANY, PriceTable, Route, UnreportedStream, named_or_any, path_of};
 use crate::json::Object;
 use crate::rates::NAMES;
 use crate::settings::Settings;
@@ -65,6 +65,7 @@ impl PriceTable {
     /// `None` means that it does not know the route, model, variant or method. A route that it sells in
     /// another way has a rate of zero. A token rate is the highest that this prompt can meet.
     /// `max_units` is the cost of all the units that the call can be charged for, as without a report.
+    /// `unreported_stream` is what a stream costs that ends without one.
     pub fn rates_for(
         &self,
         quote: &Quote,
@@ -91,12 +92,20 @@ impl PriceTable {
         if let Some(terms) = quote.tariff.unit_terms() {
             let unit = route.and_then(|route| unit_line(route, body));
             let own = self.quote(method, target, body).ok();
+            let own = own.and_then(|own| own.tariff.unit_terms().copied());
             // An app that asks for more than this table allows has chosen the amount itself.
-            let most = (own.and_then(|own| Some(own.tariff.unit_terms()?.most)))
+            let most = (own.map(|own| own.most))
                 .or(terms.is_fixed.then_some(terms.most))
                 .unwrap_or(Units::whole(route.and_then(|it| it.max_units).unwrap_or_default()));
-            let all = unit.clone().map(|it| Line { amount: cost_of(most, it.amount), ..it });
-            rates.extend([("unit_price".into(), unit), ("max_units".into(), all)]);
+            let is_charged = !own.unwrap_or(*terms).is_fixed
+                && route.and_then(|it| it.unreported_stream) == Some(UnreportedStream::Reserve);
+            let times =
+                |units| unit.clone().map(|it| Line { amount: cost_of(units, it.amount), ..it });
+            rates.extend([
+                ("unit_price".into(), unit.clone()),
+                ("max_units".into(), times(most)),
+                ("unreported_stream".into(), times(if is_charged { most } else { Units::ZERO })),
+            ]);
         }
         if quote.kind == Kind::Paid(Api::JsonRpc) {
             rates.extend(rpc_methods(body).keys().map(|name| {
@@ -118,7 +127,11 @@ impl Quote {
         let Tariff { base_fee, fixed, .. } = self.tariff;
         let tokens = self.tariff.terms().map(|terms| terms.rates.highest(terms.input_bound));
         let for_units = self.tariff.unit_terms().into_iter().flat_map(|it| {
-            [("unit_price", it.unit_price), ("max_units", cost_of(it.most, it.unit_price))]
+            [
+                ("unit_price", it.unit_price),
+                ("max_units", cost_of(it.most, it.unit_price)),
+                ("unreported_stream", cost_of(it.if_unreported, it.unit_price)),
+            ]
         });
         let for_tokens = tokens.into_iter().flat_map(|rates| NAMES.into_iter().zip(rates.0));
         let for_the_call = [("base_fee", base_fee), ("price", fixed.saturating_sub(base_fee))];

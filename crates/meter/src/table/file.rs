@@ -43,6 +43,28 @@ impl PriceTable {
         Ok(table)
     }
 
+    /// Names the first thing that no meter can find out, and that the file does not say. Such a table
+    /// still works, and takes the cheaper reading.
+    pub fn check_declarations(&self) -> Result<(), TableError> {
+        let mut routes = self.table.routes.iter();
+        if let Some(route) =
+            routes.find(|it| it.sells_open_streams() && it.unreported_stream.is_none())
+        {
+            let problem = "say what a stream costs that ends with no report of its units, with \
+                           `unreported_stream = \"base-fee\"` or `\"reserve\"` (docs/other-apis.md)";
+            return Err(TableError::Route { path: route.path.clone(), problem });
+        }
+        let mut models = self.table.models.iter();
+        if let Some((name, _)) =
+            models.find(|(_, it)| it.max_choices > 1 && it.choice_counts.is_none())
+        {
+            let problem = "`max_choices` is above 1, so say whose tokens the backend counts beside \
+                           a choice, with `choice_counts = \"each\"` or `\"total\"` (docs/pricing.md)";
+            return Err(TableError::Model { name: name.clone(), problem });
+        }
+        Ok(())
+    }
+
     /// What would be a sound table, but is not what its author meant.
     fn check_slips(&self) -> Result<(), TableError> {
         let routes = self.table.routes.iter().flat_map(Route::names);

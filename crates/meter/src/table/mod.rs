@@ -12,8 +12,8 @@ use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 
 pub use self::charged::Line;
-pub(crate) use self::model::{Model, OnHangUp, StreamUsage, Unreported};
-pub(crate) use self::route::Route;
+pub(crate) use self::model::{ChoiceCounts, Model, OnHangUp, StreamUsage, Unreported};
+pub(crate) use self::route::{Route, UnreportedStream};
 use crate::request::Rule;
 use crate::{Api, QuoteError};
 
@@ -124,6 +124,13 @@ impl PriceTable {
         let takes =
             |route: &Route| route.method == method || (method, route.api) == ("HEAD", Api::Free);
         self.table.routes.iter().find(|route| takes(route) && route.matches(path))
+    }
+
+    /// Why no route takes this request.
+    pub(crate) fn no_route(&self, method: &str, path: &str) -> QuoteError {
+        let mut routes = self.table.routes.iter().filter(|route| route.method == method);
+        let way_out = routes.find_map(|it| route::way_out(it.below(path)?));
+        way_out.map_or(QuoteError::UnknownRoute, QuoteError::Path)
     }
 
     pub(crate) fn model(&self, name: &str) -> Result<&Model, QuoteError> {

@@ -38,6 +38,8 @@ pub(crate) struct Model<A = Money> {
     /// One by default, because some servers report the usage of only one choice.
     #[serde(default = "number::<1>")]
     pub max_choices: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub choice_counts: Option<ChoiceCounts>,
     #[serde(default)]
     pub stream_usage: StreamUsage,
     #[serde(default)]
@@ -62,6 +64,18 @@ pub(crate) struct Tier<A> {
     audio_input: Option<A>,
     #[serde(skip_serializing_if = "Option::is_none")]
     audio_output: Option<A>,
+}
+
+/// Whose output a stream counts beside one of several choices. Both kinds of backend can send the
+/// same bytes, so only the operator can say. The default is the cheaper reading.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum ChoiceCounts {
+    /// That choice's own.
+    Each,
+    /// The whole call's.
+    #[default]
+    Total,
 }
 
 /// How the gateway asks for the counts of a chat or completions stream.

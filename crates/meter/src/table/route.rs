@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use percent_encoding::percent_decode;
 use quietmeter_protocol::api::{OWN_PATHS, RETURNED_HEADERS};
 use quietmeter_protocol::{FORWARDED_HEADERS, Money};
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,8 @@ pub(crate) struct Route<A = Money> {
     /// The JSON pointer to a text whose characters are a request's units.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request_text: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreported_stream: Option<UnreportedStream>,
     /// Headers to let through beyond those of every route: in lower case and sorted, once checked.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub request_headers: Vec<String>,
@@ -68,6 +71,16 @@ pub(crate) struct Route<A = Money> {
 pub(crate) struct Variant<A> {
     pub when: BTreeMap<String, String>,
     pub unit_price: A,
+}
+
+/// What a stream costs that ends in good order with no report, if its request fixes no units. Behind
+/// a proxy, one whose backend died ends in the same way. The default is the cheaper reading.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum UnreportedStream {
+    #[default]
+    BaseFee,
+    Reserve,
 }
 
 fn post() -> String {
@@ -130,13 +143,23 @@ impl Route {
         listed.chain(self.methods.keys()).chain(settings).map(String::as_str).chain(steps)
     }
 
+    /// Whether it can be asked for a stream whose units the request does not fix.
+    pub(super) fn sells_open_streams(&self) -> bool {
+        self.api == Api::PerUnit || (self.api == Api::OpenaiTranscription && self.allows("stream"))
+    }
+
     fn prefix(&self) -> Option<&str> {
         self.path.strip_suffix('*').filter(|prefix| prefix.ends_with('/'))
     }
 
+    /// The part of `path` that lies below its prefix, from the slash on.
+    pub(super) fn below<'a>(&self, path: &'a str) -> Option<&'a str> {
+        self.prefix().filter(|it| path.starts_with(it)).map(|prefix| &path[prefix.len() - 1..])
+    }
+
     pub(super) fn matches(&self, path: &str) -> bool {
         match self.prefix() {
-            Some(prefix) => path.starts_with(prefix) && stays_in_place(path),
+            Some(_) => self.below(path).is_some_and(|rest| way_out(rest).is_none()),
             None => path == self.path,
         }
     }
@@ -155,8 +178,9 @@ impl Route {
             ),
             (
                 !fixed.starts_with('/')
-                    || fixed.contains(['*', '?', ' '])
-                    || !stays_in_place(fixed),
+                    || fixed.contains(['*', '?', ' ', ';', '\\'])
+                    || RESPELLINGS.iter().any(|it| fixed.to_ascii_lowercase().contains(it))
+                    || way_out(fixed).is_some(),
                 "`path` starts with / and is exact, or ends in /* to cover what lies below it",
             ),
             (fixed.starts_with(OWN_PATHS), "paths under /quietmeter/ are the gateway's own"),
@@ -203,7 +227,7 @@ impl Route {
         problems.find(|(found, _)| *found).map_or(Ok(()), |(_, problem)| Err(problem))
     }
 
-    fn unit_problems(&self) -> [(bool, &'static str); 7] {
+    fn unit_problems(&self) -> [(bool, &'static str); 8] {
         let is_by_unit = self.api.media().is_some();
         let is_priced = self.unit_price.is_some() || !self.variants.is_empty();
         let in_request = self.request_units.iter().chain(&self.request_text);
@@ -216,6 +240,10 @@ impl Route {
                 !is_by_unit && (is_priced || self.max_units.is_some() || self.units.is_some()),
                 "`unit_price`, `variants`, `max_units` and `units` are only for routes that sell \
                  by the unit, such as `per-unit`",
+            ),
+            (
+                !is_by_unit && self.unreported_stream.is_some(),
+                "`unreported_stream` is only for routes that sell by the unit",
             ),
             (is_by_unit && !is_priced, "it sells by the unit, and so needs a `unit_price`"),
             (
@@ -265,12 +293,30 @@ impl Route {
     }
 }
 
-/// Whether no server's decoding or normalizing could move `path` out from under its prefix.
-fn stays_in_place(path: &str) -> bool {
-    // SDKs encode the slash of a name such as `org/model`, which is harmless wherever a bare one is.
-    let lower = path.to_ascii_lowercase().replace("%2f", "/");
-    let hides_a_step = ["%2e", "%5c", "%25", "%00", "\\", ";", "//", "#"];
-    path.is_ascii()
-        && !hides_a_step.iter().any(|spelling| lower.contains(spelling))
-        && !lower.split('/').any(|segment| segment == "." || segment.starts_with(".."))
+/// A route's own path has none of these, since a server may take it for another route's.
+const RESPELLINGS: [&str; 4] = ["//", "%2e", "%5c", "%25"];
+/// How many proxies and servers in a row may each decode a path.
+const DECODINGS: usize = 4;
+
+/// How a server's decoding or normalizing could move `path` out from under its prefix, if it could.
+pub(super) fn way_out(path: &str) -> Option<&'static str> {
+    if !path.bytes().all(|byte| byte.is_ascii() && byte != b'#') {
+        return Some("a `#` or a character outside ASCII, which must be percent-encoded");
+    }
+    let decode = |path: &[u8]| Vec::from_iter(percent_decode(path));
+    let path = (0..DECODINGS).fold(path.as_bytes().to_vec(), |path, _| decode(&path));
+    // Servers drop a segment's parameters and blanks, and Windows its further dots.
+    let is_a_step = |segment: &[u8]| {
+        let name = segment.split(|byte| b";?#".contains(byte)).next().unwrap_or_default();
+        name.contains(&b'.') && name.iter().all(|byte| *byte == b'.' || *byte <= b' ')
+    };
+    if path.split(|byte| b"/\\".contains(byte)).any(is_a_step) {
+        Some("a segment of only dots")
+    } else if matches!(path[..], [_, b'/' | b'\\', ..]) {
+        Some("a second slash right after its route's prefix")
+    } else if path.contains(&0) {
+        Some("an encoded zero byte")
+    } else {
+        (decode(&path) != path).then_some("a character that is encoded more than four times over")
+    }
 }

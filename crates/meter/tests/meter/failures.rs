@@ -13,7 +13,11 @@ const WORK: &str = "[[routes]]\npath = '/work'\napi = 'per-unit'\nunit_price = '
 
 /// The units that a reply costs if it is passed on byte by byte, and ends in good order.
 fn units(request: &str, label: &str, reply: &str) -> u64 {
-    let tariff = quote_under(WORK, "/work", request).unwrap().tariff;
+    units_under("unreported_stream = 'reserve'", request, label, reply)
+}
+
+fn units_under(setting: &str, request: &str, label: &str, reply: &str) -> u64 {
+    let tariff = quote_under(&format!("{WORK}{setting}"), "/work", request).unwrap().tariff;
     let head = Head { label: Label::of(label.as_bytes()), is_open_ended: true, units: None };
     let mut meter = ReplyMeter::new(tariff, None, Some("/used"), head);
     reply.as_bytes().chunks(1).for_each(|byte| meter.feed(byte));
@@ -132,11 +136,10 @@ fn only_a_reply_with_no_sign_of_failure_costs_its_reserve() {
     ] {
         assert_eq!(units("{}", EVENTS, &format!("{STEP}{failure}{DONE}")), 0, "{failure}");
     }
-    let (uploaded, long) = (data(json!({"type": "upload.completed"})), "words\n".repeat(900));
+    let long = "words\n".repeat(900);
     for (label, reply, due) in [
-        (EVENTS, uploaded.clone() + STEP, 0),
-        (EVENTS, uploaded, 0),
-        ("text/plain", STEP.repeat(900), 0),
+        (EVENTS, String::new(), 0),
+        (EVENTS, ": ping\n\n".into(), 0),
         ("text/html", format!("<html>{long}</html>"), 0),
         ("text/plain", "busy".into(), 0),
         ("video/mp4", String::new(), 0),
@@ -149,31 +152,27 @@ fn only_a_reply_with_no_sign_of_failure_costs_its_reserve() {
 }
 
 #[test]
-fn a_stream_that_closes_with_unknown_words_costs_no_units() {
-    let (running, word) = (data(json!({"phase": "running"})), |it| data(json!({"word": it})));
-    for (events, due) in [
-        (data(json!({"outcome": "gave up"})), 0),
-        (running.clone() + &data(json!({"phase": "dead", "job_id": "7a", "progress": 2})), 0),
-        (data(json!({"problem": {"why": "The GPU fell off the bus."}})), 0),
-        (data(json!({"status": "could not complete"})), 0),
-        (data(json!({"finished": false})), 0),
-        (data("gave up"), 0),
-        (data(json!({"status": "Completed"})), 100),
-        (data(json!({"done": true})), 100),
-        (data(json!({"result": "gave up"})), 0),
-        (data(json!({"result": "It was about money. ".repeat(99)})), 100),
-        (data(json!({"answer": "It was about money."})), 100),
-        (data(json!({"finish_reason": "stop"})), 100),
-        (data(json!({"note": "here it is", "film": "https://a.example/1.mp4"})), 100),
-        (data(json!({"text": "I gave up"})), 100),
-        (data(json!({"used": "60.0s"})), 100),
-        (word("gave") + &word("up"), 100),
-        (running.repeat(2), 100),
-    ] {
-        assert_eq!(units("{}", EVENTS, &format!("{STEP}{events}{DONE}")), due, "{events}");
+fn a_stream_with_no_report_costs_what_its_route_declares() {
+    let remark = data(json!({"outcome": "gave up"}));
+    for (setting, due) in
+        [("unreported_stream = 'reserve'", 100), ("unreported_stream = 'base-fee'", 0), ("", 0)]
+    {
+        for label in [EVENTS, "text/plain"] {
+            for reply in
+                [STEP.repeat(900), format!("{STEP}{DONE}"), format!("{STEP}{remark}{DONE}")]
+            {
+                assert_eq!(units_under(setting, "{}", label, &reply), due, "{setting} {reply}");
+                assert_eq!(units_under(setting, r#"{"n":5}"#, label, &reply), 5);
+            }
+        }
+        let table = sample_with(&format!("{WORK}{setting}"));
+        assert_eq!(table.check_declarations().is_err(), setting.is_empty());
+        // A wallet's guard reads the first, and a gateway holds the second against what it names.
+        let quote = table.quote("POST", "/work", b"{}").unwrap();
+        let (name, line) = table.rates_for(&quote, "POST", "/work", b"{}").pop().unwrap();
+        assert_eq!((&*name, line.unwrap().amount.nanos()), ("unreported_stream", due * UNIT));
+        assert_eq!(quote.rates().pop().unwrap(), (&*name, (due * UNIT).try_into().unwrap()));
     }
-    let closing = format!("{STEP}{}{DONE}", data(json!({"outcome": "fine"})));
-    assert_eq!(units(r#"{"n":5}"#, EVENTS, &closing), 5);
 }
 
 #[test]

@@ -68,6 +68,50 @@ fn a_wrong_setting_is_named() {
 }
 
 #[test]
+fn a_path_is_refused_only_if_it_could_leave_its_route_and_then_says_why() {
+    let get = |rest| table().quote("GET", &format!("/v1/models/{rest}"), b"");
+    for rest in [
+        "100%25%20wool",
+        "a%2Eb",
+        "13.3,52.5;13.4,52.6",
+        "https://a.example//b",
+        "..a",
+        "a%5Cb",
+        "%23",
+    ] {
+        assert!(get(rest).is_ok(), "{rest}");
+    }
+    for rest in
+        ["..", "a/%2e%2E/b", ".%09./b", "..%20/b", "..;a/b", "..%3fa", "%25252e.%5cb", "%%32%65./b"]
+    {
+        assert!(get(rest).unwrap_err().to_string().contains("a segment of only dots"), "{rest}");
+    }
+    for rest in ["a%00", "a#b", "%252525252e"] {
+        assert!(matches!(get(rest), Err(QuoteError::Path(_))), "{rest}");
+    }
+}
+
+#[test]
+fn json_that_a_backend_would_serve_is_priced_and_sent_as_it_was_read() {
+    let chat = |text| with(&format!(r#""max_tokens":5,"messages":[{{"content":"{text}"}}]"#));
+    for (body, text) in [
+        (chat(r"cut \ud83d"), "cut \u{fffd}"),
+        (chat(r"\ude00\ud83d\ud83d\ude00 \\ud83d"), "\u{fffd}\u{fffd}😀 \\ud83d"),
+        (format!("\u{feff}{}", chat("saved")), "saved"),
+    ] {
+        assert_eq!(forwarded(CHAT, &body)["messages"][0]["content"], text);
+    }
+    assert_eq!(forwarded("/v1/audio/speech", r#"{"input":"\ud83d"}"#)["input"], "\u{fffd}");
+    assert!(quote(CHAT, &with(r#""first name":1,"año":2,"名前":3"#)).is_ok());
+    let refusal = |body: &[u8]| table().quote("POST", CHAT, body).unwrap_err().to_string();
+    assert!(refusal(b"{\"model\":\"sim\",\"input\":\"caf\xe9\"}").contains("not UTF-8"));
+    assert!(refusal(with(r#""a_b":1,"aB":1"#).as_bytes()).contains(r#""a_b" and "aB""#));
+    for key in ["max tokens", " n", "n\u{a0}", "ｎ", "max_token\u{17f}"] {
+        assert!(quote(CHAT, &with(&format!(r#""{key}":9"#))).is_err(), "{key}");
+    }
+}
+
+#[test]
 fn only_listed_routes_have_a_price() {
     let get = |target| table().quote("GET", target, b"").map(|quote| quote.kind).ok();
     assert_eq!([get("/v1/models"), get("/v1/models/sim?x=1")], [Some(Kind::Free); 2]);
@@ -167,7 +211,7 @@ fn a_request_that_a_backend_could_read_otherwise_is_refused() {
     }
     assert!(matches!(
         quote(&format!("{CHAT}?model=dear"), &with(r#""a":1"#)),
-        Err(QuoteError::Query)
+        Err(QuoteError::Query(name)) if name == "model"
     ));
     assert!(matches!(quote(CHAT, r#"{"model":"dear"}"#), Err(QuoteError::UnknownModel)));
 }

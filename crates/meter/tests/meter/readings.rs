@@ -97,5 +97,5 @@ fn a_stray_space_in_the_price_file_is_refused() {
 fn an_encoded_slash_may_stand_in_a_name_but_hides_no_step() {
     let is_routed = |rest| sample_with("").quote("GET", &format!("/v1/models/{rest}"), b"").is_ok();
     assert!(is_routed("org%2Fname"));
-    assert!(!["a%2F..%2F..%2Ffiles", "%2Fa", "a%2f.", "a%252Fb"].into_iter().any(is_routed));
+    assert!(!["a%2F..%2F..%2Ffiles", "%2Fa", "a%2f.", "%252Fb"].into_iter().any(is_routed));
 }

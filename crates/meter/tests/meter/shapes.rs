@@ -117,82 +117,69 @@ fn cache_reads_inside_the_prompt_are_not_billed_again_beside_writes_outside_it()
     }
 }
 
+/// The charge for a stream of four choices, from a model with this `choice_counts`.
+fn declared(setting: &str, stream: &str) -> Charge {
+    let table = PriceTable::from_toml(&SAMPLE_PRICES.replace(EACH, setting)).unwrap();
+    let quote = table.quote("POST", CHAT, asking("", json!({"n": 4})).as_bytes()).unwrap();
+    played(quote.tariff, &format!("{stream}{DONE}")).1
+}
+
+const EACH: &str = "choice_counts = \"each\"";
+const TOTAL: &str = "choice_counts = \"total\"";
+
+fn beside(index: u64, text: &str, output: Option<u64>) -> String {
+    let usage = output.map(|it| json!({"prompt_tokens": 9, "completion_tokens": it}));
+    let reason = text.is_empty().then_some("stop");
+    let choice = json!({"index": index, "delta": {"content": text}, "finish_reason": reason});
+    data(json!({"choices": [choice], "usage": usage}))
+}
+
+/// Forty events of output, each with this count.
+fn forty(count: fn(u64) -> Option<u64>) -> String {
+    (0..40).map(|token| beside(token % 4, "a", count(token))).collect()
+}
+
+fn finishes(counts: [u64; 4]) -> String {
+    let finishes = (0..).zip(counts).map(|(index, count)| beside(index, "", Some(count)));
+    forty(|_| None) + &String::from_iter(finishes)
+}
+
+fn closing(output: u64) -> String {
+    data(json!({"choices": [], "usage": {"prompt_tokens": 9, "completion_tokens": output}}))
+}
+
 #[test]
-fn counts_of_the_whole_call_are_not_added_up_over_its_choices() {
-    let event = |index: u64, text: &str, output: Option<u64>| {
-        let usage = output.map(|it| json!({"prompt_tokens": 9, "completion_tokens": it}));
-        data(json!({"choices": [{"index": index, "delta": {"content": text}}], "usage": usage}))
-    };
-    let text = |count: fn(u64) -> Option<u64>| -> String {
-        (0..40).map(|token| event(token % 4, "a", count(token))).collect()
-    };
-    let finishes = |count| (0..4).map(|index| event(index, "", Some(count))).collect::<String>();
-    for (index, stream) in [
-        text(|token| Some(token + 1)),
-        text(|token| Some(token / 4 + 1)),
-        text(|_| None) + &finishes(40),
-        text(|_| None) + &finishes(10),
-        text(|token| Some(token / 4 + 1)) + &event(0, "", Some(40)),
+fn counts_beside_choices_are_billed_as_the_model_declares() {
+    for (index, (setting, stream, output)) in [
+        (TOTAL, forty(|token| Some(token + 1)), 40),
+        (EACH, forty(|token| Some(token / 4 + 1)), 40),
+        (TOTAL, finishes([40; 4]), 40),
+        (EACH, finishes([10; 4]), 40),
+        (EACH, finishes([200, 20, 150, 30]), 400),
+        (EACH, finishes([10; 4]) + &closing(55), 55),
+        // Each of these pairs is the same bytes.
+        (TOTAL, finishes([200; 4]), 200),
+        (EACH, finishes([200; 4]), 800),
+        (TOTAL, finishes([200, 240, 241, 400]), 400),
+        (EACH, finishes([200, 240, 241, 400]), 1081),
+        ("", finishes([200, 240, 241, 400]), 400),
     ]
     .into_iter()
     .enumerate()
     {
-        let charge = played(tariff(CHAT, &asking("", json!({"n": 4}))), &(stream + DONE)).1;
-        assert_eq!(charge, cost(Basis::Reported, 9, 0, 0, 40), "{index}");
+        assert_eq!(declared(setting, &stream), cost(Basis::Reported, 9, 0, 0, output), "{index}");
     }
 }
 
-fn text(index: u64) -> String {
-    data(json!({"choices": [{"index": index, "delta": {"content": "a"}}]}))
-}
-
-fn both(events: usize) -> String {
-    (text(0) + &text(1)).repeat(events)
-}
-
-fn finish(index: u64, output: u64) -> String {
-    let usage = json!({"prompt_tokens": 9, "completion_tokens": output});
-    data(json!({"choices": [{"index": index, "finish_reason": "stop"}], "usage": usage}))
-}
-
-/// The output that is billed for two choices of 100 events, which finish with these counts.
-fn billed_for(first: u64, second: u64) -> u64 {
-    let stream = both(100) + &finish(0, first) + &finish(1, second) + DONE;
-    played(tariff(CHAT, &asking("", json!({"n": 2}))), &stream).1.tokens.output
-}
-
 #[test]
-#[should_panic(expected = "billed twice")]
-fn a_whole_calls_count_that_leaps_by_hidden_tokens_is_billed_once() {
-    assert_eq!(billed_for(200, 240), 240, "billed twice");
-}
-
-#[test]
-#[should_panic(expected = "a choice is free")]
-fn own_counts_that_rise_by_a_few_tokens_are_added_up() {
-    assert_eq!(billed_for(400, 410), 810, "a choice is free");
-}
-
-#[test]
-fn counts_at_each_finish_are_added_up_where_they_cannot_be_the_whole_calls() {
-    for (start, last, basis, output) in [
-        (both(20) + &finish(0, 20) + &text(1).repeat(180), 200, Basis::Reported, 220),
-        (both(20) + &finish(0, 20) + &text(1).repeat(100), 200, Basis::Reported, 220),
-        (text(0).repeat(20) + &finish(0, 20) + &text(1).repeat(200), 200, Basis::Reported, 220),
-        (text(0).repeat(20) + &finish(0, 20) + &text(1).repeat(200), 218, Basis::Reported, 218),
-        (both(50) + &finish(0, 150), 200, Basis::Reported, 350),
-        (both(50) + &finish(0, 200), 150, Basis::Reported, 350),
-        (both(50) + &finish(0, 101), 102, Basis::Reported, 102),
-        (both(20) + &finish(0, 40) + &text(1).repeat(180), 220, Basis::Reported, 220),
-        // Two tokens to an event or four: nothing tells.
-        (both(50) + &finish(0, 200), 200, Basis::Estimated, 200),
-        // The first choice's own count happens to be near the number of all events.
-        (both(38) + &text(1).repeat(19) + &finish(0, 100), 150, Basis::Reported, 250),
-        (both(40) + &text(1).repeat(20) + &finish(0, 100), 150, Basis::Reported, 250),
+fn counts_that_contradict_the_declaration_are_marked() {
+    for (setting, stream, output) in [
+        (TOTAL, finishes([200, 20, 150, 30]), 200),
+        (EACH, finishes([200; 4]) + &closing(200), 200),
+        (EACH, finishes([1, 1, 1, 900]), 903),
     ] {
-        let stream = start + &finish(1, last) + DONE;
-        let charge = played(tariff(CHAT, &asking("", json!({"n": 2}))), &stream).1;
-        assert_eq!(charge, cost(basis, 9, 0, 0, output));
+        let Charge { basis, tokens, .. } = declared(setting, &stream);
+        assert_eq!((basis, tokens.output), (Basis::Miscounted, output));
     }
 }
 

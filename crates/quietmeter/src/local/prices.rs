@@ -91,6 +91,10 @@ impl Server {
             true if stream_usage == "timings" => {
                 SAMPLE_PRICES.replace("max_choices = 128\n", "") + &counts + &others
             }
+            // vLLM and SGLang count each choice apart. Of any other, the cheaper reading is taken.
+            true if stream_usage == "at-end" => {
+                SAMPLE_PRICES.replace("counts = \"each\"", "counts = \"total\"") + &counts + &others
+            }
             true => [SAMPLE_PRICES, &counts, &others].concat(),
             // The simulated backend reports the seconds of every transcription.
             false => SAMPLE_PRICES.replace("# allow = ", "allow = ") + &counts,

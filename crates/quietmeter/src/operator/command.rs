@@ -172,6 +172,7 @@ impl Command {
                 audit.check()
             }
             Self::Provision { at, renew } => {
+                Cluster::check_declarations(&at.cluster)?;
                 let cluster = if renew {
                     Cluster::renew(&at.cluster)?
                 } else if let Some(repriced) = Cluster::reprice_without_secrets(&at.cluster)? {
