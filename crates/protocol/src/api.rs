@@ -29,6 +29,9 @@ pub const BRIDGE_PATH: &str = "/quietmeter/v1/bridge";
 /// `POST`, paid: turns the whole reserve into a voucher, for a [`PayoutRequest`](crate::PayoutRequest).
 /// `GET`: a [`PayoutOffer`](crate::PayoutOffer), or [`Code::PayoutsClosed`].
 pub const PAYOUT_PATH: &str = "/quietmeter/v1/payout";
+/// `POST`, paid: files the page of a [`Filing`](crate::Filing), and is otherwise as [`BUILT_IN_PATH`].
+/// `GET` of a [name's path](crate::PageName::path): a [`FiledPage`](crate::FiledPage), or [`Code::NoPage`].
+pub const PAGES_PATH: &str = "/quietmeter/v1/pages";
 /// `POST`: a sealed request, which stands for any of the others. At a relay, `/` and the spend's
 /// sector may follow.
 pub const SEALED_PATH: &str = "/quietmeter/v1/sealed";
@@ -151,13 +154,14 @@ pub enum Code {
     GenerationEnded,
     PayoutsClosed,
     PaidOut,
+    NoPage,
     AnswerGone,
     AnswerUnreachable,
 }
 
 impl Code {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::PaymentRequired,
         Self::InvalidSpend,
         Self::InvalidRequest,
@@ -176,6 +180,7 @@ impl Code {
         Self::GenerationEnded,
         Self::PayoutsClosed,
         Self::PaidOut,
+        Self::NoPage,
         Self::AnswerGone,
         Self::AnswerUnreachable,
     ];
@@ -185,7 +190,7 @@ impl Code {
             Self::InvalidSpend | Self::InvalidRequest | Self::StaleRoot => 400,
             Self::PaymentRequired => 402,
             Self::PayoutsClosed => 403,
-            Self::UnknownRoute | Self::NotSpent => 404,
+            Self::UnknownRoute | Self::NotSpent | Self::NoPage => 404,
             Self::InProgress | Self::AlreadySpent | Self::PaidOut => 409,
             Self::GenerationEnded | Self::AnswerGone => 410,
             Self::TooLarge => 413,
