@@ -19,7 +19,7 @@ use crate::memory::{Image, Memory};
 #[path = "../../crates/disk/tests/disk/memory.rs"]
 mod memory;
 
-const PAGE_BYTES: usize = 4096;
+const BLOCK_BYTES: usize = 4096;
 const LOG_HEADER_BYTES: usize = 20;
 
 static FIXTURE: LazyLock<Image> = LazyLock::new(|| {
@@ -34,8 +34,8 @@ static RECORDS: LazyLock<BTreeMap<Key, Settlement>> = LazyLock::new(|| records(F
 /// Each checksum of a file: the bytes that it covers and where it lies, inner ones first.
 fn checksums(kind: FileKind, file: &[u8]) -> Vec<(Range<usize>, usize)> {
     if kind != FileKind::Log {
-        let page = |start| (start..start + PAGE_BYTES - 4, start + PAGE_BYTES - 4);
-        return (0..file.len()).step_by(PAGE_BYTES).map(page).collect();
+        let block = |start| (start..start + BLOCK_BYTES - 4, start + BLOCK_BYTES - 4);
+        return (0..file.len()).step_by(BLOCK_BYTES).map(block).collect();
     }
     let (mut sums, mut at) = (Vec::new(), LOG_HEADER_BYTES);
     while file[at..at + LOG_HEADER_BYTES] != [0; LOG_HEADER_BYTES] {
@@ -56,12 +56,12 @@ fn records(image: Image) -> BTreeMap<Key, Settlement> {
     for shard in disk.load().into_keys() {
         for (epoch, _) in disk.filed(shard) {
             let mut after = None;
-            while let Ok(page) = disk.read(shard, epoch, 0..u64::MAX, after, 50) {
-                for (key, listed) in page.settlements {
+            while let Ok(portion) = disk.read(shard, epoch, 0..u64::MAX, after, 50) {
+                for (key, listed) in portion.settlements {
                     let found = disk.find(Slot { shard, key }, epoch..=epoch);
                     all.insert(key, found.ok().flatten().unwrap_or(listed));
                 }
-                after = page.next;
+                after = portion.next;
                 if after.is_none() {
                     break;
                 }

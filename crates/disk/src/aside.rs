@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::ShardId;
 
+use crate::blocks;
 use crate::epoch_records::EpochRecords;
 use crate::files::{Directory, FileKind, FileName};
 use crate::jobs::{Site, remove_if_there};
-use crate::limits::{MAX_LOGS_ASIDE, PAGE_BYTES, PAGES_PER_CHUNK};
-use crate::pages;
+use crate::limits::{BLOCK_BYTES, BLOCKS_PER_CHUNK, MAX_LOGS_ASIDE};
 use crate::throttle::Throttle;
 use crate::upkeep::Upkeep;
 use crate::worker::Worker;
@@ -197,14 +197,14 @@ fn is_twin(
     if size != files[1].size()? {
         return Ok(false);
     }
-    let count = size / PAGE_BYTES as u64;
-    // The first page alone rules out every other epoch's file.
-    for chunk in std::iter::once(0..1).chain(pages::chunks(1..count, PAGES_PER_CHUNK)) {
-        let bytes = (chunk.end - chunk.start) * PAGE_BYTES as u64;
+    let count = size / BLOCK_BYTES as u64;
+    // The first block alone rules out every other epoch's file.
+    for chunk in std::iter::once(0..1).chain(blocks::chunks(1..count, BLOCKS_PER_CHUNK)) {
+        let bytes = (chunk.end - chunk.start) * BLOCK_BYTES as u64;
         throttle.spend(bytes)?;
         let mut read = [vec![0; bytes as usize], vec![0; bytes as usize]];
         for (file, into) in files.iter().zip(&mut read) {
-            file.read(chunk.start * PAGE_BYTES as u64, into)?;
+            file.read(chunk.start * BLOCK_BYTES as u64, into)?;
         }
         if read[0] != read[1] {
             return Ok(false);

@@ -1,7 +1,7 @@
 //! Stands between the engine and its directory, so that no error is believed too soon or forgotten.
 //!
 //! Linux reports a failed write-back once, to whichever sync of a descriptor comes first, and drops
-//! the pages. Any later sync succeeds and proves nothing.
+//! the blocks. Any later sync succeeds and proves nothing.
 
 use std::io;
 use std::sync::Arc;

@@ -8,19 +8,19 @@ use std::time::Instant;
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::{
-    Batches, Damaged, Filed, Key, Notes, Page, Progress, Pruned, Record, Saved, Settlement, Slot,
-    Storage, Topic, Totals,
+    Batches, Damaged, Filed, Key, Notes, Portion, Progress, Pruned, Record, Saved, Settlement,
+    Slot, Storage, Topic, Totals,
 };
 
 use crate::aside::Aside;
+use crate::blocks::Label;
 use crate::careful::Careful;
 use crate::epoch_records::EpochRecords;
 use crate::error::Damage;
 use crate::files::{Directory, FileKind, LockedDirectory, Space};
 use crate::import::Import;
 use crate::journal::Journal;
-use crate::limits::{MAX_UNSYNCED_BYTES, PAGE_BYTES};
-use crate::pages::Label;
+use crate::limits::{BLOCK_BYTES, MAX_UNSYNCED_BYTES};
 use crate::recover::{Recovered, recover, start_afresh};
 use crate::sealed::Sealed;
 use crate::search::{Findings, Hits, SealedReads};
@@ -50,7 +50,7 @@ pub struct Usage {
     pub sealed_records: u64,
     pub table_bytes: u64,
     pub sealed_bytes: u64,
-    /// The memory that filters and page indexes take.
+    /// The memory that filters and block indexes take.
     pub index_bytes: u64,
     /// The most filters that a look-up in one shard's live records can meet.
     pub most_tables: u64,
@@ -192,7 +192,7 @@ impl Disk {
             room: self.room(),
             ..Usage::default()
         };
-        let bytes = |pages: Range<u64>| (pages.end - pages.start) * PAGE_BYTES as u64;
+        let bytes = |blocks: Range<u64>| (blocks.end - blocks.start) * BLOCK_BYTES as u64;
         for shard in self.journal.state().shards.values() {
             usage.open_records += shard.open.len() as u64;
             let mut tables = 0;
@@ -200,9 +200,9 @@ impl Disk {
                 let Filed { all, sealed } = records.filed();
                 usage.live_records += all.count - sealed.count;
                 usage.sealed_records += sealed.count;
-                usage.sealed_bytes += records.sealed.map_or(0, |sealed| bytes(0..sealed.pages));
+                usage.sealed_bytes += records.sealed.map_or(0, |sealed| bytes(0..sealed.blocks));
                 for section in &records.sections {
-                    usage.table_bytes += bytes(section.pages());
+                    usage.table_bytes += bytes(section.blocks());
                     usage.index_bytes += section.index_bytes() as u64;
                     tables += 1;
                 }
@@ -422,11 +422,11 @@ impl Storage for Disk {
         arrivals: Range<u64>,
         after: Option<Key>,
         limit: usize,
-    ) -> Result<Page, Damaged> {
+    ) -> Result<Portion, Damaged> {
         let records = self.records(shard, epoch);
         let scan = records.map(|records| records.scan(self.directory(), arrivals, after, limit));
         let (settlements, next) = self.noting(scan.transpose())?.unwrap_or_default();
-        Ok(Page { settlements, next })
+        Ok(Portion { settlements, next })
     }
 
     fn export(

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use quietmeter_store_core::{Batches, Filed, Key, Settlement, Totals};
 use serde::{Deserialize, Serialize};
 
+use crate::blocks::Label;
 use crate::error::Damage;
 use crate::files::Directory;
-use crate::limits::{MAX_RECORDS_SCANNED, PAGES_PER_CHUNK, PAGES_PER_SCAN};
+use crate::limits::{BLOCKS_PER_CHUNK, BLOCKS_PER_SCAN, MAX_RECORDS_SCANNED};
 use crate::memtable::{Entry, Memtable};
 use crate::merge::Union;
-use crate::pages::Label;
 use crate::sealed::Sealed;
 use crate::table::Section;
 
@@ -73,7 +73,7 @@ impl EpochRecords {
     pub fn load_open(&mut self) -> Result<(), Damage> {
         let numbered = |section: &Section| {
             let mut memtable = Memtable::default();
-            let records = section.stream(None, PAGES_PER_CHUNK)?;
+            let records = section.stream(None, BLOCKS_PER_CHUNK)?;
             for (arrival, record) in (section.arrivals.start..).zip(records) {
                 let (key, entry) = record?;
                 memtable.push(key, Entry { arrival, ..entry });
@@ -107,10 +107,10 @@ impl EpochRecords {
         live.sum::<u64>() + self.filed().sealed.count == self.all.count
     }
 
-    /// Its files, each with the pages that are this epoch's.
+    /// Its files, each with the blocks that are this epoch's.
     pub fn extents(&self) -> impl Iterator<Item = (Label, Range<u64>)> {
-        let sections = self.sections.iter().map(|section| (section.label, section.pages()));
-        sections.chain(self.sealed.map(|sealed| (sealed.label, 0..sealed.pages)))
+        let sections = self.sections.iter().map(|section| (section.label, section.blocks()));
+        sections.chain(self.sealed.map(|sealed| (sealed.label, 0..sealed.blocks)))
     }
 
     pub fn find_in_memory(&self, key: Key) -> Option<Settlement> {
@@ -152,14 +152,14 @@ impl EpochRecords {
         for section in self.closed_sections() {
             let Range { start, end } = section.arrivals;
             if start < arrivals.end.min(ordered_from) && arrivals.start < end {
-                let records = section.stream(after, PAGES_PER_SCAN)?;
+                let records = section.stream(after, BLOCKS_PER_SCAN)?;
                 streams.push(Box::new(records.filter(move |record| {
                     !matches!(record, Ok((_, entry)) if entry.arrival >= ordered_from)
                 })));
             }
         }
         if let Some(sealed) = self.sealed.filter(|_| arrivals.contains(&0)) {
-            let records = sealed.stream(directory, after, PAGES_PER_SCAN)?;
+            let records = sealed.stream(directory, after, BLOCKS_PER_SCAN)?;
             streams.push(Box::new(records.map(|record| {
                 record.map(|(key, settlement)| (key, Entry { settlement, arrival: 0 }))
             })));

@@ -2,9 +2,9 @@ use std::{fmt, io};
 
 use quietmeter_store_core::Damaged;
 
+use crate::blocks::Label;
 use crate::careful::is_unreadable;
 use crate::files::FileName;
-use crate::pages::Label;
 
 /// Why a directory cannot be opened. Damage is not among the causes: see [`Disk::salvaged`](crate::Disk::salvaged).
 #[derive(Debug, thiserror::Error)]

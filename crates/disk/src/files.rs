@@ -8,7 +8,7 @@ use std::{fmt, fs, io};
 use serde::{Deserialize, Serialize};
 
 use crate::OpenError;
-use crate::limits::PAGE_BYTES;
+use crate::limits::BLOCK_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FileKind {
@@ -199,8 +199,8 @@ impl File for fs::File {
     /// for every small append to it.
     fn write_zeros(&self, offset: u64, bytes: u64) -> io::Result<()> {
         let end = offset + bytes;
-        (offset..end).step_by(PAGE_BYTES).try_for_each(|at| {
-            self.write_all_at(&[0; PAGE_BYTES][..PAGE_BYTES.min((end - at) as usize)], at)
+        (offset..end).step_by(BLOCK_BYTES).try_for_each(|at| {
+            self.write_all_at(&[0; BLOCK_BYTES][..BLOCK_BYTES.min((end - at) as usize)], at)
         })
     }
 

@@ -5,17 +5,17 @@ use std::sync::Arc;
 
 use quietmeter_store_core::{Key, Totals};
 
+use crate::blocks::{self, Label};
 use crate::files::{Directory, File};
-use crate::limits::PAGE_BYTES;
-use crate::pages::{self, Label};
+use crate::limits::BLOCK_BYTES;
 use crate::sealed::Sealed;
 
 pub(crate) struct Import {
     pub file: Arc<dyn File>,
-    /// The whole pages so far.
+    /// The whole blocks so far.
     pub sealed: Sealed,
     last: Option<Key>,
-    part_page: Vec<u8>,
+    part_block: Vec<u8>,
     intact: bool,
 }
 
@@ -26,24 +26,26 @@ impl Import {
             file,
             sealed: Sealed::empty(label),
             last: None,
-            part_page: Vec::new(),
+            part_block: Vec::new(),
             intact: true,
         })
     }
 
     pub fn push(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let written = self.sealed.pages * PAGE_BYTES as u64;
-        self.intact &= offset == written + self.part_page.len() as u64;
+        let written = self.sealed.blocks * BLOCK_BYTES as u64;
+        self.intact &= offset == written + self.part_block.len() as u64;
         if !self.intact {
             return Ok(());
         }
-        let mut whole = [&self.part_page, bytes].concat();
-        self.part_page = whole.split_off(whole.len() / PAGE_BYTES * PAGE_BYTES);
-        match pages::check(whole, self.sealed.label, self.sealed.pages) {
-            Ok(pages)
-                if pages.bodies().all(|body| self.sealed.admit(body, &mut self.last).is_some()) =>
+        let mut whole = [&self.part_block, bytes].concat();
+        self.part_block = whole.split_off(whole.len() / BLOCK_BYTES * BLOCK_BYTES);
+        match blocks::check(whole, self.sealed.label, self.sealed.blocks) {
+            Ok(blocks)
+                if blocks
+                    .bodies()
+                    .all(|body| self.sealed.admit(body, &mut self.last).is_some()) =>
             {
-                self.file.write(written, &pages.into_bytes())
+                self.file.write(written, &blocks.into_bytes())
             }
             _ => {
                 self.intact = false;
@@ -53,6 +55,9 @@ impl Import {
     }
 
     pub fn has(&self, totals: Totals) -> bool {
-        self.intact && self.part_page.is_empty() && totals.count > 0 && self.sealed.totals == totals
+        self.intact
+            && self.part_block.is_empty()
+            && totals.count > 0
+            && self.sealed.totals == totals
     }
 }

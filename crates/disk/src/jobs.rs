@@ -11,12 +11,12 @@ use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::Settlement;
 
 use crate::batch::{Batch, Fate};
+use crate::blocks::{self, BlockWriter, Label};
 use crate::error::{Damage, Halt};
 use crate::files::{Directory, FileKind, FileName};
-use crate::limits::{OPEN_LEVEL, PAGE_BYTES, PAGES_PER_CHUNK};
+use crate::limits::{BLOCK_BYTES, BLOCKS_PER_CHUNK, OPEN_LEVEL};
 use crate::memtable::Entry;
 use crate::merge::{Stream, Union};
-use crate::pages::{self, Label, PageWriter};
 use crate::sealed::Sealed;
 use crate::state::Garbage;
 use crate::table::Section;
@@ -43,7 +43,7 @@ pub(crate) fn flush(
     let mut sections = Vec::new();
     for &Batch { epoch, fate, ref shards } in batches {
         let mut writer =
-            PageWriter::create(&*site.directory, site.new_name(FileKind::Table), throttle)?;
+            BlockWriter::create(&*site.directory, site.new_name(FileKind::Table), throttle)?;
         let level = if fate == Fate::StaysOpen { OPEN_LEVEL } else { 0 };
         for &(shard, ref memtables) in shards {
             let entries = memtables.iter().flat_map(|memtable| memtable.entries());
@@ -74,12 +74,12 @@ pub(crate) fn merge(
     for section in inputs {
         by_shard.entry(section.label.shard).or_default().push(section);
     }
-    let mut writer = PageWriter::create(&*site.directory, file, throttle)?.leaving_free(kept_free);
+    let mut writer = BlockWriter::create(&*site.directory, file, throttle)?.leaving_free(kept_free);
     let mut outputs = Vec::new();
     for sections in by_shard.into_values() {
         let (label, level) = (Label { file, ..sections[0].label }, sections[0].level + 1);
         let count = sections.iter().map(|section| section.count).sum();
-        let streams = sections.iter().map(|section| section.stream(None, PAGES_PER_CHUNK));
+        let streams = sections.iter().map(|section| section.stream(None, BLOCKS_PER_CHUNK));
         let entries = Union::of(streams.collect::<Result<Vec<_>, _>>()?)?;
         outputs.push(Section::write(&mut writer, label, level, count, entries)?);
     }
@@ -99,38 +99,38 @@ pub(crate) fn seal(
     let records = || -> Result<Union<Settlement>, Damage> {
         let mut streams: Vec<Stream<Settlement>> = Vec::new();
         for section in sections {
-            let entries = section.stream(None, PAGES_PER_CHUNK)?;
+            let entries = section.stream(None, BLOCKS_PER_CHUNK)?;
             streams.push(Box::new(
                 entries.map(|entry| entry.map(|(key, entry)| (key, entry.settlement))),
             ));
         }
         streams.extend(
             earlier
-                .map(|sealed| sealed.stream(&*site.directory, None, PAGES_PER_CHUNK))
+                .map(|sealed| sealed.stream(&*site.directory, None, BLOCKS_PER_CHUNK))
                 .transpose()?,
         );
         Union::of(streams)
     };
     let homes = Sealed::count_homes(records()?, throttle)?;
     let writer =
-        PageWriter::create(&*site.directory, label.file, throttle)?.leaving_free(kept_free);
+        BlockWriter::create(&*site.directory, label.file, throttle)?.leaving_free(kept_free);
     Sealed::write(writer, label, homes, records()?)
 }
 
-/// Checks every page, as the device has it.
+/// Checks every block, as the device has it.
 pub(crate) fn scrub(
     site: &Site,
     throttle: &Throttle,
     label: Label,
-    pages: Range<u64>,
+    blocks: Range<u64>,
 ) -> Result<(), Halt> {
     let file = site.directory.open(label.file).map_err(|error| label.damage(error))?;
-    for chunk in pages::chunks(pages, PAGES_PER_CHUNK) {
+    for chunk in blocks::chunks(blocks, BLOCKS_PER_CHUNK) {
         let (offset, bytes) =
-            (chunk.start * PAGE_BYTES as u64, (chunk.end - chunk.start) * PAGE_BYTES as u64);
+            (chunk.start * BLOCK_BYTES as u64, (chunk.end - chunk.start) * BLOCK_BYTES as u64);
         throttle.spend(bytes)?;
         file.uncache(offset, bytes);
-        pages::read(&*file, label, chunk)?;
+        blocks::read(&*file, label, chunk)?;
         // Otherwise a pass over a year of files would push everything useful out of the cache.
         file.uncache(offset, bytes);
     }

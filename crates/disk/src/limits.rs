@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// The version of tables and sealed files. Their checksums cover it, and replicas compare them.
-pub(crate) const PAGE_FORMAT: u8 = 1;
+pub(crate) const BLOCK_FORMAT: u8 = 1;
 
 /// The version of the logs that this build writes. It reads every earlier one too.
 pub(crate) const LOG_FORMAT: u8 = 3;
@@ -38,10 +38,10 @@ pub(crate) const READ_PAUSES: [Duration; 4] = [
 pub(crate) const REREADS: usize = 2;
 
 /// The unit of reading and of checksums in tables and sealed files.
-pub(crate) const PAGE_BYTES: usize = 4096;
+pub(crate) const BLOCK_BYTES: usize = 4096;
 
-/// Sequential work moves this many pages at a time.
-pub(crate) const PAGES_PER_CHUNK: u64 = 64;
+/// Sequential work moves this many blocks at a time.
+pub(crate) const BLOCKS_PER_CHUNK: u64 = 64;
 
 /// Background files are synced this often, so that a log sync never queues behind much of one.
 pub(crate) const BACKGROUND_SYNC_BYTES: u64 = 1 << 20;
@@ -61,7 +61,7 @@ pub(crate) const MERGE_FAN_IN: usize = 4;
 /// No merge makes a larger table. While it runs, its filters and its records exist twice.
 pub(crate) const MAX_TABLE_RECORDS: u64 = 64_000_000;
 
-/// How full a sealed file's pages are on average. Fuller pages spill further, so reads get longer.
+/// How full a sealed file's blocks are on average. Fuller blocks spill further, so reads get longer.
 pub(crate) const SEALED_FILL_PERCENT: u64 = 98;
 
 /// Settlements from sealed files that are kept in memory, at about 220 bytes each. To outrun them a
@@ -71,8 +71,8 @@ pub(crate) const MAX_HITS: usize = 65_536;
 /// One call that reads arrivals looks at no more records than this, or than its limit if higher.
 pub(crate) const MAX_RECORDS_SCANNED: usize = 16_384;
 
-/// How many pages of each table such a call reads at a time.
-pub(crate) const PAGES_PER_SCAN: u64 = 8;
+/// How many blocks of each table such a call reads at a time.
+pub(crate) const BLOCKS_PER_SCAN: u64 = 8;
 
 /// Writes that nobody waits for are committed anyway once there are this many bytes of them.
 pub(crate) const MAX_UNCOMMITTED_BYTES: usize = 256 << 10;

@@ -7,12 +7,12 @@ use std::io;
 
 use quietmeter_store_core::Totals;
 
+use crate::blocks::{BODY_BYTES, Label};
 use crate::error::{Damage, Flaw};
 use crate::files::{Directory, FileKind, FileName};
-use crate::limits::PAGE_BYTES;
-use crate::pages::{BODY_BYTES, Label};
+use crate::limits::BLOCK_BYTES;
 use crate::sealed::Sealed;
-use crate::sealed_page::Page;
+use crate::sealed_block::Block;
 use crate::state::{Change, Garbage, State};
 
 /// The files that `state` needs and that are not among `names`.
@@ -58,13 +58,13 @@ fn read_if_it_has(
     }
 }
 
-/// Whether this sealed file is shorter than its first page says that it must be.
+/// Whether this sealed file is shorter than its first block says that it must be.
 pub(crate) fn is_half_written(directory: &dyn Directory, name: FileName) -> io::Result<bool> {
     let file = directory.open(name)?;
-    let (pages, mut first) = (file.size()? / PAGE_BYTES as u64, [0; BODY_BYTES]);
-    if pages == 0 {
+    let (blocks, mut first) = (file.size()? / BLOCK_BYTES as u64, [0; BODY_BYTES]);
+    if blocks == 0 {
         return Ok(true);
     }
     file.read(0, &mut first)?;
-    Ok(Page::open(&first).is_some_and(|page| pages < page.homes.into()))
+    Ok(Block::open(&first).is_some_and(|block| blocks < block.homes.into()))
 }

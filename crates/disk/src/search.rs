@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use quietmeter_store_core::{Key, Settlement, Slot};
 
+use crate::blocks::Label;
 use crate::files::Directory;
 use crate::limits::MAX_HITS;
-use crate::pages::Label;
 use crate::sealed::Sealed;
 
 /// Reads that have yet to be made.

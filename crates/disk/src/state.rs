@@ -12,9 +12,9 @@ use quietmeter_store_core::{Key, Notes, Progress, Pruned, Record, Settlement, Sl
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::blocks::Label;
 use crate::epoch_records::EpochRecords;
 use crate::files::FileName;
-use crate::pages::Label;
 use crate::sealed::Sealed;
 use crate::table::Section;
 

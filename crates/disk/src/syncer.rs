@@ -112,7 +112,7 @@ impl Syncer {
         let shared = Arc::new(Shared { queue: Mutex::new(queue), filled: Condvar::new(), wake });
         let worker = shared.clone();
         let thread = std::thread::Builder::new().name("disk-sync".into()).spawn(move || {
-            // A sync that failed may have dropped its pages, so a later success would prove nothing.
+            // A sync that failed may have dropped its blocks, so a later success would prove nothing.
             if let Err(error) = run(&worker, &*directory, interval) {
                 worker.fail(Fatal::new("writing the log", error));
             }

@@ -1,7 +1,7 @@
 //! Live tables: immutable, sorted, with batch numbers on disk and a filter in memory.
 //!
 //! A table file holds one epoch, as one section for each shard, so a flush costs the same few syncs
-//! however many shards a node has. A section is pages of records, then pages of its index.
+//! however many shards a node has. A section is blocks of records, then blocks of its index.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,18 +10,18 @@ use quietmeter_protocol::{Element, Epoch, Money};
 use quietmeter_store_core::{Key, Settlement};
 use serde::{Deserialize, Serialize};
 
+use crate::blocks::{self, BODY_BYTES, BlockWriter, Blocks, Label};
 use crate::error::{Damage, Flaw, Halt};
 use crate::files::File;
 use crate::filter::Filter;
 use crate::key::top_bits;
-use crate::limits::{OPEN_LEVEL, PAGES_PER_CHUNK};
+use crate::limits::{BLOCKS_PER_CHUNK, OPEN_LEVEL};
 use crate::memtable::Entry;
 use crate::merge::{Stream, Union, flatten};
-use crate::pages::{self, BODY_BYTES, Label, PageWriter, Pages};
 
 /// Key 14, state 32, salt 8, refund 7, charge 7, arrival 5.
 const ENTRY_BYTES: usize = 73;
-const ENTRIES_PER_PAGE: u64 = (BODY_BYTES / ENTRY_BYTES) as u64;
+const ENTRIES_PER_BLOCK: u64 = (BODY_BYTES / ENTRY_BYTES) as u64;
 /// In the last byte of a state, which is below 2^255.
 const PAYOUT: u8 = 0x80;
 
@@ -66,7 +66,7 @@ pub(crate) struct Section {
     pub count: u64,
     /// Covers the arrival numbers of all its records.
     pub arrivals: Range<u64>,
-    first_page: u64,
+    first_block: u64,
     /// Absent while the log is replayed, and afterwards only if it could not be loaded.
     #[serde(skip)]
     index: Option<Arc<Index>>,
@@ -75,22 +75,22 @@ pub(crate) struct Section {
 struct Index {
     file: Arc<dyn File>,
     filter: Filter,
-    /// The top bits of each page's first key.
+    /// The top bits of each block's first key.
     fences: Vec<u32>,
 }
 
 impl Section {
     /// Appends `entries`, of which there must be `count`, to a table file.
     pub fn write(
-        writer: &mut PageWriter,
+        writer: &mut BlockWriter,
         label: Label,
         level: u8,
         count: u64,
         mut entries: Union<Entry>,
     ) -> Result<Self, Halt> {
-        let first_page = writer.position();
+        let first_block = writer.position();
         let mut filter = Filter::with_room_for(count);
-        let mut fences = Vec::with_capacity(count.div_ceil(ENTRIES_PER_PAGE) as usize);
+        let mut fences = Vec::with_capacity(count.div_ceil(ENTRIES_PER_BLOCK) as usize);
         let (mut oldest, mut newest) = (u64::MAX, 0);
         let mut body = Vec::with_capacity(BODY_BYTES);
         for written in 1..=count {
@@ -101,7 +101,7 @@ impl Section {
             encode(key, &entry, &mut body);
             filter.insert(key);
             (oldest, newest) = (entry.arrival.min(oldest), entry.arrival.max(newest));
-            if written.is_multiple_of(ENTRIES_PER_PAGE) || written == count {
+            if written.is_multiple_of(ENTRIES_PER_BLOCK) || written == count {
                 writer.push(label, &body)?;
                 body.clear();
             }
@@ -115,7 +115,7 @@ impl Section {
         }
         writer.push(label, &body)?;
         let index = Some(Arc::new(Index { file: writer.file.clone(), filter, fences }));
-        Ok(Self { label, level, count, arrivals: oldest..newest + 1, first_page, index })
+        Ok(Self { label, level, count, arrivals: oldest..newest + 1, first_block, index })
     }
 
     /// Whether it holds the open batch, and so is replaced by the next flush.
@@ -123,24 +123,24 @@ impl Section {
         self.level == OPEN_LEVEL
     }
 
-    fn record_pages(&self) -> u64 {
-        self.count.div_ceil(ENTRIES_PER_PAGE)
+    fn record_blocks(&self) -> u64 {
+        self.count.div_ceil(ENTRIES_PER_BLOCK)
     }
 
     pub fn index_bytes(&self) -> usize {
-        Filter::bytes_for(self.count) + self.record_pages() as usize * size_of::<u32>()
+        Filter::bytes_for(self.count) + self.record_blocks() as usize * size_of::<u32>()
     }
 
-    pub fn pages(&self) -> Range<u64> {
-        let index_pages = self.index_bytes().div_ceil(BODY_BYTES) as u64;
-        self.first_page..self.first_page + self.record_pages() + index_pages
+    pub fn blocks(&self) -> Range<u64> {
+        let index_blocks = self.index_bytes().div_ceil(BODY_BYTES) as u64;
+        self.first_block..self.first_block + self.record_blocks() + index_blocks
     }
 
     pub fn load_index(&mut self, file: Arc<dyn File>) -> Result<(), Damage> {
         let mut bytes = Vec::with_capacity(self.index_bytes() + BODY_BYTES);
-        let index_pages = self.first_page + self.record_pages()..self.pages().end;
-        for chunk in pages::chunks(index_pages, PAGES_PER_CHUNK) {
-            pages::read(&*file, self.label, chunk)?.bodies().for_each(|body| bytes.extend(body));
+        let index_blocks = self.first_block + self.record_blocks()..self.blocks().end;
+        for chunk in blocks::chunks(index_blocks, BLOCKS_PER_CHUNK) {
+            blocks::read(&*file, self.label, chunk)?.bodies().for_each(|body| bytes.extend(body));
         }
         let (filter, fences) = bytes[..self.index_bytes()].split_at(Filter::bytes_for(self.count));
         let fences = fences.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
@@ -152,18 +152,18 @@ impl Section {
         self.index.as_deref().ok_or_else(|| self.label.damage(Flaw::Lost))
     }
 
-    /// `pages` count from the start of the section.
-    fn read(&self, pages: &Range<u64>) -> Result<Pages, Damage> {
-        let in_file = self.first_page + pages.start..self.first_page + pages.end;
-        pages::read(&*self.index()?.file, self.label, in_file)
+    /// `blocks` count from the start of the section.
+    fn read(&self, blocks: &Range<u64>) -> Result<Blocks, Damage> {
+        let in_file = self.first_block + blocks.start..self.first_block + blocks.end;
+        blocks::read(&*self.index()?.file, self.label, in_file)
     }
 
     fn slots<'a>(
         &self,
-        read: &'a Pages,
-        first_page: u64,
+        read: &'a Blocks,
+        first_block: u64,
     ) -> impl Iterator<Item = &'a [u8; ENTRY_BYTES]> + use<'a> {
-        let remaining = self.count - first_page * ENTRIES_PER_PAGE;
+        let remaining = self.count - first_block * ENTRIES_PER_BLOCK;
         read.bodies().flat_map(|body| body.as_chunks().0).take(remaining as usize)
     }
 
@@ -171,8 +171,8 @@ impl Section {
         decode(slot, self.label.epoch).ok_or_else(|| self.label.damage(Flaw::Malformed))
     }
 
-    /// The pages that could hold `key`: one, unless its top bits are also a fence.
-    fn pages_for(&self, key: Key) -> Result<Range<u64>, Damage> {
+    /// The blocks that could hold `key`: one, unless its top bits are also a fence.
+    fn blocks_for(&self, key: Key) -> Result<Range<u64>, Damage> {
         let (fences, top) = (&self.index()?.fences, top_bits(key));
         let start = fences.partition_point(|&fence| fence < top).saturating_sub(1);
         Ok(start as u64..fences.partition_point(|&fence| fence <= top) as u64)
@@ -189,19 +189,19 @@ impl Section {
     }
 
     pub fn get(&self, key: Key) -> Result<Option<Settlement>, Damage> {
-        let pages = self.pages_for(key)?;
-        let (read, wanted) = (self.read(&pages)?, <[u8; Key::BYTES]>::from(key));
-        let found = self.slots(&read, pages.start).find(|slot| slot.starts_with(&wanted));
+        let blocks = self.blocks_for(key)?;
+        let (read, wanted) = (self.read(&blocks)?, <[u8; Key::BYTES]>::from(key));
+        let found = self.slots(&read, blocks.start).find(|slot| slot.starts_with(&wanted));
         found.map(|slot| Ok(self.decode(slot)?.1.settlement)).transpose()
     }
 
-    /// The records above `after`, read `chunk` pages at a time.
+    /// The records above `after`, read `chunk` blocks at a time.
     pub fn stream(&self, after: Option<Key>, chunk: u64) -> Result<Stream<'_, Entry>, Damage> {
-        let start = after.map_or(Ok(0..0), |key| self.pages_for(key))?.start;
-        Ok(flatten(pages::chunks(start..self.record_pages(), chunk).map(move |pages| {
+        let start = after.map_or(Ok(0..0), |key| self.blocks_for(key))?.start;
+        Ok(flatten(blocks::chunks(start..self.record_blocks(), chunk).map(move |blocks| {
             let mut batch =
-                Vec::with_capacity(((pages.end - pages.start) * ENTRIES_PER_PAGE) as usize);
-            for slot in self.slots(&self.read(&pages)?, pages.start) {
+                Vec::with_capacity(((blocks.end - blocks.start) * ENTRIES_PER_BLOCK) as usize);
+            for slot in self.slots(&self.read(&blocks)?, blocks.start) {
                 batch.push(self.decode(slot)?);
             }
             batch.retain(|&(key, _)| Some(key) > after);

@@ -14,6 +14,7 @@ use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::Damaged;
 
 use crate::batch::Sizes;
+use crate::blocks::Label;
 use crate::error::{Damage, Flaw, Halt};
 use crate::files::{File, FileKind, FileName, Space};
 use crate::jobs::{self, Site};
@@ -21,7 +22,6 @@ use crate::journal::Journal;
 use crate::limits::{
     FIRST_SCRUB_DELAY, FULL_BACKOFF, MEASURE_BYTES, MEASURE_INTERVAL, TABLE_BYTES_PER_RECORD,
 };
-use crate::pages::Label;
 use crate::room::{Budget, Room, is_lack_of_room};
 use crate::sealed::Sealed;
 use crate::state::{Change, State};
@@ -388,9 +388,9 @@ impl Upkeep {
 
     fn scrub_next(&mut self, state: &State) {
         match std::iter::from_fn(|| self.to_scrub.pop()).find(|&(label, _)| state.holds(label)) {
-            Some((label, pages)) => self
+            Some((label, blocks)) => self
                 .scrubber
-                .run(move |site, throttle| Done::Scrub(jobs::scrub(site, throttle, label, pages))),
+                .run(move |site, throttle| Done::Scrub(jobs::scrub(site, throttle, label, blocks))),
             None => {
                 let (closing, due) = (self.closing.clone(), self.next_scrub);
                 self.scrubber.run(move |_, _| {

@@ -10,8 +10,8 @@ use std::ops::{Range, RangeInclusive};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::{
-    Batches, Damaged, Filed, Key, Notes, Page, Progress, Pruned, Record, Saved, Settlement, Slot,
-    Storage, Topic, Totals,
+    Batches, Damaged, Filed, Key, Notes, Portion, Progress, Pruned, Record, Saved, Settlement,
+    Slot, Storage, Topic, Totals,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -405,7 +405,7 @@ impl Storage for SimDisk {
         arrivals: Range<u64>,
         after: Option<Key>,
         limit: usize,
-    ) -> Result<Page, Damaged> {
+    ) -> Result<Portion, Damaged> {
         let (all, _) = self.records(shard, epoch)?;
         let number = |at: usize| {
             let records = &self.current.by_epoch[&(shard, epoch)];
@@ -418,7 +418,7 @@ impl Storage for SimDisk {
         let piece = self.piece(limit, settlements.len());
         let next = (settlements.len() > piece).then(|| settlements[piece - 1].0);
         settlements.truncate(piece);
-        Ok(Page { settlements, next })
+        Ok(Portion { settlements, next })
     }
 
     fn export(

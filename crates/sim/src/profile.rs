@@ -49,7 +49,7 @@ pub enum Fault {
     Drain,
     /// Syncs do not return, while the node goes on answering.
     HungSync,
-    /// A node has no room for the pages that its peers send.
+    /// A node has no room for the portions that its peers send.
     NoRoom,
     /// A seat is benched, or a covered one moves and the ledger goes down at once.
     Stranding,

@@ -44,8 +44,8 @@ impl PeerMessage {
             Self::Fetched { fetched: Fetched::Open { records, .. }, .. } => {
                 records.iter().map(|(_, record)| of_record(record)).max()
             }
-            Self::Fetched { fetched: Fetched::Settled(page), .. } => {
-                page.settlements.iter().map(|(_, settlement)| settlement.epoch).max()
+            Self::Fetched { fetched: Fetched::Settled(portion), .. } => {
+                portion.settlements.iter().map(|(_, settlement)| settlement.epoch).max()
             }
             // A sealed file is taken for the epoch that the summary lists it under.
             Self::Fetched { fetched, .. } => {

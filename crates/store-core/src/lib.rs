@@ -30,7 +30,9 @@ pub use message::{
 pub use node::{Barrier, Caller, Node, Output, Tenancy};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Payout, Record, Settlement, Terms};
-pub use storage::{Batches, Damaged, Filed, Notes, Page, Progress, Pruned, Saved, Storage, Topic};
+pub use storage::{
+    Batches, Damaged, Filed, Notes, Portion, Progress, Pruned, Saved, Storage, Topic,
+};
 pub use totals::Totals;
 
 /// Milliseconds on a clock that never runs backwards. Safety depends on nothing else about it.

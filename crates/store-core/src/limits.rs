@@ -103,9 +103,9 @@ pub const SAVED_UP_READING: Tick = 500;
 pub const SEARCH_WAIT: Tick = 1_000;
 
 /// Sizes of one answer to a peer. Each stays under 1 MiB.
-pub const PAGE_RECORDS: usize = 2_048;
-pub const PAGE_SETTLEMENTS: usize = 4_096;
-pub const PAGE_BYTES: usize = 768 << 10;
+pub const PORTION_RECORDS: usize = 2_048;
+pub const PORTION_SETTLEMENTS: usize = 4_096;
+pub const PORTION_BYTES: usize = 768 << 10;
 pub const MAX_SHARED_CURSORS: usize = 256;
 pub const MAX_SHARED_BATCHES: usize = 256;
 /// A summary lists every epoch that has settlements, so this bounds the credit lifetime.

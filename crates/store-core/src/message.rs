@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::reopening::Inspection;
 use crate::{
-    Accepted, Attempt, Ballot, Batches, Filed, Key, Page, Pruned, Record, Settlement, Slot, Terms,
-    Totals,
+    Accepted, Attempt, Ballot, Batches, Filed, Key, Portion, Pruned, Record, Settlement, Slot,
+    Terms, Totals,
 };
 
 /// Raised whenever a message changes its meaning or encoding.
@@ -187,7 +187,7 @@ pub enum Fetched {
         more: bool,
     },
     Retired2(Retired),
-    Settled(Page),
+    Settled(Portion),
     /// Empty at the end of the file.
     Sealed(Vec<u8>),
     Retired5(Retired),
@@ -199,15 +199,15 @@ pub enum Fetched {
 pub enum Retired {}
 
 impl Fetched {
-    /// For a node with no room for a page. Its round fails, and the next begins with a summary, which
+    /// For a node with no room for a portion. Its round fails, and the next begins with a summary, which
     /// brings the peer's pruning, and so room.
-    pub fn drop_page(&mut self) {
-        if self.is_page() {
+    pub fn drop_portion(&mut self) {
+        if self.is_portion() {
             *self = Self::OtherView(None);
         }
     }
 
-    pub fn is_page(&self) -> bool {
+    pub fn is_portion(&self) -> bool {
         matches!(self, Self::Settled(_) | Self::Sealed(_))
     }
 

@@ -106,7 +106,7 @@ pub struct Batches {
 
 /// Part of a [`Storage::read`]. An engine may stop early, even with nothing, to bound its work.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page {
+pub struct Portion {
     pub settlements: Vec<(Key, Settlement)>,
     /// The `after` to go on with, or `None` at the end.
     pub next: Option<Key>,
@@ -190,7 +190,7 @@ pub trait Storage {
         arrivals: Range<u64>,
         after: Option<Key>,
         limit: usize,
-    ) -> Result<Page, Damaged>;
+    ) -> Result<Portion, Damaged>;
 
     /// Up to `limit` bytes of an epoch's sealed file. Empty from its end on, or if there is none.
     fn export(

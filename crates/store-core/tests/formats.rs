@@ -5,11 +5,11 @@ use quietmeter_protocol::{Element, Money, Nullifier, Schedule};
 use quietmeter_shardmap::Layout;
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::limits::{
-    MAX_LIFETIME, MAX_PRUNED_EPOCHS, MAX_RUNNING_PER_MESSAGE, PAGE_RECORDS, PAGE_SETTLEMENTS,
+    MAX_LIFETIME, MAX_PRUNED_EPOCHS, MAX_RUNNING_PER_MESSAGE, PORTION_RECORDS, PORTION_SETTLEMENTS,
 };
 use quietmeter_store_core::{
-    Accepted, Ballot, Filed, Hold, Key, Locator, Page, PeerMessage, Pruned, Record, Reply, Request,
-    Slot, Terms, Totals,
+    Accepted, Ballot, Filed, Hold, Key, Locator, PeerMessage, Portion, Pruned, Record, Reply,
+    Request, Slot, Terms, Totals,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -64,8 +64,11 @@ fn the_largest_parts_of_messages_fit_in_a_mebibyte() {
         vec![(epoch, totals); MAX_PRUNED_EPOCHS],
     );
     let sizes = [
-        size(&vec![(key, record); PAGE_RECORDS]),
-        size(&Page { settlements: vec![(key, settlement); PAGE_SETTLEMENTS], next: Some(key) }),
+        size(&vec![(key, record); PORTION_RECORDS]),
+        size(&Portion {
+            settlements: vec![(key, settlement); PORTION_SETTLEMENTS],
+            next: Some(key),
+        }),
         size(&Request::Running(vec![
             Slot { shard: ShardId(u32::MAX), key };
             MAX_RUNNING_PER_MESSAGE

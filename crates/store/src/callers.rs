@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits::{BACKLOG, PAGE_UNDER_WAY};
+use crate::limits::{BACKLOG, PORTION_UNDER_WAY};
 
 pub enum Heard {
     Request(Caller, Request),
@@ -50,7 +50,7 @@ pub struct Callers {
     senders: HashMap<Caller, Sender>,
     /// Each store node's newest link.
     peers: HashMap<NodeId, Caller>,
-    /// The last fetch of each shard on each peer's link, and when a page went back for it.
+    /// The last fetch of each shard on each peer's link, and when a portion went back for it.
     fetches: HashMap<(Caller, ShardId), (Tag, Option<Instant>)>,
     _accepting: AbortOnDropHandle<()>,
 }
@@ -121,7 +121,7 @@ impl Callers {
         let _ = sender.send(&Frame::Message(reply));
     }
 
-    /// Notes a fetch that came over the peer's own link. Returns false if it asks again for a page
+    /// Notes a fetch that came over the peer's own link. Returns false if it asks again for a portion
     /// that will arrive unless that link ends.
     pub fn is_news(&mut self, now: Instant, node: NodeId, message: &PeerMessage) -> bool {
         let (&PeerMessage::Fetch { tag, shard, .. }, Some(&caller)) =
@@ -130,7 +130,7 @@ impl Callers {
             return true;
         };
         let is_under_way = self.fetches.get(&(caller, shard)).is_some_and(|(last, sent)| {
-            *last == tag && sent.is_some_and(|at| now < at + PAGE_UNDER_WAY)
+            *last == tag && sent.is_some_and(|at| now < at + PORTION_UNDER_WAY)
         });
         if !is_under_way && shard.0 < MAX_SHARDS {
             self.fetches.insert((caller, shard), (tag, None));
@@ -138,13 +138,13 @@ impl Callers {
         !is_under_way
     }
 
-    /// Sends a page over its reader's own link, if it was asked for there. Returns false otherwise.
+    /// Sends a portion over its reader's own link, if it was asked for there. Returns false otherwise.
     ///
-    /// The reader sees the bytes come, however slowly. On this node's link a page would hold up the
+    /// The reader sees the bytes come, however slowly. On this node's link a portion would hold up the
     /// pings, and the reader would be taken for dead.
-    pub fn send_page(&mut self, now: Instant, node: NodeId, message: &PeerMessage) -> bool {
+    pub fn send_portion(&mut self, now: Instant, node: NodeId, message: &PeerMessage) -> bool {
         if let PeerMessage::Fetched { tag, shard, fetched } = message
-            && fetched.is_page()
+            && fetched.is_portion()
             && let Some(caller) = self.peers.get(&node)
             && let Some(sender) = self.senders.get(caller)
             && let Some((asked, sent @ None)) = self.fetches.get_mut(&(*caller, *shard))

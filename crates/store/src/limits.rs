@@ -25,8 +25,8 @@ pub const WAITING_PEER_MESSAGES: usize = 64;
 /// How often an idle link to a peer is pinged. Its silence is what gets a dead peer benched (S12).
 pub const PEER_PING: Duration = Duration::from_secs(1);
 
-/// A page that is on its way over a link is not sent there again for this long.
-pub const PAGE_UNDER_WAY: Duration = Duration::from_secs(120);
+/// A portion that is on its way over a link is not sent there again for this long.
+pub const PORTION_UNDER_WAY: Duration = Duration::from_secs(120);
 
 /// Reports that wait for the ledger. More are dropped, and the node makes them again.
 pub const REPORTS: usize = 4;

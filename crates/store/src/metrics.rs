@@ -32,7 +32,9 @@ impl Metrics {
     pub fn count_copies(&self, message: &PeerMessage) {
         let PeerMessage::Fetched { fetched, .. } = message else { return };
         match fetched {
-            Fetched::Settled(page) => self.copied_records.increment(page.settlements.len() as u64),
+            Fetched::Settled(portion) => {
+                self.copied_records.increment(portion.settlements.len() as u64)
+            }
             Fetched::Sealed(bytes) => self.copied_sealed_bytes.increment(bytes.len() as u64),
             _ => {}
         }

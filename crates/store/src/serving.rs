@@ -279,13 +279,13 @@ impl Serving {
         if let PeerMessage::Fetched { fetched, .. } = &mut message
             && self.node.storage().room() == Room::Spent
         {
-            fetched.drop_page();
+            fetched.drop_portion();
         }
         self.metrics.count_copies(&message);
         self.node.on_peer(tick, node, message);
     }
 
-    /// Votes go first, and peers get the rest of the cycle. Their pages come for all shards at once,
+    /// Votes go first, and peers get the rest of the cycle. Their portions come for all shards at once,
     /// and each can take milliseconds.
     async fn serve(&mut self, now: Instant) -> Result<Instant, End> {
         let next = self.step(now)?;
@@ -367,7 +367,7 @@ impl Serving {
         for output in self.outputs.drain(..) {
             match output {
                 Output::Reply(caller, reply) => self.callers.reply(caller, reply),
-                Output::Peer(node, message) if self.callers.send_page(now, node, &message) => {}
+                Output::Peer(node, message) if self.callers.send_portion(now, node, &message) => {}
                 Output::Peer(node, message) => {
                     // A peer with a newer map may be one that this node does not dial yet.
                     if !self.peers.send(now, node, &message, Duration::ZERO) {

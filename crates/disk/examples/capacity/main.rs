@@ -106,8 +106,8 @@ fn live(dir: &Path, shards: u32, rounds: u32, seconds: u64, rate: u32) -> Result
     full.rest()?;
     let read = measure::bytes_read()?;
     let miss = full.miss(1..=2, 1_000_000)?;
-    let pages = (measure::bytes_read()? - read) / 4096;
-    println!("a fresh key takes {miss:.2?} to miss; {pages} in a million read the disk");
+    let blocks = (measure::bytes_read()? - read) / 4096;
+    println!("a fresh key takes {miss:.2?} to miss; {blocks} in a million read the disk");
     let loaded = first_epoch_records(&full, shards);
     println!("cold look-ups of spent keys: {}", percentiles(&full.look_up(1, 0..loaded, SAMPLES)?));
 

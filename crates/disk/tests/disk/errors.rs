@@ -110,8 +110,8 @@ fn all_that_a_start_shows_after_any_failure_survives_a_power_cut() {
         let mut rig = Rig::open(&Memory::holding(image), small());
         assert_eq!((summary_of(&mut rig.disk), rig.disk.salvaged()), (shown.clone(), None));
         for (&(shard, epoch), all) in &shown.1 {
-            let page = rig.disk.read(shard, epoch, 0..all.count, None, 10_000).unwrap();
-            assert_eq!(totals(&page.settlements), *all, "after step {failing}");
+            let portion = rig.disk.read(shard, epoch, 0..all.count, None, 10_000).unwrap();
+            assert_eq!(totals(&portion.settlements), *all, "after step {failing}");
         }
     }
 }

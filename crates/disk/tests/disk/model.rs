@@ -82,10 +82,10 @@ pub fn read_all(
 ) -> Result<Records, Damaged> {
     let (mut all, mut after) = (Records::new(), None);
     loop {
-        let page = disk.read(shard, epoch, arrivals.clone(), after, limit)?;
-        assert!(page.settlements.len() <= limit);
-        all.extend(page.settlements);
-        after = page.next;
+        let portion = disk.read(shard, epoch, arrivals.clone(), after, limit)?;
+        assert!(portion.settlements.len() <= limit);
+        all.extend(portion.settlements);
+        after = portion.next;
         if after.is_none() {
             return Ok(all);
         }

@@ -49,9 +49,9 @@ fn what_a_stop_leaves_depends_on_the_set_of_records_alone() {
         }
         let image = memory.image();
         assert!(image.len() == 2 && !(0..200).any(|number| is_logged(&image, number)));
-        // A page's checksum covers the file's number.
+        // A block's checksum covers the file's number.
         let table = memory.files(FileKind::Table).remove(0).1;
-        table.chunks(4096).flat_map(|page| page[..4092].to_vec()).collect::<Vec<_>>()
+        table.chunks(4096).flat_map(|block| block[..4092].to_vec()).collect::<Vec<_>>()
     };
     let backwards = [(130..200).rev().collect(), (0..130).rev().collect()];
     assert!(left_by(&[(0..200).collect()]) == left_by(&backwards));

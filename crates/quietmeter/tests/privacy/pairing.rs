@@ -300,8 +300,8 @@ fn records_in(files: &Files, truths: &Truths) -> Result<Vec<Record>> {
     let ((_copy, mut disk), mut records) = (open_copy(files)?, Vec::new());
     for shard in disk.load().into_keys() {
         for (epoch, filed) in disk.filed(shard) {
-            let page = disk.read(shard, epoch, 0..filed.all.count, None, truths.len() + 1);
-            records.extend(page.unwrap_or_default().settlements.into_iter().map(
+            let portion = disk.read(shard, epoch, 0..filed.all.count, None, truths.len() + 1);
+            records.extend(portion.unwrap_or_default().settlements.into_iter().map(
                 |(key, settlement)| {
                     let (place, is_logged, number) = Default::default();
                     let truth = truths[&key];

@@ -71,7 +71,7 @@ pub enum Step {
     SourceRestores,
     ReaderRestores,
     Summary,
-    Page,
+    Portion,
 }
 
 /// Each key is a digit of its own, so sums collide no more than those of real keys do.
@@ -170,8 +170,8 @@ impl State {
         }
     }
 
-    /// One settlement a page.
-    fn page(&mut self) -> Option<()> {
+    /// One settlement a portion.
+    fn portion(&mut self) -> Option<()> {
         let (round, source) = (self.round.as_mut()?, &self.source);
         let wanted = round.span.from.count as usize..round.span.to.count as usize;
         let number = |at: usize| if at < source.ordered_from { source.batch_of(at) } else { at };
@@ -204,7 +204,7 @@ impl State {
         let mut state = self.clone();
         for _ in 0..=usize::from(self.reader.cursors.exact.is_some()) + 1 {
             state.go_on(state.source.clone());
-            while state.page().is_some() {}
+            while state.portion().is_some() {}
         }
         state.reader.cursors.exact == Some(state.source.filed().all)
     }
@@ -221,7 +221,7 @@ impl Model for Copying {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         use Step::*;
         steps.extend((0..self.keys).flat_map(|key| [SourceLearns(key), ReaderLearns(key)]));
-        steps.extend([SourceSeals, ReaderSeals, Summary, Page]);
+        steps.extend([SourceSeals, ReaderSeals, Summary, Portion]);
         if self.batches {
             steps.extend([SourceClosesBatch, SourceRestarts, ReaderRestarts]);
         }
@@ -252,7 +252,7 @@ impl Model for Copying {
                 (next.reader, next.round) = (next.reader_backup.take().unwrap_or_default(), None);
             }
             Step::Summary => next.go_on(state.source.clone()),
-            Step::Page => next.page()?,
+            Step::Portion => next.portion()?,
         }
         if !self.batches {
             next.source.close_batch();

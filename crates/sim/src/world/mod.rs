@@ -66,7 +66,7 @@ struct Machine {
     marked_at: [Tick; 2],
     /// Until then every sync fails, which ends the process.
     full_until: Tick,
-    /// Until then no sync returns, and no page finds room.
+    /// Until then no sync returns, and no portion finds room.
     hung_until: Tick,
     cramped_until: Tick,
     /// No process starts on it until the others have been seen to serve without it.

@@ -207,7 +207,7 @@ impl World {
             (Input::Peer(_, PeerMessage::Fetched { fetched, .. }), Some(machine))
                 if machine.cramped_until > self.now =>
             {
-                fetched.drop_page()
+                fetched.drop_portion()
             }
             _ => {}
         }
@@ -222,7 +222,7 @@ impl World {
         }
         if let Input::Peer(_, PeerMessage::Fetched { fetched, .. }) = &input {
             match fetched {
-                Fetched::Settled(page) => self.counts.copied += page.settlements.len() as u64,
+                Fetched::Settled(portion) => self.counts.copied += portion.settlements.len() as u64,
                 Fetched::Sealed(bytes) => self.counts.files += u64::from(bytes.is_empty()),
                 _ => {}
             }

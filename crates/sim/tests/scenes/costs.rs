@@ -4,7 +4,7 @@ use quietmeter_protocol::Money;
 use quietmeter_shardmap::NodeId;
 use quietmeter_sim::Dice;
 use quietmeter_store_core::limits::{
-    HEAD_START_MARGIN, HEARTBEAT, MAX_HEAD_START, MAX_HELD_REPLIES, PAGE_RECORDS, PULL_IDLE,
+    HEAD_START_MARGIN, HEARTBEAT, MAX_HEAD_START, MAX_HELD_REPLIES, PORTION_RECORDS, PULL_IDLE,
     SEALED_SEARCHES_PER_SECOND,
 };
 use quietmeter_store_core::{Effect, Outcome, Output, Question, ReplicaAnswer, Request, Tag, Tick};
@@ -109,9 +109,9 @@ fn a_round_that_breaks_off_passes_on_no_cursor() {
     for (first, second) in [(0, 1), (1, 0)] {
         let mut stage = Stage::new(3, 0);
         flow(&mut stage, &[0, 1], &[0, 1], 0);
-        stage.loses_pages = true;
+        stage.loses_portions = true;
         stage.talk(&[first, 2], PULL_IDLE);
-        stage.loses_pages = false;
+        stage.loses_portions = false;
         assert_eq!(stage.holds(2, slot(0)), None);
         stage.talk(&[second, 2], 2 * PULL_IDLE);
         assert!((0..300).all(|number| stage.holds(2, slot(number)).is_some()));
@@ -176,9 +176,9 @@ fn a_new_disk_takes_sealed_epochs_as_whole_files() {
 }
 
 #[test]
-fn a_rejoin_copies_undecided_records_beyond_the_first_page() {
+fn a_rejoin_copies_undecided_records_beyond_the_first_portion() {
     let mut stage = Stage::new(3, 0);
-    let count = 2 * PAGE_RECORDS + 1;
+    let count = 2 * PORTION_RECORDS + 1;
     for number in 0..count as u64 {
         stage.tell(
             1,

@@ -32,8 +32,8 @@ pub struct Stage {
     pub superseded: Vec<Pid>,
     /// A process that answers its peers, but never hears their answers.
     pub deaf: Option<Pid>,
-    /// While set, no page of settlements arrives.
-    pub loses_pages: bool,
+    /// While set, no portion of settlements arrives.
+    pub loses_portions: bool,
     dice: Dice,
 }
 
@@ -95,7 +95,7 @@ impl Stage {
             audits: 0,
             superseded: Vec::new(),
             deaf: None,
-            loses_pages: false,
+            loses_portions: false,
             dice: Dice::new(0),
         };
         let all: Vec<Pid> =
@@ -248,9 +248,11 @@ impl Stage {
         let Some(&pid) = among.iter().find(|pid| self.processes[**pid].0 == to) else { return };
         match &message {
             PeerMessage::Fetched { .. } if self.deaf == Some(pid) => return,
-            PeerMessage::Fetched { fetched: Fetched::Settled(_), .. } if self.loses_pages => return,
-            PeerMessage::Fetched { fetched: Fetched::Settled(page), .. } => {
-                self.copied.0 += page.settlements.len()
+            PeerMessage::Fetched { fetched: Fetched::Settled(_), .. } if self.loses_portions => {
+                return;
+            }
+            PeerMessage::Fetched { fetched: Fetched::Settled(portion), .. } => {
+                self.copied.0 += portion.settlements.len()
             }
             PeerMessage::Fetched { fetched: Fetched::Sealed(bytes), .. } => {
                 self.copied.1 += usize::from(bytes.is_empty())

@@ -11,10 +11,10 @@ use quietmeter_shardmap::NodeId;
 use super::io::Io;
 use super::pull::{Copied, Reading};
 use super::replica::{Replica, Role};
-use crate::limits::{LEASE, MAX_FETCH_RESEND, PAGE_SETTLEMENTS, RESEND};
+use crate::limits::{LEASE, MAX_FETCH_RESEND, PORTION_SETTLEMENTS, RESEND};
 use crate::rules::{Cursors, Span};
 use crate::{
-    Batches, Damaged, Fetch, Fetched, Filed, Key, LeftOut, Order, Output, Page, PeerMessage,
+    Batches, Damaged, Fetch, Fetched, Filed, Key, LeftOut, Order, Output, PeerMessage, Portion,
     Record, Storage, Summary, Tag, Tick, Totals, Trust,
 };
 
@@ -98,7 +98,7 @@ impl Round {
     pub fn is_in_bulk(&self, now: Tick) -> bool {
         let long = match self.stage {
             Stage::Settled { span, .. } => {
-                span.to.count - span.from.count > PAGE_SETTLEMENTS as u64
+                span.to.count - span.from.count > PORTION_SETTLEMENTS as u64
             }
             Stage::Sealed { .. } => true,
             _ => false,
@@ -159,7 +159,7 @@ impl Round {
         (self.tag, self.heard) = (io.draw(), io.now);
         match (&self.stage, fetched) {
             (Stage::Open { .. }, Fetched::Open { trust, records, more }) => {
-                // A source that was blank at the first page may copy records behind it afterwards.
+                // A source that was blank at the first portion may copy records behind it afterwards.
                 self.reading.trust = self.reading.trust.min(trust);
                 let after = records.last().map(|(key, _)| *key);
                 self.stage = if more { Stage::Open { after } } else { Stage::Summary };
@@ -181,8 +181,8 @@ impl Round {
                 self.on_summary(replica, io, *order, *summary);
                 self.left_out = (self.reading.trust > Trust::Blank).then_some(left_out);
             }
-            (Stage::Settled { .. }, Fetched::Settled(page)) => {
-                if let Some(step) = self.on_page(replica, io, page)? {
+            (Stage::Settled { .. }, Fetched::Settled(portion)) => {
+                if let Some(step) = self.on_portion(replica, io, portion)? {
                     return Ok(step);
                 }
             }
@@ -228,22 +228,22 @@ impl Round {
     }
 
     /// Returns `None` when the span is complete.
-    fn on_page<S: Storage>(
+    fn on_portion<S: Storage>(
         &mut self,
         replica: &mut Replica,
         io: &mut Io<S>,
-        page: Page,
+        portion: Portion,
     ) -> Result<Option<Step>, Damaged> {
         let (epoch, _, batches) = self.current();
         let Stage::Settled { span, after, read } = &mut self.stage else {
             return Ok(Some(Step::Failed));
         };
-        for (key, settlement) in &page.settlements {
+        for (key, settlement) in &portion.settlements {
             replica.learn(io, *key, settlement)?;
             read.add(*key, settlement);
         }
-        *after = page.next;
-        if page.next.is_some() {
+        *after = portion.next;
+        if portion.next.is_some() {
             return Ok(Some(Step::Continue));
         }
         let place = (self.source, epoch);

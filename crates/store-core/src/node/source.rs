@@ -8,7 +8,7 @@ use quietmeter_shardmap::NodeId;
 use super::io::Io;
 use super::replica::Replica;
 use crate::limits::{
-    MAX_SHARED_BATCHES, MAX_SHARED_CURSORS, PAGE_BYTES, PAGE_RECORDS, PAGE_SETTLEMENTS,
+    MAX_SHARED_BATCHES, MAX_SHARED_CURSORS, PORTION_BYTES, PORTION_RECORDS, PORTION_SETTLEMENTS,
 };
 use crate::{Damaged, Fetch, Fetched, Key, LeftOut, Order, Storage, Summary, Totals};
 
@@ -31,10 +31,10 @@ impl Replica {
             Fetch::Open { after, .. } => {
                 let mut keys: Vec<Key> =
                     self.open.keys().copied().filter(|key| Some(*key) > after).collect();
-                let more = keys.len() > PAGE_RECORDS;
+                let more = keys.len() > PORTION_RECORDS;
                 if more {
-                    keys.select_nth_unstable(PAGE_RECORDS);
-                    keys.truncate(PAGE_RECORDS);
+                    keys.select_nth_unstable(PORTION_RECORDS);
+                    keys.truncate(PORTION_RECORDS);
                 }
                 keys.sort_unstable();
                 let records = keys.into_iter().map(|key| (key, self.open[&key].record)).collect();
@@ -77,10 +77,10 @@ impl Replica {
                 epoch,
                 arrivals,
                 after,
-                PAGE_SETTLEMENTS,
+                PORTION_SETTLEMENTS,
             )?),
             Fetch::Sealed { epoch, offset } => {
-                Fetched::Sealed(io.storage.export(self.id, epoch, offset, PAGE_BYTES)?)
+                Fetched::Sealed(io.storage.export(self.id, epoch, offset, PORTION_BYTES)?)
             }
         })
     }

@@ -107,7 +107,7 @@ async fn pruning_frees_the_disk_keeps_the_totals_and_reopens_nothing() {
 }
 
 #[tokio::test]
-async fn a_node_with_no_room_for_its_peers_pages_still_prunes() {
+async fn a_node_with_no_room_for_its_peers_portions_still_prunes() {
     let plan = Plan { epoch: EPOCH, lifetime: 30, devices: true, ..Plan::default() };
     let cluster = Cluster::start(plan).await;
     let (gateway, dir) = (cluster.gateway().await, cluster.data_dir(0));

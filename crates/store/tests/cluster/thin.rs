@@ -1,4 +1,4 @@
-//! Copies over a line on which one page takes longer than a ping may.
+//! Copies over a line on which one portion takes longer than a ping may.
 
 use std::fs;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::support::{Cluster, Plan};
 #[tokio::test]
 async fn a_refill_over_a_thin_line_fetches_little_twice() {
     const CALLS: usize = 25_000;
-    /// A settlement takes 64 bytes of a page.
+    /// A settlement takes 64 bytes of a portion.
     const ONE_COPY: u64 = CALLS as u64 * 64;
     let line = Arc::new(Line::default());
     let plan = Plan { shards: Some(1), line: Some(line.clone()), ..Plan::default() };

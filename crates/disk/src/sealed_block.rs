@@ -1,6 +1,6 @@
-//! One page of a sealed file.
+//! One block of a sealed file.
 //!
-//! A header gives the count, the widths of three fields, the file's number of home pages and the
+//! A header gives the count, the widths of three fields, the file's number of home blocks and the
 //! first key. Then come the records, bit against bit: the key's distance from the first key, the
 //! refund, the charge with a payout's flag above it, the salt and the state.
 
@@ -8,8 +8,8 @@ use quietmeter_protocol::{Element, Epoch, Money};
 use quietmeter_store_core::{Key, Settlement, pack_amount, unpack_amount};
 
 use crate::bits::{BitReader, BitWriter, width};
+use crate::blocks::{BODY_BYTES, Body};
 use crate::key::{self, KEY_BITS};
-use crate::pages::{BODY_BYTES, Body};
 
 const HEADER_BITS: usize = 64 + KEY_BITS as usize;
 
@@ -19,7 +19,7 @@ const STATE_WORD_BITS: [u8; 4] = [64, 64, 64, 63];
 /// The salt and the state.
 const FIXED_BITS: usize = 64 + 255;
 
-/// The widths of a page's keys, refunds and charges.
+/// The widths of a block's keys, refunds and charges.
 #[derive(Clone, Copy, Default)]
 struct Widths([u8; 3]);
 
@@ -34,12 +34,12 @@ impl Widths {
 }
 
 #[derive(Default)]
-pub(crate) struct PageBuilder {
+pub(crate) struct BlockBuilder {
     records: Vec<(Key, Settlement)>,
     widths: Widths,
 }
 
-impl PageBuilder {
+impl BlockBuilder {
     fn fields(&self, key: Key, settlement: &Settlement) -> [u128; 3] {
         let first = self.records.first().map_or(key, |record| record.0);
         [
@@ -90,8 +90,8 @@ impl PageBuilder {
     }
 }
 
-/// Pages also come from peers, so every method gives `None` for what no builder could have written.
-pub(crate) struct Page<'a> {
+/// Blocks also come from peers, so every method gives `None` for what no builder could have written.
+pub(crate) struct Block<'a> {
     body: &'a Body,
     widths: Widths,
     pub count: usize,
@@ -99,7 +99,7 @@ pub(crate) struct Page<'a> {
     pub first: u128,
 }
 
-impl<'a> Page<'a> {
+impl<'a> Block<'a> {
     pub fn open(body: &'a Body) -> Option<Self> {
         let mut bits = BitReader { bytes: body, at: 0 };
         let count = bits.take(8) as usize;
@@ -169,30 +169,30 @@ mod tests {
         fn what_fits_comes_back(
             records in prop::collection::btree_map(0..1u128 << KEY_BITS, settlement(), 0..120),
         ) {
-            let mut builder = PageBuilder::default();
+            let mut builder = BlockBuilder::default();
             let kept: Vec<_> = records
                 .into_iter()
                 .map(|(number, settlement)| (key::from_number(number).unwrap(), settlement))
                 .take_while(|&(key, settlement)| builder.try_push(key, settlement))
                 .collect();
             let body = builder.finish(9);
-            let page = Page::open(&body).unwrap();
-            prop_assert_eq!((page.count, page.homes), (kept.len(), 9));
+            let block = Block::open(&body).unwrap();
+            prop_assert_eq!((block.count, block.homes), (kept.len(), 9));
             for (index, record) in kept.into_iter().enumerate() {
-                prop_assert_eq!(page.position_of(record.0), Some(index));
-                prop_assert_eq!(page.record(index, 7), Some(record));
+                prop_assert_eq!(block.position_of(record.0), Some(index));
+                prop_assert_eq!(block.record(index, 7), Some(record));
             }
         }
 
         #[test]
-        fn a_page_of_noise_yields_only_records_that_it_can_find(
+        fn a_block_of_noise_yields_only_records_that_it_can_find(
             header in [0..110u8, 0..130u8, 0..70u8, 0..70u8], noise: [u8; 31], mask: u8,
         ) {
             let mut body: Body = std::array::from_fn(|index| noise[index % 31] & mask);
             body[..4].copy_from_slice(&header);
-            let Some(page) = Page::open(&body) else { return Ok(()) };
-            for (key, _) in (0..page.count).filter_map(|index| page.record(index, 7)) {
-                prop_assert!(page.position_of(key).is_some());
+            let Some(block) = Block::open(&body) else { return Ok(()) };
+            for (key, _) in (0..block.count).filter_map(|index| block.record(index, 7)) {
+                prop_assert!(block.position_of(key).is_some());
             }
         }
     }

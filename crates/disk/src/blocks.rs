@@ -1,4 +1,4 @@
-//! Checksummed pages, and the writing and reading of long runs of them.
+//! Checksummed blocks, and the writing and reading of long runs of them.
 
 use std::io;
 use std::ops::Range;
@@ -10,14 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Damage, Flaw};
 use crate::files::{Directory, File, FileKind, FileName};
-use crate::limits::{BACKGROUND_SYNC_BYTES, PAGE_BYTES, PAGE_FORMAT, PAGES_PER_CHUNK, REREADS};
+use crate::limits::{BACKGROUND_SYNC_BYTES, BLOCK_BYTES, BLOCK_FORMAT, BLOCKS_PER_CHUNK, REREADS};
 use crate::throttle::Throttle;
 
-pub(crate) const BODY_BYTES: usize = PAGE_BYTES - size_of::<u32>();
+pub(crate) const BODY_BYTES: usize = BLOCK_BYTES - size_of::<u32>();
 
 pub(crate) type Body = [u8; BODY_BYTES];
 
-/// Whose records a run of pages holds, and in which file.
+/// Whose records a run of blocks holds, and in which file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Label {
     pub shard: ShardId,
@@ -30,11 +30,11 @@ impl Label {
         Damage { label: self, flaw: flaw.into() }
     }
 
-    /// Covers the format and the page's place, so a good page in the wrong place fails too. The
+    /// Covers the format and the block's place, so a good block in the wrong place fails too. The
     /// file's number is left out for sealed files, which have another one on each node.
-    fn checksum(self, page: u64, body: &[u8]) -> [u8; 4] {
+    fn checksum(self, block: u64, body: &[u8]) -> [u8; 4] {
         let number = if self.file.kind == FileKind::Table { self.file.number } else { 0 };
-        let place = [PAGE_FORMAT.into(), self.shard.0.into(), self.epoch.into(), number, page];
+        let place = [BLOCK_FORMAT.into(), self.shard.0.into(), self.epoch.into(), number, block];
         let mut sum = crc32fast::Hasher::new();
         sum.update(place.map(u64::to_le_bytes).as_flattened());
         sum.update(body);
@@ -42,39 +42,40 @@ impl Label {
     }
 }
 
-/// Reads `pages` at once and checks them all. A bit may have flipped in the cache or on the way, so
+/// Reads `blocks` at once and checks them all. A bit may have flipped in the cache or on the way, so
 /// only the device's repeated answer counts as damage.
-pub(crate) fn read(file: &dyn File, label: Label, pages: Range<u64>) -> Result<Pages, Damage> {
-    let [offset, length] = [pages.start, pages.end - pages.start].map(|n| n * PAGE_BYTES as u64);
+pub(crate) fn read(file: &dyn File, label: Label, blocks: Range<u64>) -> Result<Blocks, Damage> {
+    let [offset, length] =
+        [blocks.start, blocks.end - blocks.start].map(|n| n * BLOCK_BYTES as u64);
     let mut rereads = 0..REREADS;
     loop {
         let mut bytes = vec![0; length as usize];
         file.read(offset, &mut bytes).map_err(|error| label.damage(error))?;
-        match check(bytes, label, pages.start) {
-            // The cache drops a run of pages only if all of it is asked for.
+        match check(bytes, label, blocks.start) {
+            // The cache drops a run of blocks only if all of it is asked for.
             Err(_) if rereads.next().is_some() => file.uncache(0, 0),
             checked => return checked,
         }
     }
 }
 
-/// `bytes` must be whole pages.
-pub(crate) fn check(bytes: Vec<u8>, label: Label, first_page: u64) -> Result<Pages, Damage> {
-    for (page, bytes) in (first_page..).zip(bytes.chunks(PAGE_BYTES)) {
+/// `bytes` must be whole blocks.
+pub(crate) fn check(bytes: Vec<u8>, label: Label, first_block: u64) -> Result<Blocks, Damage> {
+    for (block, bytes) in (first_block..).zip(bytes.chunks(BLOCK_BYTES)) {
         let (body, sum) = bytes.split_at(BODY_BYTES);
-        if label.checksum(page, body) != sum {
+        if label.checksum(block, body) != sum {
             return Err(label.damage(Flaw::Checksum));
         }
     }
-    Ok(Pages(bytes))
+    Ok(Blocks(bytes))
 }
 
-/// Pages whose checksums matched.
-pub(crate) struct Pages(Vec<u8>);
+/// Blocks whose checksums matched.
+pub(crate) struct Blocks(Vec<u8>);
 
-impl Pages {
+impl Blocks {
     pub fn bodies(&self) -> impl Iterator<Item = &Body> {
-        self.0.chunks(PAGE_BYTES).filter_map(<[u8]>::first_chunk)
+        self.0.chunks(BLOCK_BYTES).filter_map(<[u8]>::first_chunk)
     }
 
     pub fn into_bytes(self) -> Vec<u8> {
@@ -83,12 +84,12 @@ impl Pages {
 }
 
 /// Splits a long read into short ones.
-pub(crate) fn chunks(pages: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
-    pages.clone().step_by(size as usize).map(move |start| start..pages.end.min(start + size))
+pub(crate) fn chunks(blocks: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+    blocks.clone().step_by(size as usize).map(move |start| start..blocks.end.min(start + size))
 }
 
 /// Writes a new file from start to end, no faster than its [`Throttle`].
-pub(crate) struct PageWriter<'a> {
+pub(crate) struct BlockWriter<'a> {
     directory: &'a dyn Directory,
     throttle: &'a Throttle,
     pub name: FileName,
@@ -99,7 +100,7 @@ pub(crate) struct PageWriter<'a> {
     kept_free: Option<u64>,
 }
 
-impl<'a> PageWriter<'a> {
+impl<'a> BlockWriter<'a> {
     pub fn create(
         directory: &'a dyn Directory,
         name: FileName,
@@ -116,19 +117,19 @@ impl<'a> PageWriter<'a> {
         self
     }
 
-    /// The number of the next page.
+    /// The number of the next block.
     pub fn position(&self) -> u64 {
-        (self.written + self.buffer.len() as u64) / PAGE_BYTES as u64
+        (self.written + self.buffer.len() as u64) / BLOCK_BYTES as u64
     }
 
     /// Pads `body` with zeros.
     pub fn push(&mut self, label: Label, body: &[u8]) -> io::Result<()> {
-        let (page, start) = (self.position(), self.buffer.len());
+        let (block, start) = (self.position(), self.buffer.len());
         self.buffer.extend_from_slice(body);
         self.buffer.resize(start + BODY_BYTES, 0);
-        let sum = label.checksum(page, &self.buffer[start..]);
+        let sum = label.checksum(block, &self.buffer[start..]);
         self.buffer.extend(sum);
-        if self.position().is_multiple_of(PAGES_PER_CHUNK) {
+        if self.position().is_multiple_of(BLOCKS_PER_CHUNK) {
             self.write_buffer()?;
             if self.written.is_multiple_of(BACKGROUND_SYNC_BYTES) {
                 self.file.sync()?;
@@ -160,7 +161,7 @@ impl<'a> PageWriter<'a> {
     }
 }
 
-impl Drop for PageWriter<'_> {
+impl Drop for BlockWriter<'_> {
     /// If this file filled the disk, the next start needs the room before it can remove orphans.
     fn drop(&mut self) {
         if !self.finished {
