@@ -5,12 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::future::{join_all, select_ok};
-use futures_util::stream::FuturesUnordered;
 use quietmeter_protocol::{DepositCode, Head};
 use quietmeter_seal::{KeyRing, RingRequest};
-use quietmeter_shardmap::{Command, Topology, Version};
+use quietmeter_shardmap::{Command, DiskMark, MarkReport, Topology, Version};
 use quietmeter_transport::{Backoff, Credentials, Endpoint, Role};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -20,7 +18,7 @@ use crate::limits::{
     ATTEMPT, BATCH, FIRST_RETRY, LAST_RETRY, MEMBERSHIP_ATTEMPT, PATIENCE, WATCH_ATTEMPT,
 };
 use crate::members::{Connection, Members};
-use crate::message::{Failure, Format, Request, Success};
+use crate::message::{Failure, Request, Success};
 use crate::{
     Calendar, CodeState, Deposit, DepositRefusal, Phase, Receipt, Routine, Status, Totals,
 };
@@ -171,19 +169,10 @@ impl LedgerClient {
         expect!(self.call(&Request::Calendar).await?, Success::Calendar(calendar) => calendar)
     }
 
-    /// Whether some node answers, and none that does reads `format`. The ledger then holds nothing of it.
-    pub async fn is_older_than(&self, format: Format) -> bool {
-        let nodes = self.members.connections();
-        let ask = |node| Connection::call_since(node, format, &Request::Phase, ATTEMPT);
-        let mut answers: FuturesUnordered<_> = nodes.iter().map(ask).collect();
-        let mut is_older = false;
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(Some(_)) => return false,
-                answer => is_older |= answer.is_ok(),
-            }
-        }
-        is_older
+    /// Records the report's mark, if it has one, and returns the node's latest, confirmed with a
+    /// majority (S18). Store nodes only.
+    pub async fn report_mark(&self, report: MarkReport) -> Result<Option<DiskMark>, Error> {
+        expect!(self.call(&Request::DiskMark(report)).await?, Success::DiskMark(latest) => latest)
     }
 
     /// Asks each node, once, what it is doing. This works without a majority.

@@ -4,32 +4,24 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quietmeter_ledger_core::deposit::as_text;
+pub use quietmeter_ledger_core::{FORMAT, Format, OLDEST_SPOKEN};
 use quietmeter_protocol::{Chain, DepositCode, Extent, Generation, Head};
 use quietmeter_seal::{RingRequest, WrappedRing};
 use quietmeter_shardmap::{Command, Delta, DiskMark, MarkReport, ShardMap, Topology, Version};
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
 
-use crate::deposit::as_text;
 use crate::limits::MESSAGE_BYTES;
 use crate::{
     Calendar, CodeState, Deposit, DepositRefusal, PayoutAnswer, PayoutQuestion, Peer, Phase,
     Receipt, Routine, Status, Totals,
 };
 
-/// One number for all that a build of the ledger can read: messages, log entries, state and files.
-/// A link agrees on the lower of its two ends' formats, and nothing newer is sent on it.
-pub type Format = u16;
-
-/// What releases 0.1.0 and 0.2.0 read.
-pub const FIRST_FORMAT: Format = 1;
-/// The newest that this build reads. It rises once in each release that adds anything.
-pub const FORMAT: Format = 3;
-
 pub const PROTOCOL: Protocol = Protocol {
     name: "ledger",
     version: FORMAT,
-    oldest_version: FIRST_FORMAT,
+    oldest_version: OLDEST_SPOKEN,
     max_message: MESSAGE_BYTES,
     max_queued: MESSAGE_BYTES,
     heartbeat: Duration::from_secs(2),
@@ -84,26 +76,7 @@ impl Request {
     pub fn format(&self) -> Format {
         match self {
             Self::Change(command) => command.format(),
-            Self::DiskMark(_) | Self::Witness(_) => 3,
-            Self::Phase
-            | Self::Found(_)
-            | Self::Deposit(_)
-            | Self::CheckCode(_)
-            | Self::Totals
-            | Self::Status
-            | Self::WatchHeads(_)
-            | Self::WatchMap(_)
-            | Self::Tile(_)
-            | Self::AddMember(_)
-            | Self::RemoveMember(_)
-            | Self::Vouch
-            | Self::BackupState
-            | Self::BackupLeaves(_) => FIRST_FORMAT,
-            Self::BackupPayments(_) | Self::SealingKeys(_) | Self::Members | Self::Record(_) => 2,
-            Self::ReturnSealingKeys(_) => 3,
-            Self::WatchNotices(_) | Self::OfferNotices(_) | Self::Switch { .. } => 2,
-            Self::Payouts(question) => question.format(),
-            Self::Calendar => 2,
+            _ => OLDEST_SPOKEN,
         }
     }
 }

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use quietmeter_ledger_core::payouts::{
+    Fate, Pause, PayoutSetting, Unpaid, Verdict, Voids, VoucherRefusal,
+};
 use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{BATCH, BETWEEN_COPIES, COPIED_REDEMPTIONS};
-use crate::message::{Format, Request, Success};
+use crate::message::{Request, Success};
 use crate::{Error, LedgerClient};
 
 /// Variants are only ever added, at the end.
@@ -33,29 +36,6 @@ pub enum PayoutQuestion {
     Recall(SignedRecap),
     /// As `Close`, for a payout that is too old for a refund of its own epoch (W8).
     Renew(Unpaid),
-}
-
-impl PayoutQuestion {
-    /// The first format that has this question.
-    pub fn format(&self) -> Format {
-        match self {
-            Self::Status
-            | Self::Fate(..)
-            | Self::Check(_)
-            | Self::Redeem(_)
-            | Self::Replay(_)
-            | Self::Set(_)
-            | Self::Backup(_) => 2,
-            Self::Void(..)
-            | Self::Close(_)
-            | Self::Renew(_)
-            | Self::Remind(_)
-            | Self::RedeemedBefore(_)
-            | Self::Recall(_)
-            | Self::ReplayVoids(_)
-            | Self::Voids => 3,
-        }
-    }
 }
 
 /// Variants are only ever added, at the end.
@@ -87,28 +67,6 @@ impl IfExpired {
     }
 }
 
-/// What an operator may say of payouts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PayoutSetting {
-    On {
-        daily_limit: Money,
-    },
-    Off,
-    /// Ends a pause. After a restore, the ledger must hold as many `redemptions` as billing does.
-    Resume {
-        redemptions: Option<u64>,
-    },
-}
-
-/// Why payouts have stopped until the operator resumes them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Pause {
-    /// A shard was reopened, so a ticket may have been both served and paid out.
-    Reopened,
-    /// The ledger was restored, and may have forgotten redemptions.
-    Restored,
-}
-
 /// How payouts stand, as a majority has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PayoutStatus {
@@ -131,14 +89,6 @@ impl PayoutStatus {
         let most = self.daily_limit.ok_or(VoucherRefusal::Off)?;
         self.pause.map_or(Ok(most), |_| Err(VoucherRefusal::Paused))
     }
-}
-
-/// A payout, whoever its payee.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unpaid {
-    pub id: VoucherId,
-    pub generation: Generation,
-    pub amount: Money,
 }
 
 /// The ledger's word of how it closed a payout, which a restored ledger takes back from anyone (W7).
@@ -169,71 +119,6 @@ pub struct Redemptions {
     /// It has every one that was made before it was asked for.
     pub is_whole: bool,
 }
-
-/// The payouts that the ledger has recorded as closed unpaid.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Voids {
-    /// How many billing or the operator asked for.
-    pub by_billing: u64,
-    /// How many gateways asked for, reminded it of, or were first told of.
-    pub by_age: u64,
-    /// Nano-dollars, by the payouts' generation.
-    pub amounts: BTreeMap<Generation, u128>,
-}
-
-/// What has become of a voucher's id. Only `Open` ever changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fate {
-    /// It may yet be redeemed, or a restored ledger cannot tell, or only its [`Closure`] can.
-    Open,
-    Redeemed,
-    /// Its generation ended first, or it was voided.
-    Lapsed,
-}
-
-/// What the ledger made of a genuine voucher.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Redemption {
-    /// Of a check: it could be redeemed now.
-    Redeemable,
-    Redeemed,
-    /// For the same payee and amount. Nothing changed.
-    AlreadyRedeemed,
-    /// Of a void, and of any repeat of it: it will never be redeemed.
-    Voided,
-}
-
-/// Why a voucher must not be paid, for now or for good. It serializes as its reason.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-pub enum VoucherRefusal {
-    #[error("this voucher was not signed by this deployment, or a character in it is wrong")]
-    InvalidVoucher,
-    #[error("this payout was already redeemed, for another payee or amount")]
-    OtherPayee,
-    #[error("this voucher has lapsed or was voided, and its wallet gets the money back")]
-    Lapsed,
-    #[error("payouts are off")]
-    Off,
-    #[error("payouts are paused until the operator resumes them")]
-    Paused,
-    #[error("this voucher would pass the daily limit on payouts; try again later")]
-    DailyLimit,
-    #[error("vouchers can be replayed only between a restore and `quietmeter payouts resume`")]
-    NotReplaying,
-    #[error("this payout was redeemed, so it cannot be voided")]
-    TooLate,
-    #[error(
-        "the refund key is over a lifetime old, and so this payout may be. A void could then destroy \
-         its money. If its reference was given out lately, void it with --even-if-expired, or \
-         `even_if_expired` in the API"
-    )]
-    MayHaveExpired,
-}
-
-/// The outcome for one voucher.
-pub type Verdict = Result<Redemption, VoucherRefusal>;
 
 /// A [`Verdict`] as billing's API and `quietmeter redeem` show it.
 pub fn verdict_as_json(voucher: &Voucher, verdict: Verdict) -> serde_json::Value {
@@ -347,9 +232,6 @@ impl LedgerClient {
     /// The same, and whether a restore may have lost some of the current generation's. None of its open
     /// payouts can then ever be redeemed.
     pub async fn voids_and_doubt(&self) -> Result<(Voids, bool), Error> {
-        if self.is_older_than(PayoutQuestion::Voids.format()).await {
-            return Ok(Default::default());
-        }
         match self.ask_payouts(PayoutQuestion::Voids).await? {
             PayoutAnswer::Voids(voids, in_doubt) => Ok((voids, in_doubt)),
             _ => Err(Error::Mismatch),

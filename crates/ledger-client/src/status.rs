@@ -6,26 +6,7 @@ use quietmeter_protocol::Head;
 use quietmeter_shardmap::{Concern, Liveness, Severity, ShardMap};
 use serde::{Deserialize, Serialize};
 
-use crate::Peer;
-use crate::message::{FIRST_FORMAT, Format};
-
-/// Everything ever deposited, including what waits for its root.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Totals {
-    pub deposits: u64,
-    /// In nano-dollars.
-    pub deposited: u128,
-}
-
-/// Something that the operator should do regularly, and has just done.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Routine {
-    Backup,
-    /// It has passed if no more was charged than deposited.
-    Audit {
-        passed: bool,
-    },
-}
+use crate::{Peer, Totals};
 
 /// As of a moment during the call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,14 +61,6 @@ pub enum Phase {
 }
 
 impl Phase {
-    /// The nearest phase that a caller of `format` can read.
-    pub fn in_format(self, format: Format) -> Self {
-        match self {
-            Self::Halted(cause) if format == FIRST_FORMAT => Self::Rejoining(cause),
-            phase => phase,
-        }
-    }
-
     pub fn is_serving(&self) -> bool {
         matches!(self, Self::Following | Self::Leading)
     }

@@ -82,8 +82,6 @@ pub const HEARING: Duration = Duration::from_secs(2);
 /// Beside members of an older release, which cannot say whom they have heard, a node then waits only
 /// this long for store nodes. One that is 2 s away takes four round trips.
 pub const LONGER_HEARING: Duration = Duration::from_secs(8);
-/// A witness can still show a fork after this many changes of the map, the settings or the notices.
-pub const TRAIL_STEPS: usize = 1024;
 
 /// A follower suspects the leader once it has not been current for this long, or once a tick or a root
 /// is this late.
@@ -99,13 +97,8 @@ pub const SHUN_FOR: Duration = Duration::from_secs(6);
 /// Between two attempts to replace the leader. It doubles while they do not help.
 pub const DEPOSE_PAUSE: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(160);
 
-/// The ledger's time is written down this often, so a restart sets it back by no more than this.
-pub const TICK_MS: u64 = 60_000;
-/// An epoch's date is noted if it is further than this from the expected one. So many notes are kept.
+/// An epoch's date is noted if it is further than this from the expected one.
 pub const DATE_SLACK_MS: u64 = 30_000;
-pub const DATES: usize = 1024;
-/// A restore allows for dates that are wrong by this much, and by one epoch more.
-pub const DATE_ERROR_MS: u64 = 3_600_000;
 /// A restore numbers views by its date in microseconds, which may have been wrong. A century is too
 /// little to use up the numbers.
 pub const VERSIONS_AHEAD: Duration = Duration::from_hours(100 * 365 * 24);

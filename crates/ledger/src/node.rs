@@ -9,15 +9,15 @@ use quietmeter_ledger_client::{Peer, Phase};
 use tokio::sync::SetOnce;
 
 use crate::Config;
-use crate::controller::Heard;
-use crate::copy::{Copier, Part};
 use crate::disk::{Applied, Disk};
+use crate::duties::controller::Heard;
+use crate::duties::pace::Pace;
+use crate::duties::sealing::Keys;
 use crate::limits::{COPY_CALL, TILE_READS};
-use crate::pace::Pace;
-use crate::peers::{PeerAnswer, Peers, mismatch, unavailable};
+use crate::raft::copy::{Copier, Part};
+use crate::raft::peers::{PeerAnswer, Peers, mismatch, unavailable};
+use crate::raft::replica::Replica;
 use crate::raft::{MemberId, member_id};
-use crate::replica::Replica;
-use crate::sealing::Keys;
 
 pub struct Node {
     pub config: Config,

@@ -11,8 +11,8 @@ use quietmeter_ledger_client::message::PROTOCOL;
 use tokio::time::sleep;
 
 use crate::disk::{FILE_NAME, Trouble};
+use crate::duties::pace::Pace;
 use crate::limits::{REOPEN_AFTER, REOPEN_AGAIN_AFTER, ROOM_BYTES};
-use crate::pace::Pace;
 use crate::run::bind;
 use crate::{Config, serve};
 

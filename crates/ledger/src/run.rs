@@ -11,14 +11,14 @@ use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::{Applied, Disk, FILE_NAME, Reading, Trouble};
+use crate::duties::pace::{self, Pace};
+use crate::duties::{agree, calendar, controller, depose, scrub, sealing, timers, witness};
 use crate::node::Node;
-use crate::pace::{self, Pace};
+use crate::raft::rejoin;
+use crate::raft::replica::Replica;
 use crate::recover::{self, Setback, recover};
-use crate::replica::Replica;
-use crate::{
-    Config, agree, billing, calendar, controller, depose, rejoin, scrub, sealing, serve, timers,
-    upgrade, witness,
-};
+use crate::serve::{self, billing};
+use crate::{Config, migrate};
 
 /// Runs a ledger node on threads of its own until `shutdown`, or fails if its disk cannot be used
 /// at the start. `ready` is true while the node is caught up and in touch with a majority.
@@ -171,7 +171,7 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             scrub::scrub(node, replica),
             controller::control(node, replica),
             sealing::keep_keys(node, replica),
-            upgrade::upgrade_when_ready(replica),
+            migrate::upgrade_when_ready(replica),
             depose::watch_progress(node, replica),
             depose::watch_leader(replica),
             witness::sign_milestones(node, replica),

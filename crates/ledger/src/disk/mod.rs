@@ -21,7 +21,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use quietmeter_files::Draft;
-use quietmeter_ledger_client::message::{FIRST_FORMAT, FORMAT, Format};
+use quietmeter_ledger_client::message::{FORMAT, Format, OLDEST_SPOKEN};
+use quietmeter_ledger_core::state::State;
 use redb::{
     Database, DatabaseError, Durability, ReadTransaction, ReadableDatabase, ReadableTable,
     StorageError, TableDefinition, WriteTransaction,
@@ -34,7 +35,6 @@ use self::trouble::Alarm;
 pub use self::trouble::Trouble;
 use crate::limits::{CACHE_BYTES, SLOW_SYNC_LASTS};
 use crate::raft::{LogId, StoredMembership, Vote};
-use crate::state::State;
 
 pub const FILE_NAME: &str = "ledger.redb";
 
@@ -60,7 +60,7 @@ pub trait Single: Serialize + DeserializeOwned {
 
     /// The first format in which this value can be read.
     fn format(&self) -> Format {
-        FIRST_FORMAT
+        OLDEST_SPOKEN
     }
 }
 
@@ -249,6 +249,10 @@ impl Writing {
 
     pub fn put<T: Single>(&self, value: &T) -> io::Result<()> {
         self.holds(value.format())?;
+        self.insert(value)
+    }
+
+    fn insert<T: Single>(&self, value: &T) -> io::Result<()> {
         let mut table = self.0.open_table(SINGLES).map_err(fault)?;
         table.insert(T::KEY, &*encode(value)?).map(drop).map_err(fault)
     }
@@ -261,8 +265,9 @@ impl Writing {
     }
 
     fn holds(&self, format: Format) -> io::Result<()> {
-        if format > FIRST_FORMAT && self.get()?.is_none_or(|FileFormat(held)| held < format) {
-            self.put(&FileFormat(format))?;
+        let format = format.max(OLDEST_SPOKEN);
+        if self.get()?.is_none_or(|FileFormat(held)| held < format) {
+            self.insert(&FileFormat(format))?;
         }
         Ok(())
     }
@@ -273,9 +278,8 @@ impl Writing {
             Some(FileFormat(format)) if format > FORMAT => return Ok(format),
             Some(FileFormat(format)) => format,
             None => {
-                self.put(&FileFormat(FIRST_FORMAT))?;
                 self.put(&purpose)?;
-                FIRST_FORMAT
+                OLDEST_SPOKEN
             }
         };
         self.append(&[])?;

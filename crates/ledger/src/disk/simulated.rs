@@ -6,14 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quietmeter_protocol::{Deployment, HeadKey, Money};
-use quietmeter_shardmap::{NodeSpec, ShardMap, Topology};
 use rand::prelude::*;
 use redb::{BackendError, StorageBackend};
 
 use super::checked::Device;
 use super::{Applied, Disk, Purpose};
-use crate::state::State;
 
 /// What the device writes all at once.
 const SECTOR: usize = 512;
@@ -145,21 +142,6 @@ impl StorageBackend for Simulated {
 
 /// A ledger to which no entry has been applied.
 pub fn unstarted() -> Applied {
-    let deployment = Deployment {
-        version: Deployment::VERSION,
-        refund_key: [1; 32],
-        head_key: HeadKey::from_seed(&[7; 32]).public(),
-        verifying_key: vec![2],
-        proving_key_sha256: [3; 32],
-        reserve_tiers: vec![Money::MAX],
-        lookbacks: vec![1],
-        epoch_ms: 1000,
-    };
-    let node =
-        |name: &str| NodeSpec { name: name.into(), region: name.into(), address: name.into() };
-    let nodes = ["a", "b", "c"].map(node).into();
-    let map =
-        ShardMap::found(&Topology { nodes, replicas: 3, shards: Some(1), round_trips: vec![] });
-    let state = State::found(&deployment, map.unwrap(), 1);
+    let state = quietmeter_ledger_core::memory::founded(3);
     Applied { last: None, membership: Default::default(), state }
 }

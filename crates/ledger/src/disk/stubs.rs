@@ -5,11 +5,11 @@
 use std::io;
 use std::ops::Range;
 
+use quietmeter_ledger_core::payouts::{AppendStubs, Stub, Stubs, Tally};
 use quietmeter_protocol::VoucherId;
 use redb::{ReadableTable, TableDefinition};
 
 use super::{Reading, Writing, decode, encode, fault, wrong};
-use crate::payouts::{AppendStubs, Stub, Stubs, Tally};
 
 type Bytes = &'static [u8];
 type Id = &'static [u8; 32];

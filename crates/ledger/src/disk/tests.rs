@@ -5,15 +5,15 @@ use std::io::ErrorKind;
 
 use openraft::{EntryPayload, LogIdOptionExt};
 use quietmeter_credit::tree::Leaf;
+use quietmeter_ledger_core::deposit::Payment;
+use quietmeter_ledger_core::state::{Change, Leaves, Offer};
 use quietmeter_protocol::{Commitment, Element, Money};
 use rand::prelude::*;
 
 use super::simulated::{Simulated, unstarted};
 use super::*;
 use crate::limits::SLOW_SYNC;
-use crate::payment::Payment;
 use crate::raft::{Entry, LeaderId, apply};
-use crate::state::{Change, Leaves, Offer};
 
 const PER_ENTRY: u64 = 5;
 
@@ -147,9 +147,9 @@ fn a_read_that_fails_is_tried_again() {
 fn a_file_takes_a_newer_format_only_with_the_first_thing_that_needs_it() {
     let (device, disk) = started();
     let format = |disk: &Disk| disk.read_now(Reading::get::<FileFormat>).unwrap().unwrap().0;
-    assert_eq!(format(&disk), FIRST_FORMAT);
-    disk.write_now(true, |disk| disk.append(&[entry(0)])).unwrap();
-    assert_eq!(format(&disk), 2);
+    let empty = Simulated::default().open().unwrap();
+    empty.write_now(true, |disk| disk.append(&[entry(0)])).unwrap();
+    assert_eq!((format(&empty), format(&disk)), (OLDEST_SPOKEN, FORMAT));
     disk.write_now(true, |disk| disk.holds(FORMAT + 1)).unwrap();
     drop(disk);
     assert!(device.open().err().unwrap().to_string().contains("reads up to format"));

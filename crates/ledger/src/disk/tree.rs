@@ -9,12 +9,12 @@ use std::io;
 use std::ops::Range;
 
 use quietmeter_credit::tree::{Frontier, Leaf, TILE_WIDTH, TileId};
+use quietmeter_ledger_core::deposit::{Payment, PaymentsHash};
+use quietmeter_ledger_core::state::{AppendLeaves, Leaves};
 use quietmeter_protocol::{Commitment, Money, Root};
 use redb::{ReadOnlyTable, ReadableTable, Table, TableDefinition};
 
 use super::{Reading, Writing, decode, encode, fault, seal, unseal, wrong};
-use crate::payment::{Payment, PaymentsHash};
-use crate::state::{AppendLeaves, Leaves};
 
 /// A level, and a tile's number in it.
 type Place = (u8, u64);

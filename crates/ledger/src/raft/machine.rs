@@ -7,13 +7,13 @@ use futures_util::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotMetaOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
+use quietmeter_ledger_core::state::Outcome;
 use tokio::sync::watch;
 
 use super::{Entry, LogId, Snapshot, StoredMembership, Types};
-use crate::agree::{Agreement, Mark};
 use crate::disk::{Applied, Disk, Writing};
+use crate::duties::agree::{Agreement, Mark};
 use crate::limits::ENTRIES_PER_APPLY;
-use crate::state::Outcome;
 
 pub struct Machine {
     disk: Disk,
@@ -100,7 +100,7 @@ impl RaftStateMachine<Types> for Machine {
         self.snapshot.insert(self.current()).clone()
     }
 
-    /// The deposits that it covers are on the disk already: see [`crate::copy`].
+    /// The deposits that it covers are on the disk already: see [`crate::raft::copy`].
     async fn install_snapshot(
         &mut self,
         _: &SnapshotMetaOf<Types>,

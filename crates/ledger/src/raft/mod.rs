@@ -1,8 +1,14 @@
 //! What joins openraft to this ledger's disk and network.
 
+pub mod copy;
+pub mod copy_stubs;
 mod log;
 mod machine;
+mod members;
 mod network;
+pub mod peers;
+pub mod rejoin;
+pub mod replica;
 #[cfg(test)]
 mod tests;
 
@@ -12,7 +18,8 @@ use std::time::Duration;
 use openraft::type_config::alias;
 use openraft::{EntryPayload, SnapshotPolicy};
 use quietmeter_ledger_client::Peer;
-use quietmeter_ledger_client::message::{FIRST_FORMAT, Format};
+use quietmeter_ledger_core::state::{Change, Outcome, State};
+use quietmeter_ledger_core::{FIRST_FORMAT, Format};
 
 pub use self::machine::Machine;
 #[cfg(test)]
@@ -21,8 +28,7 @@ use crate::disk::{Applied, Disk};
 use crate::limits::{
     ELECTION_MS, ENTRIES_PER_MESSAGE, ENTRIES_PER_SNAPSHOT, HEARTBEAT_MS, SNAPSHOT_CALL,
 };
-use crate::peers::Peers;
-use crate::state::{Change, Outcome, State};
+use crate::raft::peers::Peers;
 
 openraft::declare_raft_types!(pub Types: D = Change, R = Outcome, Node = Peer);
 

@@ -15,7 +15,7 @@ use quietmeter_ledger_client::Peer;
 use super::{MemberId, Snapshot, Types, Vote};
 use crate::disk::Applied;
 use crate::limits::{COPY_CALL, PEER_CALL, RETRY, SNAPSHOT_CALL};
-use crate::peers::{PeerAnswer, PeerRequest, Peers};
+use crate::raft::peers::{PeerAnswer, PeerRequest, Peers};
 
 /// Entries of more than this are timed like a page of a copy.
 const SHORT_APPEND_BYTES: usize = 16 << 10;

@@ -12,11 +12,11 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use quietmeter_credit::tree::{Leaf, TILE_WIDTH, TileId};
 use quietmeter_ledger_client::Deposit;
+use quietmeter_ledger_core::deposit::{Deposits, Order, Payment};
+use quietmeter_ledger_core::state::Leaves;
 use quietmeter_protocol::{DeploymentId, DepositCode, Head};
 
 use crate::disk::{Disk, Reading};
-use crate::payment::{Deposits, Order, Payment};
-use crate::state::Leaves;
 
 const TILES_AT_ONCE: usize = 16;
 

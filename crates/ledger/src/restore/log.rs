@@ -1,8 +1,7 @@
 //! The end of a stopped node's log, which holds what it confirmed and also what no majority took.
 
+use quietmeter_ledger_core::state::Change;
 use quietmeter_protocol::{Generation, Schedule};
-
-use crate::state::Change;
 
 /// The changes that a restore applies.
 pub struct Safe {

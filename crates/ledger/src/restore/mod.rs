@@ -2,6 +2,7 @@
 //!
 //! This brings back the deposits, the heads and the notices. The store nodes bring back the shard map (S15).
 
+mod backup;
 mod later;
 mod log;
 mod sorted;
@@ -16,17 +17,18 @@ use quietmeter_credit::tree::{Frontier, Leaf, TileId, Tiles};
 use quietmeter_files::Draft;
 use quietmeter_ledger_client::Deposit;
 use quietmeter_ledger_client::message::FORMAT;
+use quietmeter_ledger_core::deposit::Payment;
+use quietmeter_ledger_core::state::{Change, Offer, Outcome, State};
 use quietmeter_protocol::{Head, Notices, SignedHead};
 use quietmeter_shardmap::{NodeSpec, Restoration, Version};
 
+pub use self::backup::backup;
 use self::later::{Later, Record};
 use self::log::{Safe, safe_to_apply};
 use self::sorted::Sorted;
 use crate::Config;
-use crate::calendar::date;
 use crate::disk::{Applied, Disk, FILE_NAME, Purpose, Reading, Writing};
-use crate::payment::Payment;
-use crate::state::{Change, Offer, Outcome, State};
+use crate::duties::calendar::date;
 
 /// What survives elsewhere of the time after a backup.
 #[derive(Clone, Debug, Default)]
@@ -214,7 +216,7 @@ fn joined_heads(
         );
         heads.push(*signed.head());
     }
-    heads.sort_by_key(crate::state::order);
+    heads.sort_by_key(quietmeter_ledger_core::state::order);
     ensure!(
         heads.is_sorted_by(|earlier, later| later.may_follow(earlier)),
         "the heads contradict each other or the backup"

@@ -9,10 +9,10 @@ use std::io;
 use anyhow::{Result, bail, ensure};
 use quietmeter_credit::tree::Leaf;
 use quietmeter_ledger_client::Deposit;
+use quietmeter_ledger_core::state::{Leaves, State};
 
 use super::later::Record;
 use crate::disk::{Disk, Reading};
-use crate::state::{Leaves, State};
 
 #[derive(Default)]
 pub struct Sorted<'a> {

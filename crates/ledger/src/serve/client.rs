@@ -7,26 +7,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use quietmeter_credit::tree::TileId;
 use quietmeter_ledger_client::limits::WATCH_HOLD;
-use quietmeter_ledger_client::message::{
-    FIRST_FORMAT, Failure, Format, Request, Response, Success,
-};
-use quietmeter_ledger_client::{Calendar, Deposit, Phase, Status};
+use quietmeter_ledger_client::message::{Failure, Format, Request, Response, Success};
+use quietmeter_ledger_client::{Phase, Status};
+use quietmeter_ledger_core::deposit::Order;
+use quietmeter_ledger_core::state::{Change, Outcome, State};
 use quietmeter_protocol::{Chain, Extent, Head};
 use quietmeter_shardmap::limits::MAX_SHARDS;
 use quietmeter_shardmap::{Command, Version};
 use quietmeter_transport::{Identity, Role};
 
 use super::deposit::{check_code, deposit};
-use super::{notices, showing};
-use crate::controller::liveness;
-use crate::copy::{Part, serve_part};
+use super::{notices, payouts, showing};
 use crate::disk::{Applied, Reading};
+use crate::duties::controller::liveness;
+use crate::duties::{sealing, witness};
 use crate::limits::TOUCH_LASTS;
 use crate::node::Node;
-use crate::payment::Order;
-use crate::peers::{mismatch, refused, unavailable};
-use crate::state::{Change, Outcome, State};
-use crate::{payouts, rejoin, sealing, witness};
+use crate::raft::copy::{Part, serve_part};
+use crate::raft::peers::{mismatch, refused, unavailable};
+use crate::raft::rejoin;
 
 fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
@@ -35,7 +34,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         Request::WatchNotices(_) => true,
         Request::Witness(_) => matches!(role, Role::Gateway | Role::Store),
         Request::DiskMark(_) => role == Role::Store,
-        Request::Payouts(question) => payouts::serve::is_allowed(role, question),
+        Request::Payouts(question) => payouts::is_allowed(role, question),
         Request::WatchMap(_) | Request::OfferNotices(_) => role != Role::Billing,
         Request::Deposit(_) | Request::CheckCode(_) | Request::Totals => {
             matches!(role, Role::Operator | Role::Billing)
@@ -84,23 +83,20 @@ pub async fn answer(
     }
     if caller.role == Role::Store {
         node.heard.note(&caller.name, Duration::ZERO);
-        // One of an older release has no milestone to wait for.
-        if format < Request::Witness(None).format()
-            && let Ok(replica) = node.replica()
-        {
-            replica.witnesses.end_wait();
-        }
     }
     let done = |()| Success::Done;
     match request {
-        Request::Phase => Ok(Success::Phase(node.phase().in_format(format))),
+        Request::Phase => Ok(Success::Phase(node.phase())),
         Request::Found(topology) => rejoin::found(&node, &topology).await.map(done),
-        Request::Deposit(deposits) => deposit_for(&node, format, deposits).await,
+        Request::Deposit(deposits) => {
+            let orders: Vec<_> = deposits.into_iter().map(Order::from).collect();
+            deposit(&node, &orders).await.map(Success::Deposits)
+        }
         Request::CheckCode(code) => check_code(&node, code).await.map(Success::Code),
         Request::Totals => Ok(Success::Totals(node.replica()?.agreed().await?.state.totals())),
         Request::Status => status(&node).await.map(|status| Success::Status(status.into())),
         Request::Change(command) => change_map(&node, &caller, command).await.map(Success::Changed),
-        Request::WatchHeads(known) => watch_heads(&node, format, known).await,
+        Request::WatchHeads(known) => watch_heads(&node, known).await,
         Request::Witness(shown) => witness::answer(&node, &caller, shown).await,
         Request::WatchNotices(known) => watch_notices(&node, known).await,
         Request::OfferNotices(chain) => notices::offer(&node, &chain).await.map(Success::Notices),
@@ -113,8 +109,10 @@ pub async fn answer(
         }
         Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Success::SealingKeys),
         Request::ReturnSealingKeys(ring) => sealing::take_back(&node, ring).await,
-        Request::Payouts(question) => payouts::serve::answer(&node, question).await,
-        Request::Calendar => calendar(&node, format).await.map(Success::Calendar),
+        Request::Payouts(question) => payouts::answer(&node, question).await,
+        Request::Calendar => {
+            Ok(Success::Calendar(node.replica()?.current().await?.state.calendar()))
+        }
         Request::Tile(name) => tile(&node, &name).await.map(Success::Tile),
         Request::Members => match node.replica()? {
             replica if replica.was_current_within(TOUCH_LASTS) => {
@@ -142,23 +140,6 @@ pub async fn answer(
             serve_part(&node.disk, Part::Payments(range)).await.map(Success::Backup)
         }
     }
-}
-
-/// An older tool cannot read the newer refusals, so it gets the first of them as text.
-async fn deposit_for(node: &Node, format: Format, deposits: Vec<Deposit>) -> Response {
-    let outcomes =
-        deposit(node, &deposits.into_iter().map(Order::from).collect::<Vec<_>>()).await?;
-    match outcomes.iter().filter_map(|outcome| outcome.err()).find(|it| it.format() > format) {
-        Some(refusal) => Err(refused(refusal)),
-        None => Ok(Success::Deposits(outcomes)),
-    }
-}
-
-/// An older tool would take the mark of lost dates for the year 1970.
-async fn calendar(node: &Node, format: Format) -> Result<Calendar, Failure> {
-    let mut calendar = node.replica()?.current().await?.state.calendar();
-    calendar.starts.retain(|_, start| format >= 3 || *start != Calendar::UNKNOWN);
-    Ok(calendar)
 }
 
 async fn status(node: &Node) -> Result<Status, Failure> {
@@ -224,19 +205,13 @@ async fn news(
     }
 }
 
-async fn watch_heads(node: &Node, format: Format, known: Option<Head>) -> Response {
+async fn watch_heads(node: &Node, known: Option<Head>) -> Response {
     let has_news = |state: &State| state.heads_since(known.as_ref()).next().is_some();
     let Some(applied) = news(node, known.is_none(), has_news).await? else {
         return Ok(Success::Done);
     };
     let state = &applied.state;
     super::deposit::knows_epoch(state)?;
-    // It would take the new epochs for the old generation's, and let a deposit be spent in both (K4).
-    if format == FIRST_FORMAT && state.generation() > 0 {
-        return Err(refused(
-            "the refund key has been rotated, which this release cannot follow: upgrade it",
-        ));
-    }
     let sign = |head: Head| {
         let generation = state.added.schedule.of(head.epoch);
         node.config.head_key.sign_in(&state.deployment, head, generation).to_bytes()

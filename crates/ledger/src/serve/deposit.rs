@@ -4,13 +4,13 @@ use quietmeter_credit::tree::Leaf;
 use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal, Receipt};
+use quietmeter_ledger_core::deposit::Order;
+use quietmeter_ledger_core::state::{Change, Offer, Outcome, State};
 use quietmeter_protocol::{DepositCode, Money};
 
 use crate::disk::Reading;
 use crate::node::Node;
-use crate::payment::Order;
-use crate::peers::{mismatch, refused, unavailable};
-use crate::state::{Change, Offer, Outcome, State};
+use crate::raft::peers::{mismatch, refused, unavailable};
 
 /// Returns once the deposits are committed, which is before a root holds them.
 pub async fn deposit(

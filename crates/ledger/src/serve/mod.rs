@@ -1,10 +1,13 @@
 //! Answers calls. A certificate's role decides which.
 
+pub mod billing;
 mod client;
 mod deposit;
-mod marks;
+pub mod marks;
 pub mod notices;
+mod payouts;
 mod peer;
+mod reminders;
 mod showing;
 
 use std::future::ready;
@@ -16,7 +19,7 @@ use quietmeter_transport::{Link, Role, answer_calls};
 
 pub use self::deposit::{check_code, deposit, learn_revocations};
 use crate::node::Node;
-use crate::peers::{PeerCall, PeerResponse, unavailable};
+use crate::raft::peers::{PeerCall, PeerResponse, unavailable};
 
 pub async fn link(node: Arc<Node>, link: Link) {
     let (caller, format) = (Arc::new(link.peer.clone()), link.version);
@@ -45,12 +48,12 @@ pub async fn link(node: Arc<Node>, link: Link) {
 
 /// Tells every caller why the node cannot serve.
 pub async fn halted(phase: Phase, link: Link) {
-    let (format, failure) = (link.version, unavailable(&phase));
+    let failure = unavailable(&phase);
     if link.peer.role == Role::Ledger {
         answer_calls(link, |_: PeerCall| ready(PeerResponse::Err(failure.clone()))).await;
     } else {
         let answer = |request| match request {
-            Request::Phase => ready(Ok(Success::Phase(phase.clone().in_format(format)))),
+            Request::Phase => ready(Ok(Success::Phase(phase.clone()))),
             _ => ready(Err(failure.clone())),
         };
         answer_calls(link, answer).await;

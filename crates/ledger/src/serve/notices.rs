@@ -1,11 +1,11 @@
 //! Taking notices into the ledger, and switching to the next generation (K1, K4).
 
 use quietmeter_ledger_client::message::Failure;
+use quietmeter_ledger_core::state::{Change, State};
 use quietmeter_protocol::{Chain, Generation, Notices};
 
 use crate::node::Node;
-use crate::peers::{refused, unavailable};
-use crate::state::{Change, State};
+use crate::raft::peers::{refused, unavailable};
 
 /// The ledger's own chain, with its keys read out.
 pub fn checked(node: &Node, state: &State) -> Result<Notices, Failure> {

@@ -5,11 +5,11 @@ use std::time::Instant;
 
 use openraft::raft::AppendError;
 
-use crate::copy::{Part, serve_part};
+use crate::duties::witness;
 use crate::node::Node;
-use crate::peers::{PeerAnswer, PeerCall, PeerRequest, PeerResponse, unavailable};
-use crate::rejoin::{Holdings, serve_entries};
-use crate::witness;
+use crate::raft::copy::{Part, serve_part};
+use crate::raft::peers::{PeerAnswer, PeerCall, PeerRequest, PeerResponse, unavailable};
+use crate::raft::rejoin::{Holdings, serve_entries};
 
 pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerResponse {
     let is_append = matches!(request, PeerRequest::Append(_));

@@ -3,10 +3,10 @@
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_shardmap::Showing;
 
-use crate::calendar::date;
+use crate::duties::calendar::date;
 use crate::limits::VERSIONS_AHEAD;
-use crate::peers::{refused, unavailable};
-use crate::replica::Replica;
+use crate::raft::peers::{refused, unavailable};
+use crate::raft::replica::Replica;
 
 /// Keeps out of the log what no honest node would show.
 pub async fn screen(replica: &Replica, showing: &Showing) -> Result<(), Failure> {

@@ -4,12 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use quietmeter_ledger::{SinceBackup, backup};
-use quietmeter_ledger_client::message::{PROTOCOL, Request, Response};
 use quietmeter_ledger_client::{Error, LedgerClient};
 use quietmeter_protocol::{Chain, HeadKey, Keys, Notices, Setup};
 use quietmeter_shardmap::{Command, NodeId, Showing};
 use quietmeter_testkit::eventually;
-use quietmeter_transport::{Client, Protocol, Role};
+use quietmeter_transport::Role;
 
 use crate::backup::{refusal, restore};
 use crate::harness::{Cluster, head_key};
@@ -67,23 +66,6 @@ async fn a_switch_in_an_epoch_that_has_begun_is_refused() {
     eventually("epoch 2", async || (operator.head().await.ok()?.epoch >= 2).then_some(())).await;
     let late = announced(&cluster, &[2]).switch(&cluster.deployment, &head_key(), 2).unwrap();
     assert!(is_refused(operator.offer_notices(late.chain()).await, "reached without one"));
-}
-
-#[tokio::test]
-async fn a_client_of_the_first_format_is_given_no_head_from_the_switch_on() {
-    let cluster = Cluster::founded(3).await;
-    let credentials = cluster.authority.credentials("gateway", Role::Gateway).unwrap();
-    let first = Protocol { version: 1, ..PROTOCOL };
-    let old = Client::<Request, Response>::new(credentials, cluster.peers[0].clone().into(), first);
-    let ask = async || old.call(&Request::WatchHeads(None), Duration::from_secs(60)).await.unwrap();
-    cluster.operator().offer_notices(announced(&cluster, &[2]).chain()).await.unwrap();
-    cluster.operator().switch(1, false).await.unwrap();
-    eventually("a head", async || ask().await.ok()).await;
-    cluster.operator().switch(1, true).await.unwrap();
-    eventually("a refusal", async || {
-        ask().await.expect_err("it got a head").to_string().contains("upgrade").then_some(())
-    })
-    .await;
 }
 
 /// Backs up, switches, and loses every disk. A store node has kept the chain in the file `notices`.

@@ -11,7 +11,7 @@ use quietmeter_ledger_client::{Deposit, LedgerClient, Peer, Phase};
 use quietmeter_protocol::{Commitment, Deployment, DepositCode, Element, HeadKey, Money};
 use quietmeter_shardmap::{NodeSpec, Topology};
 use quietmeter_testkit::{PATIENCE, eventually, free_address};
-use quietmeter_transport::{Authority, Client, Protocol, Role};
+use quietmeter_transport::{Authority, Client, Role};
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -142,20 +142,20 @@ impl Cluster {
     pub fn start(&mut self, node: usize) {
         let ((report, ready), stop) = (watch::channel(false), CancellationToken::new());
         let task = tokio::spawn(quietmeter_ledger::run(self.config(node), report, stop.clone()));
-        let _store = self.has_a_store.then(|| self.call_as_an_old_store(node));
+        let _store = self.has_a_store.then(|| self.call_as_the_store(node));
         assert!(self.running[node].replace(Running { ready, stop, task, _store }).is_none());
     }
 
-    /// A ledger that restarts waits for the store. A node of 0.3.0 ends that without being in the shard
-    /// map, where it would count as up.
-    fn call_as_an_old_store(&self, node: usize) -> AbortOnDropHandle<()> {
-        let credentials = self.authority.credentials("store-spare", Role::Store).unwrap();
-        let (node, old) = (self.peers[node].clone().into(), Protocol { version: 2, ..PROTOCOL });
-        let store = Client::<Request, Response>::new(credentials, node, old);
+    /// A ledger that restarts waits for the store.
+    fn call_as_the_store(&self, node: usize) -> AbortOnDropHandle<()> {
+        let stores = ["store-0", "store-1"].map(|name| {
+            let credentials = self.authority.credentials(name, Role::Store).unwrap();
+            Client::<Request, Response>::new(credentials, self.peers[node].clone().into(), PROTOCOL)
+        });
         AbortOnDropHandle::new(tokio::spawn(async move {
-            loop {
-                _ = store.call(&Request::Phase, PATIENCE).await;
-                tokio::time::sleep(Duration::from_millis(200)).await;
+            for store in stores.iter().cycle() {
+                _ = store.call(&Request::Witness(None), PATIENCE).await;
+                tokio::time::sleep(Duration::from_millis(100)).await;
             }
         }))
     }

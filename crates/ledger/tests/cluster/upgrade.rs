@@ -4,9 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use quietmeter_ledger::{SinceBackup, backup};
-use quietmeter_ledger_client::message::{
-    FIRST_FORMAT, Format, PROTOCOL, Request, Response, Success,
-};
+use quietmeter_ledger_client::message::{OLDEST_SPOKEN, PROTOCOL, Request, Response, Success};
 use quietmeter_ledger_client::{Deposit, Error, Peer, Redemption};
 use quietmeter_protocol::Money;
 use quietmeter_shardmap::NodeId;
@@ -36,27 +34,28 @@ fn released(release: &str) -> Cluster {
     cluster
 }
 
-/// Whether the state can still be given to a build of that format.
-async fn can_be_read_in(version: Format, cluster: &Cluster) -> bool {
+/// Whether the state can still be given to that release.
+async fn can_be_read_by_0_3_1(cluster: &Cluster) -> bool {
     let credentials = cluster.authority.credentials("operator", Role::Operator).unwrap();
-    let (node, old) = (cluster.peers[0].clone().into(), Protocol { version, ..PROTOCOL });
+    let (node, old) =
+        (cluster.peers[0].clone().into(), Protocol { version: OLDEST_SPOKEN, ..PROTOCOL });
     let old = Client::<Request, Response>::new(credentials, node, old);
     cluster.operator_at(0).totals().await.unwrap();
     match old.call(&Request::BackupState, Duration::from_secs(60)).await.unwrap() {
-        // After its first byte, the state of any later format names that format.
-        Ok(Success::Backup(state)) => state[0] == 1 || state[..2] == [2, version as u8],
+        // After its first byte, a state names its format.
+        Ok(Success::Backup(state)) => state[1] <= OLDEST_SPOKEN as u8,
         other => !format!("{other:?}").contains("has been upgraded"),
     }
 }
 
-/// Starts two nodes, and returns the third. That one stands in for an old build: it speaks only that
+/// Starts two nodes, and returns the third. That one stands in for 0.3.1: it speaks only that
 /// format, and answers nothing.
-async fn beside_an_old_member(version: Format, cluster: &mut Cluster) -> Peer {
+async fn beside_an_old_member(cluster: &mut Cluster) -> Peer {
     let listener = TcpListener::bind(&cluster.peers[2].address).await.unwrap();
     let hold = |mut link: quietmeter_transport::Link| async move {
         while link.receiver.receive::<(u64, Option<u64>, u8)>().await.is_ok() {}
     };
-    let old = Protocol { version, ..PROTOCOL };
+    let old = Protocol { version: OLDEST_SPOKEN, ..PROTOCOL };
     tokio::spawn(quietmeter_transport::serve(listener, cluster.config(2).credentials, old, hold));
     for node in [0, 1] {
         cluster.start(node);
@@ -90,7 +89,7 @@ async fn the_files_of_0_2_0_open_whole_and_are_upgraded() {
     }
     let map = cluster.operator().status().await.unwrap().map;
     assert_eq!((map.node(NodeId(0)).unwrap().incarnation, map.shard_count()), (5, 12));
-    until("the upgrade", async || !can_be_read_in(FIRST_FORMAT, &cluster).await).await;
+    until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
     cluster.fund(0..310).await;
     cluster.stop_all().await;
     cluster.start_all();
@@ -98,20 +97,14 @@ async fn the_files_of_0_2_0_open_whole_and_are_upgraded() {
 }
 
 #[tokio::test]
-async fn a_member_of_the_first_format_holds_the_upgrade_back_and_cannot_return_after_it() {
+async fn a_member_of_0_3_1_holds_the_upgrade_back_and_cannot_return_after_it() {
     let mut cluster = released("0.2.0");
-    let old = beside_an_old_member(FIRST_FORMAT, &mut cluster).await;
+    let old = beside_an_old_member(&mut cluster).await;
     cluster.fund(300..310).await;
-    until("a refusal that names the old node", async || {
-        let answer = deposit_with_payment(&cluster, 999, "p").await;
-        assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
-        answer.contains("ledger-2 runs an older release")
-    })
-    .await;
-    assert!(can_be_read_in(FIRST_FORMAT, &cluster).await);
+    assert!(can_be_read_by_0_3_1(&cluster).await);
 
     cluster.operator().remove_member(&old.name).await.unwrap();
-    until("the upgrade", async || !can_be_read_in(FIRST_FORMAT, &cluster).await).await;
+    until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
     assert!(deposit_with_payment(&cluster, 999, "p").await.contains(r#""status":"funded""#));
     let added = cluster.operator().with_patience(Duration::from_secs(3)).add_member(old).await;
     assert!(matches!(added, Err(Error::Unavailable(cause)) if cause.contains("older release")));
@@ -144,7 +137,7 @@ async fn the_files_of_0_3_0_open_whole_and_are_upgraded() {
         check_0_3_0(&cluster).await;
         let map = cluster.operator().status().await.unwrap().map;
         assert_eq!((map.node(NodeId(0)).unwrap().incarnation, map.shard_count()), (5, 12));
-        until("the upgrade", async || !can_be_read_in(2, &cluster).await).await;
+        until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
         cluster.stop_all().await;
     }
 }
@@ -158,7 +151,7 @@ async fn a_backup_of_0_3_0_is_restored_whole_and_can_be_brought_up_to_date() {
     let window = cluster.operator().watch_heads(&cluster.deployment).await.borrow().clone();
     let updated = cluster.directory.path().join("updated");
     fs::copy(&file, &updated).unwrap();
-    until("the upgrade", async || !can_be_read_in(2, &cluster).await).await;
+    until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
     assert_eq!(backup(&cluster.operator(), &updated).await.unwrap(), 300);
 
     for file in [file, updated] {
@@ -172,15 +165,15 @@ async fn a_backup_of_0_3_0_is_restored_whole_and_can_be_brought_up_to_date() {
 }
 
 #[tokio::test]
-async fn beside_a_member_of_0_3_0_the_ledger_does_all_that_it_did_and_keeps_its_format() {
+async fn beside_a_member_of_0_3_1_the_ledger_does_all_that_it_did_and_keeps_its_format() {
     let mut cluster = released("0.3.0");
-    let old = beside_an_old_member(2, &mut cluster).await;
+    let old = beside_an_old_member(&mut cluster).await;
     check_0_3_0(&cluster).await;
     let (operator, fresh) = (cluster.operator(), voucher(&cluster, 0, 3, "a"));
     assert_eq!(operator.redeem(fresh).await.unwrap(), Ok(Redemption::Redeemed));
     assert!(deposit_with_payment(&cluster, 300, "q").await.contains(r#""status":"funded""#));
-    assert!(can_be_read_in(2, &cluster).await);
+    assert!(can_be_read_by_0_3_1(&cluster).await);
 
     operator.remove_member(&old.name).await.unwrap();
-    until("the upgrade", async || !can_be_read_in(2, &cluster).await).await;
+    until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
 }

@@ -5,8 +5,6 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use quietmeter_ledger_client::message::Request;
-use quietmeter_ledger_client::{Calendar, PayoutStatus};
 use quietmeter_protocol::{Dollars, Epoch};
 use serde::Serialize;
 
@@ -48,13 +46,13 @@ impl Operator {
     pub async fn audit(&self) -> Result<Audit> {
         // Watching would wait for ever on a ledger that is down, so first see that it is not.
         self.ledger.head().await?;
-        let (before, _) = self.books().await?;
+        let before = self.ledger.payouts().await?;
         let voids_before = self.ledger.voids().await?;
         let map = self.ledger.watch_map().await;
         let store = quietmeter_store_client::audit(&self.credentials, map).await;
         let store = store.context("cannot add up the charges: see `quietmeter status`")?;
         let (voids_after, may_lack_voids) = self.ledger.voids_and_doubt().await?;
-        let (after, calendar) = self.books().await?;
+        let (after, calendar) = (self.ledger.payouts().await?, self.ledger.calendar().await?);
         let ledger = self.ledger.totals().await?;
 
         let date = |epoch| {
@@ -89,14 +87,6 @@ impl Operator {
         };
         self.remember_audit(audit.check().is_ok());
         Ok(audit)
-    }
-
-    /// A ledger of version 0.2.0 has redeemed nothing and noted no date, and cannot be asked.
-    async fn books(&self) -> Result<(PayoutStatus, Calendar)> {
-        match self.ledger.is_older_than(Request::Calendar.format()).await {
-            true => Ok(Default::default()),
-            false => Ok((self.ledger.payouts().await?, self.ledger.calendar().await?)),
-        }
     }
 }
 

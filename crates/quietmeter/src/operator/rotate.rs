@@ -20,7 +20,7 @@ const GATEWAYS_TIME: Duration = Duration::from_secs(10);
 /// A planned switch is waited for if epochs are no longer than this.
 const SHORT_EPOCH: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(100);
-const COPY: &str = "Copy each one's bundle from nodes/, and upgrade any that runs 0.2.0";
+const COPY: &str = "Copy each one's bundle from nodes/";
 const CONFIRM: &str = "It may still sell calls for forged credit. Start or upgrade it, or \
                        `quietmeter revoke` it";
 

@@ -11,8 +11,7 @@ use std::time::Duration;
 use metrics::gauge;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::{
-    Closure, Error, Fate, LedgerClient, Pause, PayoutQuestion, Redemptions, SignedFate,
-    SignedRecap, Unpaid, Window,
+    Closure, Error, Fate, LedgerClient, Pause, Redemptions, SignedFate, SignedRecap, Unpaid, Window,
 };
 use quietmeter_protocol::{Epoch, Generation, PaidTo};
 use tokio::sync::watch;
@@ -87,9 +86,7 @@ impl Fates {
     pub async fn of(&self, payout: Unpaid, if_open: IfOpen) -> Result<Ending, Error> {
         let deadline = Instant::now() + FATE_TIME;
         // The plain question would tie a lapse to the payout's own epoch.
-        if if_open == IfOpen::Renew
-            && !self.ledger.is_older_than(PayoutQuestion::Renew(payout).format()).await
-        {
+        if if_open == IfOpen::Renew {
             let closed = by(deadline, self.ledger.renew(payout)).await?;
             return Ok(self.keep(closed).unwrap_or(Fate::Open.into()));
         }

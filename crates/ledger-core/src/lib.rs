@@ -1,0 +1,28 @@
+//! The ledger's rules. Nothing here has a clock, a socket or a disk, so the simulator runs the same code
+//! as a ledger node.
+//!
+//! [`state`] is what Raft replicates, with [`deposit`] and [`payouts`] for the money in it. [`rejoin`] says
+//! when a node that starts may vote. A [`milestone`] and its [`trail`] show when every disk has gone back.
+
+mod calendar;
+pub mod deposit;
+pub mod limits;
+pub mod memory;
+pub mod milestone;
+pub mod payouts;
+pub mod rejoin;
+pub mod state;
+pub mod trail;
+
+pub use calendar::Calendar;
+
+/// One number for all that a build of the ledger can read: messages, log entries, state and files.
+/// A link agrees on the lower of its two ends' formats, and nothing newer is sent on it.
+pub type Format = u16;
+
+/// The oldest whose files and log entries this build reads.
+pub const FIRST_FORMAT: Format = 1;
+/// The oldest that it writes and speaks, which is that of 0.3.1.
+pub const OLDEST_SPOKEN: Format = 3;
+/// The newest that it reads. It rises once in each release that adds anything.
+pub const FORMAT: Format = 4;

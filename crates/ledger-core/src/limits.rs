@@ -1,0 +1,11 @@
+//! Every limit of the replicated rules.
+
+/// A witness can still show a fork after this many changes of the map, the settings or the notices.
+pub const TRAIL_STEPS: usize = 1024;
+
+/// The ledger's time is written down this often, so a restart sets it back by no more than this.
+pub const TICK_MS: u64 = 60_000;
+/// So many epochs' dates are kept.
+pub const DATES: usize = 1024;
+/// A restore allows for dates that are wrong by this much, and by one epoch more.
+pub const DATE_ERROR_MS: u64 = 3_600_000;

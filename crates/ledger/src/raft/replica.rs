@@ -1,0 +1,262 @@
+//! A node that votes: writes through the leader, and reads that are known to be current.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{LogIdOptionExt, ReadPolicy};
+use parking_lot::Mutex;
+use quietmeter_ledger_client::message::{Failure, OLDEST_SPOKEN};
+use quietmeter_ledger_client::{Peer, Phase};
+use quietmeter_ledger_core::payouts::Entry;
+use quietmeter_ledger_core::state::{Change, Outcome};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+
+use crate::disk::{Applied, Disk};
+use crate::duties::agree::{Agreement, DISPUTED};
+use crate::duties::clock::Clock;
+use crate::duties::depose::Doubts;
+use crate::duties::witness::Witnesses;
+use crate::limits::{
+    HEARING, LEAST_DEPOSITS, LONGER_HEARING, LONGEST_WRITE, PEER_CALL, READY_LASTS,
+    SYNCS_PER_WRITE, WAITING_CHANGES, WAITING_DEPOSITS,
+};
+use crate::node::Node;
+use crate::raft::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
+use crate::raft::{self, Machine, Raft};
+use crate::serve::marks::MarkQueue;
+
+pub struct Replica {
+    pub raft: Raft,
+    pub clock: Mutex<Clock>,
+    pub peers: Arc<Peers>,
+    pub disk: Disk,
+    pub agreement: Arc<Agreement>,
+    pub doubts: Doubts,
+    pub marks: MarkQueue,
+    /// On the leader: held through a change of members, and through whatever needs them to stay.
+    pub changing_members: tokio::sync::Mutex<()>,
+    applied: watch::Receiver<Arc<Applied>>,
+    /// When this node last knew that it had applied all that was committed.
+    confirmed: Mutex<Option<Instant>>,
+    /// When witnesses will have had their chance to show that the disks have gone back. It is set when
+    /// the node is first current.
+    hearing_ends: OnceLock<Instant>,
+    pub witnesses: Witnesses,
+    waiting_deposits: Semaphore,
+    waiting_changes: Semaphore,
+}
+
+impl Replica {
+    pub async fn start(node: &Node, applied: Applied) -> anyhow::Result<Self> {
+        let clock = Clock::new(applied.state.time, Instant::now()).into();
+        node.peers.history.get_or_init(|| applied.state.history);
+        let is_new = applied.index() == 0
+            && !applied.state.map.is_restoring()
+            && node.disk.read(|disk| disk.entries(1..)).await?.is_empty();
+        let hearing_ends = if is_new { Instant::now().into() } else { OnceLock::new() };
+        let (publish, applied) = watch::channel(Arc::new(applied));
+        let agreement = Arc::<Agreement>::default();
+        let machine = Machine::new(node.disk.clone(), publish, agreement.clone());
+        let raft = raft::start(node.id, &node.disk, &node.peers, machine).await?;
+        // Spares a new cluster one election timeout. A working leader's followers turn it down.
+        raft.trigger().elect(true).await?;
+        Ok(Self {
+            raft,
+            clock,
+            peers: node.peers.clone(),
+            disk: node.disk.clone(),
+            agreement,
+            doubts: Doubts::default(),
+            marks: MarkQueue::default(),
+            changing_members: Default::default(),
+            applied,
+            confirmed: Mutex::default(),
+            hearing_ends,
+            witnesses: Witnesses::new(is_new),
+            waiting_deposits: Semaphore::new(WAITING_DEPOSITS),
+            waiting_changes: Semaphore::new(WAITING_CHANGES),
+        })
+    }
+
+    /// Committed, but perhaps not the latest.
+    pub fn applied(&self) -> Arc<Applied> {
+        self.applied.borrow().clone()
+    }
+
+    /// The first state that is `wanted`, if one comes within `limit`.
+    pub async fn applied_when(
+        &self,
+        limit: Duration,
+        wanted: impl Fn(&Applied) -> bool,
+    ) -> Option<Arc<Applied>> {
+        let mut applied = self.applied.clone();
+        let found = timeout(limit, applied.wait_for(|applied| wanted(applied))).await;
+        Some(found.ok()?.ok()?.clone())
+    }
+
+    /// A state that holds every write that finished before this call.
+    pub async fn current(&self) -> Result<Arc<Applied>, Failure> {
+        let index = match self.leader()? {
+            None => self.read_index().await?,
+            Some(leader) => {
+                match self.peers.call(&leader, PeerRequest::ReadIndex, PEER_CALL).await? {
+                    PeerAnswer::ReadIndex(index) => index,
+                    _ => return Err(mismatch()),
+                }
+            }
+        };
+        let known = Instant::now();
+        let applied = self.applied_when(self.paced(PEER_CALL), |it| it.last.index() >= Some(index));
+        let applied = applied.await.ok_or_else(|| unavailable("catching up with the leader"))?;
+        let mut confirmed = self.confirmed.lock();
+        *confirmed = confirmed.max(Some(known));
+        self.hearing_ends.get_or_init(|| known + HEARING);
+        Ok(applied)
+    }
+
+    /// A node that has just started must not act on money before a witness could have halted it.
+    pub async fn hear_witnesses(&self) -> Result<(), Failure> {
+        if self.hearing_ends.get().is_none() {
+            self.current().await?;
+        }
+        if let Some(end) = self.hearing_ends.get().filter(|end| **end > Instant::now()) {
+            tokio::time::sleep_until((*end).into()).await;
+        }
+        // A restored ledger takes deposits before the store nodes have been restarted for it.
+        let applied = self.applied();
+        if (applied.state.format < PeerRequest::Witnessed.format()
+            || applied.state.map.is_restoring())
+            && self.hearing_ends.get().is_some_and(|end| end.elapsed() >= LONGER_HEARING)
+        {
+            return self.account_for_shown().await;
+        }
+        // Refused and not held, since the caller would give up first and never learn the outcome.
+        self.check_witnessed().await
+    }
+
+    /// `limit`, stretched if the other members are far away.
+    pub fn paced(&self, limit: Duration) -> Duration {
+        self.peers.pace.allow(limit)
+    }
+
+    pub fn was_current_within(&self, age: Duration) -> bool {
+        self.confirmed.lock().is_some_and(|confirmed| confirmed.elapsed() < self.paced(age))
+    }
+
+    /// On the leader: confirms with a majority that it still leads. No lease, and so no clock, is used.
+    pub async fn read_index(&self) -> Result<u64, Failure> {
+        let confirming = self.raft.get_read_linearizer(ReadPolicy::ReadIndex);
+        match timeout(self.paced(PEER_CALL), confirming).await {
+            Ok(Ok(confirmed)) => Ok(confirmed.read_log_id().index()),
+            _ => Err(unavailable(Phase::CutOff)),
+        }
+    }
+
+    /// Short as a rule, so that a caller soon turns from a leader that has failed.
+    pub fn write_limit(&self) -> Duration {
+        self.beside_syncs(PEER_CALL)
+    }
+
+    /// `limit`, and the time that a write would spend on disks like this node's.
+    pub fn beside_syncs(&self, limit: Duration) -> Duration {
+        LONGEST_WRITE.min(limit + SYNCS_PER_WRITE * self.disk.sync_time())
+    }
+
+    /// Commits `change`, by way of the leader.
+    pub async fn propose(&self, change: Change) -> Result<Outcome, Failure> {
+        if change.moves_money() {
+            self.hear_witnesses().await?;
+        }
+        let Some(leader) = self.leader()? else { return self.commit(change).await };
+        let answer =
+            self.peers.call(&leader, PeerRequest::Propose(change), self.write_limit()).await;
+        match answer.inspect_err(|_| self.doubts.note_failed_write())? {
+            PeerAnswer::Outcome(outcome) => Ok(outcome),
+            _ => Err(mismatch()),
+        }
+    }
+
+    /// On the leader. A change that some member could not read is turned away.
+    pub async fn commit(&self, change: Change) -> Result<Outcome, Failure> {
+        let needed = change.format().max(OLDEST_SPOKEN);
+        if needed > self.applied().state.format {
+            self.upgrade(needed).await?;
+        }
+        match change {
+            Change::DiskMarks(reports) => self.write_marks(reports).await,
+            change => self.write(change).await,
+        }
+    }
+
+    /// As [`Self::commit`], for a caller that knows that every member can read `change`.
+    pub async fn write(&self, change: Change) -> Result<Outcome, Failure> {
+        // A leader without a majority would fill its log with retries.
+        if !self.was_current_within(READY_LASTS) {
+            self.current().await?;
+        }
+        let moves_money = change.moves_money();
+        if moves_money {
+            self.account_for_shown().await?;
+        }
+        // Retries would push out of the log the entries by which a returning node can settle it.
+        if moves_money && self.agreement.is_disputed() {
+            return Err(unavailable(DISPUTED));
+        }
+        let place = match moves_money {
+            true => self.waiting_deposits.try_acquire_many(weight(&change)),
+            false => self.waiting_changes.try_acquire(),
+        };
+        let _place = place.map_err(|_| unavailable("too many writes are waiting"))?;
+        match timeout(self.paced(self.write_limit()), self.raft.client_write(change)).await {
+            // The receipts are this node's own work, until a majority has done the same.
+            Ok(Ok(written)) if moves_money => {
+                self.agree(written.log_id.index).await.map(|()| written.data)
+            }
+            Ok(Ok(written)) => Ok(written.data),
+            Ok(Err(_)) => Err(unavailable("the leader changed")),
+            Err(_) => Err(unavailable("a majority did not answer in time")),
+        }
+    }
+
+    /// `None` if it is this node.
+    pub fn leader(&self) -> Result<Option<Peer>, Failure> {
+        let metrics = self.raft.server_metrics();
+        let metrics = metrics.borrow_watched();
+        let leader = metrics.current_leader.and_then(|id| metrics.membership_config.get_node(&id));
+        let leader = leader.ok_or_else(|| unavailable("no leader has been elected"))?;
+        Ok((leader.name != self.peers.me().name).then(|| leader.clone()))
+    }
+
+    pub fn members(&self) -> Vec<Peer> {
+        let membership = &self.applied().membership;
+        let mut members: Vec<Peer> =
+            membership.voter_ids().filter_map(|id| membership.get_node(&id).cloned()).collect();
+        members.sort_by(|a, b| a.name.cmp(&b.name));
+        members
+    }
+
+    /// Lets another member lead, so that a planned stop costs no election timeout.
+    pub async fn hand_over(&self) {
+        let metrics = self.raft.metrics().borrow_watched().clone();
+        let others = metrics.replication.into_iter().flatten().filter(|(id, _)| *id != metrics.id);
+        if let Some((heir, _)) = others.max_by_key(|(_, matched)| (*matched, rand::random::<u8>()))
+            && self.raft.trigger().transfer_leader(heir).await.is_ok()
+        {
+            let wait = self.raft.wait(Some(self.paced(PEER_CALL / 3)));
+            let _ = wait.metrics(|now| now.current_leader == Some(heir), "handing over").await;
+        }
+    }
+}
+
+/// How much of the deposits' allowance a write takes.
+fn weight(change: &Change) -> u32 {
+    let count = match change {
+        Change::Deposit(offers) => offers.len(),
+        Change::PaidDeposit(offers) => offers.len(),
+        Change::Payouts(Entry::Replay(stubs)) => stubs.len(),
+        _ => 1,
+    };
+    count.clamp(LEAST_DEPOSITS, WAITING_DEPOSITS) as u32
+}

@@ -1,0 +1,226 @@
+//! Questions about payouts, from gateways, billing and the operator alike.
+
+use quietmeter_ledger_client::limits::BATCH;
+use quietmeter_ledger_client::message::{Failure, Response, Success};
+use quietmeter_ledger_client::{
+    Fate, IfExpired, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Unpaid,
+    Verdict, VoucherRefusal,
+};
+use quietmeter_ledger_core::payouts::{Entry, Stub, UNFINISHED_RESTORE, Voider};
+use quietmeter_ledger_core::state::{Change, Outcome};
+use quietmeter_protocol::{Generation, Money, Voucher, VoucherId};
+use quietmeter_transport::Role;
+
+use super::reminders::{close_for_gateway, recall, redeemed_before, remind};
+use crate::disk::Reading;
+use crate::node::Node;
+use crate::raft::copy::{Part, serve_part};
+use crate::raft::peers::{mismatch, refused, unavailable};
+
+/// A gateway can sign vouchers, so it must never be able to redeem one (W3).
+pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
+    use PayoutQuestion::*;
+    match question {
+        Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
+        Fate(..) | Close(_) | Renew(_) | Remind(_) => role == Role::Gateway,
+        RedeemedBefore(_) | Recall(_) => matches!(role, Role::Gateway | Role::Store),
+        Check(_) | Redeem(_) | Replay(_) | Void(..) | ReplayVoids(_) | Voids => {
+            matches!(role, Role::Billing | Role::Operator)
+        }
+        Set(_) | Backup(_) => role == Role::Operator,
+    }
+}
+
+pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
+    Ok(Success::Payouts(match question {
+        PayoutQuestion::Status => PayoutAnswer::Status(status(node).await?),
+        PayoutQuestion::Fate(generation, id) => {
+            PayoutAnswer::Fate(fate(node, generation, id).await?)
+        }
+        PayoutQuestion::Close(payout) => {
+            PayoutAnswer::Closed(close_for_gateway(node, payout, false).await?)
+        }
+        PayoutQuestion::Renew(payout) => {
+            PayoutAnswer::Closed(close_for_gateway(node, payout, true).await?)
+        }
+        PayoutQuestion::Remind(fates) => PayoutAnswer::Vouchers(remind(node, fates).await?),
+        PayoutQuestion::RedeemedBefore(position) => redeemed_before(node, position).await?,
+        PayoutQuestion::Recall(page) => PayoutAnswer::Recalled(recall(node, page).await?),
+        PayoutQuestion::Void(voucher, if_expired) => {
+            PayoutAnswer::Vouchers(vec![void(node, &voucher, if_expired).await?])
+        }
+        PayoutQuestion::ReplayVoids(vouchers) => {
+            PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Voided).await?)
+        }
+        PayoutQuestion::Voids => {
+            let state = &node.replica()?.agreed().await?.state;
+            let payouts = &state.added.payouts;
+            PayoutAnswer::Voids(payouts.voids.clone(), payouts.may_lack_voids(state.now()))
+        }
+        PayoutQuestion::Check(voucher) => {
+            PayoutAnswer::Vouchers(vec![check(node, &voucher).await?])
+        }
+        PayoutQuestion::Redeem(voucher) => {
+            PayoutAnswer::Vouchers(vec![redeem(node, &voucher).await?])
+        }
+        PayoutQuestion::Replay(vouchers) => {
+            PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Redeemed).await?)
+        }
+        PayoutQuestion::Set(setting) => {
+            set(node, setting).await?;
+            PayoutAnswer::Status(status(node).await?)
+        }
+        PayoutQuestion::Backup(range) => {
+            return serve_part(&node.disk, Part::Stubs(range)).await.map(Success::Backup);
+        }
+    }))
+}
+
+/// A stale state could call an id lapsed that was redeemed just before the switch. Whoever asks this
+/// signs a lapse with the payout's own epoch, so that is recorded first.
+async fn fate(node: &Node, generation: Generation, id: VoucherId) -> Result<Fate, Failure> {
+    let agreed = node.replica()?.agreed().await?;
+    let read = move |disk: &Reading| {
+        let (payouts, now) = (&agreed.state.added.payouts, agreed.state.now());
+        Ok((
+            payouts.fate(generation, &id, now, disk)?,
+            payouts.is_untold(generation, &id, now, disk)?,
+        ))
+    };
+    let (fate, is_untold) = node.disk.read(read).await.map_err(unavailable)?;
+    if !is_untold {
+        return Ok(fate);
+    }
+    propose(node, Entry::Tell(Unpaid { id, generation, amount: Money::ZERO }, None)).await?;
+    Box::pin(self::fate(node, generation, id)).await
+}
+
+async fn is_open(node: &Node, stub: Stub) -> Result<bool, Failure> {
+    let agreed = node.replica()?.agreed().await?;
+    let read =
+        move |disk: &Reading| agreed.state.added.payouts.is_open(&stub, agreed.state.now(), disk);
+    node.disk.read(read).await.map_err(unavailable)
+}
+
+/// The entry for `Resume` is older than voids, and must keep its effect. So their rule is applied here.
+async fn set(node: &Node, setting: PayoutSetting) -> Result<(), Failure> {
+    let state = &node.replica()?.agreed().await?.state;
+    let (payouts, now) = (&state.added.payouts, state.now());
+    if matches!(setting, PayoutSetting::Resume { .. }) && payouts.pause == Some(Pause::Restored) {
+        if now.is_unsure {
+            return Err(refused(UNFINISHED_RESTORE));
+        }
+        if payouts.awaits_a_switch(now) {
+            return Err(refused(
+                "the refund key is over half a lifetime old, so gateways may have voided vouchers \
+                 since the backup, and those would be paid too: replay billing's vouchers, run \
+                 `quietmeter rotate --now`, and resume again",
+            ));
+        }
+    }
+    propose(node, Entry::Set(setting)).await.map(drop)
+}
+
+async fn status(node: &Node) -> Result<PayoutStatus, Failure> {
+    let state = &node.replica()?.agreed().await?.state;
+    let (payouts, now) = (&state.added.payouts, state.now());
+    Ok(PayoutStatus {
+        daily_limit: payouts.daily_limit,
+        pause: payouts.pause,
+        redemptions: payouts.redemptions(),
+        recent: payouts.recent(now),
+        redeemed: payouts.redeemed.clone(),
+        generation: now.generation,
+        since: state.added.schedule.first_epoch(now.generation).unwrap_or_default(),
+    })
+}
+
+/// What [`redeem`] would say.
+pub async fn check(node: &Node, voucher: &Voucher) -> Result<Verdict, Failure> {
+    let Some(stub) = genuine(node, std::slice::from_ref(voucher)).await?[0] else {
+        return Ok(Err(VoucherRefusal::InvalidVoucher));
+    };
+    let agreed = node.replica()?.agreed().await?;
+    let read =
+        move |disk: &Reading| agreed.state.added.payouts.check(&stub, agreed.state.now(), disk);
+    node.disk.read(read).await.map_err(unavailable)
+}
+
+/// Returns once a majority has worked out the same verdict.
+pub async fn redeem(node: &Node, voucher: &Voucher) -> Result<Verdict, Failure> {
+    match genuine(node, std::slice::from_ref(voucher)).await?[0] {
+        Some(stub) => close(node, Entry::Redeem(stub)).await,
+        None => Ok(Err(VoucherRefusal::InvalidVoucher)),
+    }
+}
+
+/// Likewise. It works whether payouts are on or off.
+pub async fn void(
+    node: &Node,
+    voucher: &Voucher,
+    if_expired: IfExpired,
+) -> Result<Verdict, Failure> {
+    let Some(stub) = genuine(node, std::slice::from_ref(voucher)).await?[0] else {
+        return Ok(Err(VoucherRefusal::InvalidVoucher));
+    };
+    if if_expired == IfExpired::Refuse
+        && node.replica()?.applied().state.may_have_expired_payouts()
+        && is_open(node, stub).await?
+    {
+        return Ok(Err(VoucherRefusal::MayHaveExpired));
+    }
+    close(node, Entry::Void(Voider::Billing, stub.into())).await
+}
+
+async fn close(node: &Node, entry: Entry) -> Result<Verdict, Failure> {
+    propose(node, entry).await?.pop().ok_or_else(mismatch)
+}
+
+/// What the lost ledger had done with the vouchers of a replay.
+#[derive(Clone, Copy)]
+pub enum Closed {
+    Redeemed,
+    Voided,
+}
+
+/// Tells a restored ledger of vouchers that the lost one had closed.
+pub async fn replay(
+    node: &Node,
+    vouchers: &[Voucher],
+    how: Closed,
+) -> Result<Vec<Verdict>, Failure> {
+    if vouchers.len() > BATCH {
+        return Err(refused(format!("one message holds at most {BATCH} vouchers")));
+    }
+    let stubs = genuine(node, vouchers).await?;
+    let all = stubs.iter().flatten().copied();
+    let entry = match how {
+        Closed::Redeemed => Entry::Replay(all.collect()),
+        Closed::Voided => Entry::ReplayVoids(all.map(Unpaid::from).collect()),
+    };
+    let mut verdicts = propose(node, entry).await?.into_iter();
+    let invalid = Some(Err(VoucherRefusal::InvalidVoucher));
+    let verdict = |stub: &Option<Stub>| stub.map_or(invalid, |_| verdicts.next());
+    stubs.iter().map(verdict).collect::<Option<_>>().ok_or_else(mismatch)
+}
+
+/// The stub of each voucher that its generation's key has signed.
+async fn genuine(node: &Node, vouchers: &[Voucher]) -> Result<Vec<Option<Stub>>, Failure> {
+    let state = &node.replica()?.current().await?.state;
+    let notices = crate::serve::notices::checked(node, state)?;
+    let stub = |voucher: &Voucher| match notices.voucher_key(voucher.generation()) {
+        Some(key) => Ok(voucher.verify(&state.deployment, &key).ok().map(|()| voucher.into())),
+        None if state.now().is_unsure => {
+            Err(unavailable("the restored ledger waits for the store nodes to tell its notices"))
+        }
+        None => Ok(None),
+    };
+    vouchers.iter().map(stub).collect()
+}
+
+pub(super) async fn propose(node: &Node, entry: Entry) -> Result<Vec<Verdict>, Failure> {
+    match node.replica()?.propose(Change::Payouts(entry)).await? {
+        Outcome::Payouts(outcome) => outcome.map_err(refused),
+        _ => Err(mismatch()),
+    }
+}
