@@ -196,8 +196,8 @@ impl Loader {
     }
 }
 
-/// Gives the ledger each chain that arrives in the bundle. That is how the first notices get there,
-/// once its last node has been upgraded. It never returns.
+/// Gives the ledger each chain that arrives in the bundle. That is how the first notices get there.
+/// It never returns.
 pub async fn announce(mut given: watch::Receiver<Arc<Generations>>, ledger: &LedgerClient) {
     loop {
         let generations = given.borrow_and_update().clone();

@@ -120,7 +120,7 @@ pub async fn run(
         let config = quietmeter_store_client::Config { credentials, maps: maps.clone(), store_key };
         let store = StoreClient::start(config)?;
         store.ready().await;
-        // A ledger of an older release has no keys and takes no notices, and direct calls need neither.
+        // Either may fail, since direct calls need neither.
         let (_, offered) = tokio::join!(
             keys.fetch_first(&key_source, &deployment),
             key_source.offer_notices(&chain)

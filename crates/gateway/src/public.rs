@@ -47,7 +47,6 @@ pub struct Public {
     held_heads: Kept<Window>,
     notices: Kept<Notices>,
     prices: Kept<PriceTable>,
-    prices_v2: Kept<PriceTable>,
     /// With the key that signed them, which this must not keep from being erased.
     signed_prices: Mutex<Option<(Weak<OpeningKey>, Bytes, Bytes)>>,
 }
@@ -95,7 +94,6 @@ impl Public {
             held_heads: Kept(None.into()),
             notices: Kept(None.into()),
             prices: Kept(None.into()),
-            prices_v2: Kept(None.into()),
             signed_prices: None.into(),
         })
     }
@@ -110,8 +108,13 @@ impl Public {
         request: &RequestHead,
         caller: &mut impl Caller,
     ) -> Result<(), Refusal> {
-        let unknown = || Refusal::new(Code::UnknownRoute, "a gateway has no such route of its own");
-        let prices = || self.prices_v2.of(&gateway.prices.borrow(), |it| it.to_json_v2().into());
+        let unknown = || {
+            Refusal::new(
+                Code::UnknownRoute,
+                "a gateway has no such route of its own. Does the wallet need an upgrade?",
+            )
+        };
+        let prices = || self.prices.of(&gateway.prices.borrow(), |it| it.to_json().into());
         let (source, mut status, mut ticket) = (caller.holder().source().clone(), 200, None);
         let (headers, body) = match request.target.as_str() {
             _ if !matches!(&*request.method, "GET" | "HEAD") => return Err(unknown()),
@@ -124,10 +127,7 @@ impl Public {
             target if let Some(key) = api::key_at(target) => {
                 (FRESH_BYTES, Box::pin(proving_key(gateway, key, caller)).await?)
             }
-            api::PRICES_PATH => {
-                (FRESH_JSON, self.prices.of(&gateway.prices.borrow(), |it| it.to_json().into()))
-            }
-            api::PRICES_V2_PATH => (FRESH_JSON, prices()),
+            api::PRICES_PATH => (FRESH_JSON, prices()),
             api::CAUGHT_UP_PATH => {
                 source.unjudged.catch_up().await;
                 (FRESH_BYTES, Bytes::new())

@@ -122,7 +122,7 @@ impl Stats {
     /// It never returns.
     pub async fn follow_prices(&self, mut prices: watch::Receiver<Arc<PriceTable>>) {
         loop {
-            let hash = Sha256::digest(prices.borrow_and_update().to_json_v2());
+            let hash = Sha256::digest(prices.borrow_and_update().to_json());
             let id = u32::from_le_bytes(*hash.first_chunk().expect("a hash is longer"));
             gauge!("quietmeter_gateway_prices_id").set(id);
             self.takings.stock(&prices.borrow());

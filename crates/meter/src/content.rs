@@ -57,7 +57,7 @@ const MEDIA: [&str; 13] = [
     "video_url",
 ];
 
-/// More such keys, which the reserve rule of `v1/prices` does not know.
+/// More such keys, whose content only the context bounds.
 const MORE_MEDIA: [&str; 7] =
     ["document_url", "file_ids", "file_uri", "images", "inline_data", "input_video", "video"];
 
@@ -85,7 +85,7 @@ pub(crate) struct Survey<'a> {
     pub has_audio: bool,
     /// It has content that only the model's context bounds.
     pub is_unbounded: bool,
-    /// By the rule of `v1/prices`, it is more than text.
+    /// It is more than text.
     pub is_mixed: bool,
     /// Tools that it offers in the middle of the conversation.
     pub tools: Vec<&'a RawValue>,

@@ -5,7 +5,7 @@ use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code};
 
 use crate::dialect::rpc;
 use crate::form::Form;
-use crate::request::{self, Rule};
+use crate::request;
 use crate::table::Route;
 use crate::{Api, Calls, PriceTable, Tariff, UnlistedCalls, json, limits, units};
 
@@ -157,33 +157,6 @@ impl Quote {
 impl PriceTable {
     /// Prices a request. `target` is the path with its query.
     pub fn quote(&self, method: &str, target: &str, body: &[u8]) -> Result<Quote, QuoteError> {
-        self.quote_by(self.rule(), method, target, body)
-    }
-
-    /// Prices a request that comes with a reserve. A wallet that reads `v1/prices` works its reserve
-    /// out by an older rule, and that rule's quote is returned if only it is within `reserve`.
-    pub fn quote_paid(
-        &self,
-        method: &str,
-        target: &str,
-        body: &[u8],
-        reserve: Money,
-    ) -> Result<Quote, QuoteError> {
-        let quote = self.quote(method, target, body)?;
-        if quote.price <= reserve || !quote.tariff.counts_tokens() {
-            return Ok(quote);
-        }
-        let older = self.quote_by(Rule::V1, method, target, body).ok();
-        Ok(older.filter(|older| older.price <= reserve).unwrap_or(quote))
-    }
-
-    fn quote_by(
-        &self,
-        rule: Rule,
-        method: &str,
-        target: &str,
-        body: &[u8],
-    ) -> Result<Quote, QuoteError> {
         if matches!((method, target), ("POST", BUILT_IN_PATH | BRIDGE_PATH)) {
             return Quote::new(Kind::BuiltIn, Tariff::fixed(self.base_fee(), Money::ZERO));
         }
@@ -192,20 +165,20 @@ impl PriceTable {
         if let Some(name) = unlisted_parameter(route, query).filter(|_| route.reads_body()) {
             return Err(QuoteError::Query(name.chars().take(limits::KEY_BYTES).collect()));
         }
-        let mut quote = self.quote_on(route, rule, body).or_else(|refusal| {
+        let mut quote = self.quote_on(route, body).or_else(|refusal| {
             let is_of_json = matches!(refusal, QuoteError::Json(_) | QuoteError::Setting { .. });
             if !is_of_json || Form::is_one(body) {
                 return Err(refusal);
             }
             let mended = json::mended(body)?.ok_or(refusal)?;
-            let quote = self.quote_on(route, rule, &mended)?;
+            let quote = self.quote_on(route, &mended)?;
             Ok(Quote { edited_body: quote.edited_body.or(Some(mended)), ..quote })
         })?;
         quote.reply_headers.clone_from(&route.reply_headers);
         Ok(quote)
     }
 
-    fn quote_on(&self, route: &Route, rule: Rule, body: &[u8]) -> Result<Quote, QuoteError> {
+    fn quote_on(&self, route: &Route, body: &[u8]) -> Result<Quote, QuoteError> {
         let kind = Kind::Paid(route.api);
         let fixed = Tariff::fixed(self.base_fee(), route.price.unwrap_or_default());
         match (route.api, route.api.dialect()) {
@@ -237,7 +210,7 @@ impl PriceTable {
             }
             (_, Some(dialect)) => {
                 let request::Priced { model, terms, most, for_output, edited_body, added_cap } =
-                    request::price(self, route, dialect, body, rule)?;
+                    request::price(self, route, dialect, body)?;
                 let quote =
                     Quote::new(kind, fixed.and_then(|fixed| fixed.with_tokens(terms, most)))?;
                 Ok(Quote {

@@ -19,14 +19,6 @@ const PREDEFINED_TOOL_TOKENS: u64 = 4096;
 /// How often a prompt's bytes are reserved for when the backend searches its tools.
 const SEARCH_PASSES: u64 = 3;
 
-/// The rule by which a reserve is worked out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Rule {
-    Current,
-    /// The coarser one that goes with `v1/prices`: all that is more than text fills the context.
-    V1,
-}
-
 /// A request to a model, priced.
 pub(crate) struct Priced {
     pub model: Box<str>,
@@ -51,7 +43,6 @@ pub(crate) fn price(
     route: &Route,
     dialect: &Dialect,
     body: &[u8],
-    rule: Rule,
 ) -> Result<Priced, QuoteError> {
     let request = Object::parse(body)?;
     let missing = QuoteError::Field { name: "model", expected: "given" };
@@ -64,13 +55,13 @@ pub(crate) fn price(
     survey.tools.iter().try_for_each(|tools| features.check_tools(tools, 0))?;
 
     let prompts = prompts(&request, dialect)?;
-    let input = input(body.len() as u64, prompts, &survey, &features, model, dialect, rule);
+    let input = input(body.len() as u64, prompts, &survey, &features, model, dialect);
     let mut edits = Vec::new();
     let (choices, output, added_cap) = match &dialect.cap {
         None => (0, Output::default(), None),
         Some(cap) => {
             let asked = asked_cap(&request, cap)?;
-            let output = output(asked, input.longest, model, cap, rule);
+            let output = output(asked, input.longest, model, cap);
             let field = route.cap_field.as_deref().unwrap_or(cap.field);
             edits.extend(output.cap.map(|tokens| (field, tokens.to_string())));
             let expected = asked.or(cap.default.map(u64::from));
@@ -94,13 +85,8 @@ pub(crate) fn price(
     let is_edited = !has_right_cap || added != Added::default();
 
     let schedule = model.schedule();
-    let rates = match rule {
-        Rule::Current => {
-            let may_hear = survey.has_audio || survey.is_unbounded;
-            schedule.highest(input.bound).dearest(may_hear, features.speaks)
-        }
-        Rule::V1 => schedule.highest(u64::MAX).dearest(true, true),
-    };
+    let may_hear = survey.has_audio || survey.is_unbounded;
+    let rates = schedule.highest(input.bound).dearest(may_hear, features.speaks);
     let cost = |input, output| {
         rates.cost(Usage { input, output, ..Usage::default() }).ok_or(QuoteError::TooDear)
     };
@@ -147,7 +133,6 @@ fn input(
     features: &Features,
     model: &Model,
     dialect: &Dialect,
-    rule: Rule,
 ) -> Input {
     let (context, template) = (u64::from(model.context_tokens), u64::from(model.template_tokens));
     let framing = match dialect.batch {
@@ -155,18 +140,11 @@ fn input(
         None => template + features.predefined * PREDEFINED_TOOL_TOKENS,
     };
     let seen = bytes - survey.media_bytes + survey.media_tokens + framing;
-    let fine = match () {
+    let bound = match () {
         () if survey.is_unbounded => context * prompts,
         () if features.adds_input => seen.max(context * prompts),
         () if survey.is_mixed => seen.min(context * prompts),
         () => seen,
-    };
-    let is_beyond_bytes = survey.is_unbounded || features.adds_input || features.predefined > 0;
-    let bound = match rule {
-        Rule::Current => fine,
-        Rule::V1 if survey.is_mixed => context * prompts,
-        Rule::V1 if is_beyond_bytes => fine.max(bytes + template * prompts),
-        Rule::V1 => bytes + template * prompts,
     };
     // The bytes of an attached file say nothing of its tokens.
     let longest =
@@ -230,7 +208,7 @@ struct Output {
 
 /// A backend such as vLLM refuses a cap that does not fit its context beside the prompt. So the
 /// gateway adds only one that is sure to fit, and otherwise lets the context be the cap.
-fn output(asked: Option<u64>, prompt: u64, model: &Model, cap: &Cap, rule: Rule) -> Output {
+fn output(asked: Option<u64>, prompt: u64, model: &Model, cap: &Cap) -> Output {
     let context = u64::from(model.context_tokens);
     let most = model.max_output_tokens.map_or(context, u64::from);
     let capped = |tokens: u64| Output { cap: Some(tokens), bound: tokens, beside_input: tokens };
@@ -239,16 +217,15 @@ fn output(asked: Option<u64>, prompt: u64, model: &Model, cap: &Cap, rule: Rule)
     }
     let (usual, room) =
         (most.min(model.default_output_tokens.into()), context.saturating_sub(prompt));
-    // An operator's limit must hold, and the rule of `v1/prices` reserves for only the usual cap.
-    let needs_cap = cap.is_required || most < context || (rule == Rule::V1 && usual < context);
-    let output = if room >= usual.min(context.div_ceil(2)) {
+    // An operator's limit must hold.
+    let needs_cap = cap.is_required || most < context;
+    if room >= usual.min(context.div_ceil(2)) {
         capped(usual.min(room))
     } else if needs_cap {
         capped(usual.min(room.max(context.div_ceil(4))))
     } else {
         Output { cap: None, bound: context, beside_input: usual.min(context) }
-    };
-    if rule == Rule::V1 { Output { beside_input: usual, ..output } } else { output }
+    }
 }
 
 /// Adds to `edits` what makes this model's backend count the tokens of a stream.

@@ -35,7 +35,7 @@ pub const WORTH_WRITING: usize = 16 << 10;
 /// Read in one go.
 pub const READ_BYTES: usize = 64 << 10;
 /// A server that says nothing for so long to a peer that pings has been held up, since a relay pings
-/// twice a second. Callers may have left meanwhile, and a relay of 0.3.0 gives their calls up after 2 s.
+/// twice a second. Callers may have left meanwhile.
 pub const LONG_SILENCE: Duration = Duration::from_millis(1250);
 /// How often a connection that may not read asks again.
 pub const ROOM_POLL: Duration = Duration::from_millis(20);

@@ -10,10 +10,8 @@ pub const OWN_PATHS: &str = "/quietmeter/";
 pub const DEPLOYMENT_PATH: &str = "/quietmeter/v1/deployment";
 /// `GET`: the bytes whose hash the deployment names.
 pub const PROVING_KEY_PATH: &str = "/quietmeter/v1/proving-key";
-/// `GET`: the price table as JSON, cut down to what a wallet of 0.2.0 reads.
-pub const PRICES_PATH: &str = "/quietmeter/v1/prices";
-/// `GET`: the whole price table as JSON.
-pub const PRICES_V2_PATH: &str = "/quietmeter/v2/prices";
+/// `GET`: the price table as JSON.
+pub const PRICES_PATH: &str = "/quietmeter/v2/prices";
 /// `GET`: the newest signed head of each height in the root window, oldest first, end to end.
 pub const HEADS_PATH: &str = "/quietmeter/v1/heads";
 /// `GET` with a tile's name appended: that tile of the deposit tree, which never changes.
@@ -228,7 +226,7 @@ pub struct ErrorDetail {
     /// [named](crate::quoted).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rates: Option<Box<str>>,
-    /// With [`Code::PaidOut`], unless the gateway is of 0.3.0.
+    /// With [`Code::PaidOut`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payout: Option<Box<PayoutClaim>>,
 }

@@ -11,10 +11,10 @@ pub const ROOT_WINDOW: usize = 64;
 /// The checkpoint is always fewer than this many roots behind the newest (P2).
 pub const CHECKPOINT_ROOTS: Height = 16;
 
-/// The version of a head in generation 0. Releases up to 0.2.0 read no other.
+/// The version of a head in generation 0.
 const VERSION: u8 = 1;
-/// From the first switch on, the upper half of the size is the generation. An older gateway therefore
-/// never learns an epoch without its generation, nor does an older wallet (K4).
+/// From the first switch on, the upper half of the size is the generation. So nobody
+/// learns an epoch without its generation (K4).
 const VERSION_WITH_GENERATION: u8 = 2;
 const TAG: &[u8] = b"quietmeter head";
 const BODY_BYTES: usize = 61;

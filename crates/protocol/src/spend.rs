@@ -8,7 +8,8 @@ use crate::{DecodeError, Element, Epoch, Height, Money, Nullifier, Salt};
 /// A Groth16 proof as three uncompressed points: A in G1, B in G2, C in G1.
 pub const PROOF_BYTES: usize = 384;
 
-const VERSION: u8 = 1;
+/// It has the same layout. Its wallets make and lose merges that no copy can follow (C12).
+const REFUSED_VERSION: u8 = 1;
 const SCHEME: &str = "Quietmeter";
 
 /// The part of a spend that the store keeps (S1). It omits the root and the request (P1).
@@ -34,12 +35,14 @@ pub struct Spend {
 }
 
 impl Spend {
+    /// The first byte. Raising it shuts out every earlier wallet.
+    pub const VERSION: u8 = 2;
     pub const BYTES: usize = 97 + PROOF_BYTES;
 
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let claim = &self.claim;
         concat(&[
-            &[VERSION],
+            &[Self::VERSION],
             &self.height.to_le_bytes(),
             &claim.epoch.to_le_bytes(),
             &claim.floor.to_le_bytes(),
@@ -53,7 +56,9 @@ impl Spend {
 
     /// Checks every public value (C7). The proof's points are the verifier's to check.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut reader = Reader::open(bytes, VERSION, Self::BYTES)?;
+        let is_refused = bytes.first() == Some(&REFUSED_VERSION);
+        let version = if is_refused { REFUSED_VERSION } else { Self::VERSION };
+        let mut reader = Reader::open(bytes, version, Self::BYTES)?;
         let height = reader.u64();
         let claim = Claim {
             epoch: reader.u32(),
@@ -65,6 +70,8 @@ impl Spend {
         };
         if claim.floor > claim.epoch {
             return Err(DecodeError::Range("floor"));
+        } else if is_refused {
+            return Err(DecodeError::OldWallet(claim.into()));
         }
         Ok(Self { height, claim, proof: reader.bytes() })
     }

@@ -100,9 +100,7 @@ pub struct PayoutRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PayoutReply {
     pub voucher: Voucher,
-    /// Gateways of 0.3.0 give none.
-    #[serde(default)]
-    pub counterfoil: Option<Counterfoil>,
+    pub counterfoil: Counterfoil,
 }
 
 /// What a gateway says while it takes payouts.

@@ -128,7 +128,7 @@ impl Gateways {
     async fn open(&self, origin: &Origin) -> Result<Arc<Link>> {
         let link = Link::open(origin, &self.trust.connector()).await?;
         let json = link.get(api::DEPLOYMENT_PATH, limits::DOCUMENT_BYTES, limits::CONNECT_TIME);
-        let json = json.await.context("a gateway must speak HTTP/2, which 0.2.0 does not")?;
+        let json = json.await.context("a gateway must speak HTTP/2")?;
         let deployment = json.and_then(|json| serde_json::from_slice::<Deployment>(&json).ok());
         let deployment = deployment.filter(|it| it.check().is_ok()).context("it is no gateway")?;
         let (found, ours) = (deployment.id(), *self.id.get_or_init(|| deployment.id()));

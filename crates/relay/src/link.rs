@@ -175,7 +175,7 @@ impl Link {
             let mut answers = link.answers.lock().await;
             if *answers <= asked {
                 link.questions.fetch_add(1, Relaxed);
-                // Any outcome ends the wait. A gateway of 0.3.0 has no such route.
+                // Any outcome ends the wait.
                 _ = link.get(api::CAUGHT_UP_PATH, 0, limits::CATCHING_UP_TIME).await;
                 *answers += 1;
             }

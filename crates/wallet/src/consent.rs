@@ -238,7 +238,7 @@ impl Consent {
             let Some(changed) = change(stored)? else {
                 return Ok(unchanged.expect("a wallet without the file is given one"));
             };
-            let json = |table: &PriceTable| serde_json::from_slice(&table.to_json_v2());
+            let json = |table: &PriceTable| serde_json::from_slice(&table.to_json());
             let tables =
                 changed.tables.iter().map(json).collect::<Result<_, _>>().expect("it is JSON");
             let (called, handed) = (changed.called.clone(), changed.handed.clone());

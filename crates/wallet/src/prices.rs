@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::api::{PRICES_PATH, PRICES_V2_PATH, SIGNED_PRICES_PATH};
+use quietmeter_protocol::api::{PRICES_PATH, SIGNED_PRICES_PATH};
 use quietmeter_seal::verify_prices;
 
 use crate::clock::now;
@@ -91,18 +91,14 @@ impl Prices {
         }
     }
 
-    /// One hop's table, and whether it is a gateway's that knows only the older rule for reserves.
-    async fn prices_at(&self, hop: &Hop) -> Result<(PriceTable, bool), Miss> {
+    async fn prices_at(&self, hop: &Hop) -> Result<PriceTable, Miss> {
         let (gateways, limit) = (&self.home.gateways, limits::DOCUMENT_BYTES);
         let read = |json: &[u8]| {
             PriceTable::from_json(json)
                 .map_err(|cause| format!("its prices cannot be read: {cause}"))
         };
         if hop.relay.is_none() {
-            return Ok(match gateways.fetch_if_known(hop, PRICES_V2_PATH, limit).await? {
-                Some(json) => (read(&json)?, false),
-                None => (read(&gateways.fetch(hop, PRICES_PATH, limit).await?)?, true),
-            });
+            return Ok(read(&gateways.fetch(hop, PRICES_PATH, limit).await?)?);
         }
         let (id, head_key) = (&self.home.identity.id, &self.home.identity.deployment.head_key);
         let (signed, _) =
@@ -110,23 +106,15 @@ impl Prices {
         let (period, json) = verify_prices(&signed, id, head_key)
             .map_err(|cause| format!("its prices are refused: {cause}"))?;
         match gateways.is_recent(&period) {
-            true => Ok((read(json)?, false)),
+            true => Ok(read(json)?),
             false => Err("its prices were signed in another period than its sealing key".into()),
         }
     }
 
     /// Prices decide reserves, so a table that one gateway made for this wallet would mark its spends.
     async fn agreed_prices(&self) -> Result<PriceTable> {
-        let shown_by = |hops| async move {
-            let shown =
-                self.home.gateways.ask(hops, |hop| async move { self.prices_at(&hop).await });
-            let (mut tables, are_old): (Vec<_>, Vec<_>) = shown.await?.into_iter().unzip();
-            // Every gateway accepts a reserve by the older rule.
-            for table in tables.iter_mut().filter(|_| are_old.contains(&true)) {
-                *table = PriceTable::from_json(&table.to_json()).unwrap_or_else(|_| table.clone());
-            }
-            Result::<_>::Ok(tables)
-        };
+        let shown_by =
+            |hops| self.home.gateways.ask(hops, |hop| async move { self.prices_at(&hop).await });
         let mut tables = shown_by(2).await?;
         if tables.first() != tables.last() {
             self.home.options.say(

@@ -76,7 +76,7 @@ class Stack(ExitStack):
             table.with_suffix(".new").replace(table)
         direct, deadline = build_opener(ProxyHandler({})), time.monotonic() + DEADLINE_SECONDS
         for gateway in gateways:
-            while b"250000000" not in direct.open(f"{gateway}/quietmeter/v1/prices").read():
+            while b"250000000" not in direct.open(f"{gateway}/quietmeter/v2/prices").read():
                 assert time.monotonic() < deadline, "the new price is not published"
                 time.sleep(0.1)
 

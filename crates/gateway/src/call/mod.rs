@@ -116,8 +116,7 @@ async fn clear<'a>(
     let Some((request, tender)) = route::route(gateway, request, caller).await? else {
         return Ok(None);
     };
-    let (mut request, quote, digest) =
-        quote::quote(gateway, request, tender.spend(), caller).await?;
+    let (mut request, quote, digest) = quote::quote(gateway, request, caller).await?;
     if let (Err(error), None) = (&quote, &tender.spend)
         && let Some(reply) = error.rpc_reply()
     {

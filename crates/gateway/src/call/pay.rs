@@ -12,7 +12,7 @@ use super::{Purpose, Unfit, admit};
 use crate::Gateway;
 use crate::exchange::{Caller, Refusal};
 use crate::http::RequestHead;
-use crate::load::holder::Paying;
+use crate::load::holder::{Holder, Paying};
 use crate::load::unjudged::InLine;
 
 /// What a request offers in payment.
@@ -23,10 +23,19 @@ pub struct Tender {
     pub arrived: Instant,
 }
 
-impl Tender {
-    /// Its spend, if it has one that can be read.
-    pub fn spend(&self) -> Option<&Spend> {
-        self.spend.as_ref()?.as_deref().ok()
+/// The spend, if it can be read and is of today's version. An old wallet's may have been accepted
+/// before the upgrade, and its owner then needs the refund ticket.
+pub async fn current(
+    gateway: &Gateway,
+    spend: Result<Box<Spend>, DecodeError>,
+    holder: &Holder,
+) -> Result<Box<Spend>, Refusal> {
+    match spend {
+        Err(ref error @ DecodeError::OldWallet(ref claim)) => {
+            let refusal = Refusal::new(Code::InvalidSpend, error.to_string());
+            Err(Box::pin(gateway.refunds.unless_spent(claim, refusal, holder)).await)
+        }
+        spend => Ok(spend?),
     }
 }
 
@@ -59,8 +68,10 @@ pub async fn pay(
         (quote, None) => Err(Refusal::unpaid(quote)),
         (quote, Some(spend)) => {
             let priced = (quote, &*std::mem::take(&mut head.quoted));
-            let paid =
-                async { claim(gateway, spend?, purpose, priced, digest, in_line, caller).await };
+            let paid = async {
+                let spend = current(gateway, spend, &holder).await?;
+                claim(gateway, spend, purpose, priced, digest, in_line, caller).await
+            };
             // A gateway that is in trouble itself must not hold that against its callers.
             let is_ours =
                 |it: &Refusal| matches!(it.code, Code::Overloaded | Code::ShardUnavailable);

@@ -3,13 +3,14 @@
 use quietmeter_ledger_client::{LedgerClient, PayoutStatus};
 use quietmeter_protocol::api::{Code, PAYOUT_PATH};
 use quietmeter_protocol::{
-    Claim, Element, Generation, Money, PAYOUT_UNIT, PayoutOffer, PayoutReply, PayoutRequest, Spend,
-    reference_note, request_digest,
+    Claim, DecodeError, Element, Generation, Money, PAYOUT_UNIT, PayoutOffer, PayoutReply,
+    PayoutRequest, Spend, reference_note, request_digest,
 };
 use quietmeter_store_client::LookUp;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+use super::pay::current;
 use super::verify::Offer;
 use super::{Purpose, Unfit, admit};
 use crate::exchange::{Caller, JSON, NO_STORE, Refusal, ReplyHead, Request};
@@ -42,7 +43,7 @@ impl Payouts {
 pub async fn answer(
     gateway: &Gateway,
     request: Request,
-    spend: Option<Result<Box<Spend>, Refusal>>,
+    spend: Option<Result<Box<Spend>, DecodeError>>,
     caller: &mut impl Caller,
 ) -> Result<(), Refusal> {
     let holder = &caller.holder().clone();
@@ -55,7 +56,8 @@ pub async fn answer(
         ("POST", Some(spend)) => {
             // It pays no fee, so a source that sends little else goes behind those who do.
             holder.source().wasted();
-            serde_json::to_vec(&pay(gateway, request, spend?, holder).await?)
+            let spend = current(gateway, spend, holder).await?;
+            serde_json::to_vec(&pay(gateway, request, spend, holder).await?)
         }
         _ => return Err(invalid("a payout is a POST with a spend, and a GET has none")),
     };
@@ -131,7 +133,7 @@ async fn pay(
             }
             let key = &era.voucher_key;
             let voucher = key.sign(&gateway.id, payout.nullifier(), payout.amount(), payee);
-            Ok(PayoutReply { voucher, counterfoil: Some(key.counterfoil(payout.lapsed())) })
+            Ok(PayoutReply { voucher, counterfoil: key.counterfoil(payout.lapsed()) })
         }
         LookUp::Settled(refund) => Err(refunds.already_spent(generation, &refund)),
         LookUp::InProgress | LookUp::NotFound => Err(Refusal::in_progress()),

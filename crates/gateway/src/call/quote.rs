@@ -1,7 +1,7 @@
 //! Quote: what a request may cost.
 
 use quietmeter_meter::{Api, Kind, Quote, QuoteError};
-use quietmeter_protocol::{Element, Spend, quoted, request_digest_with};
+use quietmeter_protocol::{Element, quoted, request_digest_with};
 
 use crate::exchange::{Caller, Refusal, Request};
 use crate::{Gateway, limits};
@@ -10,12 +10,10 @@ use crate::{Gateway, limits};
 pub async fn quote(
     gateway: &Gateway,
     mut request: Request,
-    spend: Option<&Spend>,
     caller: &mut impl Caller,
 ) -> Result<(Request, Result<Quote, QuoteError>, Element), Refusal> {
     let (prices, id) = (gateway.prices.borrow().clone(), gateway.id);
-    let (reserve, needs_model) =
-        (spend.map(|it| it.claim.reserve), gateway.pools.depend_on_models());
+    let needs_model = gateway.pools.depend_on_models();
     let (holder, length) = (request.memory.holder().clone(), request.body.len());
     // The quote may hold an edited copy of the body.
     if !request.memory.grow_to(request.body.capacity() + length).await {
@@ -25,10 +23,7 @@ pub async fn quote(
         request.head.keep_listed(|method, target| prices.request_headers(method, target));
         let Request { head, body, .. } = &request;
         let (method, target) = (&head.method, &head.target);
-        let mut quote = match reserve {
-            Some(reserve) => prices.quote_paid(method, target, body, reserve),
-            None => prices.quote(method, target, body),
-        };
+        let mut quote = prices.quote(method, target, body);
         if let Ok(Quote {
             kind: Kind::Paid(Api::PerCall | Api::PerUnit), model: model @ None, ..
         }) = &mut quote

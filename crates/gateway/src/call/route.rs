@@ -34,7 +34,6 @@ pub async fn route(
         return Err(Refusal::overloaded("time"));
     }
     if purpose == Purpose::Payout {
-        let spend = spend.map(|spend| Ok(spend?));
         return Box::pin(payouts::answer(gateway, request, spend, caller)).await.map(|()| None);
     }
     Ok(Some((request, Tender { spend, purpose, in_line, arrived })))

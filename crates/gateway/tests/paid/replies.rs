@@ -188,7 +188,7 @@ async fn an_unknown_method_gets_its_own_error_and_is_not_charged() {
 #[tokio::test]
 async fn head_is_answered_as_get_is_but_without_a_body() {
     let (_rig, gateway) = Rig::start().await;
-    for target in ["/v1/models", "/v1/models/sim", api::PRICES_V2_PATH] {
+    for target in ["/v1/models", "/v1/models/sim", api::PRICES_PATH] {
         let length = Call::get(target).to(&gateway).await.body.len();
         let answer =
             raw(&gateway, &format!("HEAD {target} HTTP/1.1\r\nconnection: close\r\n\r\n")).await;

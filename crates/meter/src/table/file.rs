@@ -4,7 +4,6 @@ use quietmeter_protocol::Money;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::{ANY, PriceTable, Route, Table, TableError};
-use crate::request::Rule;
 
 /// No vendor sells a million tokens for under $0.001, or one token for as much.
 const LEAST_RATE_NANOS: u64 = 1_000_000;
@@ -37,8 +36,7 @@ impl PriceTable {
         if let Some(path) = unknown {
             return Err(TableError::Unknown(path));
         }
-        let table =
-            Self::checked(serde_json::from_value(serde_json::to_value(typed)?)?, Rule::Current)?;
+        let table = Self::checked(serde_json::from_value(serde_json::to_value(typed)?)?)?;
         table.check_slips()?;
         Ok(table)
     }

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 pub use self::charged::Line;
 pub(crate) use self::model::{ChoiceCounts, Model, OnHangUp, StreamUsage, Unreported};
 pub(crate) use self::route::{Route, UnreportedStream};
-use crate::request::Rule;
 use crate::{Api, QuoteError};
 
 /// Stands for every model or JSON-RPC method that has no entry of its own.
@@ -47,8 +46,6 @@ pub enum TableError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PriceTable {
     table: Table<Money>,
-    /// A table from `v1/prices` may be that of a gateway which knows only the older rule.
-    rule: Rule,
 }
 
 /// `A` is how amounts are spelled: typed dollars in the file, and nano-dollars everywhere else.
@@ -64,7 +61,7 @@ struct Table<A> {
 }
 
 impl PriceTable {
-    fn checked(mut table: Table<Money>, rule: Rule) -> Result<Self, TableError> {
+    fn checked(mut table: Table<Money>) -> Result<Self, TableError> {
         table.routes.iter_mut().for_each(Route::tidy);
         for (index, route) in table.routes.iter().enumerate() {
             route
@@ -74,7 +71,7 @@ impl PriceTable {
         for (name, model) in &table.models {
             model.check().map_err(|problem| TableError::Model { name: name.clone(), problem })?;
         }
-        Ok(Self { table: Table { version: published::VERSION, ..table }, rule })
+        Ok(Self { table: Table { version: published::VERSION, ..table } })
     }
 
     /// What every call costs that reaches a backend, whatever becomes of it.
@@ -113,10 +110,6 @@ impl PriceTable {
         let names = self.table.models.keys().chain(variants.filter_map(|it| it.when.get("model")));
         let names = names.map(String::as_str).filter(|name| !matches!(*name, ANY | ""));
         names.collect::<BTreeSet<_>>().into_iter()
-    }
-
-    pub(crate) fn rule(&self) -> Rule {
-        self.rule
     }
 
     /// A free route also answers `HEAD`.

@@ -21,8 +21,8 @@ fn price(input: usize, output: u64) -> u64 {
 
 #[test]
 fn the_published_table_is_the_operators() {
-    assert_eq!(PriceTable::from_json(&table().to_json_v2()).unwrap(), table());
-    let published: Value = serde_json::from_slice(&table().to_json_v2()).unwrap();
+    assert_eq!(PriceTable::from_json(&table().to_json()).unwrap(), table());
+    let published: Value = serde_json::from_slice(&table().to_json()).unwrap();
     assert_eq!(published["models"]["sim"]["output"], 4_000_000_000u64);
     let newer = PriceTable::from_json(br#"{"version":3,"other":1}"#).unwrap_err();
     assert!(newer.to_string().contains("version 3"), "{newer}");
@@ -318,7 +318,7 @@ proptest! {
         let mut file = SAMPLE_PRICES.to_owned();
         file.replace_range(at..=at, &text);
         if let Ok(table) = PriceTable::from_toml(&file) {
-            let published = PriceTable::from_json(&table.to_json_v2()).unwrap();
+            let published = PriceTable::from_json(&table.to_json()).unwrap();
             let quote = |table: &PriceTable| table.quote("POST", CHAT, with(r#""z":0"#).as_bytes()).ok();
             prop_assert_eq!(quote(&published), quote(&table));
         }

@@ -27,21 +27,6 @@ fn an_attachment_with_two_readings_reserves_the_whole_context() {
 }
 
 #[test]
-fn the_older_rule_reserves_no_less_for_what_bytes_do_not_bound() {
-    let route = "[[routes]]\npath = '/x'\napi = 'openai-chat'\nallow = ['web_search_options']";
-    let table = sample_with(route);
-    for body in [
-        part(r#"{"type":"document_url","document_url":"https://a.test"}"#),
-        with(r#""max_tokens":1,"web_search_options":{}"#),
-        with(r#""max_tokens":1,"tools":[{"type":"bash_20250124"}]"#),
-    ] {
-        let price = table.quote("POST", "/x", body.as_bytes()).unwrap().price;
-        let less = (price.nanos() - 1).try_into().unwrap();
-        assert_eq!(table.quote_paid("POST", "/x", body.as_bytes(), less).unwrap().price, price);
-    }
-}
-
-#[test]
 fn a_variants_number_has_one_spelling() {
     let quote = |model, steps| {
         quote_under(VARIANTS, "/x", &format!(r#"{{"model":"{model}","steps":{steps}}}"#))

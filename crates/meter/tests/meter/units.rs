@@ -220,14 +220,11 @@ fn a_refused_method_is_not_covered_by_the_price_of_all_others() {
 }
 
 #[test]
-fn version_1_has_neither_these_routes_nor_the_new_settings() {
+fn a_routes_lists_are_published() {
     let lists = "request_headers = ['Range', 'accept', 'content-type']\nreply_headers = ['Link']";
     let route = "path = '/x'\napi = 'json-rpc'\nmethods = { '*' = 1 }\n";
-    let plain = table(route).unwrap();
     let table = table(&format!("{route}refused_methods = ['a']\n{lists}")).unwrap();
-    assert_eq!(table.to_json(), plain.to_json());
-    assert!(!String::from_utf8(table.to_json()).unwrap().contains("/v1/images"));
-    let published = PriceTable::from_json(&table.to_json_v2()).unwrap();
+    let published = PriceTable::from_json(&table.to_json()).unwrap();
     assert_eq!(published, table);
     assert_eq!(published.request_headers("POST", "/x?y"), ["accept", "range"]);
 }

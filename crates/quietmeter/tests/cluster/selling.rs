@@ -17,7 +17,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use quietmeter::fetch;
 use quietmeter::local::Shape;
 use quietmeter_lab::{Testbed, eventually};
-use quietmeter_protocol::api::{PRICES_V2_PATH, UNITS_HEADER};
+use quietmeter_protocol::api::{PRICES_PATH, UNITS_HEADER};
 use quietmeter_testkit::PATIENCE;
 use quietmeter_wallet::{Event, Options, Proxy, Setup, Wallet};
 use tokio::net::TcpListener;
@@ -99,7 +99,7 @@ impl Rig {
         let prices = testbed.directory().join("nodes/gateway-0/prices.toml");
         std::fs::write(&prices, std::fs::read_to_string(&prices)? + ROUTES)?;
         let published = async || {
-            let table = fetch::get(&(testbed.gateways().remove(0) + PRICES_V2_PATH)).await?;
+            let table = fetch::get(&(testbed.gateways().remove(0) + PRICES_PATH)).await?;
             Ok(str::from_utf8(table.body())?.contains("/jobs").then_some(()))
         };
         eventually("the routes are published", published).await?;

@@ -2,9 +2,7 @@
 
 use anyhow::Result;
 use quietmeter_lab::CHAT;
-use quietmeter_protocol::api::{
-    BUILT_IN_PATH, HEADS_PATH, PRICES_V2_PATH, REFUNDS_PATH, TILES_PATH,
-};
+use quietmeter_protocol::api::{BUILT_IN_PATH, HEADS_PATH, PRICES_PATH, REFUNDS_PATH, TILES_PATH};
 use quietmeter_protocol::{Money, Spend};
 
 use crate::fields::{Fields, SAMPLES, assert_alike};
@@ -54,7 +52,7 @@ async fn no_field_tells_two_wallets_apart() -> Result<()> {
     let [ours, theirs] = sent.each_ref().map(|sent| Fields::of(sent));
     assert_alike(&ours, &theirs);
     assert_alike(&by_command, &by_proxy);
-    let gets = [HEADS_PATH, PRICES_V2_PATH, TILES_PATH, REFUNDS_PATH, "/v1/models"];
+    let gets = [HEADS_PATH, PRICES_PATH, TILES_PATH, REFUNDS_PATH, "/v1/models"];
     assert!(gets.iter().all(|path| ours.has(&format!("GET {path}"))));
     assert!([CHAT, MESSAGES, BUILT_IN_PATH].iter().all(|path| ours.has(&format!("POST {path}"))));
     let spends = [&ours, &theirs].map(|fields| fields.samples("proof"));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use quietmeter::local::Shape;
-use quietmeter_protocol::api::{BUILT_IN_PATH, PRICES_V2_PATH};
+use quietmeter_protocol::api::{BUILT_IN_PATH, PRICES_PATH};
 use quietmeter_wallet::{Error, Options};
 use tokio::time::timeout;
 
@@ -127,7 +127,7 @@ async fn calls_share_a_failed_fetch_of_the_prices() -> Result<()> {
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let wallet = Wallet::open(&testbed.scratch("w"))?;
-    stand_in.rule(|it| if it.uri() == PRICES_V2_PATH { Act::Freeze } else { Act::Pass });
+    stand_in.rule(|it| if it.uri() == PRICES_PATH { Act::Freeze } else { Act::Pass });
     let outcomes = timeout(AT_LAST, join_all((0..30).map(|_| pay(&wallet, "hello")))).await?;
     outcomes.into_iter().for_each(|outcome| assert_fails_with(outcome, "it did not reply"));
     Ok(())

@@ -143,7 +143,7 @@ async fn keys_and_prices_that_the_provider_made_for_one_wallet_are_noticed() -> 
         KeySecret::generate(current.number() - 2, current.last_epoch(), &signer, &id);
     let old = OpeningKey::new(&two_periods_ago, &id, &signer.public())?;
     let table = quietmeter_meter::PriceTable::from_toml(quietmeter_meter::SAMPLE_PRICES)?;
-    relay.replace(SIGNED_PRICES_PATH, old.sign_prices(&table.to_json_v2()));
+    relay.replace(SIGNED_PRICES_PATH, old.sign_prices(&table.to_json()));
     assert_fails_with(wallet.price_list(false).await, "signed in another period");
 
     for number in 1..=3 {

@@ -17,7 +17,7 @@ pub async fn reprice(testbed: &Testbed, (from, to): (&str, &str), amount: u64) -
         quietmeter_deploy::files::write(&path, std::fs::read_to_string(&path)?.replace(from, to))?;
     }
     for gateway in testbed.gateways() {
-        let url = format!("{gateway}{}", quietmeter_protocol::api::PRICES_V2_PATH);
+        let url = format!("{gateway}{}", quietmeter_protocol::api::PRICES_PATH);
         let shown =
             async || anyhow::Ok(String::from_utf8(fetch::get(&url).await?.into_body().into())?);
         let has_it = async || Ok(shown().await?.contains(&amount.to_string()).then_some(()));
@@ -224,7 +224,7 @@ async fn a_gateway_that_lacks_a_cut_in_prices_is_paid_what_was_accepted() -> Res
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     reprice(&testbed, ("\"$0.001\"", "\"$0.0029\""), 2_900_000).await?;
     wallet.price_list(true).await?;
-    let path = quietmeter_protocol::api::PRICES_V2_PATH;
+    let path = quietmeter_protocol::api::PRICES_PATH;
     let table = fetch::get(&format!("{}{path}", stand_in.url)).await?.into_body();
     stand_in.replace(path, str::from_utf8(&table)?.replace("2900000", "1010000").into());
     assert!(wallet.price_list(false).await?.iter().any(|it| it.amount.nanos() == 1_010_000));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use quietmeter::local::Shape;
 use quietmeter_deploy::Bundle;
 use quietmeter_protocol::api::{
-    DEPLOYMENT_PATH, HEADS_PATH, PRICES_V2_PATH, PROVING_KEY_PATH, REFUNDS_PATH, TILES_PATH,
+    DEPLOYMENT_PATH, HEADS_PATH, PRICES_PATH, PROVING_KEY_PATH, REFUNDS_PATH, TILES_PATH,
 };
 use quietmeter_protocol::{Deployment, Head, Root};
 use quietmeter_wallet::Error;
@@ -152,10 +152,10 @@ async fn a_price_table_cannot_switch_off_the_removal_of_fields() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
     let stand_in = StandIn::to(gateway).await?;
-    let prices = fetch::get(&format!("{gateway}{PRICES_V2_PATH}")).await?.into_body();
+    let prices = fetch::get(&format!("{gateway}{PRICES_PATH}")).await?.into_body();
     // The wallet is told that chat has the fixed price of `/echo`.
     let prices = String::from_utf8(prices.into())?.replace(CHAT, "/moved").replace("/echo", CHAT);
-    stand_in.replace(PRICES_V2_PATH, prices.into());
+    stand_in.replace(PRICES_PATH, prices.into());
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let plain = chat("hello").replace("1000", "10");
     let body = plain.replacen('{', r#"{"user":"ann","#, 1);

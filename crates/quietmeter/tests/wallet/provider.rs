@@ -8,7 +8,7 @@ use quietmeter::local::Shape;
 use quietmeter_credit::tree::{Frontier, Tiles};
 use quietmeter_deploy::Bundle;
 use quietmeter_protocol::api::{
-    BUILT_IN_PATH, HEADS_PATH, PRICES_V2_PATH, REFUND_HEADER, REFUNDS_PATH, TILES_PATH,
+    BUILT_IN_PATH, HEADS_PATH, PRICES_PATH, REFUND_HEADER, REFUNDS_PATH, TILES_PATH,
 };
 use quietmeter_protocol::{Element, Head, Height, Refund, RefundTicket};
 use quietmeter_wallet::{Error, Options};
@@ -243,7 +243,7 @@ async fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend
 }
 
 async fn prices_with_fee(gateway: &str, fee: u64) -> Result<Vec<u8>> {
-    let prices = fetch::get(&format!("{gateway}{PRICES_V2_PATH}")).await?.into_body();
+    let prices = fetch::get(&format!("{gateway}{PRICES_PATH}")).await?.into_body();
     let mut prices: Value = serde_json::from_slice(&prices)?;
     prices["base_fee"] = fee.into();
     Ok(prices.to_string().into())
@@ -256,7 +256,7 @@ async fn a_gateway_with_prices_of_its_own_is_outvoted_and_reported() -> Result<(
     let gateway = &testbed.gateways()[0];
     let (odd, plain) = (StandIn::to(gateway).await?, StandIn::to(gateway).await?);
     wallet_via(&testbed, "w", &[&odd.url, &plain.url]).await?;
-    odd.replace(PRICES_V2_PATH, prices_with_fee(gateway, FEE + 7).await?);
+    odd.replace(PRICES_PATH, prices_with_fee(gateway, FEE + 7).await?);
 
     eventually("both gateways answer in time", async || {
         let said = Arc::new(Mutex::new(String::new()));
@@ -299,7 +299,7 @@ async fn a_base_fee_above_the_owners_cap_is_not_paid() -> Result<()> {
     };
     tokio::select! { outcome = unsent => panic!("{outcome:?}"), out = pending => out? }
 
-    stand_in.replace(PRICES_V2_PATH, prices_with_fee(gateway, DOLLAR / 2).await?);
+    stand_in.replace(PRICES_PATH, prices_with_fee(gateway, DOLLAR / 2).await?);
     let options = Options { max_call: Some("0.1".parse()?), ..Options::default() };
     let capped = Wallet::open_with(&testbed.scratch("w"), options)?;
     assert!(matches!(capped.cancel().await, Err(Error::CallCap { .. })));

@@ -7,7 +7,7 @@ use flate2::write::GzEncoder;
 use http::HeaderValue;
 use quietmeter::local::Shape;
 use quietmeter_protocol::api::{
-    CAP_HEADER, CHARGE_HEADER, PRICES_V2_PATH, REFUND_COMMENT, REFUND_HEADER,
+    CAP_HEADER, CHARGE_HEADER, PRICES_PATH, REFUND_COMMENT, REFUND_HEADER,
 };
 use serde_json::json;
 
@@ -223,10 +223,10 @@ async fn an_estimated_charge_and_a_cut_at_the_providers_cap_are_shown() -> Resul
 #[tokio::test]
 async fn a_route_can_sell_an_unknown_field_but_not_one_that_identifies() -> Result<()> {
     let rig = Rig::start().await?;
-    let prices = format!("{}{PRICES_V2_PATH}", rig.testbed.gateways()[0]);
+    let prices = format!("{}{PRICES_PATH}", rig.testbed.gateways()[0]);
     let mut prices: Value = text(&fetch::get(&prices).await?).parse()?;
     prices["routes"][0]["allow"] = json!(["house_special", "user"]);
-    rig.gateway.replace(PRICES_V2_PATH, prices.to_string().into());
+    rig.gateway.replace(PRICES_PATH, prices.to_string().into());
     let body = chat_with(json!({"house_special": "yes", "user": "ann"}));
     rig.cli.run(&["call", CHAT, "--data", &body.to_string()]).await?;
     assert_eq!(rig.sent_json(CHAT)?, chat_with(json!({"house_special": "yes"})));

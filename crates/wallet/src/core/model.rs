@@ -356,8 +356,6 @@ pub struct World {
     pub most_opened: usize,
     /// Its spends look to other copies like those of 0.3.0.
     pub spends_unmarked: bool,
-    /// As 0.3.0, it knows only the holds that it has made itself.
-    pub ignores_holds: bool,
     /// As in a large tree. It is still told of every deposit.
     pub may_miss_a_deposit: bool,
     /// Its owner gives up at once whatever is out of reach.
@@ -390,7 +388,6 @@ impl World {
             lies: 0,
             most_opened: usize::MAX,
             spends_unmarked: false,
-            ignores_holds: false,
             may_miss_a_deposit: false,
             accepts_losses: false,
         }
@@ -652,14 +649,6 @@ impl World {
 
     fn spawn(&mut self, parent: u64, job: Job, scene: &Scene) {
         assert!(job.lanes().iter().all(|(lane, _)| !self.scene().busy.contains_key(lane)));
-        let has_ended = |lane| self.lanes.look_up(lane, scene).unwrap().1 < scene.generation();
-        let job = match job {
-            // The crossings of 0.3.0 merge each pair the other way round.
-            Job::Merge { target, source } if self.spends_unmarked && has_ended(target) => {
-                Job::Merge { target: source, source: target }
-            }
-            job => job,
-        };
         let phase = match job.start() {
             Start::Spend(step) => self.draft(step, scene),
             Start::Look(lane) => Phase::Looking(lane),
@@ -724,16 +713,13 @@ impl World {
     pub fn take_in(&mut self, spent: TicketId, sent: Option<Salt>) -> Settled {
         self.store.untold.remove(&spent);
         let news @ (_, ticket, state) = self.store.ticket(spent).unwrap();
-        if !self.ignores_holds && !self.store.unmarked.contains(&ticket.refund.salt) {
+        if !self.store.unmarked.contains(&ticket.refund.salt) {
             return self.lanes.settle(news, sent, self.now).unwrap();
         }
         let is_own = self.lanes.clone().settle(news, sent, self.now).unwrap().own.is_some();
         let state = State { to: state.to.filter(|_| is_own || state.sent > Money::ZERO), ..state };
         let news = (spent, ticket, state);
-        match self.ignores_holds {
-            true => self.lanes.settle(news, sent, self.now).unwrap(),
-            false => self.lanes.settle_unmarked(news, sent, money(FEE), self.now).unwrap(),
-        }
+        self.lanes.settle_unmarked(news, sent, money(FEE), self.now).unwrap()
     }
 
     fn send(&mut self, task: &mut Task, draft: Draft, scene: &Scene) -> Option<Phase> {

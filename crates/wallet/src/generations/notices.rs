@@ -49,10 +49,8 @@ impl Home {
     /// Joins the chains of two relays or gateways with the wallet's own.
     pub async fn fetch_notices(&self) -> Result<Arc<Notices>> {
         let shown_by = |hop| async move {
-            let bytes =
-                self.gateways.fetch_if_known(&hop, NOTICES_PATH, Notices::MAX_BYTES).await?;
-            let notices = bytes.map(|bytes| Notices::verify(&bytes, &self.identity.deployment));
-            let notices = notices.transpose().map(Option::unwrap_or_default);
+            let bytes = self.gateways.fetch(&hop, NOTICES_PATH, Notices::MAX_BYTES).await?;
+            let notices = Notices::verify(&bytes, &self.identity.deployment);
             Ok(notices.map_err(|cause| format!("its notices are refused: {cause}"))?)
         };
         self.take_in(self.gateways.ask(2, shown_by).await?).await

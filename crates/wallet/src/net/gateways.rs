@@ -128,7 +128,7 @@ impl Channel<'_> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sought {
     pub nullifier: Nullifier,
-    /// `None` until the first switch, since a gateway of 0.2.0 knows of none.
+    /// `None` until the first switch.
     pub generation: Option<Generation>,
 }
 
@@ -275,7 +275,7 @@ impl Gateways {
 
     /// Whether the gateway that `hop` has for the call's sector may have it. This does not end while
     /// that is silent, or a balancer says that it is. Only a plain no counts as one: a gateway that is
-    /// being stopped refuses connections and still finishes its calls, and one of 0.3.0 knows no pings.
+    /// being stopped refuses connections and still finishes its calls.
     pub async fn ping(&self, hop: &Hop, call: Named) -> bool {
         while let (Ok(channel), Ok(ping)) = (self.connect(hop, 0).await, get(PING_PATH)) {
             let status = channel.send_in(call, ping).await.map(|reply| reply.status());
@@ -357,7 +357,7 @@ impl Gateways {
         found.ok_or_else(|| format!("it does not have {target}").into())
     }
 
-    /// The same, or `None` from a gateway of a release that does not have it.
+    /// The same, or `None` if the deployment has no such document.
     pub async fn fetch_if_known(
         &self,
         from: &Hop,
@@ -447,7 +447,7 @@ impl Gateways {
     }
 
     /// Asks about a payout that the store may have forgotten (W8). `None` if gateways do not take its
-    /// counterfoil, as those of 0.3.0 do not.
+    /// counterfoil.
     pub async fn look_up_by(
         &self,
         sought: Sought,

@@ -85,6 +85,12 @@ impl Said {
     }
 }
 
+/// Whether a gateway has refused a spend for a version that it does not read yet.
+fn awaits_an_upgrade(refusal: &ErrorDetail) -> bool {
+    refusal.code == Code::InvalidSpend
+        && refusal.message.contains(&format!("format version {},", Spend::VERSION))
+}
+
 /// A step that has been proved for a request.
 pub(crate) struct Signed<'a> {
     wallet: &'a Wallet,
@@ -261,6 +267,9 @@ impl Courier<'_> {
             {
                 return Ok(Err(Miss::Refused(detail, None)));
             }
+            Ok(Said::Refusal(detail, _)) if awaits_an_upgrade(&detail) => {
+                return Ok(Err(self.pass_over(hop, detail)));
+            }
             Ok(Said::Refusal(detail, _)) if !detail.retryable => {
                 return Err(Error::Refused(detail));
             }
@@ -284,6 +293,16 @@ impl Courier<'_> {
             settled.own = self.collected_elsewhere(ticket)?;
         }
         Ok(Ok(Outcome::Settled(settled, Some(self.delivery()))))
+    }
+
+    /// While gateways are being upgraded, another may take the spend. Behind one URL, only a second
+    /// offer can reach it.
+    fn pass_over(&self, hop: &Hop, detail: ErrorDetail) -> Miss {
+        let offers = self.offered_to.lock().iter().filter(|to| **to == hop.address.url).count();
+        let message = "the provider has yet to upgrade its gateways for this wallet: try again \
+                       once it has. No credit is lost";
+        let detail = ErrorDetail { message: message.into(), ..detail };
+        Miss::Refused(detail, (offers < 2).then_some(Duration::ZERO))
     }
 
     /// The attempt and the charge, if this spend is what a refund ticket settles that another process

@@ -135,7 +135,7 @@ pub(crate) async fn paid_out(
 ) -> Result<Option<Settled>> {
     let shown = claim.and_then(|claim| empty_claim(&wallet.home.identity.secret, spent, claim));
     let counterfoil =
-        claim.and_then(|it| it.counterfoil).or(reply.as_ref().and_then(|it| it.counterfoil));
+        claim.and_then(|it| it.counterfoil).or(reply.as_ref().map(|it| it.counterfoil));
     let (own, is_unsure) = (wallet.clone(), claim.is_some_and(|it| it.is_unsure));
     let note = move |state: &mut State| {
         reply.iter().for_each(|reply| state.lanes.keep_voucher(spent, &reply.voucher));

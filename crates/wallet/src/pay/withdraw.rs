@@ -241,9 +241,6 @@ impl Wallet {
         let body = answer.bytes().await?;
         let offer = serde_json::from_slice(&body).map(|PayoutOffer { most }| most);
         offer.map_err(|_| match refusal_in(&body) {
-            Some(refusal) if refusal.code == Code::UnknownRoute => {
-                Error::Input("this provider's gateways run a release that has no payouts".into())
-            }
             Some(refusal) => Error::Refused(refusal),
             None => Error::Unreachable(stranger(answer.status)),
         })

@@ -303,32 +303,26 @@ fn many_sources_that_have_just_expired_are_spent_and_not_looked_up_for_ever() {
 }
 
 #[test]
-fn unmarked_merges_are_lost_only_where_source_and_target_look_alike() {
-    let runs = for_each_seed(500, |seed| {
+fn copies_lose_no_unmarked_merge_that_is_in_the_store() {
+    for_each_seed(500, |seed| {
         let mut world = World::new(seed, 1000);
         world.deposit(DOLLAR);
-        world.spends_unmarked = true;
-        run_in(
-            &mut world,
-            Weather {
-                restores: true,
-                switches: seed.is_multiple_of(2),
-                has_a_twin: true,
-                is_tended: false,
-            },
-        );
+        let (backup, switches) = (world.backup(), seed.is_multiple_of(2));
+        let weather =
+            |copies| Weather { restores: copies, switches, has_a_twin: copies, is_tended: false };
+        unmarked(&mut world, |world| run_in(world, weather(false)));
+        // From here on, gateways refuse what such a wallet has sent.
+        world.network.clear();
+        put_back(&mut world, &backup);
+        run_in(&mut world, weather(true));
         world.kill();
         world.lanes.fall_behind();
         tend(&mut world);
-        let is_whole = world.store.collisions.is_empty();
+        assert!(world.store.collisions.is_empty());
         let alive = world.store.alive(world.epoch, world.lifetime);
         let Totals { balance, pending, expired, .. } = world.totals();
-        assert!(!is_whole || balance + pending + expired == alive, "money has vanished");
-        is_whole
+        assert_eq!(balance + pending + expired, alive, "money has vanished");
     });
-    let lost = runs.iter().filter(|is_whole| !**is_whole).count();
-    println!("a merge was lost in {lost} runs");
-    assert!(lost <= runs.len() / 100, "the excuse covers {lost} of {} runs", runs.len());
 }
 
 /// Makes spends as 0.3.0 does.
@@ -339,39 +333,24 @@ fn unmarked<T>(world: &mut World, spend: impl FnOnce(&mut World) -> T) -> T {
     made
 }
 
-/// What is lost if a copy makes a call while the second half of an unmarked merge is on its way. That
-/// arrives once the copy has made so many `spends`. The source was last renewed in the epoch `renewed`.
-fn lost_of_an_unmarked_merge(amounts: [u64; 2], renewed: Option<Epoch>, spends: u64) -> u64 {
-    lost_of_an_unmarked_merge_after(amounts, spends, |world, source| {
-        if let Some(epoch) = renewed {
-            world.epoch = epoch;
-            renew(world, source);
-        }
-        world.epoch = 2;
-    })
-}
-
-/// The same after any `prelude`, which is given the source.
-fn lost_of_an_unmarked_merge_after(
+/// What is lost if a copy makes a call after the first half of an unmarked merge. The second half was
+/// accepted just before the gateways' upgrade, and still runs, or else is refused.
+fn lost_of_an_unmarked_merge(
     amounts: [u64; 2],
-    spends: u64,
+    is_accepted: bool,
     prelude: impl FnOnce(&mut World, LaneId),
 ) -> u64 {
     let mut world = funded(amounts[0]);
     world.deposit(amounts[1]);
     let ([source, target], backup) = (amounts.map(|it| holding(&world, it)), world.backup());
-    let late = unmarked(&mut world, |world| {
+    let second_half = unmarked(&mut world, |world| {
         prelude(world, source);
         let hold = turn(world, Step::Hold { target, source }).hold.unwrap();
         begun(world, Step::Merge(hold), 1)
     });
     put_back(&mut world, &backup);
-    let last = world.store.charged + spends * FEE;
+    assert!(!is_accepted || world.store.claim(&second_half, world.epoch));
     world.call(CENT, CENT, false, Purpose::Call);
-    while world.tasks() > 0 && world.store.charged < last {
-        world.round(true);
-    }
-    world.store.claim(&late, world.epoch);
     world.finish();
     world.lanes.fall_behind();
     tend(&mut world);
@@ -380,28 +359,24 @@ fn lost_of_an_unmarked_merge_after(
 }
 
 #[test]
-fn a_call_from_a_copy_between_the_halves_of_an_unmarked_merge_destroys_nothing() {
-    for amounts in [[10 * DOLLAR, DOLLAR], [DOLLAR, 10 * DOLLAR]] {
-        for (renewed, spends) in
-            [None, Some(1), Some(2)].into_iter().flat_map(|it| (0..4).map(move |n| (it, n)))
-        {
-            if (amounts[0], renewed, spends) != (DOLLAR, Some(2), 1) {
-                assert_eq!(lost_of_an_unmarked_merge(amounts, renewed, spends), 0);
+fn a_call_from_a_copy_after_half_of_an_unmarked_merge_destroys_nothing() {
+    for amounts in [[10 * DOLLAR, DOLLAR], [DOLLAR, 10 * DOLLAR], [DOLLAR + FEE, DOLLAR]] {
+        for is_accepted in [false, true] {
+            for renewed in [None, Some(1), Some(2)] {
+                let lost = lost_of_an_unmarked_merge(amounts, is_accepted, |world, source| {
+                    if let Some(epoch) = renewed {
+                        world.epoch = epoch;
+                        renew(world, source);
+                    }
+                    world.epoch = 2;
+                });
+                assert_eq!(lost, 0, "of {amounts:?}, renewed in {renewed:?}");
             }
-        }
-    }
-}
-
-#[test]
-fn a_copy_takes_the_smaller_of_two_suspects_for_the_source_of_a_crossings_merge() {
-    // The second pair is equal once the source has paid for its renewal.
-    for amounts in [[DOLLAR, 10 * DOLLAR], [DOLLAR + FEE, DOLLAR]] {
-        for spends in 0..4 {
-            let lost = lost_of_an_unmarked_merge_after(amounts, spends, |world, source| {
+            let lost = lost_of_an_unmarked_merge(amounts, is_accepted, |world, source| {
                 world.switch();
                 renew(world, source);
             });
-            assert_eq!(lost, 0, "of {amounts:?}, after {spends} spends");
+            assert_eq!(lost, 0, "of {amounts:?}, in a crossing");
         }
     }
 }
@@ -416,87 +391,6 @@ fn a_payout_that_has_come_back_is_not_taken_for_half_of_a_merge() {
     put_back(&mut world, &backup);
     small_call(&mut world);
     assert_eq!((world.paid, world.totals().out_of_reach), (1, 100 * DOLLAR));
-}
-
-#[test]
-fn a_crossing_of_a_few_lanes_survives_a_copy_that_runs_a_release_without_holds() {
-    for_each_seed(300, |seed| {
-        let (mut world, mut twin) = (World::new(seed, 1000), Twin::default());
-        for _ in 0..2 + seed % 2 {
-            let dollars = world.rng.random_range(1..5);
-            world.deposit(dollars * DOLLAR);
-        }
-        world.switch();
-        for _ in 0..2 {
-            world.call(CENT, CENT, false, Purpose::Call);
-            world.swap(&mut twin);
-        }
-        while world.paid < 2 {
-            world.now += 50;
-            match world.rng.random_range(0..10) {
-                0 => {
-                    world.swap(&mut twin);
-                    world.ignores_holds ^= true;
-                    world.spends_unmarked = world.ignores_holds;
-                }
-                1..4 => {
-                    world.store.running().into_iter().for_each(|it| world.store.settle(it.0, FEE));
-                }
-                _ if world.tasks() > 0 => {
-                    let at = world.rng.random_range(0..world.tasks());
-                    world.step(at, false);
-                }
-                _ => assert!(world.now < 10_000_000, "a call is never paid"),
-            }
-        }
-        assert!(world.store.collisions.is_empty());
-    });
-}
-
-/// Known issue: 0.3.0 opens every state that a proof can seal, and ignores the hold in it.
-#[test]
-#[should_panic(expected = "money is sent to a ticket that is spent or has been sent some")]
-fn a_merge_survives_a_copy_that_still_runs_a_release_without_holds() {
-    let mut world = funded(10 * DOLLAR);
-    world.deposit(DOLLAR);
-    let (source, target) = (holding(&world, 10 * DOLLAR), holding(&world, DOLLAR));
-    let backup = world.backup();
-    let hold = turn(&mut world, Step::Hold { target, source }).hold.unwrap();
-    let late = begun(&mut world, Step::Merge(hold), 1);
-    put_back(&mut world, &backup);
-    world.ignores_holds = true;
-    small_call(&mut world);
-    world.store.claim(&late, world.epoch);
-}
-
-/// Known issue: one of the two must be spent first, and nothing shows which is the target.
-#[test]
-#[should_panic(expected = "it arrived between two spends")]
-fn an_unmarked_merge_survives_a_copy_that_cannot_tell_its_source_from_its_target() {
-    let lost = lost_of_an_unmarked_merge([DOLLAR, 10 * DOLLAR], Some(2), 1);
-    assert_eq!(lost, 0, "it arrived between two spends");
-}
-
-/// Why no rule can mend that: whichever lane a copy spends first, it is the target in one of these.
-#[test]
-fn a_copy_sees_the_same_whichever_of_two_lanes_an_unmarked_merge_goes_to() {
-    let [merge, refill] = [[DOLLAR, 10 * DOLLAR], [10 * DOLLAR, DOLLAR]].map(|amounts| {
-        let mut world = funded(DOLLAR);
-        world.deposit(10 * DOLLAR);
-        let ([source, target], backup) = (amounts.map(|it| holding(&world, it)), world.backup());
-        unmarked(&mut world, |world| {
-            let first_half = begun(world, Step::Hold { target, source }, target as u64);
-            let renewal = Step::Turn { lane: source, purpose: Purpose::Renew };
-            let renewal = begun(world, renewal, source as u64);
-            [renewal, first_half].iter().for_each(|spend| drop(accepted(world, spend)));
-        });
-        put_back(&mut world, &backup);
-        world.start(Goal::Check(world.now));
-        world.finish();
-        assert_eq!(world.lanes.lanes.values().filter(|lane| lane.is_suspect()).count(), 2);
-        world.lanes
-    });
-    assert_eq!(merge, refill);
 }
 
 /// Known issue: the source may be any ticket of any lane, so the backup has nothing to look up.

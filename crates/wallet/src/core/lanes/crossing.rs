@@ -13,7 +13,7 @@ use std::cmp::Ordering;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, Generation, Money, Schedule};
 
-use super::{Job, Lane, Lanes, Plan, Purpose, Scene, Status, Step, elapsed, is_meeting, lane_of};
+use super::{Job, Lane, Lanes, Plan, Purpose, Scene, Status, Step, elapsed, lane_of};
 use crate::limits;
 
 /// Whether a call is waiting for the crossing. If not, failed lanes rest and look-ups thin out.
@@ -46,17 +46,6 @@ impl Lane {
     /// Whether its money is in the current generation, where it can pay for calls.
     pub(super) fn is_current(&self, scene: &Scene) -> bool {
         self.generation(scene) == scene.generation() && !self.is_gate()
-    }
-
-    /// The merge of this lane and a `larger` one. A copy that runs 0.3.0 knows no holds, and spends the
-    /// larger of each pair first. That must be the source, so that the store decides between the two.
-    fn join_to_cross(&self, larger: &Lane, scene: &Scene) -> Option<Job> {
-        // Only a ticket that a meeting ticket has sent to may go on to a gate. And the first half renews
-        // its lane, which the larger must not wait for when it is near its end.
-        match is_meeting(self.ticket) || larger.is_in_its_last_quarter(scene) {
-            true => larger.merge_from(self),
-            false => self.merge_from(larger),
-        }
     }
 }
 
@@ -96,11 +85,7 @@ impl Lanes {
         let is_moving = |lane: &&Lane| self.status(lane, scene) == Status::Returning;
         let room =
             limits::CROSSING_MERGES.saturating_sub(old().filter(is_moving).count().div_ceil(2));
-        jobs.extend(
-            idle.chunks_exact(2)
-                .filter_map(|pair| pair[0].join_to_cross(pair[1], scene))
-                .take(room),
-        );
+        jobs.extend(idle.chunks_exact(2).filter_map(|pair| pair[1].merge_from(pair[0])).take(room));
         if let Some(source) = idle.last().filter(|it| jobs.is_empty() && self.is_alone(it, scene)) {
             // Money that is kept back holds up no call, since only the owner can end that.
             self.next_gate(source, scene)?;

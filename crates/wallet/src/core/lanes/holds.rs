@@ -74,11 +74,11 @@ impl Lanes {
             lane.is_anothers && lane.incoming.is_none() && lane.attempts.is_empty();
         lane.held_for.is_some() && self.source_of(lane).is_none_or(may_send)
             || may_be_a_target && self.is_behind()
-            || self.is_held_on_suspicion(lane, scene)
+            || self.awaits_a_newer_state(lane, scene)
     }
 
     pub(super) fn is_awaited(&self, source: &Lane) -> bool {
-        source.may_send || self.lanes.values().any(|lane| lane.held_for == Some(source.ticket))
+        self.lanes.values().any(|lane| lane.held_for == Some(source.ticket))
     }
 
     /// For when `source` is decided, or can no longer be spent.

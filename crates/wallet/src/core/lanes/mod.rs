@@ -94,9 +94,6 @@ pub(crate) struct Lanes {
     /// A spend of another copy has been met since the lanes were last marked unchecked.
     #[serde(default)]
     news_in_pass: bool,
-    /// Catching up has met a ticket that may be the target of an [`unmarked`] merge.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_new_suspects: bool,
     /// They were marked before a crossing, with no sign of another copy.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_routine_pass: bool,
@@ -154,9 +151,6 @@ struct Lane {
     /// That spend may have been the first half of an [`unmarked`] merge.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_unmarked: bool,
-    /// `ticket` may be the source of such a merge.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    may_send: bool,
     /// It comes from one deposit's ticket, and has sent only to meetings and to that deposit's gates.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_undivided: bool,
@@ -355,7 +349,6 @@ impl Lane {
             unchecked: false,
             is_anothers: false,
             is_unmarked: false,
-            may_send: false,
             is_undivided: false,
             is_lead: false,
             untraceable: false,

@@ -149,8 +149,7 @@ impl Lanes {
             Some(plan) => return plan,
             None => false,
         };
-        let first = self.shut_out_a_merge(scene).or_else(|| self.rescue(scene));
-        if let Some(job) = first.or_else(|| self.reclaim(true, scene)) {
+        if let Some(job) = self.rescue(scene).or_else(|| self.reclaim(true, scene)) {
             return job.into();
         }
         let among = |lanes| Planner { all: self, lanes, demand, scene }.plan(is_crossing);

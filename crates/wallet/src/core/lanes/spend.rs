@@ -438,9 +438,6 @@ impl Lanes {
         if !self.is_behind() {
             self.follow_strays();
         }
-        if !self.is_behind() {
-            self.find_sources();
-        }
     }
 }
 
