@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep};
 
-use crate::holder::{Account, Holder, Standing};
+use crate::holder::{Account, Holder, NOBODY, Standing};
 use crate::victims::{Candidate, rank};
 use crate::waiters::Waiters;
 use crate::{Source, limits};
@@ -44,6 +44,11 @@ impl Stock {
     /// How far below that a search for room goes, so that one lasts a while.
     fn margin(&self) -> usize {
         self.sixteenths(1)
+    }
+
+    /// Past this the process would be in danger, and every call with it.
+    pub fn ceiling(&self) -> usize {
+        self.sixteenths(limits::OVERDRAWN_SIXTEENTHS)
     }
 
     pub fn is_nearly_gone(&self) -> bool {
@@ -74,7 +79,9 @@ pub struct Budget<S> {
     wanted: AtomicUsize,
     is_short: Notify,
     /// The last search was for somebody who is waiting, and found nobody to give way.
-    is_hopeless: AtomicBool,
+    pub(crate) is_hopeless: AtomicBool,
+    /// The key of the one paid call that may take memory up to the [ceiling](Stock::ceiling).
+    pub(crate) overdrawn: AtomicUsize,
     /// How many connections in a row were already waiting to be accepted.
     rush: AtomicUsize,
     held: Gauge,
@@ -98,6 +105,7 @@ impl<S: Source> Budget<S> {
             wanted: 0.into(),
             is_short: Notify::new(),
             is_hopeless: false.into(),
+            overdrawn: NOBODY.into(),
             rush: 0.into(),
             held: gauge!(name("held_bytes")),
             held_limit: gauge!(name("held_bytes_limit")),
@@ -169,6 +177,11 @@ impl<S: Source> Budget<S> {
     /// Nothing is while no room can be made for them.
     pub(crate) fn kept_for_waiters(&self) -> usize {
         if self.is_hopeless.load(Relaxed) { 0 } else { 2 * self.memory.margin() }
+    }
+
+    /// How much more memory callers may hold.
+    pub fn unused(&self) -> usize {
+        self.memory.limit().saturating_sub(self.memory.used.load(Relaxed))
     }
 
     /// Whether a new caller would be turned away now.
@@ -316,14 +329,34 @@ impl<S: Source> Evictor<'_, S> {
     fn among_paid(&self, mut lacking: usize) {
         const PAID: [Standing; 2] = [Standing::Delivering, Standing::Running];
         let hoards = |it: &Account<S>| it.is_large() && PAID.contains(&it.standing());
-        for Candidate { who, holds, .. } in self.ranked(Account::bytes, hoards) {
+        // Past the ceiling any reply that waits for its caller will do, and those that are due go first.
+        let memory = &self.budget.memory;
+        let mut peril = memory
+            .used
+            .load(Relaxed)
+            .saturating_sub(memory.ceiling() + self.leaving(Account::bytes));
+        let mut hoarders = self.ranked(Account::bytes, hoards);
+        if S::SHOWS_STALLS {
+            hoarders.retain(|it| it.who.unread_for(self.now).is_some());
+            hoarders.sort_by_cached_key(|it| !self.is_due(it.who));
+        }
+        for Candidate { who, holds, .. } in hoarders {
             if lacking > 0 {
-                lacking = lacking.saturating_sub(holds);
-                let is_due = who.lag(self.now) >= limits::HOARDING_TIME
-                    || who.age(self.now) >= limits::MEMORY_WAIT / 2;
-                self.evict(who, is_due, &PAID);
+                self.evict(who, self.is_due(who) || (S::SHOWS_STALLS && peril > 0), &PAID);
+                (lacking, peril) = (lacking.saturating_sub(holds), peril.saturating_sub(holds));
             }
         }
+    }
+
+    /// Whether a large paid call has kept its memory from others for long enough.
+    fn is_due(&self, who: &Account<S>) -> bool {
+        if !S::SHOWS_STALLS {
+            return who.lag(self.now) >= limits::HOARDING_TIME
+                || who.age(self.now) >= limits::MEMORY_WAIT / 2;
+        }
+        let times = (limits::HUGE_HOLDING / who.bytes().max(1)).max(1);
+        who.unread_for(self.now)
+            >= Some(limits::STALLED_TIME.min(limits::HOARDING_TIME * times as u32))
     }
 
     /// One that is too new is waited for. Taking the next in its place would let a flood that keeps

@@ -14,6 +14,8 @@ use crate::waiters::Place;
 use crate::{Budget, Source, limits};
 
 const GROWTH: usize = 8;
+/// The key of no holder.
+pub(crate) const NOBODY: usize = usize::MAX;
 
 /// Where a holder's request stands, which decides whether it may be dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +61,8 @@ pub(crate) struct Account<S> {
     paced: AtomicU64,
     /// Since when the server has been holding up its body, or zero.
     held_up: AtomicU64,
+    /// Since when its caller has taken nothing of a reply that is waiting, or zero.
+    stalled: AtomicU64,
     /// Its request has a spend or a seal. One with neither gains nothing by making progress.
     may_pay: AtomicBool,
     /// Of a connection that carries many requests at once: those that have come as far as a claim.
@@ -95,6 +99,12 @@ impl<S> Account<S> {
     pub fn lag(&self, now: Duration) -> Duration {
         let paced = self.paced.load(Relaxed) + self.excuse(now.as_micros() as u64);
         now.saturating_sub(Duration::from_micros(paced))
+    }
+
+    /// For how long its caller has taken nothing, if a reply is waiting for that.
+    pub fn unread_for(&self, now: Duration) -> Option<Duration> {
+        let since = self.stalled.load(Relaxed);
+        (since > 0).then(|| now.saturating_sub(Duration::from_micros(since)))
     }
 
     /// Its lag, or a part of its age, so that no pace keeps unpaid memory for long.
@@ -162,6 +172,22 @@ pub struct Memory<S: Source> {
 /// Marks a request as one that is paying, until this is dropped.
 pub struct Paying<S: Source>(Holder<S>);
 
+/// Marks a reply as one that waits for its caller, until this is dropped.
+pub struct Stall<'a, S: Source>(&'a Holder<S>);
+
+impl<S: Source> Stall<'_, S> {
+    /// The caller has taken some more.
+    pub fn moved(&self) {
+        self.0.0.account.stalled.store(self.0.now().max(1), Relaxed);
+    }
+}
+
+impl<S: Source> Drop for Stall<'_, S> {
+    fn drop(&mut self) {
+        self.0.0.account.stalled.store(0, Relaxed);
+    }
+}
+
 impl<S: Source> Holder<S> {
     pub(crate) fn new(
         budget: Arc<Budget<S>>,
@@ -177,6 +203,7 @@ impl<S: Source> Holder<S> {
             since: 0.into(),
             paced: 0.into(),
             held_up: 0.into(),
+            stalled: 0.into(),
             may_pay: false.into(),
             paying_streams: 0.into(),
             streams: 0.into(),
@@ -235,6 +262,24 @@ impl<S: Source> Holder<S> {
         let Account { paced, may_pay, .. } = &*self.0.account;
         if may_pay.load(Relaxed) {
             paced.store(self.now().min(paced.load(Relaxed) + bytes as u64), Relaxed);
+        }
+    }
+
+    /// A reply has to wait for its caller from now on.
+    pub fn stall(&self) -> Stall<'_, S> {
+        self.end_overdraft();
+        let stall = Stall(self);
+        stall.moved();
+        stall
+    }
+
+    fn may_overdraw(&self) -> bool {
+        self.0.budget.overdrawn.load(Relaxed) == self.0.key
+    }
+
+    fn end_overdraft(&self) {
+        if self.may_overdraw() {
+            self.0.budget.overdrawn.store(NOBODY, Relaxed);
         }
     }
 
@@ -371,6 +416,7 @@ impl<S: Source> Paying<S> {
 impl<S: Source> Drop for Paying<S> {
     fn drop(&mut self) {
         let Entry { account, parent, .. } = &*self.0.0;
+        self.0.end_overdraft();
         let has_paid = account.standing() != Standing::Claiming;
         if account.standing() != Standing::Evicted {
             self.0.stand(Standing::Unpaid);
@@ -469,6 +515,7 @@ impl<S: Source> Memory<S> {
         let budget @ Budget { memory, waiters, .. } = &*self.holder.0.budget;
         let kept = || waiters.kept_from(place, budget.kept_for_waiters(), self.holder.now());
         let ceiling = || match self.would_be_large(bytes) {
+            _ if self.holder.may_overdraw() => memory.ceiling(),
             true => memory.high().saturating_sub(kept()),
             false => memory.limit(),
         };
@@ -483,6 +530,13 @@ impl<S: Source> Memory<S> {
         while !self.has_room_at(bytes, place.as_ref()) {
             if since.elapsed() > limits::MEMORY_WAIT {
                 return false;
+            }
+            // Each has done a part of its work, and none can end before one of them gets more.
+            if since.elapsed() > limits::DEADLOCK_TIME
+                && account.standing() == Standing::Running
+                && budget.is_hopeless.load(Relaxed)
+            {
+                _ = budget.overdrawn.compare_exchange(NOBODY, self.holder.0.key, Relaxed, Relaxed);
             }
             pause = limits::MEMORY_POLL.min(2 * pause);
             sleep(pause).await;

@@ -2,7 +2,7 @@
 //!
 //! Everything that a caller makes the server hold is counted against a [`Holder`]. Nobody is refused
 //! because others got there first: the room is taken from those who have paid nothing, and only then
-//! from paid calls that have held a lot for long.
+//! from paid calls that hold a lot for a caller who does not take it.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -20,11 +20,15 @@ mod victims;
 mod waiters;
 
 pub use budget::Budget;
-pub use holder::{Holder, Memory, Paying};
+pub use holder::{Holder, Memory, Paying, Stall};
 pub use tls::{Records, Tls};
 
 /// What a server remembers of one address. The holders of a source give way as one.
 pub trait Source: Send + Sync + 'static {
+    /// Whether the server marks each wait for a caller as a [`Stall`]. Only those then make a paid
+    /// call give way. Otherwise its pace and its age do.
+    const SHOWS_STALLS: bool = false;
+
     /// Comes before each piece of work that nobody has paid for.
     fn turn(&self) -> impl Future<Output = ()> + Send {
         async {}

@@ -13,6 +13,14 @@ pub const LARGE_HOLDING: usize = 192 << 10;
 /// A paid call that holds that much gives way to one that is waiting for memory, once it lags this
 /// far behind a megabyte a second, or has held it for half of the longest wait.
 pub const HOARDING_TIME: Duration = Duration::from_secs(2);
+/// Where stalls are shown, it gives way only once its caller has taken nothing for this long,
+pub const STALLED_TIME: Duration = Duration::from_secs(15);
+/// or for less the more it holds, down to [`HOARDING_TIME`] from this size on.
+pub const HUGE_HOLDING: usize = 16 << 20;
+/// How far paid calls may take the memory past its limit, while nothing new is let in.
+pub const OVERDRAWN_SIXTEENTHS: usize = 22;
+/// When paid calls have waited this long for nothing but each other's memory, one of them may overdraw.
+pub const DEADLOCK_TIME: Duration = Duration::from_secs(2);
 /// An unpaid caller that is newer than this gives way only to somebody who is waiting,
 pub const NEW_TIME: Duration = Duration::from_secs(1);
 /// and one that is newer than this to nobody,

@@ -39,6 +39,8 @@ const COPY_AGAIN: &str = "run `quietmeter provision`, and copy the bundle again"
 const PRICES: &str = "prices.toml";
 /// What follows from the base fee is kept out of the settings, where 0.2.0 would refuse it.
 const DEPOSITS: &str = "deposits.toml";
+/// A gateway's list of the others. It is no part of the settings, where 0.3.1 would refuse it.
+const GATEWAYS: &str = "gateways.toml";
 const BACKEND_KEY: &str = "backend.key";
 const BACKEND_CA: &str = "backend.pem";
 const GATEWAYS_CA: &str = "gateways.pem";
@@ -48,8 +50,17 @@ const TLS_KEY: &str = "tls.key";
 /// Every file that some bundle holds, but for its settings.
 fn contents() -> impl Iterator<Item = &'static str> {
     let keys = [Secret::Refund.file(), Secret::Head.file(), BACKEND_KEY, TLS_KEY];
-    let public =
-        [DEPLOYMENT, PROVING_KEY, PRICES, DEPOSITS, RELAYS, BACKEND_CA, GATEWAYS_CA, TLS_CHAIN];
+    let public = [
+        DEPLOYMENT,
+        PROVING_KEY,
+        PRICES,
+        DEPOSITS,
+        RELAYS,
+        GATEWAYS,
+        BACKEND_CA,
+        GATEWAYS_CA,
+        TLS_CHAIN,
+    ];
     keys.into_iter().chain(CredentialFiles::NAMES).chain(public)
 }
 
@@ -91,6 +102,11 @@ impl NodeSettings {
         let text = format!("{LABEL}{}\n{}", deployment.id(), toml::to_string(self)?);
         files::write(&bundle.join(SETTINGS), text)
     }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Gateways {
+    gateways: Vec<Peer>,
 }
 
 /// Where a relay sends its calls.
@@ -361,6 +377,18 @@ impl Bundle {
         let (typed, path) = (self.settings.deposits, self.directory.join(DEPOSITS));
         let derived = path.exists().then(|| Deposits::read_file(&path)).transpose()?;
         Ok(Deposits { min: typed.min.or(derived.and_then(|it| it.min)), ..typed }.range())
+    }
+
+    /// The file that [`Self::gateways`] reads.
+    pub fn gateways_path(&self) -> PathBuf {
+        self.directory.join(GATEWAYS)
+    }
+
+    /// The other gateways, in a gateway's bundle. One from 0.3.1 names none.
+    pub fn gateways(&self) -> Result<Vec<Peer>> {
+        let path = self.gateways_path();
+        let read = || files::parse_toml::<Gateways>(&files::read_text(&path)?, &path);
+        Ok(path.exists().then(read).transpose()?.unwrap_or_default().gateways)
     }
 
     pub fn relays_path(&self) -> PathBuf {

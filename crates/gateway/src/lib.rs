@@ -14,6 +14,7 @@ mod limits;
 mod load;
 mod public;
 mod ready;
+mod rows;
 mod stats;
 mod takings;
 mod upstream;
@@ -23,7 +24,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use futures_util::future;
-use quietmeter_ledger_client::{LedgerClient, Window};
+use quietmeter_ledger_client::{LedgerClient, Peer, Window};
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::{Deployment, DeploymentId, store_key};
 use quietmeter_store_client::StoreClient;
@@ -60,6 +61,8 @@ pub struct Config {
     pub relays: watch::Receiver<Option<Bytes>>,
     /// A call goes to the first pool that takes it, and otherwise to the last.
     pub backends: Vec<BackendPool>,
+    /// The other gateways, at the addresses that callers use. A resumed answer may pass through any.
+    pub peers: watch::Receiver<Vec<Peer>>,
     pub credentials: Credentials,
     pub ledger: LedgerClient,
 }
@@ -80,6 +83,7 @@ struct Gateway {
     refunds: call::Refunds,
     payouts: call::Payouts,
     running: call::Running,
+    rows: rows::Rows,
     public: public::Public,
     budget: Arc<Budget>,
     heavy: Heavy,
@@ -113,6 +117,7 @@ pub async fn run(
     let pools = upstream::Pools::new(config.backends)?;
     let socket = front::bind(&config.listen).await?;
 
+    let rows = rows::Rows::new(credentials.clone(), config.peers);
     let (keys, key_source) =
         (keys::Keys::default(), ledger.clone().with_patience(limits::KEY_POLL));
     let join = async {
@@ -165,6 +170,7 @@ pub async fn run(
         keys,
         pools,
         backend_descriptors: Semaphore::new(connections).into(),
+        rows,
         public,
         budget: Budget::new(memory, connections, threads),
         heavy: Heavy::new(threads.div_ceil(2)),
@@ -175,9 +181,12 @@ pub async fn run(
     let listener = front::Listener::start(socket, config.tls, threads, &gateway)?;
     tracing::info!(deployment = %id, "the gateway is listening");
 
-    // Running calls may still need room while the gateway drains.
+    // Running calls may still need room, and their rows other gateways, while the gateway drains.
     let kept = gateway.clone();
-    let keeping = async move { kept.budget.keep(|| kept.public.tree_bytes()).await };
+    let keeping = async move {
+        let Gateway { budget, public, rows, .. } = &*kept;
+        tokio::join!(budget.keep(|| public.tree_bytes()), rows.keep(|| budget.for_rows(memory)))
+    };
     let _keeper = AbortOnDropHandle::new(tokio::spawn(keeping));
     let following = future::join5(
         future::join(
@@ -201,8 +210,9 @@ pub async fn run(
         listener.drain().await;
         _ = tokio::time::timeout(limits::LAST_SETTLEMENTS_TIME, store.drain()).await;
     };
-    if tokio::time::timeout(limits::DRAIN_TIME, drained).await.is_err() {
+    if tokio::time::timeout(limits::DRAIN_TIME, gateway.rows.drain(drained)).await.is_err() {
         tracing::warn!("stopping with calls still running; they will be refunded in full");
     }
+    gateway.rows.peers.close();
     Ok(())
 }

@@ -50,6 +50,8 @@ pub const BODY_TIME: Duration = Duration::from_secs(120);
 pub const IDLE_TIME: Duration = Duration::from_secs(75);
 /// A peer that takes no bytes for this long is gone.
 pub const WRITE_TIME: Duration = Duration::from_secs(60);
+/// A caller counts as reading each time that it has taken so much more.
+pub const PROGRESS_BYTES: usize = 4 << 10;
 /// What the kernel keeps of a reply that it cannot send yet.
 #[cfg(target_os = "linux")]
 pub const UNSENT_BYTES: u32 = 64 << 10;
@@ -94,6 +96,39 @@ pub const LAST_REQUEST_TIME: Duration = Duration::from_millis(250);
 pub const DRAIN_TIME: Duration = Duration::from_secs(600);
 /// After the last call, for settlements that no majority has acknowledged.
 pub const LAST_SETTLEMENTS_TIME: Duration = Duration::from_secs(5);
+
+/// What a row keeps of its answer, and that of a free call.
+pub const TAIL_BYTES: usize = 8 << 20;
+pub const FREE_TAIL_BYTES: usize = 256 << 10;
+/// A tail grows and shrinks by blocks of at most this, and one of events by smaller ones.
+pub const TAIL_BLOCK_BYTES: usize = 64 << 10;
+pub const EVENT_BLOCK_BYTES: Range<usize> = 2 << 10..8 << 10;
+/// What a row is counted as, beside its headers and its tail.
+pub const ROW_BYTES: usize = 1152;
+pub const ROW_SHARDS: usize = 64;
+/// A resumed answer is read in such pieces,
+pub const RESUMED_PIECE_BYTES: usize = 32 << 10;
+/// at most this far ahead of its caller, and its call writes at most as far ahead of that.
+pub const RESUMED_WINDOW_BYTES: usize = 128 << 10;
+/// How long other gateways have to say whether they have a row.
+pub const ASKING_TIME: Duration = Duration::from_millis(1500);
+/// How long a stop waits for its call's refund ticket.
+pub const STOPPING_TIME: Duration = Duration::from_secs(2);
+/// A request about a paid row is no waste, if the last one was this long ago.
+pub const ASKING_PERIOD: Duration = Duration::from_secs(5);
+/// Questions to all other gateways, each second, for one source. All together get twice that.
+pub const SEARCHES: u32 = 500;
+/// For another gateway to take a connection as a link, and the pauses between tries.
+pub const KNOCK_TIME: Duration = Duration::from_secs(3);
+pub const REDIAL: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(4);
+/// A link to a gateway is closed after four of these in silence.
+pub const PEER_HEARTBEAT: Duration = Duration::from_secs(1);
+/// Answers wait while so much is unwritten on it,
+pub const PEER_QUEUE_BYTES: usize = 1 << 20;
+/// and it is closed once so many other messages wait.
+pub const PEER_MESSAGES: usize = 1 << 18;
+/// A further one closes the oldest.
+pub const LINKS_TO_A_PEER: usize = 4;
 
 /// Callers' connections, if the limit on open files allows two descriptors for each.
 pub const CONNECTIONS: usize = 200_000;
@@ -191,6 +226,8 @@ pub const UNCOUNTED_BYTES: usize = 2 << 10;
 /// What TLS adds beside its buffers, and what it adds until its handshake is over.
 pub const TLS_BYTES: usize = 12 << 10;
 pub const HANDSHAKE_BYTES: usize = 48 << 10;
+/// The same for what claims to be another gateway, with the longest message of a handshake.
+pub const LINK_HANDSHAKE_BYTES: usize = HANDSHAKE_BYTES + (80 << 10);
 /// What it adds to a backend's connection in HTTP/1.1, which also keeps the backend's certificates.
 pub const BACKEND_TLS_BYTES: usize = 16 << 10;
 /// What HTTP/2 adds, and what each of its streams is counted as.

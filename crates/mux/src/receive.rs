@@ -66,7 +66,7 @@ impl Connection {
         self.streams.get_mut(&id).filter(|stream| stream.error.is_none())
     }
 
-    fn reset(&mut self, id: u32, code: Code) {
+    pub fn reset(&mut self, id: u32, code: Code) {
         self.put_number(frame::RESET, id, code as u32);
         if let Some(stream) = self.live(id) {
             stream.fail(Error::Reset);
@@ -108,7 +108,7 @@ impl Connection {
             let before = stream.data.capacity();
             stream.data.extend_from_slice(if stream.is_discarded { &[] } else { content });
             stream.has_received_end = frame.has(frame::END_STREAM);
-            if stream.is_reading {
+            if stream.is_reading || (stream.is_counted && stream.data.capacity() > before) {
                 stream.wake();
             }
             self.unread += stream.data.capacity() - before;

@@ -86,7 +86,7 @@ pub struct Connection {
     /// The peer has pinged, so it minds a silence.
     pub is_watched: bool,
     /// When frames last left.
-    spoke: Option<Instant>,
+    pub spoke: Option<Instant>,
     /// Whether a [`LONG_SILENCE`] has ended since the last roll call.
     was_silent: bool,
     /// The pings that a server has sent after such silences.
@@ -113,6 +113,8 @@ pub struct Open {
     pub is_blocked: bool,
     /// Whether its task waits for data, and not only for the stream to be reset.
     pub is_reading: bool,
+    /// Whether its task also wants to hear when `data` takes more memory.
+    pub is_counted: bool,
     pub task: Option<Waker>,
     pub splice: Option<Splice>,
 }
@@ -250,10 +252,12 @@ impl Connection {
     }
 
     /// How many pongs show that the peer's resets have been read, if a silence may have caused any.
-    /// They come behind all that it had sent before, which can be megabytes.
-    pub fn call_roll(&mut self, now: Instant) -> u64 {
+    /// They come behind all that it had sent before, which can be megabytes. Silence is usual towards a
+    /// peer that never pings, so there the server says whether it `is_behind`.
+    pub fn call_roll(&mut self, now: Instant, is_behind: bool) -> u64 {
         let is_silent = self.spoke.is_some_and(|last| now > last + LONG_SILENCE);
-        if self.is_watched && (self.was_silent || is_silent) {
+        let is_in_doubt = if self.is_watched { self.was_silent || is_silent } else { is_behind };
+        if is_in_doubt {
             self.put(frame::PING, 0, 0, &COUNTED);
             (self.spoke, self.was_silent) = (Some(now), false);
             self.roll_calls += 1;

@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::frame::Code;
 use crate::splice::Splice;
 use crate::state::Connection;
 use crate::{Error, Fields, hpack};
@@ -54,7 +55,37 @@ impl Stream {
 
     /// Resolves when sending so many bytes would get further, or fail.
     pub async fn room(&mut self, bytes: usize) {
-        poll_fn(|cx| self.connection.lock().poll_room(self.id, bytes, cx.waker())).await
+        poll_fn(|cx| self.poll_room(cx, bytes)).await
+    }
+
+    /// Ready when sending so many bytes would get further, or fail.
+    pub fn poll_room(&mut self, cx: &Context, bytes: usize) -> Poll<()> {
+        self.connection.lock().poll_room(self.id, bytes, cx.waker())
+    }
+
+    /// When the connection's queue last moved, if the peer would take more of this stream.
+    pub fn queue_moved(&self) -> Option<Instant> {
+        let mut connection = self.connection.lock();
+        let is_open = connection.window.min(connection.stream(self.id).window) > 0;
+        connection.spoke.filter(|_| is_open)
+    }
+
+    /// The memory of what has arrived and is unread. The task is woken when that grows.
+    pub fn watch_unread(&mut self, cx: &Context) -> usize {
+        let mut connection = self.connection.lock();
+        let stream = connection.stream(self.id);
+        stream.is_counted = true;
+        _ = stream.wait::<()>(cx.waker());
+        stream.data.capacity()
+    }
+
+    /// Resets it now, unless this end has finished sending.
+    pub fn reset(&mut self) {
+        let mut connection = self.connection.lock();
+        let stream = connection.stream(self.id);
+        if stream.error.is_none() && !stream.has_sent_end {
+            connection.reset(self.id, Code::Cancel);
+        }
     }
 
     /// For a client, once: the head of the reply, which has a [`Fields::status`] of 200 or more.
@@ -115,9 +146,10 @@ impl Stream {
     }
 
     /// For a server: resolves once [`Self::closed`] can be believed. That is at once, unless this end
-    /// has lately been silent for so long that its peer may have given the stream up.
-    pub async fn hear_out(&mut self) {
-        let pongs = self.connection.lock().call_roll(Instant::now());
+    /// has lately been silent for so long that its peer may have given the stream up, or `is_behind`
+    /// with a peer that does not ping.
+    pub async fn hear_out(&mut self, is_behind: bool) {
+        let pongs = self.connection.lock().call_roll(Instant::now(), is_behind);
         poll_fn(|cx| {
             let mut connection = self.connection.lock();
             let (is_heard, stream) = (connection.pongs >= pongs, connection.stream(self.id));

@@ -61,18 +61,29 @@ async fn dial(
     protocol: Protocol,
 ) -> Result<Link, Error> {
     let expected = Identity { name: endpoint.name.clone(), role: endpoint.role };
-    let name = expected.dns_name().map_err(io::Error::other)?;
-    let name = ServerName::try_from(name).map_err(io::Error::other)?;
     let socket = timeout(DIAL_TIMEOUT, quietmeter_dial::connect(&endpoint.address))
         .await
         .map_err(|_| Error::Timeout)??;
+    connect_over(credentials, socket, &expected, protocol).await
+}
+
+/// As [`connect`], on a connection that is open already. The other end must [`accept`] it.
+pub async fn connect_over(
+    credentials: &Credentials,
+    socket: TcpStream,
+    expected: &Identity,
+    protocol: Protocol,
+) -> Result<Link, Error> {
+    let name = expected.dns_name().map_err(io::Error::other)?;
+    let name = ServerName::try_from(name).map_err(io::Error::other)?;
     prefer_latency(&socket)?;
     let mut tls = Arc::unwrap_or_clone(credentials.client());
     tls.alpn_protocols = vec![WITH_REVOCATIONS.into()];
     greet(credentials, TlsConnector::from(Arc::new(tls)).connect(name, socket), protocol).await
 }
 
-pub(crate) async fn accept(
+/// Greets one peer, within a bounded time, on a port that [`crate::serve`] does not have to itself.
+pub async fn accept(
     credentials: Credentials,
     socket: TcpStream,
     protocol: Protocol,

@@ -27,7 +27,7 @@ pub use call::{Client, answer_calls};
 pub use credentials::Credentials;
 pub use door::Door;
 pub use error::{CertificateError, Error};
-pub use handshake::{Endpoint, Protocol, connect};
+pub use handshake::{Endpoint, Protocol, accept, connect, connect_over};
 pub use identity::{Certificate, Identity, Role, expiry_of, names_host};
 pub use link::{Enforcement, Link, Receiver, Sender};
 pub use listen::serve;

@@ -190,3 +190,73 @@ async fn one_who_waits_for_more_than_can_be_found_holds_up_nobody() {
     assert!(connect(&budget).memory().grow_to(5 * MIB).await);
     assert!(began.elapsed() <= limits::GRACE_TIME, "{:?}", began.elapsed());
 }
+
+/// A server that shows its stalls.
+struct Showing;
+
+impl Source for Showing {
+    const SHOWS_STALLS: bool = true;
+}
+
+/// With 140 MiB for large holders.
+fn showing() -> impl Fn() -> crate::Holder<Showing> {
+    let budget = super::Budget::new("test", 160 * MIB / limits::COUNTED_SIXTEENTHS * 16, 1000);
+    let (kept, source) = (budget.clone(), Arc::new(Showing));
+    tokio::spawn(async move { kept.keep(|| 0).await });
+    move || budget.connection(source.clone(), 1000)
+}
+
+/// A paid call whose caller takes some of its reply at this `pace`. With none, it waits for its backend.
+fn reply(holder: crate::Holder<Showing>, bytes: usize, pace: Option<u64>) -> JoinHandle<()> {
+    tokio::spawn(async move {
+        let (paying, mut memory) = (holder.paying(), holder.memory());
+        paying.won();
+        memory.set(bytes);
+        let (stall, pause) =
+            (pace.map(|_| holder.stall()), Duration::from_secs(pace.unwrap_or(999)));
+        while tokio::time::timeout(pause, holder.must_stop()).await.is_err() {
+            stall.iter().for_each(crate::Stall::moved);
+        }
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paid_call_gives_way_only_if_its_caller_has_stopped_reading() {
+    let connect = showing();
+    let staying = [(40, Some(1)), (1, Some(14)), (40, None)]
+        .map(|(mib, pace)| reply(connect(), mib * MIB, pace));
+    let unread = [1, 40].map(|mib| reply(connect(), mib * MIB, Some(999)));
+    a_while().await;
+    let caller = connect();
+    let _claiming = caller.paying();
+    assert!(!caller.memory().grow_to(100 * MIB).await);
+    assert_eq!((gone(&staying), gone(&unread)), (0, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_that_are_read_slowly_cannot_take_the_whole_process_with_them() {
+    let connect = showing();
+    let slow = Vec::from_iter((0..300).map(|_| reply(connect(), MIB - 1000, Some(1))));
+    a_while().await;
+    assert_eq!(300 - gone(&slow), 10 * limits::OVERDRAWN_SIXTEENTHS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paid_calls_that_wait_for_each_others_memory_all_finish() {
+    let connect = showing();
+    let grow = async |holder: crate::Holder<Showing>| {
+        let (paying, mut memory) = (holder.paying(), holder.memory());
+        paying.won();
+        for mib in 1..=80 {
+            let grown = tokio::select! {
+                grown = memory.grow_to(mib * MIB) => grown,
+                () = holder.must_stop() => false,
+            };
+            assert!(grown, "it failed with {mib} MiB");
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    for call in [(); 4].map(|()| tokio::spawn(grow(connect()))) {
+        call.await.unwrap();
+    }
+}

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 
 use super::{
-    BACKEND_CA, BACKEND_KEY, GATEWAYS_CA, NodeSettings, TLS_CHAIN, TLS_KEY, Upstream, pool_files,
+    BACKEND_CA, BACKEND_KEY, GATEWAYS, GATEWAYS_CA, Gateways, NodeSettings, TLS_CHAIN, TLS_KEY,
+    Upstream, pool_files,
 };
 use crate::{Deposits, Node, NodeRole, Pool, Tls, Topology, files};
 
@@ -33,6 +34,13 @@ impl Draft {
             let [gateways, spares] =
                 [usual, spares].map(|it| it.into_iter().map(Node::url).collect());
             upstream = Some(Upstream { gateways, spares, ca });
+        }
+        if node.role == NodeRole::Gateway {
+            let others = topology.with_role(NodeRole::Gateway).filter(|it| it.name != node.name);
+            put(
+                toml::to_string(&Gateways { gateways: others.map(Node::peer).collect() })?.into(),
+                GATEWAYS,
+            );
         }
         let mut copy = |from: &Path, name: &str| files::read(from).map(|bytes| put(bytes, name));
 

@@ -56,10 +56,8 @@ fn bundles_hold_only_their_roles_secrets_and_keys_are_made_once() {
     let gateway = cluster.bundle_path("gateway-east");
     assert_eq!(
         listing(&gateway),
-        format!(
-            "authority.pem backend.key bridge-1.key {common} notices.signed prices.toml \
-             proving-1.key proving.key refund.key relays.signed"
-        )
+        "authority.pem backend.key bridge-1.key deployment.json gateways.toml identity.pem node.toml \
+         notices.signed prices.toml proving-1.key proving.key refund.key relays.signed"
     );
     let bundle = Bundle::open(&gateway).unwrap();
     assert_eq!(bundle.backend_key().unwrap().as_deref(), Some("sk-secret"));

@@ -2,9 +2,10 @@
 //!
 //! A model's stream goes on in [`super::stream`], and any other reply in [`super::plain`].
 
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Instant;
 
-use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
 use quietmeter_protocol::RefundTicket;
@@ -46,6 +47,11 @@ pub struct Expected {
 pub enum Stop {
     HungUp,
     Backend(Fault),
+}
+
+/// What a call is counted as while it holds so many bytes of `answer`, beyond what every call is.
+pub fn counted(bytes: usize, answer: &BackendReply) -> usize {
+    bytes.saturating_sub(limits::UNCOUNTED_BYTES) + answer.decoder_bytes()
 }
 
 impl<C: Caller> Forward<'_, C> {
@@ -110,7 +116,7 @@ impl<C: Caller> Forward<'_, C> {
                 self.refuse(refusal.worth_a_new_call(), tariff.undelivered(), payment).await;
                 return None;
             }
-            if self.reads_on_until.is_some() || self.caller.hung_up().now_or_never().is_some() {
+            if self.reads_on_until.is_some() || self.caller.has_left() {
                 drop(payment.settle(if has_written { tariff.failed() } else { tariff.unrun() }));
                 return None;
             }
@@ -238,18 +244,20 @@ impl<C: Caller> Forward<'_, C> {
         mut held: Vec<u8>,
         deadline: Option<tokio::time::Instant>,
     ) {
-        let mut decoder = self.holder.memory();
+        let mut memory = self.holder.memory();
         loop {
-            decoder.set(answer.decoder_bytes());
+            memory.set(counted(held.capacity(), &answer));
             let unsure = answer.mask().answer(&mut held);
             if answer.is_done() {
                 self.kept.put(answer);
                 return self.caller.end(&held, Trailers::default()).await;
             }
             let rest = held.split_off(held.len() - unsure);
-            if self.caller.send(&std::mem::replace(&mut held, rest)).await.is_err() {
+            self.send_or_leave(&std::mem::replace(&mut held, rest), &mut answer).await;
+            if self.reads_on_until.is_some() {
                 return;
             }
+            memory.set(counted(held.capacity(), &answer));
             let next = tokio::select! {
                 biased;
                 Some(()) = OptionFuture::from(deadline.map(sleep_until)) => None,
@@ -274,13 +282,16 @@ impl<C: Caller> Forward<'_, C> {
     }
 
     /// A caller that cannot be sent it, or holds up too much by not reading, counts as having left.
-    pub(super) async fn send_or_leave(&mut self, piece: &[u8], unread_limit: usize) {
+    ///
+    /// What the backend sends meanwhile is counted as it comes. All that it may send is hundreds of
+    /// times as much as a chat does, and a slow link would then fill the budget with nothing.
+    pub(super) async fn send_or_leave(&mut self, piece: &[u8], answer: &mut BackendReply) {
         if self.reads_on_until.is_none() {
-            let while_behind = async {
-                let mut piling_up = self.holder.memory();
-                piling_up.set(unread_limit);
-                self.holder.must_stop().await
-            };
+            let (holder, mut piled_up) = (self.holder, None);
+            let while_behind = poll_fn(|cx| {
+                piled_up.get_or_insert_with(|| holder.memory()).set(answer.watch_unread(cx));
+                Poll::Pending
+            });
             let is_sent = tokio::select! {
                 biased;
                 sent = self.caller.send(piece) => sent.is_ok(),

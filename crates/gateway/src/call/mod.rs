@@ -23,7 +23,7 @@ mod verify;
 use std::sync::Arc;
 
 use quietmeter_meter::{BodyType, Kind, Quote, Tariff};
-use quietmeter_protocol::api::{OWN_PATHS, UNITS_HEADER};
+use quietmeter_protocol::api::{Code, OWN_PATHS, UNITS_HEADER};
 use quietmeter_store_client::Claimed;
 use tokio::runtime::Handle;
 
@@ -40,6 +40,7 @@ use crate::Gateway;
 use crate::exchange::{Caller, JSON, Refusal, ReplyHead, Request, WHOLE_ANSWER};
 use crate::http::header;
 use crate::load::holder::Paying;
+use crate::rows::{Resumable, Wish};
 use crate::takings::Till;
 use crate::upstream::{Descriptor, Kept, Outgoing, Pool};
 
@@ -78,11 +79,18 @@ pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller
     let (Context { gateway, kept, signer, .. }, holder) = (context, &caller.holder().clone());
     let name = request.head.call.filter(|_| !request.head.target.starts_with(OWN_PATHS));
     let _listed = name.map(|name| gateway.running.list(name));
+    let resume = request.head.resume.filter(|_| !request.head.target.starts_with(OWN_PATHS));
     // Boxed, so that an open stream does not carry the state of the phases before it.
     let cleared = match Box::pin(clear(context, request, caller)).await {
         Ok(Some(cleared)) => cleared,
         Ok(None) => return,
         Err(refusal) => {
+            // A caller who has not even had the head offers its spend again.
+            if let (Some(resume), Code::InProgress | Code::AlreadySpent) = (resume, refusal.code)
+                && Box::pin(gateway.rows.answer(Wish::Await, resume, caller)).await.is_ok()
+            {
+                return;
+            }
             let turn = async {
                 tokio::select! {
                     biased;
@@ -94,10 +102,16 @@ pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller
             return refusal.send(gateway, caller).await;
         }
     };
-    let Cleared { request, pool, descriptor: _descriptor, expected, tariff, till, claimed } =
+    let Cleared { mut request, pool, descriptor: _descriptor, expected, tariff, till, claimed } =
         cleared;
-    let (claimed, _paying) = claimed.unzip();
-    let payment = Payment { signer, stats: &gateway.stats, till, holder, claimed, tariff };
+    let (claimed, _paying) = claimed.map(|(claimed, paying)| (Box::new(claimed), paying)).unzip();
+    let caller = &mut Resumable::new(&gateway.rows, resume, claimed.is_some(), holder, caller);
+    let (stats, receipt) = (&gateway.stats, caller.receipt());
+    let payment = Payment { signer, stats, till, holder, claimed, tariff, receipt };
+    let path = request.head.target.split('?').next().unwrap_or_default();
+    if expected.kind == Kind::Free && request.head.method == "GET" && path == models::PATH {
+        return Box::pin(models::answer(context, &mut request, caller)).await;
+    }
     let forward = Forward { gateway, kept, holder, caller, reads_on_until: None };
     if expected.kind == Kind::BuiltIn {
         drop(request);
@@ -135,14 +149,7 @@ async fn clear<'a>(
     };
     let (quote, claimed) =
         pay::pay(gateway, &mut request.head, tender, quote, digest, caller).await?;
-    let mut cleared = prepare(gateway, request, quote, (pool, descriptor), claimed);
-    let head = &cleared.request.head;
-    let path = head.target.split('?').next().unwrap_or_default();
-    if cleared.expected.kind == Kind::Free && head.method == "GET" && path == models::PATH {
-        Box::pin(models::answer(context, &mut cleared.request, caller)).await;
-        return Ok(None);
-    }
-    Ok(Some(cleared))
+    Ok(Some(prepare(gateway, request, quote, (pool, descriptor), claimed)))
 }
 
 /// Turns a request into what its backend is to get.

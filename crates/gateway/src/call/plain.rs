@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use quietmeter_meter::{Api, Charge, HangUp, Head, Kind, Label, ReplyMeter};
 use quietmeter_protocol::api::{CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, UNITS_HEADER};
 
-use super::forward::{Expected, Forward, Stop};
+use super::forward::{Expected, Forward, Stop, counted};
 use super::settle::Payment;
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
@@ -100,7 +100,6 @@ impl<C: Caller> Forward<'_, C> {
         if let Some(shape) =
             shape.filter(|it| !answer.is_done() || it.awaits_trailer(&answer, takes_trailers))
         {
-            memory.set(body.len() + limits::READ_BYTES + answer.unread_limit());
             let is_guess = has_no_trailer && meter.is_bound_to_guess();
             answer.head.headers.extend(is_guess.then_some(header(CHARGE_HEADER, ESTIMATED)));
             let charge = shape.charge_ahead(takes_trailers);
@@ -114,12 +113,14 @@ impl<C: Caller> Forward<'_, C> {
                 body = calls.answer_in_events(&body);
             }
             let Some(charge) = charge else {
+                drop(memory);
                 return Box::pin(self.flow(answer, body, shape, meter, payment)).await;
             };
             let name = payment.claimed.as_ref().map(|it| it.claim().nullifier.into());
             let _listed = name.map(|name| self.gateway.running.list(name));
             let ticket = payment.settle_now(charge).await;
             self.begin_open(&mut answer, ticket, Ending::Plain);
+            drop(memory);
             return self.pass_on(answer, body, None).await;
         }
         let trailer = match tariff.counts_units() && is_success {
@@ -172,17 +173,18 @@ impl<C: Caller> Forward<'_, C> {
         self.begin_open(&mut answer, None, Ending::Ticket);
         let awaits_report = shape.known.is_none() && payment.tariff.counts_units();
         let on_hang_up = if awaits_report { HangUp::ReadOn } else { HangUp::Cancel };
-        let (mut held_up, mut decoder) = (Duration::ZERO, self.holder.memory());
+        let (mut held_up, mut memory) = (Duration::ZERO, self.holder.memory());
         let mut last_byte = None;
         let stop = loop {
             last_byte = held.last().copied().or(last_byte);
-            decoder.set(answer.decoder_bytes());
+            memory.set(counted(held.capacity(), &answer));
             let unsure = answer.mask().answer(&mut held);
             if answer.is_done() {
                 break None;
             }
             let (rest, began) = (held.split_off(held.len() - unsure), Instant::now());
-            self.send_or_leave(&std::mem::replace(&mut held, rest), 0).await;
+            self.send_or_leave(&std::mem::replace(&mut held, rest), &mut answer).await;
+            memory.set(counted(held.capacity(), &answer));
             held_up += began.elapsed();
             let metered = held.len();
             match self.attend(answer.next(), on_hang_up).await {
@@ -193,7 +195,7 @@ impl<C: Caller> Forward<'_, C> {
         };
         let is_whole = stop.is_none() && !meter.is_cut();
         if is_whole {
-            self.send_or_leave(&held, 0).await;
+            self.send_or_leave(&held, &mut answer).await;
         }
         let trailer = match awaits_report && is_whole {
             true => self.units_trailer(&mut answer).await,

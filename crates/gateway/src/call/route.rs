@@ -1,6 +1,6 @@
 //! Route: whether the gateway answers a request by itself, and if not, which backends may run it.
 
-use quietmeter_protocol::api::{OHTTP_KEYS_PATH, OWN_PATHS};
+use quietmeter_protocol::api::{Code, OHTTP_KEYS_PATH, OWN_PATHS};
 use tokio::time::Instant;
 
 use super::pay::Tender;
@@ -9,6 +9,7 @@ use crate::Gateway;
 use crate::exchange::{Caller, Refusal, Request};
 use crate::http::RequestHead;
 use crate::load::io_thread;
+use crate::rows::Wish;
 use crate::upstream::Pool;
 
 /// `None` means that the gateway has answered by itself.
@@ -28,6 +29,12 @@ pub async fn route(
     }
     if is_own {
         let Request { head, .. } = { request };
+        if let Some(wish) = Wish::at(&head.target).filter(|_| head.method == "POST") {
+            let lacking =
+                || Refusal::new(Code::InvalidRequest, "this route needs Quietmeter-Resume");
+            let resume = { head }.resume.ok_or_else(lacking)?;
+            return Box::pin(gateway.rows.answer(wish, resume, caller)).await.map(|()| None);
+        }
         return gateway.public.answer(gateway, &head, caller).await.map(|()| None);
     }
     if spend.is_some() && io_thread::is_swamped().await {

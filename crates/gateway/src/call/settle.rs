@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::load::holder::Holder;
 use crate::load::io_thread;
+use crate::rows::Receipt;
 use crate::stats::Stats;
 use crate::takings::Till;
 use crate::{Gateway, limits};
@@ -33,9 +34,11 @@ pub struct Payment<'a> {
     pub stats: &'a Stats,
     pub till: &'static Till,
     pub holder: &'a Holder,
-    /// `None` on a free route.
-    pub claimed: Option<Claimed>,
+    /// `None` on a free route. Boxed, since a stream's task has room for each move of it.
+    pub claimed: Option<Box<Claimed>>,
     pub tariff: Tariff,
+    /// If the call has a row.
+    pub receipt: Option<Receipt>,
 }
 
 impl<'a> Payment<'a> {
@@ -60,17 +63,19 @@ impl<'a> Payment<'a> {
         charge: Charge,
     ) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
         let (signer, stats) = (self.signer, self.stats);
-        let settling = self.claimed.map(|claimed| {
+        // An answer with a row gives way by itself, since it can be kept without its connection.
+        if self.receipt.is_none() {
+            self.holder.settled();
+        }
+        let ticket = self.claimed.map(|claimed| {
             let Claim { reserve, floor, .. } = *claimed.claim();
             stats.charged(charge, reserve);
             let amount = charge.amount.min(reserve);
             self.till.add(amount, charge.tokens);
-            (claimed.settle_with(amount, urgency), floor)
+            signer.ticket(claimed.settle_with(amount, urgency), floor, urgency, self.receipt)
         });
-        self.holder.settled();
         async move {
-            let (refund, floor) = settling?;
-            let ticket = signer.ticket(refund, floor, urgency).await;
+            let ticket = ticket?.await.ok();
             if ticket.is_none() {
                 stats.late_refunds.increment(1);
             }
@@ -85,6 +90,7 @@ struct Order<R> {
     floor: Epoch,
     urgency: Urgency,
     caller: oneshot::Sender<RefundTicket>,
+    receipt: Option<Receipt>,
 }
 
 /// The queue is bounded by the thread's connections, each of which settles one call at a time.
@@ -99,17 +105,18 @@ impl Signer {
         Self(sender)
     }
 
-    /// `None` if the store could not decide the settlement in time, or decided one of an epoch that
+    /// None comes if the store could not decide the settlement in time, or decided one of an epoch that
     /// this gateway has yet to see.
-    pub async fn ticket(
+    fn ticket(
         &self,
         refund: Settling,
         floor: Epoch,
         urgency: Urgency,
-    ) -> Option<RefundTicket> {
+        receipt: Option<Receipt>,
+    ) -> oneshot::Receiver<RefundTicket> {
         let (caller, ticket) = oneshot::channel();
-        self.0.send(Order { refund, floor, urgency, caller }).ok()?;
-        ticket.await.ok()
+        _ = self.0.send(Order { refund, floor, urgency, caller, receipt });
+        ticket
     }
 }
 
@@ -126,8 +133,11 @@ async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<
             }
             () = &mut alarm, if held > 0 => false,
             order = orders.recv() => {
-                let Some(Order { refund, floor, urgency, caller }) = order else { return };
-                waiting.push(refund.map(move |refund| Some(Order { refund: refund.ok()?, floor, urgency, caller })));
+                let Some(Order { refund, floor, urgency, caller, receipt }) = order else { return };
+                if !caller.is_closed() || receipt.is_some() {
+                    let decided = move |refund| Order { refund, floor, urgency, caller, receipt };
+                    waiting.push(refund.map(|refund| refund.ok().map(decided)));
+                }
                 continue;
             }
         };
@@ -142,6 +152,7 @@ async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<
         for (ticket, order) in tickets.zip(decided.drain(..ready)) {
             if let Some(ticket) = ticket {
                 _ = order.caller.send(ticket);
+                order.receipt.into_iter().for_each(|receipt| receipt.give(ticket));
             }
         }
     }

@@ -9,7 +9,7 @@ use quietmeter_protocol::api::{Code, ESTIMATE_COMMENT, REFUND_COMMENT, TOKENS_CO
 use tokio::task::unconstrained;
 use tokio::time::{Instant, timeout};
 
-use super::forward::{Forward, Stop};
+use super::forward::{Forward, Stop, counted};
 use super::gather::{self, Gather};
 use super::settle::Payment;
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
@@ -120,7 +120,7 @@ impl<C: Caller> Forward<'_, C> {
         let mut memory = self.holder.memory();
         memory.set(ending.capacity().saturating_sub(limits::UNCOUNTED_BYTES));
         let Some(mut answer) = answer else {
-            return self.caller.end(&ending, Trailers::default()).await;
+            return Box::pin(self.caller.end(&ending, Trailers::default())).await;
         };
         // By now the end of the body has usually arrived, and the connection can be used again.
         ending.extend(answer.reached().unwrap_or_default());
@@ -131,9 +131,7 @@ impl<C: Caller> Forward<'_, C> {
     async fn pass_events(&mut self, answer: &mut BackendReply, meter: &mut StreamMeter) -> End {
         let (mut next, mut backlog) = (answer.arrived().map_err(Stop::Backend), Backlog::default());
         let (mut gather, mut memory) = (None, self.holder.memory());
-        let mut count = |bytes: usize, answer: &BackendReply| {
-            memory.set(bytes.saturating_sub(limits::UNCOUNTED_BYTES) + answer.decoder_bytes())
-        };
+        let mut count = |bytes: usize, answer: &BackendReply| memory.set(counted(bytes, answer));
         loop {
             let data = match next {
                 Ok(data) => data,
@@ -147,7 +145,7 @@ impl<C: Caller> Forward<'_, C> {
             drop(data);
             count(meter.held_bytes() + events.len(), answer);
             answer.mask().answer(&mut events);
-            self.send_or_leave(&events, answer.unread_limit()).await;
+            self.send_or_leave(&events, answer).await;
             drop(events);
             count(meter.held_bytes(), answer);
             match flow {
@@ -162,7 +160,7 @@ impl<C: Caller> Forward<'_, C> {
                         return End::Last(last);
                     }
                     answer.mask().answer(&mut last);
-                    self.send_or_leave(&last, 0).await;
+                    self.send_or_leave(&last, answer).await;
                     return End::Broken("the backend's stream closed before its end".into());
                 }
                 Flow::More => {}

@@ -10,7 +10,6 @@ use std::sync::{Arc, Weak};
 use std::thread::{self, Thread};
 use std::time::Instant;
 
-use futures_util::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use quietmeter_credit::public_inputs;
 use quietmeter_protocol::api::Code;
@@ -222,12 +221,9 @@ impl Verifiers {
 
 /// Fails if the caller has left. After a stall of the gateway, that is not known until it has read on.
 async fn is_there(caller: &mut impl Caller) -> Result<(), Refusal> {
-    if time_without_pause() > PRESENCE_TIME {
-        // Tokio polls the sockets before it comes back.
-        tokio::task::yield_now().await;
-    }
-    timeout(HEARING_TIME, caller.hear_out()).await.map_err(|_| Refusal::overloaded("time"))?;
-    caller.hung_up().now_or_never().map_or(Ok(()), |()| Err(Refusal::caller_left()))
+    let heard = caller.hear_out(time_without_pause() > PRESENCE_TIME);
+    timeout(HEARING_TIME, heard).await.map_err(|_| Refusal::overloaded("time"))?;
+    if caller.has_left() { Err(Refusal::caller_left()) } else { Ok(()) }
 }
 
 impl Held<'_> {

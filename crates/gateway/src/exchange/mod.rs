@@ -2,8 +2,13 @@
 
 mod refusal;
 
+use std::time::Duration;
+
+use futures_util::FutureExt;
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED, REFUND_HEADER};
+use serde::{Deserialize, Serialize};
+use tokio::task::unconstrained;
 
 pub use refusal::{JSON, NO_STORE, Refusal, WHOLE_ANSWER};
 
@@ -29,15 +34,17 @@ pub struct ReplyHead<'a> {
 }
 
 /// What follows the body of a reply that is sent in pieces.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
     Plain,
+    /// Nothing, and the body is known to have so many bytes.
+    After(u64),
     /// The refund ticket, as a trailer.
     Ticket,
 }
 
 /// What a reply says after its body.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Trailers {
     pub ticket: Option<RefundTicket>,
     /// The charge is an estimate, which the head was too early to say.
@@ -66,10 +73,20 @@ pub trait Caller: Send {
     /// Resolves when the caller has left.
     fn hung_up(&mut self) -> impl Future<Output = ()> + Send;
 
-    /// Resolves when a hang-up cannot be waiting behind other callers' requests.
-    fn hear_out(&mut self) -> impl Future<Output = ()> + Send {
-        async {}
+    /// Whether it has left by now, for a call that has yet to run. It is not waited for.
+    fn has_left(&mut self) -> bool {
+        unconstrained(self.hung_up()).now_or_never().is_some()
     }
+
+    /// Resolves when no hang-up can be waiting unread. `is_behind` says that this thread has not
+    /// caught up with its sockets for a while.
+    fn hear_out(&mut self, is_behind: bool) -> impl Future<Output = ()> + Send;
+
+    /// From now on it may take no bytes for this long before a write fails.
+    fn bear_stalls(&mut self, patience: Duration);
+
+    /// Breaks the reply off now, and not only when its request has been served. Nothing may follow.
+    fn break_off(&mut self);
 
     /// Sends a whole reply.
     fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) -> impl Future<Output = ()> + Send;

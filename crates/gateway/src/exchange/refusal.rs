@@ -3,8 +3,10 @@
 use std::borrow::Cow;
 
 use quietmeter_meter::{Kind, Quote, QuoteError};
-use quietmeter_protocol::api::{ANSWER_HEADER, Code, ErrorBody, ErrorDetail, WHOLE};
-use quietmeter_protocol::{DecodeError, Money, PayoutClaim, RefundTicket, quoted};
+use quietmeter_protocol::api::{
+    ANSWER_HEADER, Code, ErrorBody, ErrorDetail, GATEWAY_HEADER, WHOLE,
+};
+use quietmeter_protocol::{DecodeError, GatewayName, Money, PayoutClaim, RefundTicket, quoted};
 use quietmeter_store_client::Unavailable;
 
 use super::{Caller, ReplyHead};
@@ -23,6 +25,7 @@ pub struct Refusal {
     rates: Option<Box<str>>,
     payout: Option<Box<PayoutClaim>>,
     ticket: Option<Box<RefundTicket>>,
+    gateway: Option<GatewayName>,
     is_worth_a_new_call: bool,
     is_the_answer: bool,
     /// Nobody is there to be told, so it is neither sent nor counted.
@@ -43,6 +46,7 @@ impl Refusal {
             rates: None,
             payout: None,
             ticket: None,
+            gateway: None,
             is_worth_a_new_call: false,
             is_the_answer: false,
             is_unheard: false,
@@ -51,6 +55,11 @@ impl Refusal {
 
     pub fn with(self, ticket: Option<RefundTicket>) -> Self {
         Self { ticket: ticket.map(Box::new), ..self }
+    }
+
+    /// Names the gateway that has the call.
+    pub fn at(self, gateway: GatewayName) -> Self {
+        Self { gateway: Some(gateway), ..self }
     }
 
     /// It ends a call that was let through, and so is all the answer that its spend will get.
@@ -151,8 +160,13 @@ impl Refusal {
             // The SDKs would otherwise send a 409 or a 502 again, with a ticket that is spent.
             false => header("x-should-retry", "false"),
         };
-        let headers = [JSON, NO_STORE, advice, WHOLE_ANSWER];
-        let headers = &headers[..headers.len() - usize::from(!self.is_the_answer)];
+        let last = match self.gateway {
+            Some(name) => (GATEWAY_HEADER.into(), name.to_string().into_bytes().into()),
+            None => WHOLE_ANSWER,
+        };
+        let (headers, has_last) =
+            ([JSON, NO_STORE, advice, last], self.is_the_answer || self.gateway.is_some());
+        let headers = &headers[..headers.len() - usize::from(!has_last)];
         let (status, ticket) = (self.code.status(), self.ticket.as_deref().copied());
         caller.reply(ReplyHead { status, headers, ticket }, &self.body()).await;
     }

@@ -1,6 +1,7 @@
 //! The HTTP/1.1 front: a connection that carries one request at a time.
 
 use std::io::Write;
+use std::time::Duration;
 
 use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::time::Instant;
@@ -34,12 +35,10 @@ pub struct Connection {
     takes_trailers: bool,
     takes_chunks: bool,
     takes_body: bool,
-}
-
-#[derive(Clone, Copy)]
-enum Length {
-    Known(usize),
-    Open(Ending),
+    /// The present reply's head has given its length.
+    has_length: bool,
+    /// For how long the caller may take nothing of it.
+    patience: Duration,
 }
 
 impl Connection {
@@ -57,6 +56,8 @@ impl Connection {
             takes_trailers: false,
             takes_chunks: false,
             takes_body: true,
+            has_length: false,
+            patience: limits::WRITE_TIME,
         }
     }
 
@@ -75,7 +76,7 @@ impl Connection {
     async fn read_head(&mut self) -> Result<RequestHead, Fault> {
         // Until a head has parsed, there is no telling where the next one would start.
         self.turn_away();
-        self.takes_body = true;
+        (self.takes_body, self.patience) = (true, limits::WRITE_TIME);
         let (deadline, mut reads) = (Instant::now() + limits::HEAD_TIME, 1);
         let ((head, framing), bytes) = loop {
             if let Some(head) = self.wire.take_head(RequestHead::parse)? {
@@ -104,8 +105,17 @@ impl Connection {
         self.body = Body::UntilClose;
     }
 
+    fn is_chunked(&self) -> bool {
+        self.takes_chunks && !self.has_length
+    }
+
+    /// A close would end such a reply as if it were whole, even the close of a crash.
+    fn ends_by_closing(&self) -> bool {
+        !self.takes_chunks && !self.has_length
+    }
+
     pub async fn close(&mut self) {
-        if self.is_replying && !self.takes_chunks {
+        if self.is_replying && self.ends_by_closing() {
             return;
         }
         let deadline = Instant::now() + limits::LINGER_TIME;
@@ -122,7 +132,8 @@ impl Connection {
         self.memory.set(buffers.iter().map(|it| it.saturating_sub(limits::UNCOUNTED_BYTES)).sum());
     }
 
-    fn queue_head(&mut self, head: ReplyHead, length: Length) {
+    fn queue_head(&mut self, head: ReplyHead, ending: Ending) {
+        self.has_length = matches!(ending, Ending::After(_));
         self.keep_alive &= self.body.is_done();
         // Whatever followed such a head would be read as the next reply.
         let is_bodiless = matches!(head.status, 204 | 304);
@@ -136,13 +147,13 @@ impl Connection {
         if let Some(ticket) = head.ticket {
             push_header(out, REFUND_HEADER, ticket.to_string());
         }
-        match length {
+        match ending {
             _ if is_bodiless => {}
-            Length::Known(bytes) => _ = write!(out, "content-length: {bytes}\r\n"),
+            Ending::After(bytes) => _ = write!(out, "content-length: {bytes}\r\n"),
             _ if self.takes_chunks => push_header(out, "transfer-encoding", "chunked"),
             _ => {}
         }
-        if matches!(length, Length::Open(Ending::Ticket)) {
+        if ending == Ending::Ticket {
             push_header(out, "trailer", REFUND_HEADER);
         }
         if !self.keep_alive {
@@ -163,7 +174,7 @@ impl Connection {
             return Ok(());
         }
         // An empty chunk would end the reply.
-        if data.is_empty() || !self.takes_chunks {
+        if data.is_empty() || !self.is_chunked() {
             return self.queue(data).await;
         }
         self.queued.reserve(data.len().min(COPIED_BYTES) + 16);
@@ -195,7 +206,8 @@ impl Connection {
     }
 
     async fn write(&mut self, bytes: &[u8]) -> Result<(), Fault> {
-        self.wire.write(bytes).await.inspect_err(|_| self.keep_alive = false)
+        let written = self.wire.write(bytes, self.patience, &self.holder).await;
+        written.inspect_err(|_| self.keep_alive = false)
     }
 }
 
@@ -210,7 +222,7 @@ impl Upload for Connection {
 
     async fn read(&mut self, body: &mut Vec<u8>, deadline: Instant) -> Result<(), Fault> {
         if std::mem::take(&mut self.expects_continue) {
-            self.wire.write(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
+            self.write(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
         }
         let read = self.wire.read_body(&mut self.body, body, deadline).await;
         self.count_memory(0);
@@ -232,8 +244,24 @@ impl Caller for Connection {
         self.keep_alive = false;
     }
 
+    fn hear_out(&mut self, _: bool) -> impl Future<Output = ()> + Send {
+        self.wire.catch_up()
+    }
+
+    fn bear_stalls(&mut self, patience: Duration) {
+        self.patience = patience;
+    }
+
+    fn break_off(&mut self) {
+        (self.keep_alive, self.queued) = (false, Vec::new());
+        self.count_memory(0);
+        if !(self.is_replying && self.ends_by_closing()) {
+            self.wire.break_off();
+        }
+    }
+
     async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {
-        self.queue_head(head, Length::Known(body.len()));
+        self.queue_head(head, Ending::After(body.len() as u64));
         if self.takes_body && self.queue(body).await.is_err() {
             return;
         }
@@ -242,11 +270,10 @@ impl Caller for Connection {
 
     fn begin(&mut self, head: ReplyHead<'_>, ending: Ending) {
         self.is_replying = true;
-        // A close would end a reply without chunks as if it were whole, even the close of a crash.
-        if !self.takes_chunks {
+        self.queue_head(head, ending);
+        if self.ends_by_closing() {
             self.wire.reset_on_close(true);
         }
-        self.queue_head(head, Length::Open(ending));
     }
 
     async fn send(&mut self, piece: &[u8]) -> Result<(), Fault> {
@@ -258,7 +285,7 @@ impl Caller for Connection {
         if self.queue_piece(piece).await.is_err() {
             return;
         }
-        if self.takes_chunks && self.takes_body {
+        if self.is_chunked() && self.takes_body {
             self.queued.extend_from_slice(b"0\r\n");
             for (name, value) in trailers.fields() {
                 push_header(&mut self.queued, &name, value);
@@ -266,7 +293,7 @@ impl Caller for Connection {
             self.queued.extend_from_slice(b"\r\n");
         }
         self.is_replying = self.finish().await.is_err();
-        if !self.takes_chunks {
+        if self.ends_by_closing() {
             self.wire.reset_on_close(self.is_replying);
         }
     }

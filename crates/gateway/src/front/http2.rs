@@ -1,5 +1,8 @@
 //! The HTTP/2 front: a relay's connection, which carries many requests at once.
 
+use std::future::poll_fn;
+use std::time::Duration;
+
 use futures_util::FutureExt;
 use quietmeter_mux::{Fields, Room, Stream};
 use quietmeter_protocol::api::REFUND_HEADER;
@@ -7,7 +10,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Context, Upload};
 use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers};
-use crate::http::{Fault, RequestHead, Wire, as_headers, takes_trailers};
+use crate::http::{Fault, RequestHead, Wire, as_headers, declared_length, takes_trailers};
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
 use crate::load::io_thread;
@@ -43,9 +46,11 @@ pub fn stream_bytes(head: &Fields) -> usize {
 pub async fn serve(context: &Context, holder: Holder, fields: Fields, stream: Stream) {
     let text = |name| fields.text(name).unwrap_or_default();
     let (method, headers) = (text(":method"), as_headers(&fields));
-    let head = RequestHead::new(method, text(":path"), &headers);
+    let length = declared_length(&headers);
+    let head = length.and_then(|_| RequestHead::new(method, text(":path"), &headers));
     let mut caller = Exchange {
-        declared_length: text("content-length").parse().ok(),
+        declared_length: length.unwrap_or_default(),
+        patience: limits::WRITE_TIME,
         takes_trailers: takes_trailers(&headers),
         takes_body: method != "HEAD",
         pieces: 0,
@@ -71,6 +76,8 @@ struct Exchange {
     takes_trailers: bool,
     takes_body: bool,
     pieces: u8,
+    /// For how long the caller may take nothing of the reply.
+    patience: Duration,
 }
 
 impl Exchange {
@@ -79,12 +86,32 @@ impl Exchange {
         // An empty piece sends the head, which has left already.
         self.pieces = self.pieces.saturating_add((!rest.is_empty()).into());
         let may_wait = self.pieces > PROMPT_PIECES && io_thread::is_busy();
-        while !self.stream.try_send(&mut rest, ends, may_wait)? {
+        if !self.stream.try_send(&mut rest, ends, may_wait)? {
             // Boxed, or a timer would count in the size of every stream's task.
-            let room = Box::pin(timeout(limits::WRITE_TIME, self.stream.room(rest.len())));
-            room.await.map_err(|_| Fault::TimedOut)?;
+            Box::pin(self.write_slowly(rest, ends)).await?;
         }
         Ok(())
+    }
+
+    async fn write_slowly(&mut self, mut rest: &[u8], ends: bool) -> Result<(), Fault> {
+        let (stall, mut unsent, mut queue_moved) = (self.holder.stall(), rest.len(), None);
+        loop {
+            let room = poll_fn(|cx| {
+                // Waiting behind other calls on a slow link is not the caller's doing.
+                let moved = self.stream.queue_moved();
+                if std::mem::replace(&mut queue_moved, moved) != moved {
+                    stall.moved();
+                }
+                self.stream.poll_room(cx, rest.len())
+            });
+            timeout(self.patience, room).await.map_err(|_| Fault::TimedOut)?;
+            if self.stream.try_send(&mut rest, ends, false)? {
+                return Ok(());
+            } else if unsent - rest.len() >= limits::PROGRESS_BYTES {
+                unsent = rest.len();
+                stall.moved();
+            }
+        }
     }
 }
 
@@ -119,8 +146,20 @@ impl Caller for Exchange {
         self.stream.closed().map(drop)
     }
 
-    fn hear_out(&mut self) -> impl Future<Output = ()> + Send {
-        self.stream.hear_out()
+    async fn hear_out(&mut self, is_behind: bool) {
+        if is_behind {
+            // This gives a relay's connection, which is not pinged for that, a turn to be read.
+            tokio::task::yield_now().await;
+        }
+        self.stream.hear_out(is_behind).await
+    }
+
+    fn bear_stalls(&mut self, patience: Duration) {
+        self.patience = patience;
+    }
+
+    fn break_off(&mut self) {
+        self.stream.reset();
     }
 
     async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {

@@ -88,7 +88,7 @@ impl Listener {
     }
 
     /// Stops accepting, and waits for every running call.
-    pub async fn drain(self) {
+    pub async fn drain(&self) {
         self.workers.draining.cancel();
         self.workers.tasks.close();
         self.workers.tasks.wait().await;

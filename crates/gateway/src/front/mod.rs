@@ -89,7 +89,8 @@ async fn read(
     limit: usize,
     caller: &mut impl Upload,
 ) -> Result<Request, Refusal> {
-    let most = caller.declared_length().map_or(limit, |length| length as usize);
+    let declared = caller.declared_length();
+    let most = declared.map_or(limit, |length| length as usize);
     if most > limit {
         return Err(TOO_LARGE.into());
     }
@@ -117,7 +118,13 @@ async fn read(
         memory.set(body.capacity());
         if body.len() > limit {
             return Err(TOO_LARGE.into());
+        } else if body.len() > most {
+            break;
         }
+    }
+    // In HTTP/2 frames end a body, and a balancer in front may have gone by its length.
+    if declared.is_some_and(|length| length != body.len() as u64) {
+        return Err(Fault::Malformed("its body is not as long as its Content-Length").into());
     }
     Ok(Request { head, body, memory, in_line: None })
 }

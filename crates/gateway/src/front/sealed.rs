@@ -163,8 +163,16 @@ impl<C: Caller> Caller for Sealed<'_, C> {
         self.outer.hung_up()
     }
 
-    fn hear_out(&mut self) -> impl Future<Output = ()> + Send {
-        self.outer.hear_out()
+    fn hear_out(&mut self, is_behind: bool) -> impl Future<Output = ()> + Send {
+        self.outer.hear_out(is_behind)
+    }
+
+    fn bear_stalls(&mut self, patience: std::time::Duration) {
+        self.outer.bear_stalls(patience);
+    }
+
+    fn break_off(&mut self) {
+        self.outer.break_off();
     }
 
     async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {

@@ -14,7 +14,7 @@ use futures_util::future::BoxFuture;
 use futures_util::{pending, poll};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -25,6 +25,7 @@ use crate::http::{Following, Socket, Wire};
 use crate::load::holder::Holder;
 use crate::load::spread::Spread;
 use crate::load::{io_thread, turns};
+use crate::rows::KNOCK;
 use crate::{Gateway, PublicTls, limits};
 
 pub struct Workers {
@@ -158,6 +159,9 @@ impl Place {
     async fn begin(self, socket: std::net::TcpStream, is_excess: bool) {
         // Boxed, or a handshake's state would count in the size of every connection's task.
         let Some(socket) = Box::pin(self.open(socket)).await else { return };
+        if self.workers.tls.is_some() && matches!(socket, Socket::Left(_)) {
+            return Box::pin(self.link(Wire::new(socket))).await;
+        }
         let mut caller = Connection::new(Wire::new(socket), self.holder.clone());
         if is_excess {
             // A client that reads a reply before it has asked reports a broken connection.
@@ -172,7 +176,7 @@ impl Place {
     }
 
     /// A handshake costs more than the rest of a call's I/O. If every caller got one, an overloaded
-    /// thread would do nothing else, and refuse each call that followed.
+    /// thread would do nothing else, and refuse each call that followed. Another gateway gets none here.
     async fn open(&self, socket: std::net::TcpStream) -> Option<Socket> {
         let Some(tls) = &self.workers.tls else {
             return TcpStream::from_std(socket).ok().map(Socket::Left);
@@ -192,9 +196,26 @@ impl Place {
         // The poll in between finds this caller's first bytes, which would otherwise wait out the
         // thread's next pause.
         tokio::task::yield_now().await;
-        let mut tls = timeout(limits::HEAD_TIME, tls.accept(socket, turn)).await.ok()?.ok()?;
+        let (deadline, mut first) = (Instant::now() + limits::HEAD_TIME, [0]);
+        timeout_at(deadline, socket.peek(&mut first)).await.ok()?.ok()?;
+        if KNOCK.starts_with(&first) {
+            return Some(Socket::Left(socket));
+        }
+        let mut tls = timeout_at(deadline, tls.accept(socket, turn)).await.ok()?.ok()?;
         tls.count_in(memory, 0);
         Some(Socket::Right(tls.into()))
+    }
+
+    /// Hands the connection over, if it is another gateway's. Until that is proved it counts as unpaid.
+    async fn link(&self, mut wire: Wire) {
+        let mut memory = self.holder.memory();
+        if wire.begins_with(KNOCK, Instant::now() + limits::HEAD_TIME).await
+            && turns::for_handshake(self.holder.source()).await
+            && let (Socket::Left(socket), _) = wire.into_parts()
+        {
+            memory.set(limits::LINK_HANDSHAKE_BYTES);
+            self.workers.gateway.rows.peers.accept(socket).await;
+        }
     }
 
     async fn converse(self, mut caller: Connection) {
@@ -202,6 +223,8 @@ impl Place {
         while caller.keep_alive && idle::wait(&mut caller.wire, &worker.draining).await {
             if http2::is_spoken(&mut caller.wire).await {
                 return self.multiplex(caller.wire);
+            } else if caller.wire.begins_with(KNOCK, Instant::now() + limits::HEAD_TIME).await {
+                return Box::pin(self.link(caller.wire)).await;
             }
             workers.notice_strain(worker);
             let thread = workers.spread.thread_of(self.number);

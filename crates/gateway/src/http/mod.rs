@@ -13,7 +13,7 @@ mod wire;
 
 pub use alarm::Alarm;
 pub use body::Body;
-pub use head::{BackendHead, Header, RequestHead, header, takes_trailers};
+pub use head::{BackendHead, Header, RequestHead, declared_length, header, takes_trailers};
 pub use socket::{Following, Socket, round_trip};
 pub use wire::Wire;
 

@@ -157,10 +157,23 @@ impl Wire {
         }
     }
 
-    /// For a caller.
-    pub async fn write(&mut self, mut bytes: &[u8]) -> Result<(), Fault> {
-        let mut deadline = None;
-        poll_fn(|cx| self.poll_write(cx, &mut bytes, &mut deadline, limits::WRITE_TIME)).await
+    /// For a caller, who may take nothing for `patience`. `holder` learns for how long it has not.
+    pub async fn write(
+        &mut self,
+        mut bytes: &[u8],
+        patience: Duration,
+        holder: &Holder,
+    ) -> Result<(), Fault> {
+        let (mut deadline, mut stall) = (None, None);
+        poll_fn(|cx| {
+            let (before, written) =
+                (deadline, self.poll_write(cx, &mut bytes, &mut deadline, patience));
+            if written.is_pending() && deadline != before {
+                stall.get_or_insert_with(|| holder.stall()).moved();
+            }
+            written
+        })
+        .await
     }
 
     /// For a backend, which may answer before it has read all of a request, and read on only if that
@@ -239,6 +252,25 @@ impl Wire {
         self.unread.is_empty() && !self.is_broken && peeked == Err(rustix::io::Errno::AGAIN)
     }
 
+    /// Reads what the kernel has by now, so that [`Self::closed`] can be believed. A runtime that was
+    /// held up takes many turns to hear of all its sockets.
+    pub async fn catch_up(&mut self) {
+        while self.unread.len() < limits::HEAD_BYTES
+            && rustix::net::recv(self.tcp(), &mut [0], RecvFlags::PEEK)
+                != Err(rustix::io::Errno::AGAIN)
+            && poll_fn(|cx| Poll::Ready(self.poll_closed(cx, limits::HEAD_BYTES)))
+                .await
+                .is_pending()
+        {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Ends the connection without ending TLS, so that nothing which was cut short looks whole.
+    pub fn break_off(&self) {
+        _ = rustix::net::shutdown(self.tcp(), Shutdown::Write);
+    }
+
     /// Closes it with a reset behind the close, which the peer reads as an ordinary end. Otherwise
     /// its port would be taken for a minute, and a few hundred calls a second would use up all.
     pub fn retire(self) {
@@ -299,5 +331,27 @@ impl Wire {
             let end = if self.is_broken { Fault::Broken } else { Fault::Closed };
             Poll::Ready(if landing.filled().is_empty() { Err(end) } else { Ok(()) })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_close_shows_after_catching_up_however_many_other_sockets_have_news() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut wire = Wire::new(Either::Left(listener.accept().await.unwrap().0));
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        // Each is writable at once, and Tokio takes 1,024 events in a turn.
+        crate::front::connection_limit();
+        let _others = Vec::from_iter((0..600).map(|_| tokio::net::UnixStream::pair().unwrap()));
+        drop(caller);
+        while rustix::net::recv(wire.tcp(), &mut [0], RecvFlags::PEEK).is_err() {}
+        wire.catch_up().await;
+        assert!(wire.closed().now_or_never().is_some());
     }
 }

@@ -25,6 +25,12 @@ impl Budget {
         self.shared.connection(self.sources.of(from), bytes)
     }
 
+    /// What the rows of a gateway with this `memory` may take: an eighth of it, and half of what callers
+    /// leave unused of theirs. So rows never cost a caller any room.
+    pub fn for_rows(&self, memory: usize) -> usize {
+        memory / 8 + self.shared.unused() / 2
+    }
+
     /// Takes room back whenever it runs short, and forgets sources that have left. It never returns.
     pub async fn keep(&self, tree_bytes: impl Fn() -> usize) {
         let forget = async {

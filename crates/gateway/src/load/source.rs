@@ -32,6 +32,8 @@ pub struct Source {
     /// Its look-ups that wait for the store or the ledger.
     pub look_ups: AtomicUsize,
     pub free_calls: Rate,
+    /// Its requests for which all other gateways are asked.
+    pub searches: Rate,
     /// Counts only those that were accepted, so false proofs cannot use it up.
     pub ended_spends: Rate,
     /// The refusals of its wasted spends, while it is suspect.
@@ -46,6 +48,11 @@ impl Source {
     /// Counts a spend or a seal that cost the gateway work and paid nothing.
     pub fn wasted(&self) {
         self.waste.fetch_add(1, Relaxed);
+    }
+
+    /// Takes one of those back.
+    pub fn forgive(&self) {
+        _ = self.waste.fetch_update(Relaxed, Relaxed, |waste| waste.checked_sub(1));
     }
 
     /// Comes before the refusal of a wasted spend, which waits its turn if the source is suspect.
@@ -93,18 +100,21 @@ impl Source {
         !self.refusals.is_rested(now)
             || self.waste.fetch_update(Relaxed, Relaxed, halve).is_ok()
             || !self.free_calls.is_rested(now)
+            || !self.searches.is_rested(now)
             || !self.ended_spends.is_rested(now)
     }
 }
 
 impl quietmeter_budget::Source for Source {
+    const SHOWS_STALLS: bool = true;
+
     fn turn(&self) -> impl Future<Output = ()> + Send {
         turns::for_work(self)
     }
 
     fn paid(&self) {
         io_thread::count_paid(1);
-        _ = self.waste.fetch_update(Relaxed, Relaxed, |waste| waste.checked_sub(1));
+        self.forgive();
     }
 
     fn finished(&self) {
@@ -138,6 +148,7 @@ impl Sources {
             unjudged: Unjudged::default(),
             look_ups: 0.into(),
             free_calls: Rate::per_second(limits::FREE_CALLS),
+            searches: Rate::per_second(limits::SEARCHES),
             ended_spends: Rate::per_second(limits::ENDED_SPENDS),
             refusals: Rate::per_second(limits::WASTE_REFUSALS),
             held_refusals: Semaphore::new(limits::HELD_REFUSALS),

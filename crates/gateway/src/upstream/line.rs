@@ -197,11 +197,11 @@ impl Line {
         Ok(trailers.and_then(|it| it.text(UNITS_HEADER).map(|value| value.as_bytes().to_vec())))
     }
 
-    /// How much of the reply can pile up in the gateway's memory while nobody reads it.
-    pub fn unread_limit(&self) -> usize {
+    /// The memory of what has come and is unread. In HTTP/1.1 that stays in the kernel.
+    pub fn watch_unread(&mut self, cx: &Context) -> usize {
         match self {
             Self::Own(_) => 0,
-            Self::Shared(_) => limits::MULTIPLEXING.window as usize,
+            Self::Shared(shared) => shared.stream.watch_unread(cx),
         }
     }
 }

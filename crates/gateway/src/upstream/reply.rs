@@ -62,9 +62,9 @@ impl BackendReply {
         self.unpacker.as_ref().map_or(0, |unpacker| unpacker.bytes())
     }
 
-    /// How much can pile up in the gateway's memory while nobody reads it.
-    pub fn unread_limit(&self) -> usize {
-        self.sent.line.unread_limit()
+    /// What has piled up in the gateway's memory while nobody reads it. The task is woken if it grows.
+    pub fn watch_unread(&mut self, cx: &std::task::Context) -> usize {
+        self.sent.line.watch_unread(cx)
     }
 
     /// The part of the body that has been read from the socket, without waiting.

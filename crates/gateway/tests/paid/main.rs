@@ -12,6 +12,7 @@ mod outcomes;
 mod pools;
 mod readiness;
 mod replies;
+mod resumed;
 mod rig;
 mod script;
 mod sealed;

@@ -72,6 +72,8 @@ pub struct Rig {
     pub ledger: LedgerClient,
     pub prices: watch::Sender<Arc<PriceTable>>,
     pub generations: watch::Sender<Arc<Generations>>,
+    /// Those that every gateway is told of.
+    pub gateways: watch::Sender<Vec<Peer>>,
     pub backend: Node,
     pub stores: Vec<Node>,
     pub ledger_node: Option<Node>,
@@ -79,7 +81,7 @@ pub struct Rig {
     pub head: Head,
     host: String,
     next_port: AtomicU16,
-    authority: Authority,
+    pub authority: Authority,
     peers: Vec<Peer>,
     _files: tempfile::TempDir,
 }
@@ -173,6 +175,7 @@ impl Rig {
                 proving_keys: [((0, Statement::Spend), PROVING_KEY.into())].into(),
                 read_key: Arc::new(|_, _| Ok(PROVING_KEY.into())),
             })),
+            gateways: watch::Sender::default(),
             ledger_node: Some(ledger_node),
             next_port: 7100.into(),
             _files: files,
@@ -223,6 +226,7 @@ impl Rig {
             prices: self.prices.subscribe(),
             relays: watch::channel(None).1,
             ledger: LedgerClient::new(credentials.clone(), self.peers.clone()),
+            peers: self.gateways.subscribe(),
             tls: None,
             backends,
             credentials,

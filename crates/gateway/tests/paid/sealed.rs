@@ -18,12 +18,19 @@ use crate::rig::{BASE_FEE, Node, Rig, soon};
 
 /// One connection that calls share.
 #[derive(Clone)]
-struct Link(SendRequest<Bytes>);
+pub struct Link(SendRequest<Bytes>);
 
 impl Link {
-    async fn to(gateway: &Node) -> Self {
+    pub async fn to(gateway: &Node) -> Self {
+        Self::with_window(gateway, 65_535).await
+    }
+
+    /// Takes so many bytes of each reply that is not being read.
+    pub async fn with_window(gateway: &Node, window: u32) -> Self {
         let socket = TcpStream::connect(&gateway.address).await.unwrap();
         let mut settings = h2::client::Builder::new();
+        socket.set_nodelay(true).unwrap();
+        settings.initial_window_size(window);
         let handshake = settings.initial_connection_window_size(1 << 30).handshake(socket);
         let (sender, connection) = handshake.await.unwrap();
         tokio::spawn(connection);
@@ -44,12 +51,12 @@ impl Link {
         if reply.status() == 200 { Some(whole(reply.into_body()).await) } else { None }
     }
 
-    async fn key(&self, rig: &Rig) -> SealingKey {
+    pub async fn key(&self, rig: &Rig) -> SealingKey {
         let document = eventually("a key", async || self.get(api::SEALING_KEYS_PATH).await).await;
         SealingKey::verify(&document, &rig.deployment.id(), &rig.deployment.head_key).unwrap()
     }
 
-    async fn begin(&self, key: &SealingKey, call: &Call) -> (RecvStream, ReplyReader) {
+    pub async fn begin(&self, key: &SealingKey, call: &Call) -> (RecvStream, ReplyReader) {
         let (sealed, reader) = seal(key, call);
         let (outer, body) = self.send("POST", SEALED_PATH, sealed).await.into_parts();
         assert!(outer.status == 200 && outer.headers["content-type"] == SEALED_REPLY_TYPE);
@@ -57,7 +64,7 @@ impl Link {
         (body, reader)
     }
 
-    async fn call(&self, key: &SealingKey, call: &Call) -> Reply {
+    pub async fn call(&self, key: &SealingKey, call: &Call) -> Reply {
         let (body, reader) = self.begin(key, call).await;
         open(reader, &whole(body).await)
     }
@@ -76,7 +83,7 @@ fn seal(key: &SealingKey, call: &Call) -> (Vec<u8>, ReplyReader) {
     key.seal(call.method, &call.target, headers, call.body.as_bytes())
 }
 
-async fn whole(mut body: RecvStream) -> Vec<u8> {
+pub async fn whole(mut body: RecvStream) -> Vec<u8> {
     let mut bytes = Vec::new();
     while let Some(data) = soon(body.data()).await {
         let data = data.unwrap();
@@ -86,7 +93,7 @@ async fn whole(mut body: RecvStream) -> Vec<u8> {
     bytes
 }
 
-fn open(mut reader: ReplyReader, sealed: &[u8]) -> Reply {
+pub fn open(mut reader: ReplyReader, sealed: &[u8]) -> Reply {
     let map = |fields: Vec<Field>| {
         let field = |(name, value): Field| (name.parse().unwrap(), value.try_into().unwrap());
         fields.into_iter().map(field).collect::<HeaderMap>()
@@ -250,4 +257,19 @@ async fn a_sealed_head_has_the_limit_of_any_other() {
     assert_eq!(link.call(&key, &refused).await.refusal(), "413 too_large");
     assert_eq!(rig.refund(&gateway, &refused).await.refusal(), "404 not_spent");
     assert_eq!(link.call(&key, &with(&short)).await.status, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_in_http2_must_be_as_long_as_it_says() {
+    let (rig, _gateway, link, _) = start().await;
+    for (length, status) in [("4", 400), ("6", 400), ("+5", 400), ("five", 400), ("5", 200)] {
+        let call = rig.pay(Call::post("/echo", "hello"));
+        let request = http::Request::post("http://gateway/echo").header("content-length", length);
+        let request =
+            request.header("authorization", call.value("authorization")).body(()).unwrap();
+        let (reply, mut upload) =
+            link.0.clone().ready().await.unwrap().send_request(request, false).unwrap();
+        upload.send_data(call.body.into(), true).unwrap();
+        assert_eq!(soon(reply).await.unwrap().status(), status, "{length}");
+    }
 }

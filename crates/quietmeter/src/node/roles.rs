@@ -48,6 +48,10 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         new_relays.send_modify(|served| *served = list.map(Into::into).or(served.take()));
         Ok(())
     });
+    let ((new_peers, peers), followed) = (watch::channel(bundle.gateways()?), bundle.clone());
+    reload::follow("gateways", vec![bundle.gateways_path()], move || {
+        followed.gateways().map(|it| drop(new_peers.send_replace(it)))
+    });
     let pools = bundle.pools()?;
     let ledger = standing::ledger(&bundle, &credentials);
     tokio::spawn(ledger.clone().bear_witness(watch::Sender::default()));
@@ -59,6 +63,7 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         generations: generations(&bundle)?,
         prices,
         relays,
+        peers,
         backends: pools.iter().cloned().map(|it| pool(&bundle, it)).collect::<Result<_>>()?,
         memory: node.memory.map_or(quietmeter_gateway::DEFAULT_MEMORY, Memory::bytes),
         ledger,

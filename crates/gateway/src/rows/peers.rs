@@ -1,0 +1,386 @@
+//! The links between gateways, over which any of them reads the rows of any other.
+//!
+//! A link begins on the port that callers use, so it needs no setting. Each gateway dials every other
+//! that it has no link to, and either end may ask. So one that drains, and has stopped listening, can
+//! still be asked. A gateway reads its own rows in the same way, over a link that has no socket.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use anyhow::ensure;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use quietmeter_ledger_client::Peer;
+use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume};
+use quietmeter_transport::{Backoff, Credentials, Identity, Link, Protocol, Role, Sender};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::timeout;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::row::{Part, Row};
+use super::table::{Entry, Table, now};
+use crate::limits;
+use crate::load::holder::{Holder, Memory};
+
+/// What a gateway sends in place of a request or of TLS, to begin a link.
+pub const KNOCK: &[u8] = b"QUIETMETER-LINK\r\n\r\n";
+/// The answer. Mutual TLS follows.
+const COME_IN: u8 = b'+';
+
+const PROTOCOL: Protocol = Protocol {
+    name: "rows",
+    version: 1,
+    oldest_version: 1,
+    max_message: 2 * limits::RESUMED_PIECE_BYTES,
+    max_queued: limits::PEER_QUEUE_BYTES,
+    heartbeat: limits::PEER_HEARTBEAT,
+};
+
+/// What a request wants of a row.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Wish {
+    Resume,
+    /// As `Resume`, even if the head has yet to come.
+    Await,
+    Stop,
+}
+
+/// Each number names a question, among those of the end that asked it.
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Ask(u64, Wish, Resume),
+    Answer(u64, Part),
+    /// So many more bytes of the body have been passed on.
+    Passed(u64, u32),
+    /// The request is over.
+    Forget(u64),
+    /// This end takes no more requests from callers.
+    Draining,
+}
+
+/// All of a gateway's links.
+pub struct Peers {
+    credentials: Credentials,
+    listed: watch::Receiver<Vec<Peer>>,
+    /// The one to itself.
+    pub own: Arc<Session>,
+    /// Oldest first. Two gateways that dial each other at once have two.
+    others: Arc<Mutex<Vec<Arc<Session>>>>,
+    is_draining: AtomicBool,
+}
+
+/// One link, and the questions that are open on it each way.
+pub struct Session {
+    /// Of the other end.
+    pub name: GatewayName,
+    /// With the queue of messages that cannot wait for room. Each open question has a few at most.
+    wire: Option<(Sender, mpsc::UnboundedSender<Message>)>,
+    table: Arc<Table>,
+    questions: AtomicU64,
+    asked: Mutex<HashMap<u64, Asker>>,
+    served: Mutex<HashMap<u64, Served>>,
+    is_draining: AtomicBool,
+}
+
+struct Asker {
+    /// The other end sends a window's worth at most.
+    parts: mpsc::UnboundedSender<(Part, Memory)>,
+    holder: Holder,
+    _cut: DropGuard,
+}
+
+struct Served {
+    /// The bytes that may still be sent.
+    window: Arc<Semaphore>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// An open question. Dropping it gives the answer up, if it has it.
+pub struct Question {
+    pub session: Arc<Session>,
+    number: u64,
+    parts: mpsc::UnboundedReceiver<(Part, Memory)>,
+    /// Cancelled once it has lost the answer, or its link.
+    pub cut: CancellationToken,
+}
+
+/// A request's hold on an answer.
+struct Reader {
+    table: Arc<Table>,
+    entry: Arc<Entry>,
+    turn: u32,
+}
+
+impl Peers {
+    pub fn new(
+        table: &Arc<Table>,
+        credentials: Credentials,
+        listed: watch::Receiver<Vec<Peer>>,
+    ) -> Self {
+        let own = Session::new(&credentials.identity().name, None, table);
+        Self { credentials, listed, own, others: Arc::default(), is_draining: false.into() }
+    }
+
+    /// The newest link to that gateway.
+    pub fn to(&self, name: GatewayName) -> Option<Arc<Session>> {
+        self.others.lock().iter().chain([&self.own]).rfind(|it| it.name == name).cloned()
+    }
+
+    /// One link to each other gateway.
+    pub fn all(&self) -> Vec<Arc<Session>> {
+        let newest =
+            HashMap::<_, _>::from_iter(self.others.lock().iter().map(|it| (it.name, it.clone())));
+        newest.into_values().collect()
+    }
+
+    /// How many of the listed gateways it has no link to.
+    pub fn unlinked(&self) -> usize {
+        self.listed
+            .borrow()
+            .iter()
+            .filter(|it| self.to(GatewayName::of(&it.name)).is_none())
+            .count()
+    }
+
+    /// Whether a caller could reach this gateway's rows through another.
+    pub fn has_a_way_in(&self) -> bool {
+        self.others.lock().iter().any(|it| !it.is_draining.load(Relaxed))
+    }
+
+    pub fn announce_drain(&self) {
+        self.is_draining.store(true, SeqCst);
+        self.others.lock().iter().for_each(|it| it.send(Message::Draining));
+    }
+
+    pub fn close(&self) {
+        self.others.lock().iter().flat_map(|it| &it.wire).for_each(|(sender, _)| sender.close());
+    }
+
+    /// Keeps a link to each listed gateway. It never returns.
+    pub async fn keep_linked(&self) {
+        let mut listed = self.listed.clone();
+        loop {
+            let peers = listed.borrow_and_update().clone();
+            let dialling = async {
+                join_all(peers.iter().map(|peer| self.keep_linked_to(peer))).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = dialling => {}
+                Ok(()) = listed.changed() => {}
+            }
+        }
+    }
+
+    async fn keep_linked_to(&self, peer: &Peer) {
+        let mut backoff = Backoff::new(limits::REDIAL.start, limits::REDIAL.end);
+        loop {
+            match self.to(GatewayName::of(&peer.name)).map(|it| it.wire.clone()) {
+                Some(None) => return,
+                Some(Some((sender, _))) => (sender.closed().await, backoff.reset()).0,
+                None => match self.dial(peer).await {
+                    Ok(link) => self.adopt(link),
+                    Err(error) => tracing::debug!(peer.name, "no link to a gateway: {error:#}"),
+                },
+            }
+            backoff.wait().await;
+        }
+    }
+
+    async fn dial(&self, Peer { name, address }: &Peer) -> anyhow::Result<Link> {
+        let knock = async {
+            let mut socket = quietmeter_dial::connect(address).await?;
+            socket.write_all(KNOCK).await?;
+            ensure!(socket.read_u8().await? == COME_IN, "it takes no links");
+            Ok(socket)
+        };
+        let socket = timeout(limits::KNOCK_TIME, knock).await??;
+        let peer = Identity { name: name.clone(), role: Role::Gateway };
+        Ok(quietmeter_transport::connect_over(&self.credentials, socket, &peer, PROTOCOL).await?)
+    }
+
+    /// Takes a connection that has begun with [`KNOCK`], if a gateway's certificate follows.
+    pub async fn accept(&self, mut socket: TcpStream) {
+        if socket.write_u8(COME_IN).await.is_ok()
+            && let Ok(link) =
+                quietmeter_transport::accept(self.credentials.clone(), socket, PROTOCOL).await
+            && link.peer.role == Role::Gateway
+        {
+            self.adopt(link);
+        }
+    }
+
+    fn adopt(&self, Link { peer, sender, mut receiver, .. }: Link) {
+        let (queue, mut queued) = mpsc::unbounded_channel();
+        let session = Session::new(&peer.name, Some((sender.clone(), queue)), &self.own.table);
+        let others = self.others.clone();
+        others.lock().push(session.clone());
+        let is_namesake = |it: &&Arc<Session>| it.name == session.name;
+        for old in others.lock().iter().rev().filter(is_namesake).skip(limits::LINKS_TO_A_PEER) {
+            old.wire.iter().for_each(|(sender, _)| sender.close());
+        }
+        if self.is_draining.load(SeqCst) {
+            session.send(Message::Draining);
+        }
+        tokio::spawn(async move {
+            let reading = async {
+                while let Ok(message) = receiver.receive().await {
+                    session.receive(message);
+                }
+            };
+            let writing = async {
+                while let Some(message) = queued.recv().await
+                    && queued.len() < limits::PEER_MESSAGES
+                    && sender.send_when_ready(&message).await.is_ok()
+                {}
+            };
+            tokio::select! { () = reading => {}, () = writing => {} }
+            others.lock().retain(|it| !Arc::ptr_eq(it, &session));
+            drop((receiver, queued));
+            session.asked.lock().clear();
+            session.served.lock().clear();
+        });
+    }
+}
+
+impl Session {
+    fn new(
+        node: &str,
+        wire: Option<(Sender, mpsc::UnboundedSender<Message>)>,
+        table: &Arc<Table>,
+    ) -> Arc<Self> {
+        let (name, table) = (GatewayName::of(node), table.clone());
+        let (questions, asked, served, is_draining) = Default::default();
+        Self { name, wire, table, questions, asked, served, is_draining }.into()
+    }
+
+    /// What waits to be passed on is counted against `holder`.
+    pub fn ask(self: Arc<Self>, wish: Wish, resume: Resume, holder: &Holder) -> Question {
+        let ((sender, parts), cut) = (mpsc::unbounded_channel(), CancellationToken::new());
+        let number = self.questions.fetch_add(1, Relaxed);
+        let asker = Asker { parts: sender, holder: holder.clone(), _cut: cut.clone().drop_guard() };
+        self.asked.lock().insert(number, asker);
+        self.send(Message::Ask(number, wish, resume));
+        Question { session: self, number, parts, cut }
+    }
+
+    fn send(self: &Arc<Self>, message: Message) {
+        match &self.wire {
+            Some((_, queue)) => _ = queue.send(message),
+            None => self.receive(message),
+        }
+    }
+
+    /// Waits while the link's queue is full.
+    async fn answer(self: &Arc<Self>, number: u64, part: Part) {
+        let message = Message::Answer(number, part);
+        match &self.wire {
+            Some((sender, _)) => _ = sender.send_when_ready(&message).await,
+            None => self.receive(message),
+        }
+    }
+
+    fn receive(self: &Arc<Self>, message: Message) {
+        match message {
+            Message::Ask(number, wish, resume) => {
+                if let Some(part) = self.serve(number, wish, resume) {
+                    self.send(Message::Answer(number, part));
+                }
+            }
+            Message::Answer(number, part) => {
+                let mut asked = self.asked.lock();
+                let Some(Asker { parts, holder, .. }) = asked.get(&number) else { return };
+                let (mut memory, cuts) =
+                    (holder.memory(), matches!(part, Part::Gone | Part::Running { .. }));
+                memory.set(if let Part::Body(piece) = &part { piece.len() } else { 0 });
+                _ = parts.send((part, memory));
+                cuts.then(|| asked.remove(&number));
+            }
+            Message::Passed(number, bytes) => {
+                self.served.lock().get(&number).inspect(|it| it.window.add_permits(bytes as usize));
+            }
+            Message::Forget(number) => drop(self.served.lock().remove(&number)),
+            Message::Draining => self.is_draining.store(true, Relaxed),
+        }
+    }
+
+    /// Acts on a question at once. Returns its answer, unless a task is to give that.
+    fn serve(self: &Arc<Self>, number: u64, wish: Wish, resume: Resume) -> Option<Part> {
+        let Resume { token, turn, offset, .. } = resume;
+        let Some(entry) = self.table.find(token) else { return Some(Part::Unknown) };
+        let (session, window) =
+            (self.clone(), Arc::new(Semaphore::new(limits::RESUMED_WINDOW_BYTES)));
+        let task = if wish == Wish::Stop {
+            entry.change(Row::close);
+            tokio::spawn(async move {
+                session.answer(number, entry.settled(limits::STOPPING_TIME).await).await
+            })
+        } else {
+            let found = entry.change(|row| row.ask(turn, offset, wish == Wish::Await, now()));
+            let Part::Taken { .. } = found else { return Some(found) };
+            let (reader, window) =
+                (Reader { table: self.table.clone(), entry, turn }, window.clone());
+            tokio::spawn(async move {
+                session.answer(number, found).await;
+                let why = tokio::select! {
+                    Err(why) = session.read_out(number, &reader, &window) => why,
+                    Err(why) = reader.entry.read(turn, |_| None::<()>) => why,
+                };
+                session.answer(number, why).await
+            })
+        };
+        self.served.lock().insert(number, Served { window, _task: AbortOnDropHandle::new(task) });
+        None
+    }
+
+    async fn read_out(
+        self: &Arc<Self>,
+        number: u64,
+        Reader { entry, turn, .. }: &Reader,
+        window: &Semaphore,
+    ) -> Result<(), Part> {
+        let head = entry.read(*turn, |row| row.head().cloned()).await?;
+        self.answer(number, Part::Head(head)).await;
+        loop {
+            // Room first, so that a stalled reader's bytes stay in the row, where they are counted.
+            let room = window.acquire_many(limits::RESUMED_PIECE_BYTES as u32).await;
+            let (mut room, part) =
+                (room.expect("it is never closed"), entry.read(*turn, Row::read).await?);
+            let Part::Body(piece) = &part else { break self.answer(number, part).await };
+            room.split(piece.len()).expect("no piece is longer").forget();
+            self.answer(number, part).await;
+        }
+        Ok(())
+    }
+}
+
+impl Question {
+    /// `None` once no more will come. A piece of the body is counted until its memory is dropped.
+    pub async fn next(&mut self) -> Option<(Part, Memory)> {
+        self.parts.recv().await
+    }
+
+    /// Makes room for as many more bytes.
+    pub fn has_passed_on(&self, bytes: usize) {
+        self.session.send(Message::Passed(self.number, bytes as u32));
+    }
+}
+
+impl Drop for Question {
+    fn drop(&mut self) {
+        self.session.asked.lock().remove(&self.number);
+        self.session.send(Message::Forget(self.number));
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        self.table.leave(&self.entry, self.turn, RESUME_TIME);
+    }
+}

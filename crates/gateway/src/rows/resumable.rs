@@ -1,0 +1,271 @@
+//! A call's side of its row: a caller that outlives its connection.
+//!
+//! While the call's first connection is there, each piece goes straight to it, and the row only keeps a
+//! copy. Afterwards the call writes to the row alone, and whoever resumes reads it there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use quietmeter_protocol::{RESUME_TIME, RefundTicket, Resume, STALL_TIME};
+
+use super::Rows;
+use super::row::{Head, Row};
+use super::table::{Entry, now};
+use crate::exchange::{Caller, Ending, ReplyHead, Trailers};
+use crate::http::Fault;
+use crate::limits::SEALED_PIECE_BYTES;
+use crate::load::holder::Holder;
+
+/// Has hung up only once it has sent a stop, or has had no connection for [`RESUME_TIME`]. Without a
+/// token it is just the caller that it wraps.
+pub struct Resumable<'a, C: Caller> {
+    caller: &'a mut C,
+    holder: &'a Holder,
+    rows: &'a Rows,
+    first: Option<FirstLink>,
+    /// `caller` has not been broken off.
+    is_linked: bool,
+}
+
+/// A row, and the turn of the request that began its call.
+#[derive(Clone)]
+pub struct FirstLink {
+    entry: Arc<Entry>,
+    turn: u32,
+}
+
+/// Tells a row of its call's refund ticket, for a stop. Dropping it unused says that there is none.
+pub struct Receipt(Arc<Entry>);
+
+impl Receipt {
+    pub fn give(self, ticket: RefundTicket) {
+        self.0.write(|row| row.ticket = Some(Some(ticket)));
+    }
+}
+
+impl Drop for Receipt {
+    fn drop(&mut self) {
+        self.0.write(|row| _ = row.ticket.get_or_insert(None));
+    }
+}
+
+impl FirstLink {
+    /// Keeps a piece that is about to leave on this link. False, with nothing kept, if it has lost the answer.
+    pub fn keep(&self, piece: &[u8]) -> bool {
+        let keep = |row: &mut Row| row.push(piece, self.entry.allowance(row));
+        self.entry.write(|row| row.has_sent_all(self.turn).then(|| keep(row)).is_some())
+    }
+
+    fn is_lost(&self) -> impl Future<Output = ()> {
+        self.entry.until(|row| (!row.is_held_by(self.turn)).then_some(()))
+    }
+
+    /// Runs a write on this link. If the link must go, the error is how long the row waits for another.
+    async fn attend(
+        &self,
+        holder: &Holder,
+        write: impl Future<Output = Result<(), Fault>> + Unpin,
+    ) -> Result<(), Duration> {
+        tokio::select! {
+            biased;
+            written = write => written.map_err(|_| RESUME_TIME),
+            () = self.is_lost() => Err(RESUME_TIME),
+            // Its reader has stalled, and others need the memory. The rest may well fit the row.
+            () = holder.must_stop() => Err((holder.has_let_go(), STALL_TIME).1),
+        }
+    }
+
+    /// Keeps a piece once this link has gone. It waits while the row is full.
+    async fn keep_for_another(&self, piece: &[u8], holder: &Holder) -> Result<(), Fault> {
+        let (entry, _stall) = (&self.entry, holder.stall());
+        let has_room = entry.until(|row| match row.is_closed() {
+            true => Some(Err(Fault::Closed)),
+            false => row.has_room(entry.allowance(row)).then_some(Ok(())),
+        });
+        tokio::select! {
+            biased;
+            room = has_room => room?,
+            () = holder.must_stop() => return Err((entry.change(Row::close), Fault::NoRoom).1),
+        }
+        entry.write(|row| row.push(piece, entry.allowance(row)));
+        Ok(())
+    }
+}
+
+impl<'a, C: Caller> Resumable<'a, C> {
+    /// For a call that is about to run.
+    pub fn new(
+        rows: &'a Rows,
+        resume: Option<Resume>,
+        is_paid: bool,
+        holder: &'a Holder,
+        caller: &'a mut C,
+    ) -> Self {
+        // No claim keeps a relay from running a free call again, which must not end the first.
+        let is_replay = |it: &Resume| {
+            let earlier = rows.table.find(it.token);
+            earlier.is_some_and(|entry| entry.change(|row| row.turn >= it.turn))
+        };
+        let first =
+            resume.filter(|it| is_paid || !is_replay(it)).map(|Resume { token, turn, .. }| {
+                is_paid.then(|| caller.bear_stalls(STALL_TIME));
+                FirstLink { entry: rows.table.open(token, turn, is_paid), turn }
+            });
+        Self { caller, holder, rows, first, is_linked: true }
+    }
+
+    pub fn receipt(&self) -> Option<Receipt> {
+        self.first.as_ref().map(|first| Receipt(first.entry.clone()))
+    }
+
+    fn unlink(&mut self, patience: Duration) {
+        if let Some(FirstLink { entry, turn }) = &self.first
+            && std::mem::take(&mut self.is_linked)
+        {
+            self.caller.break_off();
+            self.rows.table.leave(entry, *turn, patience);
+        }
+    }
+
+    fn named(&self, ReplyHead { status, headers, ticket }: ReplyHead, ending: Ending) -> Arc<Head> {
+        let headers = headers.iter().chain([&self.rows.name_header]).cloned().collect();
+        Head { status, headers, ticket: ticket.map(Box::new), ending }.into()
+    }
+
+    /// Ends the answer with a short piece. With a `head`, that is all of its body.
+    async fn finish(&mut self, head: Option<Arc<Head>>, piece: &[u8], trailers: Trailers) {
+        let first @ FirstLink { entry, turn } = self.first.as_ref().expect("it has a row");
+        let is_held = entry.write(|row| {
+            head.iter().for_each(|head| row.begin(head.clone()));
+            let is_held = row.has_sent_all(*turn);
+            row.push(piece, entry.allowance(row));
+            row.end(Some(trailers), now());
+            is_held
+        });
+        if !is_held {
+            return self.unlink(RESUME_TIME);
+        }
+        let written = {
+            let write = std::pin::pin!(async {
+                match &head {
+                    Some(head) => self.caller.reply(head.as_reply(), piece).await,
+                    None => self.caller.end(piece, trailers).await,
+                }
+            });
+            first.attend(self.holder, write.map(Ok)).await
+        };
+        written.unwrap_or_else(|patience| self.unlink(patience));
+    }
+}
+
+impl<C: Caller> Caller for Resumable<'_, C> {
+    fn holder(&self) -> &Holder {
+        self.holder
+    }
+
+    fn takes_trailers(&self) -> bool {
+        self.caller.takes_trailers()
+    }
+
+    async fn hung_up(&mut self) {
+        let Some(first) = &self.first else { return self.caller.hung_up().await };
+        if self.is_linked {
+            tokio::select! {
+                biased;
+                () = first.is_lost() => {}
+                () = self.caller.hung_up() => {}
+            }
+            self.unlink(RESUME_TIME);
+        }
+        let first = self.first.as_ref().expect("it has a row");
+        first.entry.until(|row| row.is_closed().then_some(())).await
+    }
+
+    fn has_left(&mut self) -> bool {
+        let has_left = !self.is_linked || self.caller.has_left();
+        if has_left {
+            self.unlink(RESUME_TIME);
+        }
+        self.first.as_ref().map_or(has_left, |first| first.entry.close_if_lost())
+    }
+
+    fn hear_out(&mut self, is_behind: bool) -> impl Future<Output = ()> + Send {
+        self.caller.hear_out(is_behind)
+    }
+
+    fn bear_stalls(&mut self, patience: Duration) {
+        self.caller.bear_stalls(patience);
+    }
+
+    fn break_off(&mut self) {
+        self.first.iter().for_each(|first| first.entry.change(Row::close));
+        self.caller.break_off();
+    }
+
+    async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {
+        let ending = Ending::After(body.len() as u64);
+        if self.first.is_none() {
+            self.caller.reply(head, body).await
+        } else if body.len() <= SEALED_PIECE_BYTES {
+            let head = self.named(head, ending);
+            self.finish(Some(head), body, Trailers::default()).await
+        } else {
+            self.begin(head, ending);
+            Box::pin(self.end(body, Trailers::default())).await
+        }
+    }
+
+    fn begin(&mut self, head: ReplyHead<'_>, ending: Ending) {
+        let Some(first) = &self.first else { return self.caller.begin(head, ending) };
+        let head = self.named(head, ending);
+        if first.entry.write(|row| (row.begin(head.clone()), row.is_held_by(first.turn)).1) {
+            self.caller.begin(head.as_reply(), ending);
+        }
+    }
+
+    async fn send(&mut self, mut piece: &[u8]) -> Result<(), Fault> {
+        // Once at least, since an empty piece sends the head.
+        loop {
+            let Some(first) = &self.first else {
+                return tokio::select! {
+                    biased;
+                    sent = self.caller.send(piece) => sent,
+                    () = self.holder.must_stop() => Err(Fault::NoRoom),
+                };
+            };
+            let next;
+            (next, piece) = piece.split_at(piece.len().min(SEALED_PIECE_BYTES));
+            if first.keep(next) {
+                let sent = first.attend(self.holder, std::pin::pin!(self.caller.send(next))).await;
+                sent.unwrap_or_else(|patience| self.unlink(patience));
+            } else {
+                let first = first.clone();
+                self.unlink(RESUME_TIME);
+                Box::pin(first.keep_for_another(next, self.holder)).await?;
+            }
+            if piece.is_empty() {
+                return Ok(());
+            }
+            self.holder.turn_to_move(next.len()).await;
+        }
+    }
+
+    async fn end(&mut self, piece: &[u8], trailers: Trailers) {
+        if self.first.is_none() {
+            return self.caller.end(piece, trailers).await;
+        }
+        let (early, last) = piece.split_at(piece.len().saturating_sub(SEALED_PIECE_BYTES));
+        if early.is_empty() || Box::pin(self.send(early)).await.is_ok() {
+            self.finish(None, last, trailers).await;
+        }
+    }
+}
+
+impl<C: Caller> Drop for Resumable<'_, C> {
+    fn drop(&mut self) {
+        let Some(FirstLink { entry, turn }) = &self.first else { return };
+        entry.write(|row| (row.has_sent_all(*turn), row.end(None, now())));
+        self.rows.table.leave(entry, *turn, RESUME_TIME);
+    }
+}

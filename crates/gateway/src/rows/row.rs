@@ -1,0 +1,380 @@
+//! One answer's rules: who gets it, what is kept of it, and for how long. No clock or lock is involved.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quietmeter_protocol::{RESUME_TIME, RefundTicket, STALL_TIME};
+use serde::{Deserialize, Serialize};
+
+use super::tail::Tail;
+use crate::exchange::{Ending, ReplyHead, Trailers};
+use crate::http::Header;
+use crate::limits::{ASKING_PERIOD, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES};
+
+/// The head of an answer, and what follows its body.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Head {
+    pub status: u16,
+    pub headers: Vec<Header>,
+    pub ticket: Option<Box<RefundTicket>>,
+    pub ending: Ending,
+}
+
+impl Head {
+    pub fn as_reply(&self) -> ReplyHead<'_> {
+        let ticket = self.ticket.as_deref().copied();
+        ReplyHead { status: self.status, headers: &self.headers, ticket }
+    }
+}
+
+/// What a row says to a request with its token. `is_due` is false if it is free or was asked lately.
+#[derive(Serialize, Deserialize)]
+pub enum Part {
+    /// There is no such row here.
+    Unknown,
+    /// The call is here, and this request does not have its answer.
+    Running {
+        is_due: bool,
+    },
+    /// The bytes that were asked for will never be sent.
+    Gone,
+    /// The offset is past all that the answer has had.
+    Beyond,
+    /// The call has been stopped and settled.
+    Stopped(Box<RefundTicket>),
+    /// This request has the answer. Its head, its body and its end or its break follow.
+    Taken {
+        is_due: bool,
+        is_paid: bool,
+    },
+    Head(Head),
+    Body(Bytes),
+    End(Box<Trailers>),
+    Broken,
+}
+
+/// The connection that an answer goes out on.
+#[derive(Clone, Copy, PartialEq)]
+enum Link {
+    /// That of the request with this turn.
+    Held(u32),
+    /// There is none. The row goes at `until`, which a sign of life moves, up to `latest`.
+    Lost { until: Instant, latest: Instant },
+}
+
+enum End {
+    Whole(Box<Trailers>),
+    Broken,
+}
+
+/// All that outlives a connection.
+pub struct Row {
+    pub is_paid: bool,
+    /// The highest turn so far.
+    pub turn: u32,
+    link: Link,
+    asked: Option<Instant>,
+    head: Option<Arc<Head>>,
+    head_bytes: usize,
+    is_events: bool,
+    tail: Tail,
+    /// How much of the body the present or the last link has been given.
+    sent: u64,
+    /// With its time.
+    end: Option<(End, Instant)>,
+    /// Nobody will get any more of it, so its call must stop.
+    is_closed: bool,
+    /// Once the call is settled: its ticket, unless the store was out of reach.
+    pub ticket: Option<Option<RefundTicket>>,
+}
+
+impl Row {
+    /// For the request with this turn, whose call is about to run.
+    pub fn new(turn: u32, is_paid: bool) -> Self {
+        let (asked, head, head_bytes, is_events, tail, sent, end, is_closed, ticket) =
+            Default::default();
+        let link = Link::Held(turn);
+        Self {
+            is_paid,
+            turn,
+            link,
+            asked,
+            head,
+            head_bytes,
+            is_events,
+            tail,
+            sent,
+            end,
+            is_closed,
+            ticket,
+        }
+    }
+
+    /// All that it takes.
+    pub fn memory(&self) -> usize {
+        ROW_BYTES + self.head_bytes + self.tail.memory()
+    }
+
+    /// The part of that which holds only bytes that have been sent.
+    pub fn sent_memory(&self) -> usize {
+        self.tail.memory_before(self.sent)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    /// Whether the answer still goes to the request with this turn.
+    pub fn is_held_by(&self, turn: u32) -> bool {
+        self.link == Link::Held(turn) && !self.is_closed
+    }
+
+    /// When it goes unless somebody takes it, if nobody has it.
+    pub fn goes_at(&self) -> Option<Instant> {
+        if let Link::Lost { until, .. } = self.link { Some(until) } else { None }
+    }
+
+    pub fn head(&self) -> Option<&Head> {
+        self.head.as_deref()
+    }
+
+    pub fn begin(&mut self, head: Arc<Head>) {
+        let is_stream = |(name, value): &Header| {
+            name == "content-type" && value.starts_with(b"text/event-stream")
+        };
+        let bytes = |(name, value): &Header| size_of::<Header>() + name.len() + value.len();
+        self.is_events = head.headers.iter().any(is_stream);
+        self.head_bytes = head.headers.iter().map(bytes).sum();
+        assert!(self.head.replace(head).is_none(), "a call has one answer");
+    }
+
+    /// Whether the call may push more, if its tail may take `allowance`. While there is no link, nobody
+    /// knows which bytes have arrived, so none is dropped to make room.
+    pub fn has_room(&self, allowance: usize) -> bool {
+        match self.link {
+            Link::Held(_) => self.tail.kept().end - self.sent < RESUMED_WINDOW_BYTES as u64,
+            Link::Lost { .. } => self.tail.memory() < allowance,
+        }
+    }
+
+    pub fn push(&mut self, piece: &[u8], allowance: usize) {
+        assert!(self.head.is_some() && self.end.is_none(), "a body lies between a head and an end");
+        if !self.is_closed {
+            self.tail.push(piece, self.is_events);
+        }
+        if matches!(self.link, Link::Held(_)) {
+            self.trim(allowance);
+        }
+    }
+
+    /// The request with this turn has passed on all that was pushed. False if it has lost the answer.
+    pub fn has_sent_all(&mut self, turn: u32) -> bool {
+        self.is_held_by(turn).then(|| self.sent = self.tail.kept().end).is_some()
+    }
+
+    /// Drops the oldest bytes that have been sent, until the rest of those take at most `allowance`.
+    pub fn trim(&mut self, allowance: usize) {
+        self.tail.trim(allowance, self.sent);
+    }
+
+    /// Whether it has ended, has no link, and has lost all of its body.
+    pub fn is_useless(&self) -> bool {
+        self.end.is_some() && self.goes_at().is_some() && self.tail.kept().is_empty()
+    }
+
+    /// Ends the answer, unless it has ended. Without trailers it is broken off.
+    pub fn end(&mut self, trailers: Option<Trailers>, now: Instant) {
+        let end = || trailers.map_or(End::Broken, |it| End::Whole(it.into()));
+        self.end.get_or_insert_with(|| (end(), now));
+        self.renew(now);
+        if self.head.is_none() {
+            self.close();
+        }
+    }
+
+    pub fn close(&mut self) {
+        self.is_closed = true;
+        self.tail.trim(0, u64::MAX);
+    }
+
+    /// The request with this turn has lost its connection or ended. The row waits for `patience`.
+    pub fn leave(&mut self, turn: u32, now: Instant, patience: Duration) {
+        if self.link == Link::Held(turn) {
+            // Otherwise a caller who kept coming back could keep a row for ever.
+            let is_stale = self.end.as_ref().is_some_and(|(_, at)| now > *at + 3 * STALL_TIME);
+            let [until, latest] =
+                [patience, STALL_TIME].map(|it| if is_stale { now } else { now + it });
+            self.link = Link::Lost { until, latest };
+        }
+    }
+
+    /// Answers a request for the body from `offset` on. One that `waits` takes it even before its head.
+    ///
+    /// A relay can send any request again, so only a turn that is higher than all before takes anything.
+    /// Turn 0 never does, and only shows that the caller is still there.
+    pub fn ask(&mut self, turn: u32, offset: u64, waits: bool, now: Instant) -> Part {
+        let is_due =
+            self.is_paid && self.asked.replace(now).is_none_or(|last| now >= last + ASKING_PERIOD);
+        let (kept, is_newest) = (self.tail.kept().clone(), turn > self.turn);
+        self.turn = self.turn.max(turn);
+        let is_broken_there = matches!(self.end, Some((End::Broken, _))) && offset == kept.end;
+        if self.is_closed || (is_newest && (offset < kept.start || is_broken_there)) {
+            return Part::Gone;
+        } else if is_newest && offset > kept.end {
+            return Part::Beyond;
+        } else if is_newest && (waits || self.head.is_some()) {
+            (self.link, self.sent) = (Link::Held(turn), offset);
+            return Part::Taken { is_due, is_paid: self.is_paid };
+        } else if is_newest || turn == 0 {
+            self.renew(now);
+        }
+        Part::Running { is_due }
+    }
+
+    /// What comes next after the head, for the request that has the answer, if it has come.
+    pub fn read(&mut self) -> Option<Part> {
+        if self.sent < self.tail.kept().end {
+            let piece = self.tail.read(self.sent, RESUMED_PIECE_BYTES);
+            self.sent += piece.len() as u64;
+            return Some(Part::Body(piece.into()));
+        }
+        self.end.as_ref().map(|(end, _)| match end {
+            End::Whole(trailers) => Part::End(trailers.clone()),
+            End::Broken => Part::Broken,
+        })
+    }
+
+    fn renew(&mut self, now: Instant) {
+        if let Link::Lost { until, latest } = &mut self.link {
+            *until = (now + RESUME_TIME).clamp(*until, *latest);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn begun() -> Row {
+        let mut row = Row::new(1, true);
+        row.begin(
+            Head { status: 200, headers: vec![], ticket: None, ending: Ending::Plain }.into(),
+        );
+        row
+    }
+
+    /// What the model does wrong on purpose, as a mistake in the rules would.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Mistake {
+        ReplayTakes,
+        LostRowMakesRoom,
+        PressureDropsUnsent,
+        ResumeKeepsPlace,
+    }
+
+    /// A call writes, a line with room for `line` bytes breaks now and then, a caller resumes, and its
+    /// relay replays. Returns whether the answer arrived, and panics if a wrong byte did.
+    fn run(seed: u64, is_pressed: bool, mistake: Option<Mistake>) -> bool {
+        let (mut random, now) = (StdRng::seed_from_u64(seed), Instant::now());
+        let (allowance, line) = (300_000, 100_000);
+        let answer: Vec<u8> = (0..1_000_000u32).map(|at| (at ^ at >> 8 ^ at >> 16) as u8).collect();
+        let (mut row, mut written, mut turn) = (begun(), 0, 1);
+        let (mut got, mut on_the_line) = (Vec::new(), Some(Vec::new()));
+        for _ in 0..100_000 {
+            match (random.random_range(0..20), &mut on_the_line) {
+                (0..8, _) if row.end.is_none() => {
+                    let is_full = row.goes_at().is_some() && !row.has_room(allowance);
+                    if is_full && mistake == Some(Mistake::LostRowMakesRoom) {
+                        row.trim(0);
+                    }
+                    if row.has_room(allowance) {
+                        let end = answer.len().min(written + random.random_range(0..40_000));
+                        row.push(&answer[std::mem::replace(&mut written, end)..end], allowance);
+                        (end == answer.len()).then(|| row.end(Some(Trailers::default()), now));
+                    }
+                }
+                (8..12, Some(bytes)) if bytes.len() + RESUMED_PIECE_BYTES <= line => {
+                    assert!(row.is_held_by(turn), "a replay took the answer");
+                    match row.read() {
+                        Some(Part::Body(piece)) => bytes.extend_from_slice(&piece),
+                        Some(_) if bytes.is_empty() => {
+                            assert!(got == answer, "the answer is wrong");
+                            return true;
+                        }
+                        _ => {}
+                    }
+                }
+                (12..16, Some(bytes)) => got.extend(bytes.drain(..bytes.len().min(30_000))),
+                (16, Some(_)) => on_the_line = None,
+                // The gateway may notice before the caller is back, or not.
+                (12..16, None) => row.leave(turn, now, RESUME_TIME),
+                (16, None) => {
+                    let before = row.sent;
+                    turn += 1;
+                    if !matches!(row.ask(turn, got.len() as u64, false, now), Part::Taken { .. }) {
+                        return false;
+                    }
+                    (mistake == Some(Mistake::ResumeKeepsPlace)).then(|| row.sent = before);
+                    on_the_line = Some(Vec::new());
+                }
+                (17, _) => {
+                    (mistake == Some(Mistake::ReplayTakes)).then(|| row.turn = 0);
+                    let old = random.random_range(0..=turn);
+                    row.ask(old, row.sent, true, now);
+                    row.leave(old.saturating_sub(1), now, RESUME_TIME);
+                }
+                (18, _) if mistake == Some(Mistake::PressureDropsUnsent) => {
+                    row.tail.trim(0, u64::MAX)
+                }
+                (18, _) if is_pressed => row.trim(0),
+                _ => {}
+            }
+        }
+        panic!("the answer is stuck")
+    }
+
+    #[test]
+    fn an_answer_arrives_whole_through_breaks_and_replays_and_is_never_wrong_under_pressure() {
+        assert!((0..100).all(|seed| run(seed, false, None)));
+        assert!((0..100).filter(|seed| !run(*seed, true, None)).count() > 0);
+    }
+
+    #[test]
+    fn the_model_catches_planted_mistakes() {
+        use Mistake::*;
+        for mistake in [ReplayTakes, LostRowMakesRoom, PressureDropsUnsent, ResumeKeepsPlace] {
+            let holds = || (0..100).all(|seed| run(seed, false, Some(mistake)));
+            assert!(!std::panic::catch_unwind(holds).unwrap_or(false), "{mistake:?}");
+        }
+    }
+
+    #[test]
+    fn signs_of_life_keep_a_row_for_ten_minutes_at_most_and_replayed_turns_not_at_all() {
+        let (mut row, start) = (begun(), Instant::now());
+        assert_eq!(row.goes_at(), None);
+        row.leave(1, start, RESUME_TIME);
+        assert!(matches!(row.ask(1, 0, true, start + 9 * SECOND), Part::Running { is_due: true }));
+        assert_eq!(row.goes_at(), Some(start + RESUME_TIME));
+        assert!(matches!(
+            row.ask(0, 99, true, start + 10 * SECOND),
+            Part::Running { is_due: false }
+        ));
+        assert_eq!(row.goes_at(), Some(start + 10 * SECOND + RESUME_TIME));
+        (1..99).for_each(|step| _ = row.ask(0, 0, false, start + 15 * step * SECOND));
+        assert_eq!(row.goes_at(), Some(start + STALL_TIME));
+    }
+
+    #[test]
+    fn a_request_that_found_no_head_takes_nothing_when_it_is_replayed_later() {
+        let (mut row, now) = (Row::new(1, true), Instant::now());
+        assert!(matches!(row.ask(2, 0, false, now), Part::Running { .. }));
+        row.begin(begun().head.unwrap());
+        assert!(matches!(row.ask(2, 0, false, now), Part::Running { .. }) && row.is_held_by(1));
+    }
+}

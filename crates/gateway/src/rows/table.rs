@@ -1,0 +1,359 @@
+//! A gateway's rows by their tokens: their memory, their time, and the tasks that wait on each.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quietmeter_protocol::Token;
+
+use super::row::{Part, Row};
+use crate::limits::{FREE_TAIL_BYTES, ROW_SHARDS, TAIL_BLOCK_BYTES, TAIL_BYTES};
+
+pub struct Table {
+    /// Several, so that neither a search for room nor a growing map holds up many calls.
+    shards: [Mutex<Shard>; ROW_SHARDS],
+    room: Arc<Room>,
+}
+
+#[derive(Default)]
+struct Shard {
+    entries: HashMap<Token, Arc<Entry>>,
+    /// When to look whether a row's time is up, soonest first.
+    reviews: BinaryHeap<Reverse<(Instant, [u8; 16])>>,
+}
+
+/// The memory of all rows.
+struct Room {
+    used: AtomicUsize,
+    limit: AtomicUsize,
+    /// What one tail may take at present.
+    level: AtomicUsize,
+}
+
+/// A row, as its call and the requests for it share it.
+pub struct Entry {
+    token: Token,
+    room: Arc<Room>,
+    shared: Mutex<Shared>,
+}
+
+struct Shared {
+    row: Row,
+    call: Option<Waker>,
+    reader: Option<Waker>,
+    /// When its shard will review it.
+    review: Option<Instant>,
+}
+
+/// The time by the runtime's clock, which tests can move.
+pub fn now() -> Instant {
+    tokio::time::Instant::now().into_std()
+}
+
+impl Table {
+    pub fn new(limit: usize) -> Self {
+        let room = Room { used: 0.into(), limit: limit.into(), level: TAIL_BYTES.into() };
+        Self { shards: std::array::from_fn(|_| Mutex::default()), room: room.into() }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.room.used.load(Relaxed)
+    }
+
+    fn shard(&self, token: Token) -> &Mutex<Shard> {
+        &self.shards[usize::from(token.0[0]) % ROW_SHARDS]
+    }
+
+    /// A new row. One that had the same token is closed, since nothing could stop it any more.
+    pub fn open(&self, token: Token, turn: u32, is_paid: bool) -> Arc<Entry> {
+        let row = Row::new(turn, is_paid);
+        self.room.used.fetch_add(row.memory(), Relaxed);
+        let shared = Shared { row, call: None, reader: None, review: None }.into();
+        let entry = Arc::new(Entry { token, room: self.room.clone(), shared });
+        let earlier = self.shard(token).lock().entries.insert(token, entry.clone());
+        earlier.inspect(|it| it.change(Row::close));
+        entry
+    }
+
+    pub fn find(&self, token: Token) -> Option<Arc<Entry>> {
+        self.shard(token).lock().entries.get(&token).cloned()
+    }
+
+    /// As [`Row::leave`], and sees to it that the row goes in time.
+    pub fn leave(&self, entry: &Entry, turn: u32, patience: Duration) {
+        let mut shared = entry.shared.lock();
+        shared.row.leave(turn, now(), patience);
+        // It may have room now.
+        shared.call.take().into_iter().for_each(Waker::wake);
+        let is_sooner = |at: &Instant| shared.review.is_none_or(|review| *at < review);
+        let Some(at) = shared.row.goes_at().filter(is_sooner) else { return };
+        shared.review = Some(at);
+        drop(shared);
+        self.shard(entry.token).lock().reviews.push(Reverse((at, entry.token.0)));
+    }
+
+    /// Closes and drops the rows whose time is up.
+    pub fn expire(&self, now: Instant) {
+        let mut gone = Vec::new();
+        for shard in &self.shards {
+            let mut locked = shard.lock();
+            let Shard { entries, reviews } = &mut *locked;
+            while let Some(&Reverse((at, token))) = reviews.peek().filter(|it| it.0.0 <= now) {
+                reviews.pop();
+                let Some(entry) = entries.get(&Token(token)) else { continue };
+                let mut shared = entry.shared.lock();
+                if shared.review != Some(at) {
+                    continue;
+                }
+                let goes_at = shared.row.goes_at();
+                shared.review = goes_at;
+                match goes_at {
+                    Some(later) if later > now => reviews.push(Reverse((later, token))),
+                    Some(_) => {
+                        entry.change_locked(&mut shared, Row::close);
+                        drop(shared);
+                        gone.extend(entries.remove(&Token(token)));
+                    }
+                    None => {}
+                }
+            }
+            drop(locked);
+            gone.clear();
+        }
+    }
+
+    /// Brings the rows within `limit`. Free calls' tails, and then the longest, lose their oldest
+    /// bytes, and only sent ones.
+    pub fn fit(&self, limit: usize) {
+        let (Room { level, .. }, used) = (&*self.room, self.memory());
+        self.room.limit.store(limit, Relaxed);
+        if used < limit / 8 * 7 {
+            level.store(TAIL_BYTES.min(2 * level.load(Relaxed) + 1024), Relaxed);
+        }
+        if used > limit {
+            self.trim(|row| if row.is_paid { usize::MAX } else { 0 });
+            let (mut sizes, excess) = (Vec::new(), self.memory().saturating_sub(limit / 16 * 15));
+            self.each(|entry| sizes.push(entry.shared.lock().row.sent_memory()));
+            let most = level_for(sizes, excess);
+            level.store(most, Relaxed);
+            self.trim(|_| most);
+        }
+    }
+
+    /// Cuts each tail to its allowance. A row with none goes, once it is of no more use.
+    fn trim(&self, allowance: impl Fn(&Row) -> usize) {
+        let is_kept = |row: &mut Row| {
+            row.trim(allowance(row));
+            allowance(row) > 0 || !row.is_useless()
+        };
+        for shard in &self.shards {
+            shard.lock().entries.retain(|_, it| it.counted(&mut it.shared.lock().row, is_kept));
+        }
+    }
+
+    /// Closes the rows that have no link.
+    pub fn close_lost(&self) {
+        self.each(|entry| _ = entry.close_if_lost());
+    }
+
+    /// Whether any paid answer could still be resumed.
+    pub fn has_answers(&self) -> bool {
+        let is_open = |entry: &Arc<Entry>| {
+            let row = &entry.shared.lock().row;
+            row.is_paid && !row.is_closed()
+        };
+        self.shards.iter().any(|shard| shard.lock().entries.values().any(is_open))
+    }
+
+    fn each(&self, mut visit: impl FnMut(&Arc<Entry>)) {
+        self.shards.iter().for_each(|shard| shard.lock().entries.values().for_each(&mut visit));
+    }
+}
+
+/// The size to which the largest of `sizes` must be cut to free `excess`.
+fn level_for(mut sizes: Vec<usize>, excess: usize) -> usize {
+    if excess == 0 {
+        return TAIL_BYTES;
+    }
+    sizes.sort_unstable_by_key(|size| Reverse(*size));
+    let mut sum = 0;
+    for (count, size) in (1..).zip(&sizes) {
+        sum += size;
+        let level = sum.checked_sub(excess).map(|left| left / count);
+        if let Some(level) = level.filter(|it| sizes.get(count).is_none_or(|next| it >= next)) {
+            return level;
+        }
+    }
+    0
+}
+
+impl Entry {
+    /// What the row's tail may take. Between two searches for room, long ones must not grow unchecked.
+    pub fn allowance(&self, row: &Row) -> usize {
+        let Room { used, limit, level } = &*self.room;
+        level.load(Relaxed).min(match row.is_paid {
+            _ if used.load(Relaxed) / 9 * 8 > limit.load(Relaxed) => TAIL_BLOCK_BYTES,
+            true => TAIL_BYTES,
+            false => FREE_TAIL_BYTES,
+        })
+    }
+
+    fn counted<T>(&self, row: &mut Row, change: impl FnOnce(&mut Row) -> T) -> T {
+        let (before, outcome) = (row.memory(), change(row));
+        if row.memory() != before {
+            self.room.used.fetch_add(row.memory().wrapping_sub(before), Relaxed);
+        }
+        outcome
+    }
+
+    /// For the call's own changes, of which only a reader needs to hear.
+    pub fn write<T>(&self, change: impl FnOnce(&mut Row) -> T) -> T {
+        let shared = &mut *self.shared.lock();
+        shared.reader.take().into_iter().for_each(Waker::wake);
+        self.counted(&mut shared.row, change)
+    }
+
+    /// For anybody else's.
+    pub fn change<T>(&self, change: impl FnOnce(&mut Row) -> T) -> T {
+        self.change_locked(&mut self.shared.lock(), change)
+    }
+
+    fn change_locked<T>(&self, shared: &mut Shared, change: impl FnOnce(&mut Row) -> T) -> T {
+        [shared.call.take(), shared.reader.take()].into_iter().flatten().for_each(Waker::wake);
+        self.counted(&mut shared.row, change)
+    }
+
+    /// Closes the row if it has no link. Returns whether it is closed, for whatever reason.
+    pub fn close_if_lost(&self) -> bool {
+        let mut shared = self.shared.lock();
+        if shared.row.goes_at().is_some() {
+            self.change_locked(&mut shared, Row::close);
+        }
+        shared.row.is_closed()
+    }
+
+    /// For the call: waits until `look` finds something.
+    pub fn until<T>(&self, look: impl Fn(&Row) -> Option<T>) -> impl Future<Output = T> {
+        poll_fn(move |cx| {
+            let shared = &mut *self.shared.lock();
+            look(&shared.row).map_or_else(|| wait(&mut shared.call, cx.waker()), Poll::Ready)
+        })
+    }
+
+    /// For the request with this turn: waits until `take` finds something. If the request loses the
+    /// answer first, the error is what it is told.
+    pub async fn read<T>(
+        &self,
+        turn: u32,
+        take: impl Fn(&mut Row) -> Option<T>,
+    ) -> Result<T, Part> {
+        poll_fn(|cx| {
+            let Shared { row, call, reader, .. } = &mut *self.shared.lock();
+            if !row.is_held_by(turn) {
+                let why =
+                    if row.is_closed() { Part::Gone } else { Part::Running { is_due: false } };
+                return Poll::Ready(Err(why));
+            }
+            let Some(taken) = take(row) else { return wait(reader, cx.waker()) };
+            call.take().into_iter().for_each(Waker::wake);
+            Poll::Ready(Ok(taken))
+        })
+        .await
+    }
+
+    /// For a request that has closed the row: waits up to `patience` for the call to be settled.
+    pub async fn settled(&self, patience: Duration) -> Part {
+        let ticket = poll_fn(|cx| {
+            let Shared { row, reader, .. } = &mut *self.shared.lock();
+            row.ticket.map_or_else(|| wait(reader, cx.waker()), Poll::Ready)
+        });
+        match tokio::time::timeout(patience, ticket).await {
+            Ok(ticket) => ticket.map_or(Part::Gone, |it| Part::Stopped(it.into())),
+            Err(_) => Part::Running { is_due: false },
+        }
+    }
+}
+
+fn wait<T>(slot: &mut Option<Waker>, task: &Waker) -> Poll<T> {
+    slot.get_or_insert_with(|| task.clone()).clone_from(task);
+    Poll::Pending
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.room.used.fetch_sub(self.shared.get_mut().row.memory(), Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_protocol::{RESUME_TIME, STALL_TIME};
+
+    use super::*;
+    use crate::exchange::{Ending, Trailers};
+    use crate::limits::ROW_BYTES;
+    use crate::rows::row::Head;
+
+    /// A row that has sent so many bytes, and has so many more to send. From 200 on it is free.
+    fn row(table: &Table, number: u8, sent: usize, unsent: usize) -> Arc<Entry> {
+        let entry = table.open(Token([number; 16]), 1, number < 200);
+        entry.write(|row| {
+            row.begin(
+                Head { status: 200, headers: vec![], ticket: None, ending: Ending::Plain }.into(),
+            );
+            row.push(&vec![number; sent], TAIL_BYTES);
+            row.has_sent_all(1);
+            row.push(&vec![number; unsent], TAIL_BYTES);
+        });
+        entry
+    }
+
+    fn can_resume(entry: &Entry, turn: u32, offset: usize) -> bool {
+        matches!(entry.change(|row| row.ask(turn, offset as u64, false, now())), Part::Taken { .. })
+    }
+
+    #[test]
+    fn the_longest_tails_give_up_their_oldest_sent_bytes_and_no_others() {
+        let table = Table::new(usize::MAX);
+        let short = Vec::from_iter((0..100).map(|number| row(&table, number, 5000, 0)));
+        let (long, behind) = (row(&table, 100, 4 << 20, 0), row(&table, 101, 1 << 20, 2 << 20));
+        let free = row(&table, 200, 5000, 0);
+        (0..9).for_each(|_| table.fit(7 << 19));
+        assert!(!can_resume(&free, 2, 0));
+        assert!(table.memory() <= 7 << 19);
+        assert!(short.iter().all(|it| can_resume(it, 2, 0)));
+        assert!(!can_resume(&long, 2, 0) && can_resume(&long, 3, (4 << 20) - 100_000));
+        assert!(!can_resume(&behind, 2, 0) && can_resume(&behind, 3, 1 << 20));
+    }
+
+    #[test]
+    fn a_row_goes_half_a_minute_after_its_last_link_and_gives_all_its_memory_back() {
+        let (table, second) = (Table::new(usize::MAX), Duration::from_secs(1));
+        let (rows, before) = ([0, 1, 2].map(|number| row(&table, number, 999, 0)), now());
+        rows[..2].iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
+        table.leave(&rows[2], 1, STALL_TIME);
+        table.expire(before + RESUME_TIME - second);
+        assert!(can_resume(&rows[1], 2, 0));
+        table.expire(now() + RESUME_TIME);
+        assert!(
+            !can_resume(&rows[0], 2, 0) && can_resume(&rows[1], 3, 0) && can_resume(&rows[2], 3, 0)
+        );
+        rows.into_iter().for_each(|it| table.leave(&it, 3, RESUME_TIME));
+        table.expire(now() + RESUME_TIME);
+        assert!(!table.has_answers() && table.memory() == 0);
+    }
+
+    /// A map and a heap may be half empty.
+    #[test]
+    fn a_row_is_counted_as_no_less_than_it_takes() {
+        let listed = 2 * (size_of::<(Token, Arc<Entry>)>() + size_of::<(Instant, Token)>());
+        let takes = size_of::<(Entry, Head, Trailers)>() * 5 / 4 + listed + 4 * 48;
+        assert!(takes <= ROW_BYTES, "{takes}");
+    }
+}

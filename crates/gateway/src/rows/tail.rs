@@ -1,0 +1,282 @@
+//! The newest bytes of a reply, with each event kept as its difference from an earlier one.
+//!
+//! The events of a stream are the same JSON but for a word and a few counts, so a chat of 80 kB takes
+//! about 6. No buffer here ever moves, and each is wiped when it goes.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use memchr::memchr_iter;
+
+use crate::limits::{EVENT_BLOCK_BYTES, TAIL_BLOCK_BYTES};
+
+/// The most that a number takes in a block's code.
+const NUMBER_BYTES: usize = 3;
+/// A shorter copy could take more room than its bytes, with the number that the next run needs.
+const SHORTEST_COPY: usize = 3 * NUMBER_BYTES + 1;
+
+/// Bytes are added at the end, and dropped from the start a block at a time.
+#[derive(Default)]
+pub struct Tail {
+    blocks: VecDeque<Block>,
+    /// The offsets in the reply of the bytes that it has.
+    kept: Range<u64>,
+    memory: usize,
+}
+
+/// Some bytes of the reply, which can be read without any other block.
+struct Block {
+    /// Runs of the reply. Each is twice its length and then its bytes, or one more than twice its
+    /// length and then the place in this code where the same bytes stand.
+    code: Vec<u8>,
+    /// Of what the code stands for.
+    length: u64,
+    /// Where the event stands that the next is compared with.
+    pattern: Range<usize>,
+}
+
+impl Tail {
+    /// The offsets of the bytes that it has. It ends at the length of the reply so far.
+    pub fn kept(&self) -> &Range<u64> {
+        &self.kept
+    }
+
+    /// What its blocks take.
+    pub fn memory(&self) -> usize {
+        self.memory
+    }
+
+    /// Only events are worth comparing. The bytes read back are the same either way.
+    pub fn push(&mut self, mut piece: &[u8], is_events: bool) {
+        self.kept.end += piece.len() as u64;
+        while !piece.is_empty() {
+            let room = self.blocks.back().map_or(0, Block::room);
+            let most = &piece[..piece.len().min(TAIL_BLOCK_BYTES - NUMBER_BYTES)];
+            let length = match room {
+                _ if is_events => event_length(most),
+                0 => most.len(),
+                _ => most.len().min(room),
+            };
+            if length > room {
+                let Range { start, end } =
+                    if is_events { EVENT_BLOCK_BYTES } else { 0..TAIL_BLOCK_BYTES };
+                let usual = (self.memory / 2).next_power_of_two().clamp(start, end);
+                let code = Vec::with_capacity(usual.max(length + NUMBER_BYTES));
+                let block = Block { code, length: 0, pattern: 0..0 };
+                self.memory += block.memory();
+                self.blocks.push_back(block);
+            }
+            let (block, part) = (self.blocks.back_mut().expect("one has room"), &piece[..length]);
+            block.length += length as u64;
+            if is_events {
+                block.put_event(part)
+            } else {
+                block.put_bytes(part)
+            };
+            piece = &piece[length..];
+        }
+    }
+
+    /// What those of its blocks take that have no byte from `needed` on.
+    pub fn memory_before(&self, needed: u64) -> usize {
+        let mut end = self.kept.end;
+        let is_needed = |block: &&Block| (end > needed, end -= block.length).0;
+        self.memory
+            - self.blocks.iter().rev().take_while(is_needed).map(Block::memory).sum::<usize>()
+    }
+
+    /// Drops the oldest of those, until they take at most `memory`.
+    pub fn trim(&mut self, memory: usize, needed: u64) {
+        if self.memory <= memory {
+            return;
+        }
+        let most = memory + self.memory - self.memory_before(needed);
+        while let Some(block) = self.blocks.pop_front_if(|_| self.memory > most) {
+            self.kept.start += block.length;
+            self.memory -= block.memory();
+        }
+    }
+
+    /// Up to `most` bytes from `offset`, which must be [kept](Self::kept).
+    pub fn read(&self, offset: u64, most: usize) -> Vec<u8> {
+        assert!(self.kept.contains(&offset), "dropped bytes would leave a hole in the answer");
+        let (mut start, mut first) = (self.kept.end, self.blocks.len());
+        while start > offset {
+            first -= 1;
+            start -= self.blocks[first].length;
+        }
+        let wanted = (self.kept.end - offset).min(most as u64) as usize;
+        let (mut bytes, mut skipped) = (Vec::with_capacity(wanted), (offset - start) as usize);
+        let mut runs = self.blocks.range(first..).flat_map(Block::runs);
+        while bytes.len() < wanted {
+            let run = runs.next().expect("the blocks hold all that is kept");
+            let rest = run.get(skipped..).unwrap_or_default();
+            skipped = skipped.saturating_sub(run.len());
+            bytes.extend_from_slice(&rest[..rest.len().min(wanted - bytes.len())]);
+        }
+        bytes
+    }
+}
+
+impl Block {
+    fn memory(&self) -> usize {
+        size_of::<Self>() + self.code.capacity()
+    }
+
+    /// How many bytes it takes whatever they are. Growing would leave a copy that nobody wipes.
+    fn room(&self) -> usize {
+        (self.code.capacity() - self.code.len()).saturating_sub(NUMBER_BYTES)
+    }
+
+    fn put_number(&mut self, mut number: usize) {
+        while number >= 0x80 {
+            self.code.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.code.push(number as u8);
+    }
+
+    fn put_bytes(&mut self, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            self.put_number(2 * bytes.len());
+            self.code.extend_from_slice(bytes);
+        }
+    }
+
+    /// Walks the event and the pattern side by side. Where they differ, each is in a value of JSON,
+    /// so they are likely to agree again from their next quotes on.
+    fn put_event(&mut self, event: &[u8]) {
+        let (before, Range { start: mut from, end }) = (self.code.len(), self.pattern.clone());
+        let (mut at, mut written) = (0, 0);
+        while at < event.len() && from < end {
+            let same = common_length(&event[at..], &self.code[from..end]);
+            if same >= SHORTEST_COPY {
+                self.put_bytes(&event[written..at]);
+                self.put_number(2 * same + 1);
+                self.put_number(from);
+                written = at + same;
+            }
+            at += same + until_quote(&event[at + same..]);
+            from += same + until_quote(&self.code[from + same..end]);
+        }
+        self.put_bytes(&event[written..]);
+        if 2 * (self.code.len() - before) > event.len() {
+            self.code.truncate(before);
+            self.put_bytes(event);
+            // A keep-alive would make a poor pattern.
+            if 4 * event.len() > self.pattern.len() {
+                self.pattern = self.code.len() - event.len()..self.code.len();
+            }
+        }
+    }
+
+    fn runs(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.code[..];
+        std::iter::from_fn(move || {
+            let number = take_number(&mut rest)?;
+            match number % 2 {
+                0 => rest.split_off(..number / 2),
+                _ => Some(&self.code[take_number(&mut rest)?..][..number / 2]),
+            }
+        })
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        self.code.clear();
+        self.code.resize(self.code.capacity(), 0);
+        zeroize::optimization_barrier(&self.code[..]);
+    }
+}
+
+fn take_number(code: &mut &[u8]) -> Option<usize> {
+    let bytes = code.split_off(..=code.iter().position(|byte| *byte < 0x80)?)?;
+    Some(bytes.iter().rfold(0, |number, byte| number << 7 | usize::from(byte & 0x7f)))
+}
+
+/// Up to the end of the first blank line, or all of it.
+fn event_length(bytes: &[u8]) -> usize {
+    let ends_one = |at: usize| match bytes[at + 1..] {
+        [b'\n', ..] => Some(at + 2),
+        [b'\r', b'\n', ..] => Some(at + 3),
+        _ => None,
+    };
+    memchr_iter(b'\n', bytes).find_map(ends_one).unwrap_or(bytes.len())
+}
+
+fn common_length(one: &[u8], other: &[u8]) -> usize {
+    let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
+    let whole = 8 * words.take_while(|(one, other)| one == other).count();
+    whole + one[whole..].iter().zip(&other[whole..]).take_while(|(one, other)| one == other).count()
+}
+
+/// How far it is to the first quote that no backslash precedes, or to the end.
+fn until_quote(bytes: &[u8]) -> usize {
+    let mut last = 0;
+    let is_one = |byte: &u8| std::mem::replace(&mut last, *byte) != b'\\' && *byte == b'"';
+    bytes.iter().position(is_one).unwrap_or(bytes.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn chunk(number: usize, more: &str) -> String {
+        let word = &"\\\"quoted\\\" words of uneven length"[10 * (number % 3)..][..2 + number % 6];
+        format!(
+            "data: {{\"id\":\"chatcmpl-Zr4Tn8Wm1xKd0q8Zr4Tn8Wm1xKd0\",\"object\":\"chat.completion.chunk\",\
+             \"created\":1799000000,\"model\":\"fernhollow-large-2\",\"choices\":[{{\"index\":0,\"delta\":\
+             {{\"content\":\"{word}\"}},\"logprobs\":null,\"finish_reason\":null}}]{more}}}\n\n"
+        )
+    }
+
+    #[test]
+    fn a_chat_takes_a_small_part_of_its_length() {
+        let counts = |n| {
+            format!(
+                ",\"usage\":{{\"prompt_tokens\":8000,\"total_tokens\":8{n:03},\"completion_tokens\":{n}}}"
+            )
+        };
+        for (has_counts, most) in [(false, 7 << 10), (true, 17 << 10)] {
+            let mut tail = Tail::default();
+            for number in 0..310 {
+                let more = if has_counts { counts(number) } else { String::new() };
+                tail.push(chunk(number, &more).as_bytes(), true);
+            }
+            println!("{} bytes take {}", tail.kept().end, tail.memory());
+            assert!(tail.kept().end > 60_000 && tail.memory() <= most, "{}", tail.memory());
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn whatever_is_kept_reads_back_from_any_offset_and_no_block_moves(
+            pieces in prop::collection::vec(("(\\{\"a long name\":|\"|\\\\|\n|\r\n|\n\n|[a-c]{1,3}){0,12}", 0..4u32), 1..40),
+            is_events: bool,
+            memory in 0..200_000usize,
+            offsets: [u64; 8],
+        ) {
+            let (mut tail, mut whole) = (Tail::default(), Vec::new());
+            for (text, times) in pieces {
+                let (piece, needed) = (text.repeat(17usize.pow(times)), whole.len() as u64);
+                whole.extend_from_slice(piece.as_bytes());
+                tail.push(piece.as_bytes(), is_events);
+                tail.trim(memory, needed);
+                prop_assert!(tail.kept().start <= needed && tail.kept().end == whole.len() as u64);
+                prop_assert_eq!(tail.memory(), tail.blocks.iter().map(Block::memory).sum::<usize>());
+            }
+            let Range { start, end } = *tail.kept();
+            for offset in offsets.into_iter().filter(|_| start < end) {
+                let (offset, most) = (start + offset % (end - start), 1 + offset as usize % 70_000);
+                let rest = &whole[offset as usize..];
+                prop_assert!(tail.read(offset, most) == rest[..rest.len().min(most)]);
+            }
+        }
+    }
+}

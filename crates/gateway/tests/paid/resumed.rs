@@ -1,0 +1,352 @@
+//! Answers that outlive their connections, at their own gateway and through another.
+
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use quietmeter_gateway::{Backend, BackendPool, PublicTls};
+use quietmeter_ledger_client::Peer;
+use quietmeter_protocol::api::{AWAIT_PATH, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, STOP_PATH};
+use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume, Token};
+use quietmeter_seal::Part;
+use quietmeter_testkit::{eventually, until};
+use quietmeter_transport::{Identity, Protocol, Role};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::client::{CHAT, Call, Reply, connect_with_tls, send_raw};
+use crate::rig::{BACKEND_KEY, BASE_FEE, Node, Rig, soon};
+use crate::script::{STREAM_HEAD, Stage, ending, ok, token};
+use crate::sealed::{Link, open, whole};
+
+/// The requests about one call.
+pub struct Turns(Resume);
+
+impl Turns {
+    /// Pays for `call`, which is to run at `gateway`.
+    pub fn of(rig: &Rig, gateway: &Node, call: Call) -> (Call, Self) {
+        let (token, gateway) = (Token(rand::random()), Some(GatewayName::of(&name_of(gateway))));
+        let mut turns = Self(Resume { token, turn: 0, offset: 0, gateway });
+        (turns.nameless(rig.pay(call)), turns)
+    }
+
+    fn nameless(&mut self, call: Call) -> Call {
+        self.0.turn += 1;
+        call.with(RESUME_HEADER, &Resume { gateway: None, ..self.0 }.to_header())
+    }
+
+    pub fn next(&mut self, path: &str, offset: usize) -> Call {
+        self.0.turn += 1;
+        let header = Resume { offset: offset as u64, ..self.0 }.to_header();
+        Call::post(path, "").with(RESUME_HEADER, &header).with("te", "trailers")
+    }
+}
+
+fn name_of(gateway: &Node) -> String {
+    format!("gateway-{}", gateway.address.rsplit(':').next().unwrap())
+}
+
+/// Starts a gateway that has a link to `owner`. Only `owner` is listed, as after adding a gateway.
+async fn beside(rig: &Rig, owner: &Node) -> Node {
+    rig.gateways.send_replace(vec![Peer { name: name_of(owner), address: owner.address.clone() }]);
+    let (other, (_, mut unknown)) = (rig.gateway().await, Turns::of(rig, owner, Call::chat("")));
+    let ask = unknown.next(RESUME_PATH, 0);
+    until("they are linked", async || ask.to(&other).await.refusal() == "410 answer_gone").await;
+    other
+}
+
+/// The first bytes of a body, or all that come before its break.
+async fn first(bytes: usize, body: &mut Incoming) -> String {
+    let mut got = Vec::new();
+    while got.len() < bytes
+        && let Ok(frame) = soon(body.frame()).await.expect("it must not end in good order")
+    {
+        got.extend(frame.into_data().unwrap());
+    }
+    got.truncate(bytes);
+    String::from_utf8(got).unwrap()
+}
+
+pub fn usage(output: usize) -> serde_json::Value {
+    json!({"prompt_tokens": 3, "completion_tokens": output})
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_goes_on_from_any_byte_at_any_gateway_and_is_charged_once() {
+    let stage @ Stage { rig, gateway, .. } = &Stage::start("").await;
+    let other = beside(rig, gateway).await;
+    let (request, events) =
+        (Call::model(CHAT, "hi", true), token().repeat(30) + &ending(usage(30)));
+    let (unbroken, _) = stage.exchange(request.clone(), STREAM_HEAD.to_owned() + &events).await;
+    assert!(!unbroken.headers.contains_key(GATEWAY_HEADER));
+
+    let (call, mut turns) = Turns::of(rig, gateway, request);
+    let (reply, mut backend) = tokio::join!(call.begin(gateway), async {
+        let (mut backend, _) = stage.request().await;
+        backend.write_all((STREAM_HEAD.to_owned() + &token().repeat(10)).as_bytes()).await.unwrap();
+        backend
+    });
+    let (head, mut lost) = reply.into_parts();
+    assert_eq!(head.headers[GATEWAY_HEADER], turns.0.gateway.unwrap().to_string());
+    let mut got = first(77, &mut lost).await;
+    drop(lost);
+    backend.write_all(token().repeat(10).as_bytes()).await.unwrap();
+
+    let resume = turns.next(RESUME_PATH, got.len());
+    let (again, mut overtaken) = resume.begin(&other).await.into_parts();
+    assert_eq!((again.status, &again.headers), (head.status, &head.headers));
+    got += &first(15 * token().len(), &mut overtaken).await;
+    // Whoever sends an earlier request again takes nothing.
+    for replay in [&resume, &call] {
+        assert_eq!(replay.to(&other).await.refusal(), "409 in_progress");
+    }
+    let rest = turns.next(RESUME_PATH, got.len()).begin(gateway).await;
+    first(usize::MAX, &mut overtaken).await;
+    backend.write_all((token().repeat(10) + &ending(usage(30))).as_bytes()).await.unwrap();
+    drop(backend);
+    let mut reply = Reply::read(rest).await;
+    reply.body.insert_str(0, &got);
+    assert_eq!(reply.body_without_ticket(), unbroken.body_without_ticket());
+    assert_eq!(rig.charge(&reply), rig.charge(&unbroken));
+    // Its end may be lost too.
+    assert_eq!(turns.next(RESUME_PATH, 5).to(&other).await.body, reply.body[5..]);
+    let beyond = turns.next(RESUME_PATH, reply.body.len() + 1);
+    assert_eq!(beyond.to(&other).await.refusal(), "400 invalid_request");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_reply_of_any_length_resumes_with_its_ticket_and_its_oldest_bytes_go() {
+    let (rig, gateway) = Rig::start().await;
+    let other = beside(&rig, &gateway).await;
+    for (words, offset, te) in [
+        (9, 0, "trailers"),
+        (9, 5, "identity"),
+        (40_000, 70_001, "identity"),
+        (40_000, 70_001, "trailers"),
+        (3_000_000, 10_000_001, "trailers"),
+    ] {
+        let text = String::from_iter((0..words).map(|word| format!("{word} ")));
+        let (call, mut turns) =
+            Turns::of(&rig, &gateway, Call::post("/echo", &text).with("te", te));
+        let got = first(offset, call.begin(&gateway).await.body_mut()).await;
+        let rest = turns.next(RESUME_PATH, offset).to(&other).await;
+        assert!(got + &rest.body == text, "{words}");
+        assert_eq!(rest.ticket(), rig.refund(&other, &call).await.ticket());
+        let status = turns.next(RESUME_PATH, 0).to(&other).await.status;
+        assert_eq!(status, if text.len() > 8 << 20 { 410 } else { 200 });
+    }
+    assert_eq!(rig.backend_count("calls").await, 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_who_never_had_the_head_finds_its_call_from_any_gateway() {
+    let stage @ Stage { rig, gateway, .. } = &Stage::start("").await;
+    let (other, answer) = (beside(rig, gateway).await, json!({"choices": [{}], "usage": usage(7)}));
+    for offers_again in [true, false] {
+        let (call, mut turns) = Turns::of(rig, gateway, Call::chat("hi"));
+        let lost = send_raw(gateway, &call.bytes()).await;
+        let (mut backend, _) = stage.request().await;
+        drop(lost);
+        let quiet = turns.nameless(Call::post(RESUME_PATH, "")).to(&other).await;
+        assert_eq!(quiet.refusal(), "409 in_progress");
+        assert_eq!(quiet.headers[GATEWAY_HEADER], turns.0.gateway.unwrap().to_string());
+        let again =
+            turns.nameless(if offers_again { call.clone() } else { Call::post(AWAIT_PATH, "") });
+        let (reply, ()) = tokio::join!(again.to(&other), async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            backend.write_all(ok("application/json", &answer).as_bytes()).await.unwrap();
+            backend.shutdown().await.unwrap();
+        });
+        assert!(reply.json() == answer && rig.charge(&reply) > BASE_FEE);
+        assert_eq!(turns.nameless(call.clone()).to(&other).await.json(), answer);
+        // The spend alone, which a balancer may have seen, opens nothing.
+        let stranger = Turns::of(rig, gateway, Call::chat("")).1.nameless(call);
+        assert_eq!(stranger.to(gateway).await.refusal(), "409 already_spent");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reply_that_its_backend_broke_off_is_never_resumed_as_a_whole_one() {
+    let stage @ Stage { rig, gateway, .. } = &Stage::start("").await;
+    let (call, mut turns) = Turns::of(rig, gateway, Call::post("/echo", "hi"));
+    let (mut reply, backend) = tokio::join!(call.begin(gateway), async {
+        let (mut backend, _) = stage.request().await;
+        let begun = b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n5\r\nhalf\n\r\n";
+        backend.write_all(begun).await.unwrap();
+        backend
+    });
+    drop(backend);
+    assert_eq!(first(99, reply.body_mut()).await, "half\n");
+    assert_eq!(first(99, turns.next(RESUME_PATH, 2).begin(gateway).await.body_mut()).await, "lf\n");
+    assert_eq!(turns.next(RESUME_PATH, 5).to(gateway).await.refusal(), "410 answer_gone");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_ends_a_call_at_once_and_a_bare_hang_up_after_half_a_minute() {
+    let (rig, gateway) = Rig::start().await;
+    let other = beside(&rig, &gateway).await;
+    let [(stopped, mut turns), (left, mut late)] = [(); 2].map(|()| {
+        Turns::of(&rig, &gateway, Call::model("/v1/messages", "[sim tokens=99 pace=3s]", true))
+    });
+    let replies = join_all([stopped.begin(&gateway), left.begin(&gateway)]).await;
+    let began = Instant::now();
+    drop(replies);
+    let stop = turns.nameless(Call::post(STOP_PATH, ""));
+    let reply =
+        eventually("a ticket", async || Some(stop.to(&other).await).filter(|it| it.status != 409))
+            .await;
+    assert!(rig.charge(&reply) >= BASE_FEE);
+    assert_eq!(stop.to(&gateway).await.ticket(), rig.refund(&other, &stopped).await.ticket());
+    assert_eq!(turns.next(RESUME_PATH, 0).to(&other).await.refusal(), "410 answer_gone");
+    rig.until_open(1).await;
+    rig.until_open(0).await;
+    assert!(began.elapsed() >= RESUME_TIME);
+    assert!(rig.charge(&rig.refund(&other, &left).await) > rig.charge(&reply));
+    assert_eq!(late.next(RESUME_PATH, 0).to(&other).await.refusal(), "410 answer_gone");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_draining_gateway_with_tls_gives_its_answers_through_another_until_that_stops_too() {
+    let rig = Rig::with_epoch(Duration::from_hours(24)).await;
+    let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let tls = PublicTls::from_pem(&made.cert.pem(), &made.signing_key.serialize_pem()).unwrap();
+    let backend =
+        Backend::new(&format!("http://{}/v1", rig.backend.address), Some(BACKEND_KEY.into()));
+    let gateway = rig.gateway_with(backend.unwrap(), Some(tls)).await;
+    let other = beside(&rig, &gateway).await;
+    let request = Call::model(CHAT, "[sim tokens=50 pace=40ms]", true);
+    let (call, mut turns) = Turns::of(&rig, &gateway, request.clone());
+    let mut lost = call.over(connect_with_tls(&gateway, &made.cert).await).await;
+    let got = first(99, lost.body_mut()).await;
+    gateway.shutdown.cancel();
+    let is_shut = async || tokio::net::TcpStream::connect(&gateway.address).await.is_err();
+    until("it has stopped listening", is_shut).await;
+    drop(lost);
+    let mut reply = turns.next(RESUME_PATH, got.len()).to(&other).await;
+    reply.body.insert_str(0, &got);
+    assert_eq!(rig.charge(&reply), rig.charge(&rig.pay(request).to(&other).await));
+    assert_eq!(turns.next(RESUME_PATH, 0).to(&other).await.body, reply.body);
+    tokio::join!(other.stop(), gateway.stop());
+    let unlinked = rig.gateway().await;
+    assert_eq!(turns.next(RESUME_PATH, 0).to(&unlinked).await.refusal(), "503 answer_unreachable");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sealed_and_free_answers_resume_too_and_bad_requests_are_refused() {
+    let (rig, gateway) = Rig::start().await;
+    let (link, other) = (Link::to(&gateway).await, beside(&rig, &gateway).await);
+    let (key, detour) = (link.key(&rig).await, Link::to(&other).await);
+    detour.key(&rig).await;
+    let (call, mut turns) =
+        Turns::of(&rig, &gateway, Call::model(CHAT, "[sim tokens=50 pace=20ms]", true));
+    let ((mut body, mut reader), mut got) = (link.begin(&key, &call).await, Vec::new());
+    while got.is_empty() {
+        for part in reader.feed(&body.data().await.unwrap().unwrap()).unwrap() {
+            got.extend(if let Part::Body(piece) = part { piece } else { Vec::new() });
+        }
+    }
+    drop((body, link));
+    let rest = detour.call(&key, &turns.next(RESUME_PATH, got.len())).await;
+    let all = turns.next(RESUME_PATH, 0).to(&gateway).await.body;
+    assert!(String::from_utf8(got).unwrap() + &rest.body == all && all.ends_with("[DONE]\n\n"));
+    assert_eq!(rest.ticket(), rig.refund(&other, &call).await.ticket());
+
+    let (_, mut free) = Turns::of(&rig, &gateway, Call::chat(""));
+    let nameless = free.nameless(Call::post(RESUME_PATH, ""));
+    assert_eq!(nameless.to(&other).await.refusal(), "503 answer_unreachable");
+    let models = free.nameless(Call::get("/v1/models")).to(&gateway).await;
+    assert_eq!(free.next(RESUME_PATH, 3).to(&other).await.body, models.body[3..]);
+    for bad in [Call::post(STOP_PATH, ""), rig.pay(Call::chat("hi")).with(RESUME_HEADER, "zz 1 0")]
+    {
+        assert_eq!(bad.to(&gateway).await.refusal(), "400 invalid_request");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_gateway_may_ask_another_about_its_rows() {
+    let (rig, gateway) = Rig::start().await;
+    let (heartbeat, max_message, max_queued) = (Duration::from_secs(9), 999, 999);
+    let rows = Protocol {
+        name: "rows",
+        version: 1,
+        oldest_version: 1,
+        max_message,
+        max_queued,
+        heartbeat,
+    };
+    let peer = Identity { name: name_of(&gateway), role: Role::Gateway };
+    for role in Role::ALL {
+        let mut socket = send_raw(&gateway, "QUIETMETER-LINK\r\n\r\n").await;
+        socket.read_u8().await.unwrap();
+        let credentials = rig.authority.credentials("asker", role).unwrap();
+        let mut link =
+            quietmeter_transport::connect_over(&credentials, socket, &peer, rows).await.unwrap();
+        // The first kind of message, with zeros for its number, its wish, its token and the rest.
+        _ = link.sender.send(&[0u8; 22]);
+        let answer = soon(link.receiver.receive::<[u8; 3]>()).await.ok();
+        assert_eq!(answer, (role == Role::Gateway).then_some([1, 0, 0]), "{role}");
+    }
+}
+
+/// Callers may hold half of `memory`.
+async fn small_gateway(rig: &Rig, memory: usize) -> Node {
+    let backend =
+        Backend::new(&format!("h2c://{}/v1", rig.backend.address), Some(BACKEND_KEY.into()));
+    let pool = BackendPool::new("default", vec![backend.unwrap()]);
+    rig.gateway_to(vec![pool], |config| config.memory = memory).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn streams_that_wait_for_a_slow_link_count_as_what_they_hold_and_none_is_cut() {
+    let rig = Rig::with_epoch(Duration::from_hours(24)).await;
+    // A window for each of these would be twice the budget.
+    let (gateway, count) = (small_gateway(&rig, 64 << 20).await, 256);
+    let (key, link) =
+        (Link::to(&gateway).await.key(&rig).await, Link::with_window(&gateway, 999).await);
+    let (request, mut streams) = (Call::model(CHAT, "[sim tokens=40 pace=20ms]", true), Vec::new());
+    for _ in 0..count / 32 {
+        let (with_rows, without) =
+            (|_| Turns::of(&rig, &gateway, request.clone()).0, |_| rig.pay(request.clone()));
+        let calls = Vec::from_iter((0..16).map(with_rows).chain((0..16).map(without)));
+        streams.extend(join_all(calls.iter().map(|call| link.begin(&key, call))).await);
+    }
+    let unhindered = rig.pay(request).to(&gateway).await;
+    for (body, reader) in streams {
+        let reply = open(reader, &whole(body).await);
+        assert_eq!(rig.charge(&reply), rig.charge(&unhindered));
+        assert_eq!(reply.body_without_ticket(), unhindered.body_without_ticket());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_reader_that_must_give_way_loses_its_connection_and_not_its_answer() {
+    let rig = Rig::with_epoch(Duration::from_hours(24)).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let backend =
+        Backend::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
+    let pool = BackendPool {
+        check_period: Duration::from_hours(1),
+        ..BackendPool::new("default", vec![backend])
+    };
+    // It has room for one such reply, and not for two.
+    let gateway = rig.gateway_to(vec![pool], |config| config.memory = 24 << 20).await;
+    let stage @ Stage { rig, gateway, .. } = &Stage { rig, gateway, listener };
+    let answer = json!({"choices": ["long ".repeat(1_150_000)], "usage": usage(7)}).to_string();
+    let reply = format!(
+        "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{answer}",
+        answer.len()
+    );
+    let (call, mut turns) = Turns::of(rig, gateway, Call::chat("hi"));
+    let narrow = tokio::net::TcpSocket::new_v4().unwrap();
+    narrow.set_recv_buffer_size(64 << 10).unwrap();
+    let narrow = narrow.connect(gateway.address.parse().unwrap()).await.unwrap();
+    let (mut stalled, ()) = tokio::join!(call.over(narrow), async {
+        stage.request().await.0.write_all(reply.as_bytes()).await.unwrap()
+    });
+    assert!(stage.exchange(Call::chat("hi"), &reply).await.0.body == answer);
+    let mut got = first(usize::MAX, stalled.body_mut()).await;
+    let rest = turns.next(RESUME_PATH, got.len()).to(gateway).await;
+    got += &rest.body;
+    assert!(got == answer && rig.charge(&rest) > BASE_FEE);
+}
