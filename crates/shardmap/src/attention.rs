@@ -27,13 +27,14 @@ pub struct Concern {
 
 /// Whether every shard is open, and every seat is up and caught up.
 pub fn is_healthy(map: &ShardMap, liveness: &Liveness) -> bool {
-    map.shards().all(|(_, shard)| kinds(shard, liveness).is_empty())
+    map.shards().all(|(id, shard)| kinds(shard, liveness).is_empty() && !map.is_announced(id))
 }
 
 /// Worst first, and at most one line for each kind of problem however many nodes have it.
 pub fn concerns(map: &ShardMap, liveness: &Liveness) -> Vec<Concern> {
     let mut found: BTreeMap<Kind, (usize, BTreeSet<NodeId>)> = BTreeMap::new();
     let mut waits = map.waits();
+    let keepers_down = Vec::from_iter(map.shards[0].nodes().filter(|node| !liveness.is_up(*node)));
     for (id, shard) in map.shards() {
         let troubles = match waits.remove(&id) {
             Some(Wait::Nodes(nodes)) => vec![(Kind::Awaited, nodes)],
@@ -46,7 +47,11 @@ pub fn concerns(map: &ShardMap, liveness: &Liveness) -> Vec<Concern> {
         let draining = |id: &NodeId| map.nodes[id.0 as usize].duty == Duty::Draining;
         let leaving: Vec<NodeId> = shard.nodes().filter(draining).collect();
         let leaving = (!leaving.is_empty()).then_some((Kind::Draining, leaving));
-        for (kind, nodes) in troubles.into_iter().chain(crowded).chain(leaving) {
+        let awaits_start = |seat: &Seat| !seat.votes() && !map.is_kept(seat.member.incarnation);
+        let is_held_up = keepers_down.len() >= shard.majority()
+            && (map.is_announced(id) || shard.seats.iter().any(awaits_start));
+        let unkept = is_held_up.then(|| (Kind::Unkept, keepers_down.clone()));
+        for (kind, nodes) in troubles.into_iter().chain(unkept).chain(crowded).chain(leaving) {
             let (shards, named) = found.entry(kind).or_default();
             *shards += 1;
             named.extend(nodes);
@@ -70,6 +75,7 @@ enum Kind {
     MajorityDown,
     SourceDown,
     MajorityBehind,
+    Unkept,
     Down,
     Behind,
     Benched,
@@ -193,6 +199,13 @@ impl Kind {
                 "wait; if this lasts, see those nodes' logs: a shard with several empty or \
                  outdated disks stays shut until one of them comes back with its data, or else see what \
                  `quietmeter reopen` would give up"
+                    .into(),
+            ),
+            Self::Unkept => (
+                Severity::Degraded,
+                format!("{shards} wait for shard 0's nodes to keep a change, with {nodes} down"),
+                "start those nodes, on empty disks if theirs are lost; until then no seat moves or \
+                 returns from the bench, and no node rejoins beside a dead one unless you vouch for it"
                     .into(),
             ),
             Self::Down if outage => (

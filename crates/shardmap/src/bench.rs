@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::keeping::Admission;
 use crate::{
     Member, NodeId, Refusal, Seat, Shard, ShardId, ShardMap, Standing, Version, ViewNumber,
 };
@@ -52,12 +53,7 @@ impl Shard {
         let (awaits_cover, seats) = (self.awaits_cover(), self.seats.len());
         let Some(seat) = self.seat_mut(node) else { return false };
         if seat.bench != Bench::Active {
-            let returns = outlook.returns && seat.standing == Standing::CaughtUp;
-            if returns {
-                seat.bench = Bench::Active;
-                self.change_view(next);
-            }
-            return returns;
+            return false;
         }
         let before = *seat;
         seat.misses = outlook.misses & !(u8::MAX << seats);
@@ -77,6 +73,25 @@ impl Shard {
             self.change_view(next);
         }
         is_due
+    }
+
+    /// S16: the lost nodes take their seats anew, so that no disk or vote of theirs from before counts.
+    /// Just enough of them are called covered for a rejoin to need the survivors, and no more.
+    pub(crate) fn seat_anew(&mut self, lost: &[NodeId], next: Version) {
+        let survivors = self.nodes().filter(|node| !lost.contains(node)).count();
+        let mut covers = self.majority() - survivors;
+        // A seat that is covered already may be dead, and must stay so.
+        let mut seats: Vec<&mut Seat> = self.seats.iter_mut().collect();
+        seats.sort_by_key(|seat| seat.bench != Bench::Covered);
+        for seat in seats {
+            seat.bench = Bench::Active;
+            if lost.contains(&seat.member.node) {
+                let bench = if covers > 0 { Bench::Covered } else { Bench::Active };
+                covers = covers.saturating_sub(1);
+                *seat = Seat::new(seat.member, next, Standing::Copying, bench);
+            }
+        }
+        self.change_view(next);
     }
 
     /// The majority that asks is made of other seats, so a majority always stays active.
@@ -106,8 +121,7 @@ impl ShardMap {
             || self.shards_of(node).any(|(_, shard)| shard.has_benched())
     }
 
-    /// S16: the lost nodes take their seats anew, so that no disk or vote of theirs from before counts.
-    /// Just enough of them are called covered for a rejoin to need the survivors, and no more.
+    /// S16.
     pub(crate) fn reopen(
         &mut self,
         id: ShardId,
@@ -125,21 +139,7 @@ impl ShardMap {
         } else if !self.may_bench(shard) {
             return refuse("has a node that has yet to start");
         }
-        let mut covers = shard.majority() - survivors;
-        let shard = &mut self.shards[id.0 as usize];
-        // A seat that is covered already may be dead, and must stay so.
-        let mut seats: Vec<&mut Seat> = shard.seats.iter_mut().collect();
-        seats.sort_by_key(|seat| seat.bench != Bench::Covered);
-        for seat in seats {
-            seat.bench = Bench::Active;
-            if lost.contains(&seat.member.node) {
-                let bench = if covers > 0 { Bench::Covered } else { Bench::Active };
-                covers = covers.saturating_sub(1);
-                *seat = Seat::new(seat.member, next, Standing::Copying, bench);
-            }
-        }
-        shard.change_view(next);
-        Ok(true)
+        Ok(self.announce(id, Admission::Reopen { lost: lost.to_vec() }, next))
     }
 
     /// S21. A seat that has yet to catch up gets no vote by this, and only counts again.
@@ -153,11 +153,9 @@ impl ShardMap {
         for &(id, view, at) in seats {
             let Some(shard) = self.shards.get_mut(id.0 as usize) else { continue };
             let counts = shard.view_number == view && shard.seat_mut(asker).is_some();
-            let seat = shard.seats.get_mut(usize::from(at));
+            let seat = shard.seats.get(usize::from(at)).copied();
             if let Some(seat) = seat.filter(|seat| counts && seat.bench == Bench::Covered) {
-                seat.bench = Bench::Active;
-                shard.change_view(next);
-                changed = true;
+                changed |= self.announce(id, Admission::Return(seat.member.node), next);
             }
         }
         changed
@@ -178,7 +176,14 @@ impl ShardMap {
         for &(id, view, outlook) in reports {
             // A copy speaks for one view only: in a later one another seat may have been benched.
             if self.shard(id).is_some_and(|it| it.view_number == view && self.may_bench(it)) {
-                changed |= self.shards[id.0 as usize].observe(member.node, outlook, next);
+                let shard = &mut self.shards[id.0 as usize];
+                let may_return =
+                    |it: &Seat| it.bench != Bench::Active && it.standing == Standing::CaughtUp;
+                changed |=
+                    match outlook.returns && shard.seat_of(member.node).is_some_and(may_return) {
+                        true => self.announce(id, Admission::Return(member.node), next),
+                        false => shard.observe(member.node, outlook, next),
+                    };
             }
         }
         changed

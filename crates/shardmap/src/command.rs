@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
+use crate::keeping::Admission;
 use crate::limits::{MAX_NODES, MAX_REGIONS, VERSION_BITS};
 use crate::{
     Duty, Incarnation, Member, Node, NodeId, NodeSpec, Outlook, RoundTrip, Seat, ShardId, ShardMap,
@@ -87,12 +88,18 @@ pub enum Command {
         member: Member,
         seats: Vec<(ShardId, ViewNumber, u8)>,
     },
+    /// From the ledger: shard 0's nodes have kept this version. What it had announced is done (M4).
+    Keep(Version),
+    /// From a ledger whose every node has restarted: skips the versions that a rollback may have lost,
+    /// and goes on from this one at the least (M3).
+    Resume(Version),
 }
 
 impl Command {
     /// The first of the ledger's formats that has this command.
     pub fn format(&self) -> u16 {
         match self {
+            Self::Keep(_) | Self::Resume(_) => 4,
             Self::Vacate { .. } | Self::SetRoundTrips(_) | Self::Unbench { .. } => 3,
             Self::Show { .. } | Self::WriteOff(_) | Self::Observe { .. } | Self::Reopen { .. } => 2,
             _ => 1,
@@ -113,13 +120,21 @@ pub enum Refusal {
     Superseded,
     #[error("shard {0} would be left without a majority of caught-up members: try again later")]
     OverBudget(ShardId),
+    #[error("the shard map waits for a majority of shard 0's nodes: start those that are down")]
+    Unkept,
 }
 
 impl ShardMap {
     /// Raises the version if anything changed. A refusal changes nothing.
     pub fn apply(&mut self, command: &Command) -> Result<(), Refusal> {
+        self.check_unkept(command)?;
         let mut next = self.version + 1;
         let changed = match command {
+            Command::Keep(version) => self.keep(*version, next),
+            Command::Resume(at_least) if at_least >> (VERSION_BITS - 1) > 0 => {
+                return Err(Refusal::Invalid("the date is centuries ahead".into()));
+            }
+            Command::Resume(at_least) => self.leap(*at_least, next).map(|end| next = end).is_some(),
             Command::Start { node, .. } if self.wants_showing(*node) => {
                 let cause = "a start must show the ledger its disk: upgrade the node";
                 return Err(Refusal::Invalid(cause.into()));
@@ -158,6 +173,9 @@ impl ShardMap {
                     self.known(*node)?.incarnation == *after && self.start(*node, *nonce, next);
                 if starts {
                     self.nodes[node.0 as usize].heeds_benching = true;
+                    if self.awaits_nodes() {
+                        self.lineage.count_as_kept(next);
+                    }
                     self.show(*node, showing, next);
                 }
                 starts
@@ -179,6 +197,7 @@ impl ShardMap {
         };
         if changed {
             self.seat_mustered(next);
+            self.drop_lapsed_announcements();
             self.version = next;
         }
         Ok(())
@@ -222,9 +241,11 @@ impl ShardMap {
             // An older view speaks of an earlier stay: the node was moved out and back in.
             if view >= seat.joined && seat.standing != Standing::CaughtUp {
                 seat.standing = Standing::CaughtUp;
-                shard.open |= shard.is_caught_up();
                 shard.changed = next;
                 changed = true;
+                if !shard.open && shard.is_caught_up() {
+                    self.announce(id, Admission::Open, next);
+                }
             }
         }
         Ok(changed)
@@ -260,8 +281,8 @@ impl ShardMap {
         to: NodeId,
         next: Version,
     ) -> Result<bool, Refusal> {
-        let &Node { incarnation, heeds_benching, .. } = self.known(to)?;
-        let shard = self.shards.get_mut(id.0 as usize).ok_or(Refusal::UnknownShard(id))?;
+        let heeds_benching = self.known(to)?.heeds_benching;
+        let shard = self.shard(id).ok_or(Refusal::UnknownShard(id))?;
         match (shard.seat_of(from), shard.seat_of(to)) {
             (Some(_), None) => {}
             (None, Some(_)) => return Ok(false),
@@ -278,11 +299,16 @@ impl ShardMap {
         if !shard.can_lose(from) {
             return Err(Refusal::OverBudget(id));
         }
+        Ok(self.announce(id, Admission::Move { from, to }, next))
+    }
+
+    pub(crate) fn give_seat(&mut self, id: ShardId, from: NodeId, to: NodeId, next: Version) {
+        let incarnation = self.nodes[to.0 as usize].incarnation;
+        let shard = &mut self.shards[id.0 as usize];
         let standing = if shard.open { Standing::Copying } else { Standing::Founding };
-        let seat = shard.seat_mut(from).expect("checked above");
+        let seat = shard.seat_mut(from).expect("the view is the announcement's");
         *seat = Seat::new(Member { node: to, incarnation }, next, standing, seat.bench);
         shard.change_view(next);
-        Ok(true)
     }
 
     fn add(&mut self, spec: &NodeSpec, next: Version) -> Result<bool, Refusal> {

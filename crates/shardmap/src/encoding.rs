@@ -14,21 +14,27 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::limits::VERSION_BITS;
 use crate::map::Header;
-use crate::{Bench, Duty, Member, Node, NodeSpec, Seat, ShardMap, Standing};
+use crate::{Bench, Duty, Lineage, Member, Node, NodeSpec, Seat, ShardMap, Standing};
 
 /// A muster follows the shards.
 const HAS_MUSTER: u64 = 1 << 63;
 /// The ages of disks follow the muster.
 const HAS_AGES: u64 = 1 << 62;
-const FIELDS: usize = 7;
+/// The lineage and the announcements come last.
+const HAS_LINEAGE: u64 = 1 << 61;
+const FLAGS: u64 = HAS_MUSTER | HAS_AGES | HAS_LINEAGE;
+const FIELDS: usize = 8;
 
 impl Serialize for ShardMap {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { version, header, round_trips, nodes, shards, muster } = self;
+        let Self { version, header, round_trips, nodes, shards, muster, lineage, .. } = self;
+        let lineage = (*lineage != Lineage::default()).then_some((lineage, &self.announcements));
         let packed = u64::from(header.cells.ilog2()) << Epoch::BITS | u64::from(header.announced);
         let ages = muster.as_ref().and_then(|muster| muster.ages.as_ref());
-        let flags = muster.as_ref().map_or(0, |_| HAS_MUSTER) | ages.map_or(0, |_| HAS_AGES);
-        let absent = usize::from(muster.is_none()) + usize::from(ages.is_none());
+        let flags = muster.as_ref().map_or(0, |_| HAS_MUSTER)
+            | ages.map_or(0, |_| HAS_AGES)
+            | lineage.map_or(0, |_| HAS_LINEAGE);
+        let absent = (FLAGS & !flags).count_ones() as usize;
         let mut fields = to.serialize_tuple(FIELDS - absent)?;
         fields.serialize_element(version)?;
         fields.serialize_element(&(packed | flags))?;
@@ -37,6 +43,7 @@ impl Serialize for ShardMap {
         fields.serialize_element(shards)?;
         muster.iter().try_for_each(|muster| fields.serialize_element(muster))?;
         ages.iter().try_for_each(|ages| fields.serialize_element(ages))?;
+        lineage.iter().try_for_each(|lineage| fields.serialize_element(lineage))?;
         fields.end()
     }
 }
@@ -58,7 +65,7 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<ShardMap, A::Error> {
         let (version, packed): (_, u64) = (next(&mut fields)?, next(&mut fields)?);
-        let cells = 1u32.checked_shl(((packed & !(HAS_MUSTER | HAS_AGES)) >> Epoch::BITS) as u32);
+        let cells = 1u32.checked_shl(((packed & !FLAGS) >> Epoch::BITS) as u32);
         let cells = cells.filter(|cells| *cells as usize <= Sector::COUNT).ok_or_else(|| {
             Error::custom("the shard map is in a newer format than this version reads")
         })?;
@@ -69,9 +76,15 @@ impl<'de> Visitor<'de> for Fields {
             nodes: next(&mut fields)?,
             shards: next(&mut fields)?,
             muster: (packed & HAS_MUSTER != 0).then(|| next(&mut fields)).transpose()?,
+            lineage: Lineage::default(),
+            announcements: Default::default(),
+            milestone: None,
         };
         if let Some(muster) = map.muster.as_mut().filter(|_| packed & HAS_AGES != 0) {
             muster.ages = Some(next(&mut fields)?);
+        }
+        if packed & HAS_LINEAGE != 0 {
+            (map.lineage, map.announcements) = next(&mut fields)?;
         }
         Ok(map)
     }

@@ -7,6 +7,12 @@ pub const MAX_REGIONS: usize = 32;
 pub const MAX_SHARDS: u32 = 16_384;
 /// The most that a version takes. That of a restore, which is a date in microseconds, has 51.
 pub const VERSION_BITS: u32 = 56;
+/// More changes than a map ever has beyond those that are kept. It refuses commands from half as many
+/// on. A restarted ledger skips twice as many versions, which must stay fewer than the microseconds
+/// that a restart takes, since a restore goes on from the date.
+pub const UNKEPT_CHANGES: u64 = 1 << 15;
+/// The restarts of the whole ledger whose skipped versions a map lists.
+pub const GAPS: usize = 32;
 /// For a node's name, region and address.
 pub const MAX_NAME_BYTES: usize = 255;
 

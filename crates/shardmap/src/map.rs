@@ -1,11 +1,13 @@
 //! The map itself, and the deltas that keep copies of it current.
 
 use std::fmt;
+use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::PackedNode;
+use crate::keeping::{Announcements, Lineage};
 use crate::muster::Muster;
 use crate::{
     Bench, Command, Incarnation, Layout, Member, NodeSpec, Refusal, RoundTrip, Seat, Shard,
@@ -53,6 +55,11 @@ pub struct ShardMap {
     pub(crate) shards: Vec<Shard>,
     /// From a restore until every shard has a view again.
     pub(crate) muster: Option<Box<Muster>>,
+    pub(crate) lineage: Lineage,
+    /// Only the ledger's own map has these.
+    pub(crate) announcements: Announcements,
+    /// Only a watcher's copy has this, and it is not encoded.
+    pub(crate) milestone: Option<Arc<[u8]>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -82,6 +89,9 @@ impl ShardMap {
             nodes: Vec::new(),
             shards: Vec::new(),
             muster: None,
+            lineage: Lineage::default(),
+            announcements: Announcements::new(),
+            milestone: None,
         };
         for spec in &topology.nodes {
             if map.node_named(&spec.name).is_some() {

@@ -230,7 +230,9 @@ impl ShardMap {
             shard.open = true;
             shard.list(&Place::all_of(shard), version);
         }
-        Ok(Self { version, muster: Some(Box::new(muster)), ..self })
+        self.announcements.clear();
+        let lineage = self.lineage.restored(version);
+        Ok(Self { version, muster: Some(Box::new(muster)), lineage, ..self })
     }
 
     /// Whether some shard has had no view since the ledger was restored. A node then starts by
@@ -251,7 +253,7 @@ impl ShardMap {
 
     /// The map as gateways and store nodes get it.
     pub fn for_watchers(&self) -> Self {
-        Self { muster: None, ..self.clone() }
+        Self { muster: None, ..self.clone() }.without_lineage()
     }
 
     /// Why each shard without a view has none. A watcher's copy does not say.

@@ -27,7 +27,7 @@ pub use message::{
     Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PROTOCOL_VERSION, PeerMessage,
     Question, ReplicaAnswer, Reply, Request, Retired, ShardAudit, Summary, Tag, Trust,
 };
-pub use node::{Barrier, Caller, Node, Output, Tenancy};
+pub use node::{Barrier, Caller, Node, Output, Tenancy, noted_milestone};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Payout, Record, Settlement, Terms};
 pub use storage::{

@@ -82,6 +82,7 @@ pub enum Topic {
     Mark,
     Rejoined(ShardId),
     Waiver(ShardId),
+    Milestone,
 }
 
 /// The few bytes that a node keeps beside its records, for its next start (S14, S18, S21) and for a restored ledger (S15).

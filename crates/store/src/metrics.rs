@@ -11,6 +11,8 @@ pub struct Metrics {
     pub sync_seconds: Histogram,
     pub overloaded: Gauge,
     pub peers_down: Gauge,
+    pub shards_leaving: Gauge,
+    pub shards_aside: Gauge,
     pub damage: Counter,
     pub disk_failures: Counter,
 }
@@ -24,6 +26,8 @@ impl Metrics {
             sync_seconds: histogram!("quietmeter_store_sync_seconds"),
             overloaded: gauge!("quietmeter_store_overloaded"),
             peers_down: gauge!("quietmeter_store_peers_down"),
+            shards_leaving: gauge!("quietmeter_store_shards_leaving"),
+            shards_aside: gauge!("quietmeter_store_shards_aside"),
             damage: counter!("quietmeter_store_damage_total"),
             disk_failures: counter!("quietmeter_store_disk_failures_total"),
         }

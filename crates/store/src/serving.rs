@@ -54,6 +54,8 @@ pub struct Serving {
     peers: Mesh<PeerMessage>,
     /// Peers' messages that wait until this cycle's votes have left.
     from_peers: VecDeque<(NodeId, PeerMessage)>,
+    /// How many former shards' holders are among `peers` (M6).
+    leaving: usize,
     commits: Commits,
     outputs: Vec<Output>,
     metrics: Metrics,
@@ -88,6 +90,7 @@ impl Serving {
             ledger,
             searches: Searches::new(),
             from_peers: VecDeque::new(),
+            leaving: 0,
             commits: Commits::new(),
             outputs: Vec::new(),
             metrics: Metrics::register(),
@@ -211,13 +214,17 @@ impl Serving {
 
     fn on_map(&mut self) {
         let map = self.ledger.maps.borrow_and_update().clone();
+        self.node.on_map(self.clock.tick_at(Instant::now()), map.clone());
         self.follow(&map);
-        self.node.on_map(self.clock.tick_at(Instant::now()), map);
     }
 
     /// Links go only to nodes that share a shard, so their number does not grow with the cluster.
     fn follow(&mut self, map: &Arc<ShardMap>) {
-        let seats = map.shards_of(self.id).flat_map(|(_, shard)| &shard.seats);
+        let leaving = Vec::from_iter(self.node.shards_leaving().filter_map(|id| map.shard(id)));
+        self.leaving = leaving.len();
+        self.metrics.shards_leaving.set(self.leaving as f64);
+        let shards = map.shards_of(self.id).map(|(_, shard)| shard).chain(leaving);
+        let seats = shards.flat_map(|shard| &shard.seats);
         let others = seats.map(|seat| seat.member.node).filter(|&node| node != self.id);
         self.peers.follow(map, &others.collect());
     }
@@ -323,6 +330,11 @@ impl Serving {
         if now >= self.next_usage {
             self.next_usage = now + USAGE_INTERVAL;
             record_usage(self.node.storage().usage());
+            self.metrics.shards_aside.set(self.node.shards_set_aside().count() as f64);
+        }
+        if self.leaving > 0 && self.leaving != self.node.shards_leaving().count() {
+            let map = self.ledger.maps.borrow().clone();
+            self.follow(&map);
         }
         let next = self.peers.flush(now).min(self.clock.instant_of(self.node.next_tick()));
         let disk = self.node.storage().next_poll().map(Instant::from_std);
@@ -384,6 +396,11 @@ impl Serving {
                 Output::Outdated => tracing::error!(
                     "this node has run on a later disk than this one: it counts as empty until it \
                      has copied from the other replicas, and nothing on it is erased"
+                ),
+                Output::Forked => tracing::error!(
+                    "the ledger has lost a change of the shard map that this disk holds, so its disks \
+                     were put back to an earlier state: this node takes no map from it. Restore the \
+                     ledger as docs/restore.md says"
                 ),
                 Output::Damaged(damaged) => {
                     self.metrics.damage.increment(1);

@@ -55,7 +55,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
             // A horizon deletes records for good, so only the ledger's own time may raise it.
             Command::AnnounceHorizon(_) => false,
             // Only the ledger's controller knows which nodes are up.
-            Command::Vacate { .. } => false,
+            Command::Vacate { .. } | Command::Keep(_) | Command::Resume(_) => false,
         },
         Request::Found(_)
         | Request::Status

@@ -19,6 +19,7 @@ use crate::fetch;
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// A line names this many nodes and counts the rest.
 const MOST_NAMES: usize = 8;
+const LEAVING: &str = "quietmeter_store_shards_leaving";
 
 /// The fields that come from the ledger are empty while it has no majority.
 #[derive(Clone, Debug, Serialize)]
@@ -118,9 +119,10 @@ impl Operator {
         }
 
         let map = reported.as_ref().map(|reported| &reported.map);
-        let nodes = topology.nodes.iter().zip(states);
+        let nodes = pages.iter().zip(states);
         let nodes: Vec<_> =
-            nodes.map(|(node, state)| NodeStatus::new(node, state, reported.as_ref())).collect();
+            nodes.map(|(page, state)| NodeStatus::new(page, state, reported.as_ref())).collect();
+        attention.extend(former_shards(&pages));
         attention.extend(node_concerns(&nodes, map.is_some()));
         attention.extend(reported.iter().flat_map(|reported| reported.concerns()));
         attention.extend(reported.iter().flat_map(|it| members::concerns(topology, it)));
@@ -170,8 +172,8 @@ impl Operator {
 }
 
 impl NodeStatus {
-    fn new(node: &Node, mut state: NodeState, reported: Option<&Reported>) -> Self {
-        let (mut shards, map) = (None, reported.map(|it| &it.map));
+    fn new(page: &Page, mut state: NodeState, reported: Option<&Reported>) -> Self {
+        let (node, mut shards, map) = (page.node, None, reported.map(|it| &it.map));
         if node.role == NodeRole::Ledger
             && reported.is_some_and(|it| !members::is_member(it, &node.name))
         {
@@ -179,7 +181,9 @@ impl NodeStatus {
         }
         if let Some((map, id)) = map.and_then(|map| Some((map, map.node_named(&node.name)?))) {
             shards = Some(map.shards_of(id).count());
-            if shards == Some(0) && map.node(id).is_some_and(|node| node.duty == Duty::Draining) {
+            let is_empty =
+                shards == Some(0) && page.figure(LEAVING).is_none_or(|count| count == 0.0);
+            if is_empty && map.node(id).is_some_and(|node| node.duty == Duty::Draining) {
                 state = NodeState::Drained;
             }
         }
@@ -191,6 +195,27 @@ impl NodeStatus {
             shards,
         }
     }
+}
+
+/// M6: the store nodes that have files of shards in which they have no seat.
+fn former_shards(pages: &[Page]) -> impl Iterator<Item = Concern> {
+    let kinds = [
+        (
+            LEAVING,
+            "keeping the files of seats that have moved",
+            "Keep each running, on its disk. It deletes them once all nodes of those shards are up and caught up.",
+        ),
+        (
+            "quietmeter_store_shards_aside",
+            "keeping the files of seats that a restore gave to others",
+            "They expire by themselves. See docs/restore.md before you empty such a disk.",
+        ),
+    ];
+    kinds.into_iter().filter_map(|(metric, what, advice)| {
+        let having = pages.iter().filter(|page| page.figure(metric) > Some(0.0));
+        let names: Vec<&str> = having.map(|page| &*page.node.name).collect();
+        (!names.is_empty()).then(|| note(format!("{what}: {}", some_of(&names)), advice))
+    })
 }
 
 /// For a ledger node that does not serve. One that is halted or rejoining says itself what it needs.

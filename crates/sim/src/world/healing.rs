@@ -120,16 +120,21 @@ impl World {
     }
 
     fn is_at_rest(&mut self) -> bool {
-        // A node keeps a shard that has moved away until the map shows that it is not needed.
+        // A node keeps a shard that has moved away until its holders say that it is not needed.
         self.is_healthy()
             && self.nodes().all(|node| self.store(node).is_some_and(|s| s.open_records() == 0))
     }
 
     fn has_converged(&mut self) -> bool {
-        let map = self.map.clone();
+        let (map, nodes) = (self.map.clone(), Vec::from_iter(self.nodes()));
         map.shards().all(|(id, shard)| {
-            let censuses: Vec<_> =
-                self.nodes().filter_map(|node| self.disk(node).census(id)).collect();
+            let census = |node| {
+                let store = self.store(node);
+                let is_aside =
+                    store.is_some_and(|it| it.shards_set_aside().any(|aside| aside == id));
+                self.disk(node).census(id).filter(|_| !(is_aside && self.restores.has_happened()))
+            };
+            let censuses: Vec<_> = nodes.iter().copied().filter_map(census).collect();
             censuses.len() == shard.seats.len()
                 && censuses.iter().all(|census| *census == censuses[0])
                 && censuses[0].1 == map.announced_horizon()

@@ -339,6 +339,7 @@ impl World {
                 self.process(pid).held = Some(report.member.incarnation);
                 self.send_mark(pid, report);
             }
+            Output::Forked => panic!("no ledger has gone back"),
             Output::Outdated => self.note(format_args!("node {node} finds its disk outdated")),
             Output::Damaged(_) if self.zombies.contains(&pid) => {}
             Output::Damaged(damaged) => {

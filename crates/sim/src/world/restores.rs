@@ -48,6 +48,10 @@ impl Restores {
         shards.filter(|(_, shard)| shard.seat_of(node).is_some()).map(|(id, _)| id).collect()
     }
 
+    pub fn has_happened(&self) -> bool {
+        self.first_since > 0
+    }
+
     pub fn outlived_its_ledger(&self, pid: Pid) -> bool {
         pid < self.first_since
     }

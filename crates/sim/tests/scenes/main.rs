@@ -9,6 +9,7 @@ mod pitfalls;
 mod races;
 mod reopening;
 mod repairs;
+mod rollbacks;
 mod searches;
 mod slowness;
 mod stage;

@@ -58,10 +58,11 @@ impl Replica {
     }
 
     /// S9, in which by S13 a covered seat counts as a caught-up source, whether or not it was read.
-    pub fn has_enough_sources(&self, me: NodeId) -> bool {
+    /// A start that is not kept relies on no cover, so that a majority of the others knows of it (M5).
+    pub fn has_enough_sources(&self, me: NodeId, is_start_kept: bool) -> bool {
         let (mut sources, mut is_covered) = (Vec::new(), false);
         for seat in &self.view.seats {
-            match (seat.member.node == me, seat.bench == Bench::Covered) {
+            match (seat.member.node == me, is_start_kept && seat.bench == Bench::Covered) {
                 (true, covered) => is_covered = covered,
                 (false, true) => sources.push(Trust::Voting),
                 (false, false) => sources.extend(self.reading(seat.member.node).map(|it| it.trust)),

@@ -23,6 +23,8 @@ pub(super) struct Io<S> {
     pub storage: S,
     /// The nodes by whose names views are written down (S15).
     pub roster: Roster,
+    /// Whether no rollback of the ledger can forget this process's start (M5).
+    pub is_start_kept: bool,
     pub outputs: Vec<Output>,
     /// What the node's replicas and its own coordinator send to each other.
     pub loopback: VecDeque<PeerMessage>,
@@ -42,6 +44,7 @@ impl<S: Storage> Io<S> {
             me,
             storage,
             roster: Roster::default(),
+            is_start_kept: false,
             outputs: Vec::new(),
             loopback: VecDeque::new(),
             held: VecDeque::new(),

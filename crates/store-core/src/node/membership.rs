@@ -1,4 +1,4 @@
-//! What a node asks of the ledger, and what it takes from the map (S7, S9, S12 to S15).
+//! What a node asks of the ledger, and what it takes from the map (S7, S9, S12 to S15, M2, M5).
 
 mod notes;
 
@@ -7,6 +7,7 @@ use std::sync::Arc;
 use quietmeter_shardmap::{Command, Member, Outlook, ShardMap, Standing};
 
 pub(super) use self::notes::Stop;
+pub use self::notes::noted_milestone;
 use super::marking::Marking;
 use super::replica::{Replica, Role};
 use super::tenancy::Right;
@@ -30,7 +31,7 @@ impl<S: Storage> Node<S> {
     }
 
     pub fn on_map(&mut self, now: Tick, map: Arc<ShardMap>) {
-        if map.version() > self.map.version() {
+        if map.version() > self.map.version() && self.check_descent(&map) {
             self.set_time(now);
             // A restored ledger may lack this node, or give its number to another.
             let name = |map: &ShardMap| map.node(self.io.me).map(|node| node.spec.name.clone());
@@ -44,10 +45,24 @@ impl<S: Storage> Node<S> {
         }
     }
 
+    /// M2. The ledger has checked the milestone that this node showed. But a view that a peer passed on
+    /// came with none, and nor did one of 0.3.1.
+    pub(super) fn check_descent(&mut self, map: &ShardMap) -> bool {
+        let views = self.replicas.values().map(|replica| replica.view.view_number);
+        let mut held = views.chain(self.last_seen).chain([self.map.version()]);
+        let is_fork = held.any(|version| map.has_skipped(version));
+        if is_fork && !self.is_forked {
+            self.io.send(Output::Forked);
+        }
+        self.is_forked = is_fork;
+        !is_fork
+    }
+
     pub(super) fn follow_map(&mut self) {
         let (now, id) = (self.io.now, self.io.me);
         let newest = self.map.node(id).map(|node| node.incarnation);
         match self.identity {
+            Identity::Starting(_) if self.is_forked => {}
             Identity::Starting(nonce) => match self.map.started(id, nonce) {
                 Some(member) => {
                     self.tenancy.hold(member.incarnation);
@@ -69,31 +84,29 @@ impl<S: Storage> Node<S> {
         if me.is_some() {
             self.note_roster();
         }
+        self.note_milestone();
+        self.io.is_start_kept = me.is_some_and(|me| self.map.is_kept(me.incarnation));
         for (shard, view) in self.map.shards_of(id) {
             let blank = || Replica::new(now, shard, view.clone(), Saved::default());
             self.replicas.entry(shard).or_insert_with(blank);
         }
-        self.replicas.retain(|&shard, replica| {
-            let Some(view) = self.map.shard(shard) else { return true };
+        for (&shard, replica) in &mut self.replicas {
+            let Some(view) = self.map.shard(shard) else { continue };
             replica.adopt(&mut self.io, me, view);
             replica.is_outdated &= !me.is_some_and(|me| view.is_reopened_from(me));
             if let Some(seat) = view.seat_of(id) {
                 replica.heed_vouch(seat);
             }
-            if self.stop.as_ref().is_some_and(|stop| stop.shards.contains(&shard)) {
+            // A ledger that forgot this start would give the next one to a copy of the stopped disk (M5).
+            let stop = self.stop.as_ref().filter(|_| self.io.is_start_kept);
+            if stop.is_some_and(|stop| stop.shards.contains(&shard)) {
                 replica.trust_disk();
             }
+            replica.finish_if_read(&mut self.io);
             if self.map.announced_horizon() > replica.horizon() {
                 replica.hasten(now + REPORT_INTERVAL);
             }
-            // Only a map that shows this process's start is sure to be newer than its disk.
-            let moved_away = me.is_some() && replica.view.seat_of(id).is_none();
-            let gone = moved_away && view.seat_of(id).is_none() && view.is_caught_up();
-            if gone {
-                self.io.drop_shard(shard);
-            }
-            !gone
-        });
+        }
         self.due = now;
     }
 
@@ -156,6 +169,7 @@ impl<S: Storage> Node<S> {
         let member = match self.identity {
             Identity::Started(member) => member,
             Identity::Checking(_) | Identity::Superseded => return Vec::new(),
+            Identity::Starting(_) if self.is_forked => return Vec::new(),
             Identity::Starting(_) if self.right() != Right::Starts => return Vec::new(),
             Identity::Starting(nonce) => {
                 let after = self.map.node(node).map_or(0, |entry| entry.incarnation);
@@ -184,6 +198,7 @@ impl<S: Storage> Node<S> {
     pub fn is_ready(&self) -> bool {
         // Each seat in the map has a replica. Walking the map would cost more in a larger cluster.
         self.member().is_some()
+            && !self.is_forked
             && self.replicas.iter().all(|(&shard, replica)| {
                 let listed = self.map.shard(shard).and_then(|view| view.seat_of(self.io.me));
                 listed.is_none_or(|seat| replica.votes() && seat.votes())

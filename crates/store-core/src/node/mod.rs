@@ -7,6 +7,7 @@ mod holes;
 mod horizon;
 mod io;
 mod leases;
+mod leaving;
 mod marking;
 mod membership;
 mod peers;
@@ -28,6 +29,7 @@ use quietmeter_shardmap::{Command, Incarnation, MarkReport, NodeId, ShardId, Sha
 use self::admission::Admission;
 use self::io::{Asker, Io};
 use self::marking::Marking;
+pub use self::membership::noted_milestone;
 use self::membership::{Identity, Stop};
 use self::replica::{Replica, Role};
 pub use self::tenancy::Tenancy;
@@ -62,6 +64,8 @@ pub enum Output {
     Damaged(Damaged),
     /// For the log. The disk is an earlier copy, and counts as empty (S18).
     Outdated,
+    /// For the log. The ledger has lost a change that this disk holds, so its map is not taken (M2).
+    Forked,
     /// A newer process runs as this node. This one must end.
     Superseded,
 }
@@ -76,6 +80,8 @@ pub struct Node<S> {
     stop: Option<Stop>,
     marking: Marking,
     map: Arc<ShardMap>,
+    /// Whether the ledger's last map was a fork's.
+    is_forked: bool,
     replicas: BTreeMap<ShardId, Replica>,
     /// For the sweep.
     coordinator: Coordinator,
@@ -122,6 +128,7 @@ impl<S: Storage> Node<S> {
             coordinator: Coordinator::new(io.seed(), map.clone()),
             io,
             map,
+            is_forked: false,
             admission: Admission::new(),
             searches: Searches::new(),
             due: now,
@@ -142,6 +149,7 @@ impl<S: Storage> Node<S> {
         {
             node.repair(damaged);
         }
+        node.check_descent(&node.map.clone());
         node.follow_map();
         node.settle_down();
         node
@@ -217,8 +225,10 @@ impl<S: Storage> Node<S> {
         self.schedule = Some(schedule);
     }
 
+    /// Those of a shard that is set aside do not count, since nothing will decide them.
     pub fn open_records(&self) -> usize {
-        self.replicas.values().map(|replica| replica.open.len()).sum()
+        let in_use = self.replicas.values().filter(|it| !it.is_set_aside(&self.io, &self.map));
+        in_use.map(|replica| replica.open.len()).sum()
     }
 
     /// S16: what this process holds of a shard, if it has a seat there.
@@ -311,6 +321,7 @@ impl<S: Storage> Node<S> {
         let result = match message {
             PeerMessage::Request(request) => self.serve(Asker::Node(from), request),
             PeerMessage::Reply(reply) => {
+                self.on_inspected(from, &reply);
                 self.coordinator.on_reply(self.io.now, from, reply);
                 Ok(())
             }
@@ -428,7 +439,7 @@ impl<S: Storage> Node<S> {
                 self.replicas.entry(shard).and_modify(|replica| replica.sweep_again(now, key));
             }
         }
-        let mut due = self.restart_if_due();
+        let mut due = self.restart_if_due().min(self.leave());
         for (&shard, replica) in &mut self.replicas {
             if sweeps {
                 replica.sweep(now, &mut self.coordinator);

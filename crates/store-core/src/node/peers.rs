@@ -14,6 +14,8 @@ impl<S: Storage> Node<S> {
             PeerMessage::Request(Request::Ask { slot, .. } | Request::Decided { slot, .. }) => {
                 (slot.shard, None, 0)
             }
+            // From a former holder (M6). It changes nothing, and tells of no record.
+            PeerMessage::Request(Request::Inspect { .. }) => return true,
             // A sweep sends nothing else.
             PeerMessage::Request(_) => return false,
             // It counts only under the tag of a question that its sender was asked.
@@ -42,6 +44,11 @@ impl<S: Storage> Node<S> {
         let highest = self.map.announced_horizon().max(replica.horizon());
         let fits =
             |view: &Shard| view.horizon <= highest && view.seats.len() == self.map.replicas();
-        is_seated && pruned <= highest && view.is_none_or(fits)
+        // Any other view may be a fork's, and the ledger will bring it if it is not (M2).
+        let is_in_line = |view: &Shard| {
+            view.view_number <= replica.view.view_number
+                || self.map.is_in_line_with(view.view_number)
+        };
+        is_seated && pruned <= highest && view.is_none_or(|view| fits(view) && is_in_line(view))
     }
 }

@@ -212,13 +212,18 @@ impl Replica {
         pull.due = io.now + pull.pause;
         self.pulls.insert(from, pull);
         self.fill_holes(io);
-        if self.role == Role::Rejoining && self.has_enough_sources(io.me) {
+        self.finish_if_read(io);
+        self.note_copies();
+        Ok(())
+    }
+
+    /// Ends a rejoin that has read enough.
+    pub fn finish_if_read<S: Storage>(&mut self, io: &mut Io<S>) {
+        if self.role == Role::Rejoining && self.has_enough_sources(io.me, io.is_start_kept) {
             self.finish(io, Role::Voting);
             if self.owes_copy() {
                 self.hasten(io.now);
             }
         }
-        self.note_copies();
-        Ok(())
     }
 }

@@ -11,6 +11,7 @@ use super::benching::Benching;
 use super::horizon::Closing;
 use super::io::Io;
 use super::leases::Open;
+use super::leaving::Leaving;
 use super::pull::Pull;
 use super::waiver::Debut;
 use crate::limits::LEASE;
@@ -61,6 +62,7 @@ pub(super) struct Replica {
     pub audits: Vec<Audit>,
     pub benching: Benching,
     pub debut: Debut,
+    pub leaving: Option<Leaving>,
 }
 
 impl Replica {
@@ -88,6 +90,7 @@ impl Replica {
             audits: Vec::new(),
             benching: Benching::default(),
             debut: Debut::default(),
+            leaving: None,
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{
-    DiskMark, Holding, Incarnation, Member, NamedView, Roster, Shard, ShardId, Showing,
+    DiskMark, Holding, Incarnation, Member, NamedView, Roster, Shard, ShardId, Showing, Version,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,17 @@ pub(in crate::node) struct Stop {
     pub incarnation: Incarnation,
     /// Those in which it had caught up.
     pub shards: BTreeSet<ShardId>,
+}
+
+/// A note that a later release wrote counts as none, like an empty disk's.
+fn read<T: DeserializeOwned>(storage: &impl Storage, topic: Topic) -> Option<T> {
+    let Note::First(note) = postcard::from_bytes(storage.notes().get(&topic)?).ok()?;
+    Some(note)
+}
+
+/// The signed milestone of this disk's views. The ledger must be shown it before it gives a map (M2).
+pub fn noted_milestone(storage: &impl Storage) -> Option<Vec<u8>> {
+    read::<(Version, _)>(storage, Topic::Milestone).map(|(_, signed)| signed)
 }
 
 impl<S: Storage> Io<S> {
@@ -87,10 +98,8 @@ impl<S: Storage> Io<S> {
         }
     }
 
-    /// A note that a later release wrote counts as none, like an empty disk's.
     fn note<T: DeserializeOwned>(&self, topic: Topic) -> Option<T> {
-        let Note::First(note) = postcard::from_bytes(self.storage.notes().get(&topic)?).ok()?;
-        Some(note)
+        read(&self.storage, topic)
     }
 
     fn put_note(&mut self, topic: Topic, note: impl Serialize) {
@@ -153,6 +162,16 @@ impl<S: Storage> Node<S> {
             let noted: Cluster = self.io.note(Topic::Cluster).unwrap_or_default();
             self.io.put_note(Topic::Cluster, Cluster { roster: self.map.roster(), ..noted });
             self.io.sync_soon();
+        }
+    }
+
+    /// M2: it is written before the map's views, so no crash keeps one of those without it.
+    pub(super) fn note_milestone(&mut self) {
+        let (Some(signed), Some(me)) = (self.map.milestone(), self.member()) else { return };
+        let views = self.map.shards_of(me.node).map(|(_, shard)| shard.view_number);
+        let noted = self.io.note::<(Version, Vec<u8>)>(Topic::Milestone).map_or(0, |(of, _)| of);
+        if views.fold(me.incarnation, Version::max) > noted || noted > self.map.version() {
+            self.io.put_note(Topic::Milestone, (self.map.version(), signed));
         }
     }
 
