@@ -23,7 +23,7 @@ const BLOCK_BYTES: usize = 4096;
 const LOG_HEADER_BYTES: usize = 20;
 
 static FIXTURE: LazyLock<Image> = LazyLock::new(|| {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates/disk/tests/fixtures/format-1");
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates/disk/tests/fixtures/format-4");
     let names = path.read_dir().unwrap().map(|entry| entry.unwrap().file_name());
     let read =
         |name: &str| (FileName::parse(name).unwrap(), std::fs::read(path.join(name)).unwrap());
@@ -66,7 +66,10 @@ fn records(image: Image) -> BTreeMap<Key, Settlement> {
                     break;
                 }
             }
-            _ = disk.export(shard, epoch, 0, 1 << 16);
+            // A peer takes it in with other code than reads it.
+            if let Ok(sealed) = disk.export(shard, epoch, 0, 1 << 20) {
+                disk.import(shard, epoch, 0, &sealed);
+            }
         }
     }
     all

@@ -24,6 +24,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(ticket) = RefundTicket::from_bytes(input) {
         assert_eq!(ticket.to_bytes(), input);
     }
+    if let Ok(filing) = Filing::from_bytes(input) {
+        assert_eq!(filing.to_bytes(), input);
+    }
+    if let Ok(filed) = FiledPage::from_bytes(input) {
+        assert_eq!(filed.to_bytes(), input);
+    }
     assert!(SignedHead::verify(input, &DeploymentId([1; 32]), &[0; 32]).is_err());
     if let Ok(deployment) = serde_json::from_slice::<Deployment>(input)
         && deployment.check().is_ok()
@@ -33,6 +39,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
 
     let Ok(text) = str::from_utf8(input) else { return };
+    if let Some((name, from)) = PageName::at(text) {
+        assert_eq!(name.path(from), text);
+    }
     survives_printing::<DepositCode>(text);
     survives_printing::<DeploymentId>(text);
     survives_printing::<Element>(text);

@@ -26,7 +26,8 @@ pub(crate) struct Batch {
 /// One shard's part of a batch, oldest first.
 type Part = (ShardId, Vec<Arc<Memtable>>);
 
-/// The size at which each open batch closes. Replicas that closed at one size would have nearly the
+/// The weight at which each open batch closes, which bounds its memory and what a flush rewrites.
+/// Replicas that closed at one size would have nearly the
 /// same edges, and comparing them would cut out small sets of neighbours.
 pub(crate) struct Sizes {
     least: u64,
@@ -57,7 +58,8 @@ impl Sizes {
         }
         self.drawn.retain(|epoch, _| all.contains_key(epoch));
         let batch = |(epoch, shards): (Epoch, Vec<Part>)| {
-            let records = shards.iter().flat_map(|(_, parts)| parts).map(|part| part.len()).sum();
+            let records =
+                shards.iter().flat_map(|(_, parts)| parts).map(|part| part.weight()).sum();
             let fate = if epoch < seal_below || self.is_full(epoch, records) {
                 Fate::Closes
             } else {

@@ -117,6 +117,21 @@ impl<'a> BlockWriter<'a> {
         self
     }
 
+    /// A second writer of this file, from `block` on. This one must get there, and then [`join`](Self::join) it.
+    pub fn ahead(&self, block: u64) -> Self {
+        let (file, written) = (self.file.clone(), block * BLOCK_BYTES as u64);
+        Self { file, buffer: Vec::new(), written, finished: true, ..*self }
+    }
+
+    /// Goes on from where `ahead` has got to.
+    pub fn join(&mut self, mut ahead: Self) -> io::Result<()> {
+        if ahead.position() > self.position() {
+            self.write_buffer()?;
+            (self.buffer, self.written) = (std::mem::take(&mut ahead.buffer), ahead.written);
+        }
+        Ok(())
+    }
+
     /// The number of the next block.
     pub fn position(&self) -> u64 {
         (self.written + self.buffer.len() as u64) / BLOCK_BYTES as u64

@@ -48,6 +48,10 @@ pub struct Usage {
     pub open_records: u64,
     pub live_records: u64,
     pub sealed_records: u64,
+    /// How many of those, live or sealed, are pages.
+    pub pages: u64,
+    /// The part of the two sizes below that is pages and annexes.
+    pub long_bytes: u64,
     pub table_bytes: u64,
     pub sealed_bytes: u64,
     /// The memory that filters and block indexes take.
@@ -59,6 +63,7 @@ pub struct Usage {
     /// Of the file system, as measured by a recent poll.
     pub space: Space,
     pub room: Room,
+    pub has_room_for_pages: bool,
 }
 
 impl Disk {
@@ -147,6 +152,25 @@ impl Disk {
         self.upkeep.room()
     }
 
+    /// S24: pages are the first thing that a filling disk gives up.
+    pub fn has_room_for_pages(&self) -> bool {
+        self.upkeep.has_room_for_pages(&self.journal)
+    }
+
+    /// Whether a release that knows no pages has run on this disk, and may still run on its peers.
+    /// That lasts across restarts, until [`end_upgrade`](Self::end_upgrade).
+    pub fn is_being_upgraded(&self) -> bool {
+        self.journal.state().is_being_upgraded
+    }
+
+    /// It is free if there is none.
+    pub fn end_upgrade(&mut self) {
+        if self.is_being_upgraded() {
+            self.journal.record(Change::Upgraded);
+            self.journal.commit();
+        }
+    }
+
     /// What starting, merging or scrubbing has found since the last call. Ask after each poll.
     pub fn take_damage(&mut self) -> Vec<Damaged> {
         std::mem::take(&mut self.upkeep.unreported)
@@ -190,6 +214,7 @@ impl Disk {
             files_aside: self.aside.files() as u64,
             space: self.upkeep.space(),
             room: self.room(),
+            has_room_for_pages: self.has_room_for_pages(),
             ..Usage::default()
         };
         let bytes = |blocks: Range<u64>| (blocks.end - blocks.start) * BLOCK_BYTES as u64;
@@ -199,6 +224,8 @@ impl Disk {
             for records in shard.by_epoch.values() {
                 let Filed { all, sealed } = records.filed();
                 usage.live_records += all.count - sealed.count;
+                usage.pages += all.pages;
+                usage.long_bytes += all.long_bytes;
                 usage.sealed_records += sealed.count;
                 usage.sealed_bytes += records.sealed.map_or(0, |sealed| bytes(0..sealed.blocks));
                 for section in &records.sections {
@@ -273,7 +300,7 @@ impl Disk {
 
     fn abandon_import(&mut self, shard: ShardId) {
         if let Some(import) = self.imports.remove(&shard) {
-            self.journal.release(import.sealed.label.file);
+            self.journal.release(import.label.file);
             self.journal.commit();
         }
     }
@@ -291,7 +318,7 @@ impl Disk {
             self.imports.insert(shard, Import::start(self.directory(), label)?);
         }
         if let Some(import) =
-            self.imports.get_mut(&shard).filter(|import| import.sealed.label.epoch == epoch)
+            self.imports.get_mut(&shard).filter(|import| import.label.epoch == epoch)
         {
             import.push(offset, bytes)?;
             self.upkeep.sync_import(import.file.clone());
@@ -319,7 +346,7 @@ impl Storage for Disk {
 
     fn load(&mut self) -> BTreeMap<ShardId, Saved> {
         let shards = self.journal.state().shards.iter().map(|(&id, shard)| {
-            let open = shard.open.iter().map(|(&key, &record)| (key, record)).collect();
+            let open = shard.open.iter().map(|(&key, record)| (key, record.clone())).collect();
             (id, Saved { progress: shard.progress.clone(), pruned: shard.pruned.clone(), open })
         });
         shards.collect()
@@ -334,7 +361,7 @@ impl Storage for Disk {
     }
 
     fn put_open(&mut self, slot: Slot, record: &Record) {
-        self.journal.record(Change::PutOpen(slot, *record));
+        self.journal.record(Change::PutOpen(slot, record.clone()));
     }
 
     fn remove_open(&mut self, slot: Slot) {
@@ -342,7 +369,7 @@ impl Storage for Disk {
     }
 
     fn settle(&mut self, slot: Slot, settlement: &Settlement) {
-        self.journal.record(Change::Settle(slot, *settlement));
+        self.journal.record(Change::Settle(slot, settlement.clone()));
     }
 
     fn put_progress(&mut self, shard: ShardId, progress: &Progress) {
@@ -393,7 +420,8 @@ impl Storage for Disk {
         }
         let files = self.by_epoch(slot.shard, epochs).filter_map(|records| records.sealed.as_ref());
         let known = files.map(|sealed| self.findings.as_ref()?.of(sealed, slot.key));
-        known.take_while(|known| known.flatten().is_none()).filter(Option::is_none).count() as u64
+        known.take_while(|known| !matches!(known, Some(Some(_)))).filter(Option::is_none).count()
+            as u64
     }
 
     fn rely_on(&mut self, findings: Option<Findings>) {
@@ -449,15 +477,16 @@ impl Storage for Disk {
 
     fn finish_import(&mut self, shard: ShardId, epoch: Epoch, totals: Totals) -> bool {
         let vacant = self.records(shard, epoch).is_none();
-        let whole =
-            |import: &&Import| vacant && import.sealed.label.epoch == epoch && import.has(totals);
-        let Some(import) = self.imports.get(&shard).filter(whole) else {
+        let is_wanted = |it: &Sealed| vacant && it.label.epoch == epoch && it.totals == totals;
+        let import = self.imports.get(&shard);
+        let Some((import, sealed)) = import.zip(import.and_then(Import::whole).filter(is_wanted))
+        else {
             self.abandon_import(shard);
             return false;
         };
         self.journal.syncer.sync_first(import.file.clone());
-        self.journal.record(Change::Imported(import.sealed));
-        self.aside.release_twins(import.sealed.label.file, || self.journal.commit());
+        self.journal.record(Change::Imported(sealed));
+        self.aside.release_twins(import.label.file, || self.journal.commit());
         self.imports.remove(&shard);
         true
     }

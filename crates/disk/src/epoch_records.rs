@@ -42,8 +42,9 @@ pub(crate) type Scan = (Vec<(Key, Settlement)>, Option<Key>);
 
 impl EpochRecords {
     pub fn push(&mut self, key: Key, settlement: Settlement) {
-        self.fresh.push(key, Entry { settlement, arrival: self.all.count });
+        let arrival = self.all.count;
         self.all.add(key, &settlement);
+        self.fresh.push(key, Entry { settlement, arrival });
     }
 
     pub fn filed(&self) -> Filed {
@@ -165,12 +166,13 @@ impl EpochRecords {
             })));
         }
         let (mut union, mut found, mut last) = (Union::of(streams)?, Vec::new(), after);
-        for _ in 0..MAX_RECORDS_SCANNED.max(limit.saturating_add(1)) {
-            if found.len() == limit {
-                break;
-            }
+        let (mut taken, mut scanned) = (0, 0);
+        while taken < limit && scanned < MAX_RECORDS_SCANNED.max(limit.saturating_add(1)) {
             let Some((key, entry)) = union.pop()? else { return Ok((found, None)) };
+            let weight = entry.settlement.weight() as usize;
+            scanned += weight;
             if arrivals.contains(&entry.arrival) {
+                taken += weight;
                 found.push((key, entry.settlement));
             }
             last = Some(key);

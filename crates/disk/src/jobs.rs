@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use quietmeter_shardmap::ShardId;
-use quietmeter_store_core::Settlement;
+use quietmeter_store_core::{Settlement, Totals};
 
 use crate::batch::{Batch, Fate};
 use crate::blocks::{self, BlockWriter, Label};
@@ -52,7 +52,7 @@ pub(crate) fn flush(
             sorted.sort_unstable_by_key(|(key, _)| *key);
             let numbered = sorted
                 .into_iter()
-                .map(|(key, entry)| Ok((key, Entry { arrival: first, ..*entry })));
+                .map(|(key, entry)| Ok((key, Entry { arrival: first, ..entry.clone() })));
             let entries = Union::of([Box::new(numbered) as Stream<Entry>])?;
             let label = Label { shard, epoch, file: writer.name };
             sections.push(Section::write(&mut writer, label, level, count, entries)?);
@@ -94,6 +94,7 @@ pub(crate) fn seal(
     label: Label,
     sections: &[Section],
     earlier: Option<Sealed>,
+    totals: Totals,
     kept_free: u64,
 ) -> Result<Sealed, Halt> {
     let records = || -> Result<Union<Settlement>, Damage> {
@@ -111,10 +112,9 @@ pub(crate) fn seal(
         );
         Union::of(streams)
     };
-    let homes = Sealed::count_homes(records()?, throttle)?;
     let writer =
         BlockWriter::create(&*site.directory, label.file, throttle)?.leaving_free(kept_free);
-    Sealed::write(writer, label, homes, records()?)
+    Sealed::write(writer, throttle, label, totals, records)
 }
 
 /// Checks every block, as the device has it.

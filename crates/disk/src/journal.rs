@@ -21,6 +21,8 @@ pub(crate) struct Journal {
     changed_at: Option<Instant>,
     /// [`State::unbatched`], kept up to date without walking the epochs.
     unbatched: BTreeMap<Epoch, u64>,
+    /// Likewise [`State::unsealed`].
+    unsealed: u64,
     uncommitted: Vec<u8>,
     committed: Seq,
     garbage: Garbage,
@@ -30,7 +32,7 @@ pub(crate) struct Journal {
 impl Journal {
     pub fn new(state: State, syncer: Syncer, log: FileName) -> Self {
         let (log_bytes, changed_at, uncommitted, committed, garbage, doomed) = Default::default();
-        let unbatched = state.unbatched();
+        let (unbatched, unsealed) = (state.unbatched(), state.unsealed());
         Self {
             state,
             syncer,
@@ -38,6 +40,7 @@ impl Journal {
             log_bytes,
             changed_at,
             unbatched,
+            unsealed,
             uncommitted,
             committed,
             garbage,
@@ -61,19 +64,23 @@ impl Journal {
         &self.unbatched
     }
 
+    pub fn unsealed(&self) -> u64 {
+        self.unsealed
+    }
+
     pub fn record(&mut self, change: Change) {
         // A flush counts, since beside the snapshot it tells how many records the last log had.
         if !matches!(&change, Change::Flushed(sections) if sections.is_empty()) {
             self.changed_at.get_or_insert_with(Instant::now);
         }
         if let Change::Settle(_, settlement) = &change {
-            *self.unbatched.entry(settlement.epoch).or_default() += 1;
+            *self.unbatched.entry(settlement.epoch).or_default() += settlement.weight();
         }
-        let recounts = matches!(change, Change::Flushed(_));
+        let recounts = matches!(change, Change::Flushed(_) | Change::Sealed { .. });
         postcard::to_io(&change, &mut self.uncommitted).expect("a vector takes any write");
         self.state.apply(change, &mut self.garbage);
         if recounts {
-            self.unbatched = self.state.unbatched();
+            (self.unbatched, self.unsealed) = (self.state.unbatched(), self.state.unsealed());
         }
         if self.uncommitted.len() > MAX_UNCOMMITTED_BYTES {
             self.commit();

@@ -24,6 +24,7 @@ mod journal;
 mod key;
 mod limits;
 mod log;
+mod long;
 mod memtable;
 mod merge;
 mod orphans;

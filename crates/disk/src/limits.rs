@@ -6,7 +6,10 @@ use std::time::Duration;
 pub(crate) const BLOCK_FORMAT: u8 = 1;
 
 /// The version of the logs that this build writes. It reads every earlier one too.
-pub(crate) const LOG_FORMAT: u8 = 3;
+pub(crate) const LOG_FORMAT: u8 = 4;
+
+/// The releases that wrote earlier logs know no long states.
+pub(crate) const LONG_STATES_SINCE: u8 = 4;
 
 /// The level of the one table of an epoch that each flush rewrites (O2).
 pub(crate) const OPEN_LEVEL: u8 = u8::MAX;
@@ -68,7 +71,7 @@ pub(crate) const SEALED_FILL_PERCENT: u64 = 98;
 /// caller needs that many spent tickets on one node, and a current proof for each.
 pub(crate) const MAX_HITS: usize = 65_536;
 
-/// One call that reads arrivals looks at no more records than this, or than its limit if higher.
+/// One call that reads arrivals looks at no more records than this, by weight, or than its limit if higher.
 pub(crate) const MAX_RECORDS_SCANNED: usize = 16_384;
 
 /// How many blocks of each table such a call reads at a time.

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::merge::Stream;
 
 /// A live settlement, with its number in the order of arrival. In a table that is its batch's first.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Entry {
     pub settlement: Settlement,
     pub arrival: u64,
@@ -19,11 +19,17 @@ pub(crate) struct Memtable {
     entries: Vec<(Key, Entry)>,
     /// An unkeyed hasher is safe, because keys are secret hashes already.
     places: FxHashMap<Key, u32>,
+    weight: u64,
 }
 
 impl Memtable {
     pub fn len(&self) -> u64 {
         self.entries.len() as u64
+    }
+
+    /// That of all its settlements.
+    pub fn weight(&self) -> u64 {
+        self.weight
     }
 
     /// Oldest first.
@@ -37,12 +43,13 @@ impl Memtable {
     }
 
     pub fn push(&mut self, key: Key, entry: Entry) {
+        self.weight += entry.settlement.weight();
         self.places.insert(key, self.entries.len() as u32);
         self.entries.push((key, entry));
     }
 
     pub fn get(&self, key: Key) -> Option<Settlement> {
-        self.places.get(&key).map(|&place| self.entries[place as usize].1.settlement)
+        self.places.get(&key).map(|&place| self.entries[place as usize].1.settlement.clone())
     }
 
     /// The `limit` lowest keys above `after` among `arrivals`, ascending.
@@ -61,6 +68,6 @@ impl Memtable {
             keys.truncate(limit);
         }
         keys.sort_unstable();
-        Box::new(keys.into_iter().map(|(_, place)| Ok(self.entries[place])))
+        Box::new(keys.into_iter().map(|(_, place)| Ok(self.entries[place].clone())))
     }
 }

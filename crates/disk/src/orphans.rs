@@ -11,6 +11,7 @@ use crate::blocks::{BODY_BYTES, Label};
 use crate::error::{Damage, Flaw};
 use crate::files::{Directory, FileKind, FileName};
 use crate::limits::BLOCK_BYTES;
+use crate::long::{self, Stamp};
 use crate::sealed::Sealed;
 use crate::sealed_block::Block;
 use crate::state::{Change, Garbage, State};
@@ -58,13 +59,21 @@ fn read_if_it_has(
     }
 }
 
-/// Whether this sealed file is shorter than its first block says that it must be.
+/// Whether this sealed file is shorter than its first blocks say that it must be.
 pub(crate) fn is_half_written(directory: &dyn Directory, name: FileName) -> io::Result<bool> {
     let file = directory.open(name)?;
-    let (blocks, mut first) = (file.size()? / BLOCK_BYTES as u64, [0; BODY_BYTES]);
+    let (mut blocks, mut first) = (file.size()? / BLOCK_BYTES as u64, [0; BODY_BYTES]);
     if blocks == 0 {
         return Ok(true);
     }
     file.read(0, &mut first)?;
+    if let Some(stamp) = Stamp::on(&first) {
+        let long_blocks = long::blocks_for(stamp.long_bytes);
+        if blocks <= long_blocks {
+            return Ok(true);
+        }
+        blocks -= long_blocks;
+        file.read(long_blocks * BLOCK_BYTES as u64, &mut first)?;
+    }
     Ok(Block::open(&first).is_some_and(|block| blocks < block.homes.into()))
 }

@@ -44,6 +44,12 @@ impl Budget {
         self.space.free >= self.kept_from_jobs() + bytes
     }
 
+    /// Pages come a thousand times faster than calls, so a margin would not stop them in time. They
+    /// must leave room to write all that is `unsealed` once more.
+    pub fn fits_pages(&self, unsealed: u64) -> bool {
+        self.space.free >= self.keeping(4) + unsealed * TABLE_BYTES_PER_RECORD
+    }
+
     pub fn room(&self, has_put_off: bool) -> Room {
         match self.space.free {
             free if free < self.keeping(1) => Room::Spent,

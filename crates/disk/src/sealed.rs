@@ -3,7 +3,7 @@
 //! Keys are uniform, so a key's value says where it is: it scales to a *home* block. Records are
 //! packed in key order, each on its home block or, if that is full, soon after. The file's `reach` is
 //! the furthest that any record spilled, so one read of `reach + 1` blocks answers any look-up.
-//! The bytes depend only on the set of records.
+//! Any [long area](crate::long) comes before the homes. The bytes depend only on the set of records.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use crate::error::{Damage, Flaw, Halt};
 use crate::files::{Directory, File};
 use crate::key::scale;
 use crate::limits::{BLOCK_BYTES, BLOCKS_PER_CHUNK, SEALED_FILL_PERCENT};
+use crate::long::{self, AreaWriter, Stamp};
 use crate::merge::{Stream, Union, flatten};
 use crate::sealed_block::{Block, BlockBuilder};
 use crate::throttle::Throttle;
@@ -30,45 +31,74 @@ pub(crate) struct Sealed {
     pub totals: Totals,
 }
 
-impl Sealed {
-    pub fn empty(label: Label) -> Self {
-        Self { label, homes: 0, reach: 0, blocks: 0, totals: Totals::default() }
+/// Learns what a file holds, and checks it, one block at a time.
+pub(crate) struct Intake {
+    /// The blocks so far.
+    pub sealed: Sealed,
+    last: Option<Key>,
+    stamp: Option<Stamp>,
+    long_blocks: u64,
+}
+
+impl Intake {
+    pub fn new(label: Label) -> Self {
+        let sealed = Sealed { label, homes: 0, reach: 0, blocks: 0, totals: Totals::default() };
+        Self { sealed, last: None, stamp: None, long_blocks: 0 }
     }
 
-    /// A first pass over the records, to learn how many home blocks they need.
-    pub fn count_homes(mut records: Union<Settlement>, throttle: &Throttle) -> Result<u32, Halt> {
-        let (mut block, mut full_blocks) = (BlockBuilder::default(), 0);
-        while let Some((key, settlement)) = records.pop()? {
-            while !block.try_push(key, settlement) {
-                block.clear();
-                full_blocks += 1;
-                if full_blocks % BLOCKS_PER_CHUNK == 0 {
-                    throttle.spend(BLOCKS_PER_CHUNK * BLOCK_BYTES as u64)?;
-                }
-            }
+    /// Accounts for the next block. `None` if look-ups could miss a record on it.
+    pub fn admit(&mut self, body: &Body) -> Option<()> {
+        let sealed = &mut self.sealed;
+        let place = sealed.blocks - self.long_blocks;
+        sealed.blocks += 1;
+        if let Some(stamp) = Stamp::on(body) {
+            self.long_blocks += 1;
+            return (place == 0 && *self.stamp.get_or_insert(stamp) == stamp).then_some(());
         }
-        Ok((full_blocks * 100 / SEALED_FILL_PERCENT + 1)
-            .try_into()
-            .map_err(std::io::Error::other)?)
+        let block = Block::open(body).filter(|block| place == 0 || block.homes == sealed.homes)?;
+        sealed.homes = block.homes;
+        for index in 0..block.count {
+            let (key, record) = block.record(index, sealed.label.epoch)?;
+            if self.last.replace(key) > Some(key) {
+                return None;
+            }
+            sealed.reach = sealed.reach.max(place.checked_sub(sealed.home_of(key))?);
+            long::count(&mut sealed.totals, key, record)?;
+        }
+        Some(())
     }
 
-    /// Writes and syncs a whole file.
-    pub fn write(
+    /// `None` unless the long area is that of these very records.
+    pub fn finish(&self) -> Option<Sealed> {
+        let totals = self.sealed.totals;
+        let is_whole = self.long_blocks == long::blocks_for(totals.long_bytes);
+        (is_whole && self.stamp.is_none_or(|it| it == Stamp::of(totals))).then_some(self.sealed)
+    }
+}
+
+impl Sealed {
+    /// Writes and syncs a whole file, in two passes over the `records`, which have these `totals`.
+    pub fn write<'a>(
         mut writer: BlockWriter,
+        throttle: &Throttle,
         label: Label,
-        homes: u32,
-        mut records: Union<Settlement>,
+        totals: Totals,
+        records: impl Fn() -> Result<Union<'a, Settlement>, Damage>,
     ) -> Result<Self, Halt> {
-        let mut sealed = Self { homes, ..Self::empty(label) };
-        let mut block = BlockBuilder::default();
+        let area = AreaWriter::new(label, Stamp::of(totals));
+        let homes = Self::first_pass(&mut writer, throttle, area, records()?)?;
+        let first_home = writer.position();
+        let mut sealed = Self { homes, blocks: first_home, ..Intake::new(label).sealed };
+        let (mut records, mut block, mut end) = (records()?, BlockBuilder::default(), 0);
         while let Some((key, settlement)) = records.pop()? {
-            let home = sealed.home_of(key);
-            while sealed.blocks < home || !block.try_push(key, settlement) {
+            sealed.totals.add(key, &settlement);
+            let (home, record) =
+                (first_home + sealed.home_of(key), long::stow(settlement, &mut end));
+            while sealed.blocks < home || !block.try_push(key, &record) {
                 writer.push(label, &block.finish(homes))?;
                 sealed.blocks += 1;
             }
             sealed.reach = sealed.reach.max(sealed.blocks - home);
-            sealed.totals.add(key, &settlement);
         }
         writer.push(label, &block.finish(homes))?;
         sealed.blocks += 1;
@@ -76,45 +106,56 @@ impl Sealed {
         Ok(sealed)
     }
 
+    /// Writes the long area, and learns how many home blocks the records need.
+    fn first_pass(
+        writer: &mut BlockWriter,
+        throttle: &Throttle,
+        mut area: AreaWriter,
+        mut records: Union<Settlement>,
+    ) -> Result<u32, Halt> {
+        let (mut block, mut full_blocks, mut end) = (BlockBuilder::default(), 0, 0);
+        while let Some((key, settlement)) = records.pop()? {
+            area.push(writer, &settlement)?;
+            let record = long::stow(settlement, &mut end);
+            while !block.try_push(key, &record) {
+                block.clear();
+                full_blocks += 1;
+                if full_blocks % BLOCKS_PER_CHUNK == 0 {
+                    throttle.spend(BLOCKS_PER_CHUNK * BLOCK_BYTES as u64)?;
+                }
+            }
+        }
+        area.finish(writer)?;
+        Ok((full_blocks * 100 / SEALED_FILL_PERCENT + 1)
+            .try_into()
+            .map_err(std::io::Error::other)?)
+    }
+
     /// Reads a whole file as the device has it, to learn what the log would have said of it.
     pub fn inspect(directory: &dyn Directory, label: Label) -> Result<Self, Damage> {
-        let (mut sealed, mut last) = (Self::empty(label), None);
-        let file = sealed.open(directory)?;
+        let (mut intake, malformed) = (Intake::new(label), label.damage(Flaw::Malformed));
+        let file = intake.sealed.open(directory)?;
         let size = file.sync().and_then(|()| file.size()).map_err(|error| label.damage(error))?;
         file.uncache(0, 0);
         for chunk in blocks::chunks(0..size / BLOCK_BYTES as u64, BLOCKS_PER_CHUNK) {
             for body in blocks::read(&*file, label, chunk)?.bodies() {
-                sealed.admit(body, &mut last).ok_or(label.damage(Flaw::Malformed))?;
+                intake.admit(body).ok_or(malformed)?;
             }
         }
-        Ok(sealed)
+        intake.finish().ok_or(malformed)
     }
 
-    /// Accounts for the next block of a peer's file. `None` if look-ups could miss a record on it.
-    pub fn admit(&mut self, body: &Body, last: &mut Option<Key>) -> Option<()> {
-        let block = Block::open(body)?;
-        if self.blocks > 0 && block.homes != self.homes {
-            return None;
-        }
-        self.homes = block.homes;
-        for index in 0..block.count {
-            let (key, settlement) = block.record(index, self.label.epoch)?;
-            if last.replace(key) > Some(key) {
-                return None;
-            }
-            self.reach = self.reach.max(self.blocks.checked_sub(self.home_of(key))?);
-            self.totals.add(key, &settlement);
-        }
-        self.blocks += 1;
-        Some(())
-    }
-
+    /// Counted from the end of the long area.
     fn home_of(&self, key: Key) -> u64 {
         scale(key, self.homes.into())
     }
 
+    fn long_area(&self) -> Range<u64> {
+        0..long::blocks_for(self.totals.long_bytes)
+    }
+
     pub fn blocks_for(&self, key: Key) -> Range<u64> {
-        let home = self.home_of(key).min(self.blocks);
+        let home = (self.long_area().end + self.home_of(key)).min(self.blocks);
         home..self.blocks.min(home + self.reach + 1)
     }
 
@@ -124,13 +165,12 @@ impl Sealed {
     }
 
     pub fn get(&self, directory: &dyn Directory, key: Key) -> Result<Option<Settlement>, Damage> {
-        let malformed = self.label.damage(Flaw::Malformed);
-        for body in
-            blocks::read(&*self.open(directory)?, self.label, self.blocks_for(key))?.bodies()
-        {
+        let (file, malformed) = (self.open(directory)?, self.label.damage(Flaw::Malformed));
+        for body in blocks::read(&*file, self.label, self.blocks_for(key))?.bodies() {
             let block = Block::open(body).ok_or(malformed)?;
             if let Some(index) = block.position_of(key) {
-                return Ok(Some(block.record(index, self.label.epoch).ok_or(malformed)?.1));
+                let (_, record) = block.record(index, self.label.epoch).ok_or(malformed)?;
+                return long::fetch(&*file, self.label, || self.long_area(), record).map(Some);
             }
         }
         Ok(None)
@@ -144,8 +184,9 @@ impl Sealed {
         chunk: u64,
     ) -> Result<Stream<'static, Settlement>, Damage> {
         let (file, malformed) = (self.open(directory)?, self.label.damage(Flaw::Malformed));
-        let start = after.map_or(0, |key| self.blocks_for(key).start);
-        Ok(flatten(blocks::chunks(start..self.blocks, chunk).map(move |blocks| {
+        let start = after.map_or(self.long_area().end, |key| self.blocks_for(key).start);
+        let again = file.clone();
+        let records = flatten(blocks::chunks(start..self.blocks, chunk).map(move |blocks| {
             let mut batch = Vec::new();
             for body in blocks::read(&*file, self.label, blocks)?.bodies() {
                 let block = Block::open(body).ok_or(malformed)?;
@@ -155,6 +196,10 @@ impl Sealed {
             }
             batch.retain(|&(key, _)| Some(key) > after);
             Ok(batch)
+        }));
+        Ok(Box::new(records.map(move |record| {
+            let (key, record) = record?;
+            Ok((key, long::fetch(&*again, self.label, || self.long_area(), record)?))
         })))
     }
 

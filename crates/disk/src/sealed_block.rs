@@ -2,10 +2,11 @@
 //!
 //! A header gives the count, the widths of three fields, the file's number of home blocks and the
 //! first key. Then come the records, bit against bit: the key's distance from the first key, the
-//! refund, the charge with a payout's flag above it, the salt and the state.
+//! refund, the charge with a payout's flag above it, the salt and the state. A long state has a
+//! [stub](crate::long) here.
 
-use quietmeter_protocol::{Element, Epoch, Money};
-use quietmeter_store_core::{Key, Settlement, pack_amount, unpack_amount};
+use quietmeter_protocol::{Epoch, Money};
+use quietmeter_store_core::{Key, Kind, Settlement, State, pack_amount, unpack_amount};
 
 use crate::bits::{BitReader, BitWriter, width};
 use crate::blocks::{BODY_BYTES, Body};
@@ -13,7 +14,7 @@ use crate::key::{self, KEY_BITS};
 
 const HEADER_BITS: usize = 64 + KEY_BITS as usize;
 
-/// A state is below 2^255.
+/// A short state or a pointer is below 2^255.
 const STATE_WORD_BITS: [u8; 4] = [64, 64, 64, 63];
 
 /// The salt and the state.
@@ -45,18 +46,18 @@ impl BlockBuilder {
         [
             key.number() - first.number(),
             settlement.refund.nanos().into(),
-            pack_amount(settlement.charge, settlement.is_payout).into(),
+            pack_amount(settlement.charge, settlement.kind).into(),
         ]
     }
 
     /// Keys must ascend.
-    pub fn try_push(&mut self, key: Key, settlement: Settlement) -> bool {
-        let needed = self.fields(key, &settlement).map(width);
+    pub fn try_push(&mut self, key: Key, settlement: &Settlement) -> bool {
+        let needed = self.fields(key, settlement).map(width);
         let widths = Widths(std::array::from_fn(|field| needed[field].max(self.widths.0[field])));
         let fits = widths.fit(self.records.len() + 1);
         if fits {
             self.widths = widths;
-            self.records.push((key, settlement));
+            self.records.push((key, settlement.clone()));
         }
         fits
     }
@@ -79,9 +80,7 @@ impl BlockBuilder {
                 bits.put(field, width);
             }
             bits.put(settlement.salt.into(), 64);
-            for (word, width) in
-                settlement.state.as_bytes().as_chunks().0.iter().zip(STATE_WORD_BITS)
-            {
+            for (word, width) in settlement.state.head().as_chunks().0.iter().zip(STATE_WORD_BITS) {
                 bits.put(u64::from_le_bytes(*word).into(), width);
             }
         }
@@ -125,11 +124,12 @@ impl<'a> Block<'a> {
         let mut bits = self.reader_at(index);
         let [distance, refund, charge] = self.widths.0.map(|width| bits.take(width));
         let refund = Money::from_nanos(refund.try_into().ok()?)?;
-        let (charge, is_payout) = unpack_amount(charge.try_into().ok()?).ok()?;
+        let (charge, kind) =
+            unpack_amount(charge.try_into().ok()?).filter(|it| it.1 != Kind::Page)?;
         let salt = bits.take(64) as u64;
         let state = STATE_WORD_BITS.map(|width| (bits.take(width) as u64).to_le_bytes());
-        let state = Element::from_bytes(*state.as_flattened().first_chunk()?)?;
-        let settlement = Settlement { salt, state, refund, charge, epoch, is_payout };
+        let state = State::from_bytes(state.as_flattened())?;
+        let settlement = Settlement { salt, state, refund, charge, epoch, kind };
         Some((key::from_number(self.first + distance)?, settlement))
     }
 }
@@ -146,9 +146,9 @@ mod tests {
             (any::<u64>(), 8..64u32)
                 .prop_map(|(bits, shift)| Money::from_nanos(bits >> shift).unwrap())
         };
-        let state = any::<[u8; 32]>().prop_filter_map("not canonical", |mut bytes| {
-            bytes[31] %= 0x74;
-            Element::from_bytes(bytes)
+        let state = any::<[u8; 32]>().prop_map(|mut bytes| {
+            bytes[31] %= 0x80;
+            State::new(bytes, &[])
         });
         (any::<u64>(), state, money(), money(), any::<bool>()).prop_map(
             |(salt, state, refund, charge, is_payout)| Settlement {
@@ -157,7 +157,7 @@ mod tests {
                 refund,
                 charge,
                 epoch: 7,
-                is_payout,
+                kind: if is_payout { Kind::Payout } else { Kind::Call },
             },
         )
     }
@@ -173,7 +173,7 @@ mod tests {
             let kept: Vec<_> = records
                 .into_iter()
                 .map(|(number, settlement)| (key::from_number(number).unwrap(), settlement))
-                .take_while(|&(key, settlement)| builder.try_push(key, settlement))
+                .take_while(|(key, settlement)| builder.try_push(*key, settlement))
                 .collect();
             let body = builder.finish(9);
             let block = Block::open(&body).unwrap();

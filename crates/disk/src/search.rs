@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use quietmeter_store_core::{Key, Settlement, Slot};
+use quietmeter_store_core::{Key, Kind, Settlement, Slot};
 
 use crate::blocks::Label;
 use crate::files::Directory;
@@ -43,8 +43,9 @@ impl SealedReads {
         let mut files = Vec::with_capacity(self.files.len());
         for sealed in self.files {
             let Ok(found) = sealed.get(&*self.directory, self.key) else { break };
+            let is_found = found.is_some();
             files.push((sealed.label, found));
-            if found.is_some() {
+            if is_found {
                 break;
             }
         }
@@ -57,15 +58,19 @@ impl Findings {
     pub(crate) fn of(&self, sealed: &Sealed, key: Key) -> Option<Option<Settlement>> {
         let files = (self.key == key).then_some(&self.files)?;
         let at = files.binary_search_by(|(label, _)| sealed.label.cmp(label)).ok()?;
-        Some(files[at].1)
+        Some(files[at].1.clone())
     }
 }
 
 impl Hits {
     pub fn note(&mut self, findings: &Findings) {
-        let Some(&(label, Some(settlement))) = findings.files.last() else { return };
+        let Some(&(label, Some(ref settlement))) = findings.files.last() else { return };
+        // Pages are large, each try at filing one is paid for, and a name may get a newer one.
+        if settlement.kind == Kind::Page {
+            return;
+        }
         let slot = Slot { shard: label.shard, key: findings.key };
-        if self.found.insert(slot, (label, settlement)).is_some() {
+        if self.found.insert(slot, (label, settlement.clone())).is_some() {
             return;
         }
         if self.order.len() == MAX_HITS
@@ -77,13 +82,13 @@ impl Hits {
     }
 
     pub fn get(&self, slot: Slot) -> Option<(Label, Settlement)> {
-        self.found.get(&slot).copied()
+        self.found.get(&slot).cloned()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use quietmeter_protocol::Money;
+    use quietmeter_protocol::{Element, Money};
     use quietmeter_shardmap::ShardId;
 
     use super::*;
@@ -95,16 +100,16 @@ mod tests {
         let (label, money) = (Label { shard, epoch: 1, file }, Money::ZERO);
         let found = Settlement {
             salt: 0,
-            state: 0.into(),
+            state: Element::default().into(),
             refund: money,
             charge: money,
             epoch: 1,
-            is_payout: false,
+            kind: Kind::Call,
         };
         let key = |number: usize| Key::from(*(number as u128).to_le_bytes().first_chunk().unwrap());
         let mut hits = Hits::default();
         for number in (0..=MAX_HITS).flat_map(|number| [number; 2]) {
-            hits.note(&Findings { key: key(number), files: vec![(label, Some(found))] });
+            hits.note(&Findings { key: key(number), files: vec![(label, Some(found.clone()))] });
         }
         assert_eq!((hits.found.len(), hits.order.len()), (MAX_HITS, MAX_HITS));
         let is_kept = |number| hits.get(Slot { shard, key: key(number) }).is_some();

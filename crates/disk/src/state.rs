@@ -3,6 +3,7 @@
 //! The log is also the list of files. Serving and replay both go through [`State::apply`], so what
 //! comes back after a crash is what was there before it.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::blocks::Label;
 use crate::epoch_records::EpochRecords;
 use crate::files::FileName;
+use crate::limits::LONG_STATES_SINCE;
 use crate::sealed::Sealed;
 use crate::table::Section;
 
@@ -46,6 +48,8 @@ pub(crate) enum Change {
     PutNote(Topic, Option<Vec<u8>>),
     /// Only in stored logs, and ignored: it had tables keep the order of arrival.
     KeepOrder(bool),
+    /// Clears [`State::is_being_upgraded`].
+    Upgraded,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -88,18 +92,23 @@ pub(crate) struct State {
     pub shards: BTreeMap<ShardId, Shard>,
     #[serde(skip)]
     pub notes: Notes,
+    /// See [`Disk::is_being_upgraded`](crate::Disk::is_being_upgraded).
+    #[serde(skip)]
+    pub is_being_upgraded: bool,
 }
 
 impl State {
-    /// What starts each log: this value as format 1 had it, the notes, and a flag that is never set.
+    /// What starts each log: this value as format 1 had it, and then the fields that it lacked.
     pub fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self, &self.notes, false)).expect("every field has a known length")
+        postcard::to_stdvec(&(self, &self.notes, self.is_being_upgraded))
+            .expect("every field has a known length")
     }
 
     pub fn from_snapshot(format: u8, snapshot: &[u8]) -> postcard::Result<Self> {
         let (state, rest) = postcard::take_from_bytes(snapshot)?;
-        let notes = if format == 1 { Notes::new() } else { postcard::take_from_bytes(rest)?.0 };
-        Ok(Self { notes, ..state })
+        let (notes, flag) =
+            if format == 1 { Default::default() } else { postcard::from_bytes(rest)? };
+        Ok(Self { notes, is_being_upgraded: flag || format < LONG_STATES_SINCE, ..state })
     }
 
     /// Applies a run of changes, and returns whether the last one ended a log.
@@ -135,13 +144,18 @@ impl State {
         extents.map(|(label, _)| label.file).collect()
     }
 
-    /// For each epoch, the settlements that are in no closed batch yet.
+    /// For each epoch, the weight of the settlements that are in no closed batch yet.
     pub fn unbatched(&self) -> BTreeMap<Epoch, u64> {
         let mut counts = BTreeMap::new();
         for (_, epoch, records) in self.by_epoch().filter(|(.., it)| it.all != it.closed) {
-            *counts.entry(epoch).or_default() += records.all.count - records.closed.count;
+            *counts.entry(epoch).or_default() += records.all.without(records.closed).weight();
         }
         counts
+    }
+
+    /// The weight of all that is in tables.
+    pub fn unsealed(&self) -> u64 {
+        self.sections().map(Section::weight).sum()
     }
 
     pub fn sections(&self) -> impl Iterator<Item = &Section> {
@@ -172,7 +186,11 @@ impl State {
             }
             Change::Settle(slot, settlement) => {
                 let shard = self.shard_mut(slot.shard);
-                shard.open.remove(&slot.key);
+                if let Entry::Occupied(open) = shard.open.entry(slot.key)
+                    && open.get().is_ended_by(&settlement)
+                {
+                    open.remove();
+                }
                 shard.by_epoch.entry(settlement.epoch).or_default().push(slot.key, settlement);
             }
             Change::PutProgress(shard, progress) => self.shard_mut(shard).progress = progress,
@@ -230,6 +248,7 @@ impl State {
                 records.sealed = Some(sealed);
             }
             Change::KeepOrder(_) => {}
+            Change::Upgraded => self.is_being_upgraded = false,
         }
     }
 

@@ -1,13 +1,14 @@
 //! Live tables: immutable, sorted, with batch numbers on disk and a filter in memory.
 //!
 //! A table file holds one epoch, as one section for each shard, so a flush costs the same few syncs
-//! however many shards a node has. A section is blocks of records, then blocks of its index.
+//! however many shards a node has. A section is blocks of records, then blocks of its index, then its
+//! [long area](crate::long).
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use quietmeter_protocol::{Element, Epoch, Money};
-use quietmeter_store_core::{Key, Settlement};
+use quietmeter_protocol::{Epoch, Money};
+use quietmeter_store_core::{Key, Kind, Settlement, State, Totals};
 use serde::{Deserialize, Serialize};
 
 use crate::blocks::{self, BODY_BYTES, BlockWriter, Blocks, Label};
@@ -16,19 +17,20 @@ use crate::files::File;
 use crate::filter::Filter;
 use crate::key::top_bits;
 use crate::limits::{BLOCKS_PER_CHUNK, OPEN_LEVEL};
+use crate::long::{self, AreaWriter, Stamp};
 use crate::memtable::Entry;
 use crate::merge::{Stream, Union, flatten};
 
 /// Key 14, state 32, salt 8, refund 7, charge 7, arrival 5.
 const ENTRY_BYTES: usize = 73;
 const ENTRIES_PER_BLOCK: u64 = (BODY_BYTES / ENTRY_BYTES) as u64;
-/// In the last byte of a state, which is below 2^255.
+/// In the last byte of a short state or a pointer, which are below 2^255.
 const PAYOUT: u8 = 0x80;
 
 fn encode(key: Key, Entry { settlement, arrival }: &Entry, into: &mut Vec<u8>) {
     into.extend(<[u8; Key::BYTES]>::from(key));
-    let mut state = *settlement.state.as_bytes();
-    state[31] |= if settlement.is_payout { PAYOUT } else { 0 };
+    let mut state = *settlement.state.head();
+    state[31] |= if settlement.kind == Kind::Payout { PAYOUT } else { 0 };
     into.extend(state);
     into.extend(settlement.salt.to_le_bytes());
     into.extend(&settlement.refund.nanos().to_le_bytes()[..7]);
@@ -44,15 +46,15 @@ fn decode(bytes: &[u8; ENTRY_BYTES], epoch: Epoch) -> Option<(Key, Entry)> {
     }
     let (key, rest) = bytes.split_first_chunk::<{ Key::BYTES }>()?;
     let (&(mut state), mut rest) = rest.split_first_chunk::<32>()?;
-    let is_payout = state[31] & PAYOUT != 0;
+    let kind = if state[31] & PAYOUT == 0 { Kind::Call } else { Kind::Payout };
     state[31] &= !PAYOUT;
     let settlement = Settlement {
-        state: Element::from_bytes(state)?,
+        state: State::new(state, &[]),
         salt: number::<8>(&mut rest)?,
         refund: Money::from_nanos(number::<7>(&mut rest)?)?,
         charge: Money::from_nanos(number::<7>(&mut rest)?)?,
         epoch,
-        is_payout,
+        kind,
     };
     Some((Key::from(*key), Entry { settlement, arrival: number::<5>(&mut rest)? }))
 }
@@ -66,10 +68,30 @@ pub(crate) struct Section {
     pub count: u64,
     /// Covers the arrival numbers of all its records.
     pub arrivals: Range<u64>,
-    first_block: u64,
+    place: Place,
     /// Absent while the log is replayed, and afterwards only if it could not be loaded.
     #[serde(skip)]
     index: Option<Arc<Index>>,
+}
+
+/// Stored as one number, which is only the first block in a log from before there were long states.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+struct Place {
+    first_block: u64,
+    long_bytes: u64,
+}
+
+impl From<u128> for Place {
+    fn from(both: u128) -> Self {
+        Self { first_block: both as u64, long_bytes: (both >> u64::BITS) as u64 }
+    }
+}
+
+impl From<Place> for u128 {
+    fn from(Place { first_block, long_bytes }: Place) -> Self {
+        Self::from(long_bytes) << u64::BITS | Self::from(first_block)
+    }
 }
 
 struct Index {
@@ -88,7 +110,10 @@ impl Section {
         count: u64,
         mut entries: Union<Entry>,
     ) -> Result<Self, Halt> {
-        let first_block = writer.position();
+        let place = Place { first_block: writer.position(), long_bytes: 0 };
+        let mut section = Self { label, level, count, arrivals: 0..0, place, index: None };
+        let mut ahead = writer.ahead(section.long_area().start);
+        let mut area = AreaWriter::new(label, Stamp::default());
         let mut filter = Filter::with_room_for(count);
         let mut fences = Vec::with_capacity(count.div_ceil(ENTRIES_PER_BLOCK) as usize);
         let (mut oldest, mut newest) = (u64::MAX, 0);
@@ -98,7 +123,9 @@ impl Section {
             if body.is_empty() {
                 fences.push(top_bits(key));
             }
-            encode(key, &entry, &mut body);
+            area.push(&mut ahead, &entry.settlement)?;
+            let settlement = long::stow(entry.settlement, &mut section.place.long_bytes);
+            encode(key, &Entry { settlement, ..entry }, &mut body);
             filter.insert(key);
             (oldest, newest) = (entry.arrival.min(oldest), entry.arrival.max(newest));
             if written.is_multiple_of(ENTRIES_PER_BLOCK) || written == count {
@@ -114,8 +141,10 @@ impl Section {
             body.push(byte);
         }
         writer.push(label, &body)?;
+        area.finish(&mut ahead)?;
+        writer.join(ahead)?;
         let index = Some(Arc::new(Index { file: writer.file.clone(), filter, fences }));
-        Ok(Self { label, level, count, arrivals: oldest..newest + 1, first_block, index })
+        Ok(Self { arrivals: oldest..newest + 1, index, ..section })
     }
 
     /// Whether it holds the open batch, and so is replaced by the next flush.
@@ -131,15 +160,28 @@ impl Section {
         Filter::bytes_for(self.count) + self.record_blocks() as usize * size_of::<u32>()
     }
 
+    fn index_blocks(&self) -> Range<u64> {
+        let start = self.place.first_block + self.record_blocks();
+        start..start + self.index_bytes().div_ceil(BODY_BYTES) as u64
+    }
+
+    fn long_area(&self) -> Range<u64> {
+        let start = self.index_blocks().end;
+        start..start + long::blocks_for(self.place.long_bytes)
+    }
+
     pub fn blocks(&self) -> Range<u64> {
-        let index_blocks = self.index_bytes().div_ceil(BODY_BYTES) as u64;
-        self.first_block..self.first_block + self.record_blocks() + index_blocks
+        self.place.first_block..self.long_area().end
+    }
+
+    pub fn weight(&self) -> u64 {
+        Totals { count: self.count, long_bytes: self.place.long_bytes, ..Totals::default() }
+            .weight()
     }
 
     pub fn load_index(&mut self, file: Arc<dyn File>) -> Result<(), Damage> {
         let mut bytes = Vec::with_capacity(self.index_bytes() + BODY_BYTES);
-        let index_blocks = self.first_block + self.record_blocks()..self.blocks().end;
-        for chunk in blocks::chunks(index_blocks, BLOCKS_PER_CHUNK) {
+        for chunk in blocks::chunks(self.index_blocks(), BLOCKS_PER_CHUNK) {
             blocks::read(&*file, self.label, chunk)?.bodies().for_each(|body| bytes.extend(body));
         }
         let (filter, fences) = bytes[..self.index_bytes()].split_at(Filter::bytes_for(self.count));
@@ -154,7 +196,7 @@ impl Section {
 
     /// `blocks` count from the start of the section.
     fn read(&self, blocks: &Range<u64>) -> Result<Blocks, Damage> {
-        let in_file = self.first_block + blocks.start..self.first_block + blocks.end;
+        let in_file = self.place.first_block + blocks.start..self.place.first_block + blocks.end;
         blocks::read(&*self.index()?.file, self.label, in_file)
     }
 
@@ -192,20 +234,33 @@ impl Section {
         let blocks = self.blocks_for(key)?;
         let (read, wanted) = (self.read(&blocks)?, <[u8; Key::BYTES]>::from(key));
         let found = self.slots(&read, blocks.start).find(|slot| slot.starts_with(&wanted));
-        found.map(|slot| Ok(self.decode(slot)?.1.settlement)).transpose()
+        found.map(|slot| self.fetch(self.decode(slot)?.1.settlement)).transpose()
     }
 
     /// The records above `after`, read `chunk` blocks at a time.
     pub fn stream(&self, after: Option<Key>, chunk: u64) -> Result<Stream<'_, Entry>, Damage> {
         let start = after.map_or(Ok(0..0), |key| self.blocks_for(key))?.start;
-        Ok(flatten(blocks::chunks(start..self.record_blocks(), chunk).map(move |blocks| {
-            let mut batch =
-                Vec::with_capacity(((blocks.end - blocks.start) * ENTRIES_PER_BLOCK) as usize);
-            for slot in self.slots(&self.read(&blocks)?, blocks.start) {
-                batch.push(self.decode(slot)?);
-            }
-            batch.retain(|&(key, _)| Some(key) > after);
-            Ok(batch)
+        let records =
+            flatten(blocks::chunks(start..self.record_blocks(), chunk).map(move |blocks| {
+                let mut batch =
+                    Vec::with_capacity(((blocks.end - blocks.start) * ENTRIES_PER_BLOCK) as usize);
+                for slot in self.slots(&self.read(&blocks)?, blocks.start) {
+                    batch.push(self.decode(slot)?);
+                }
+                batch.retain(|&(key, _)| Some(key) > after);
+                Ok(batch)
+            }));
+        if self.place.long_bytes == 0 {
+            return Ok(records);
+        }
+        // One at a time, since a chunk's worth of pages would be hundreds of megabytes.
+        Ok(Box::new(records.map(|record| {
+            let (key, Entry { settlement, arrival }) = record?;
+            Ok((key, Entry { settlement: self.fetch(settlement)?, arrival }))
         })))
+    }
+
+    fn fetch(&self, record: Settlement) -> Result<Settlement, Damage> {
+        long::fetch(&*self.index()?.file, self.label, || self.long_area(), record)
     }
 }

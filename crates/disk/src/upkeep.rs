@@ -138,6 +138,10 @@ impl Upkeep {
         self.budget.room(self.put_off.is_some())
     }
 
+    pub fn has_room_for_pages(&self, journal: &Journal) -> bool {
+        self.room() == Room::Ample && self.budget.fits_pages(journal.unsealed())
+    }
+
     pub fn space(&self) -> Space {
         self.budget.space
     }
@@ -330,9 +334,9 @@ impl Upkeep {
         self.compacting = turns.into_iter().any(|start| start(self, state)).then(Instant::now);
     }
 
-    /// Whether a job may write so many records again. If not, it is put off.
-    fn has_room_for(&mut self, records: u64) -> bool {
-        let fits = self.budget.fits_job(records * TABLE_BYTES_PER_RECORD);
+    /// Whether a job may write records of this weight again. If not, it is put off.
+    fn has_room_for(&mut self, weight: u64) -> bool {
+        let fits = self.budget.fits_job(weight * TABLE_BYTES_PER_RECORD);
         if !fits {
             self.put_off = Some(Instant::now());
         }
@@ -346,7 +350,7 @@ impl Upkeep {
             !damaged.contains(&label.file)
                 && (self.to_seal.is_empty() || label.epoch >= self.seal_queued)
         }));
-        if inputs.is_empty() || !self.has_room_for(inputs.iter().map(|it| it.count).sum()) {
+        if inputs.is_empty() || !self.has_room_for(inputs.iter().map(Section::weight).sum()) {
             return false;
         }
         let (file, kept_free) = (self.site.new_name(FileKind::Table), self.budget.kept_from_jobs());
@@ -368,15 +372,16 @@ impl Upkeep {
             {
                 continue;
             }
-            if !self.has_room_for(records.closed.count) {
+            if !self.has_room_for(records.closed.weight()) {
                 self.to_seal.push((shard, epoch));
                 return false;
             }
-            let (earlier, kept_free) = (records.sealed, self.budget.kept_from_jobs());
+            let (earlier, totals) = (records.sealed, records.closed);
+            let kept_free = self.budget.kept_from_jobs();
             let file = self.site.new_name(FileKind::Sealed);
             let label = Label { shard, epoch, file };
             self.compactor.run(move |site, throttle| Done::Seal {
-                result: jobs::seal(site, throttle, label, &inputs, earlier, kept_free),
+                result: jobs::seal(site, throttle, label, &inputs, earlier, totals, kept_free),
                 inputs,
                 file,
             });

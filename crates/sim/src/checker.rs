@@ -2,7 +2,7 @@
 
 use quietmeter_protocol::{Epoch, Money};
 use quietmeter_shardmap::ShardId;
-use quietmeter_store_core::{Key, Settlement, ShardAudit, Slot, Terms, Tick, Totals};
+use quietmeter_store_core::{Key, Kind, Settlement, ShardAudit, Slot, Terms, Tick, Totals};
 
 /// Ticket `n` has bit `n` of its key set and is charged 2^n, so totals show exactly whom they count.
 pub const MAX_TICKETS: usize = 54;
@@ -43,7 +43,7 @@ pub fn charge(ticket: usize) -> Money {
 
 /// What the winner of a claim on these terms settles for.
 pub fn due(ticket: usize, terms: &Terms) -> Money {
-    if terms.is_payout { terms.reserve } else { charge(ticket) }
+    if terms.kind == Kind::Payout { terms.reserve } else { charge(ticket) }
 }
 
 pub fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Verdict {
@@ -55,7 +55,7 @@ impl Ticket {
     /// settlement took, any might be it.
     pub fn is_expired(&self, horizon: Epoch) -> bool {
         let earliest = self.spends.iter().map(|terms| terms.epoch).min();
-        self.settlement.map(|s| s.epoch).or(earliest).is_some_and(|epoch| epoch < horizon)
+        self.settlement.as_ref().map(|s| s.epoch).or(earliest).is_some_and(|epoch| epoch < horizon)
     }
 
     pub fn is_accepted(&self) -> bool {
@@ -99,22 +99,22 @@ impl Checker {
         ensure(!signed_before, || format!("ticket {number} ran after it had been refunded"))
     }
 
-    pub fn settled(&mut self, number: usize, settlement: Settlement) -> Verdict {
+    pub fn settled(&mut self, number: usize, settlement: &Settlement) -> Verdict {
         let ticket = &mut self.tickets[number];
-        let first = *ticket.settlement.get_or_insert(settlement);
+        let first = ticket.settlement.get_or_insert(settlement.clone());
         ensure(
             first == settlement || ticket.is_given_up && settlement.charge == Money::ZERO,
             || format!("ticket {number} has two settlements"),
         )?;
-        let made_of = |terms: &Terms, charge: Money, is_payout: bool| {
-            let Settlement { salt, state, refund, epoch, .. } = settlement;
-            (salt, state, epoch, settlement.charge, settlement.is_payout)
-                == (terms.salt, terms.state, terms.epoch, charge, is_payout)
+        let made_of = |terms: &Terms, charge: Money, kind: Kind| {
+            let Settlement { salt, ref state, refund, epoch, .. } = *settlement;
+            (salt, state, epoch, settlement.charge, settlement.kind)
+                == (terms.salt, &terms.state, terms.epoch, charge, kind)
                 && refund.checked_add(charge) == Some(terms.reserve)
         };
         let genuine =
-            ticket.ran.is_some_and(|terms| made_of(&terms, due(number, &terms), terms.is_payout))
-                || ticket.spends.iter().any(|terms| made_of(terms, Money::ZERO, false));
+            ticket.ran.as_ref().is_some_and(|terms| made_of(terms, due(number, terms), terms.kind))
+                || ticket.spends.iter().any(|terms| made_of(terms, Money::ZERO, Kind::Call));
         ensure(genuine, || {
             format!("ticket {number}'s settlement is neither its charge nor a refund")
         })
@@ -142,11 +142,13 @@ impl Checker {
         let (mut count, mut sums) = (0, [0, 0]);
         for (number, ticket) in self.tickets.iter().enumerate() {
             if members(totals.fingerprint) >> number & 1 == 1 {
-                let filed =
-                    ticket.settlement.filter(|s| s.epoch == epoch && ticket.slot.shard == shard);
+                let filed = ticket
+                    .settlement
+                    .as_ref()
+                    .filter(|s| s.epoch == epoch && ticket.slot.shard == shard);
                 let filed = filed.ok_or(format!("an audit miscounted ticket {number}"))?;
                 count += 1;
-                sums[usize::from(filed.is_payout)] += u128::from(filed.charge.nanos());
+                sums[usize::from(filed.kind == Kind::Payout)] += u128::from(filed.charge.nanos());
             }
         }
         ensure((count, sums) == (totals.count, [totals.charged, totals.paid_out]), || {

@@ -33,8 +33,8 @@ impl Dice {
         chance > 0 && self.between(0..=99) < chance
     }
 
-    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
-        choices[self.below(choices.len())]
+    pub fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices[self.below(choices.len())].clone()
     }
 
     /// Up to `longest`, with every order of magnitude about as likely as any other.

@@ -10,8 +10,8 @@ use std::ops::{Range, RangeInclusive};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::{
-    Batches, Damaged, Filed, Key, Notes, Portion, Progress, Pruned, Record, Saved, Settlement,
-    Slot, Storage, Topic, Totals,
+    Batches, Damaged, Filed, Key, Kind, Notes, Portion, Progress, Pruned, Record, Saved,
+    Settlement, Slot, Storage, Topic, Totals,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -121,7 +121,10 @@ impl Image {
                 self.saved(slot.shard).open.remove(&slot.key);
             }
             Write::Settle(slot, settlement) => {
-                self.saved(slot.shard).open.remove(&slot.key);
+                let open = &mut self.saved(slot.shard).open;
+                if open.get(&slot.key).is_some_and(|record| record.is_ended_by(&settlement)) {
+                    open.remove(&slot.key);
+                }
                 let records = self.by_epoch.entry((slot.shard, settlement.epoch)).or_default();
                 records.arrivals.push((slot.key, settlement));
             }
@@ -273,16 +276,16 @@ impl SimDisk {
         }
     }
 
-    fn by_epoch(&self, shard: ShardId) -> impl Iterator<Item = (Epoch, &EpochRecords)> {
+    fn by_epoch(&self, shard: ShardId) -> impl DoubleEndedIterator<Item = (Epoch, &EpochRecords)> {
         let by_epoch = self.current.by_epoch.range((shard, 0)..=(shard, Epoch::MAX));
         by_epoch.map(|((_, epoch), records)| (*epoch, records))
     }
 
     fn locate(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> Option<(Settlement, bool)> {
-        self.by_epoch(slot.shard).filter(|(epoch, _)| epochs.contains(epoch)).find_map(
+        self.by_epoch(slot.shard).rev().filter(|(epoch, _)| epochs.contains(epoch)).find_map(
             |(_, records)| {
                 let (_, settlement) = records.arrivals.iter().find(|(key, _)| *key == slot.key)?;
-                Some((*settlement, records.rotten))
+                Some((settlement.clone(), records.rotten))
             },
         )
     }
@@ -320,8 +323,9 @@ impl Storage for SimDisk {
     }
 
     fn put_open(&mut self, slot: Slot, record: &Record) {
-        assert!(self.locate(slot, 0..=Epoch::MAX).is_none(), "a settled slot was opened again");
-        self.write(Write::Open(slot, Some(*record)));
+        let first = if record.terms.kind == Kind::Page { record.terms.floor } else { 0 };
+        assert!(self.locate(slot, first..=Epoch::MAX).is_none(), "a settled slot was opened again");
+        self.write(Write::Open(slot, Some(record.clone())));
     }
 
     fn remove_open(&mut self, slot: Slot) {
@@ -330,12 +334,13 @@ impl Storage for SimDisk {
 
     fn settle(&mut self, slot: Slot, settlement: &Settlement) {
         let own = settlement.epoch..=settlement.epoch;
-        let epochs = if self.given_up.contains(&slot) { own } else { 0..=Epoch::MAX };
+        let may_recur = settlement.kind == Kind::Page || self.given_up.contains(&slot);
+        let epochs = if may_recur { own } else { 0..=Epoch::MAX };
         assert!(self.locate(slot, epochs).is_none(), "a slot was filed twice");
         let pruned = self.current.shards.get(&slot.shard).map_or(0, |saved| saved.pruned.below);
         assert!(settlement.epoch >= pruned, "a settlement was filed under a pruned epoch");
-        self.filed.push((slot, *settlement));
-        self.write(Write::Settle(slot, *settlement));
+        self.filed.push((slot, settlement.clone()));
+        self.write(Write::Settle(slot, settlement.clone()));
         let records = &self.current.by_epoch[&(slot.shard, settlement.epoch)];
         if records.arrivals.len() - records.closed() >= self.batch + self.dice.below(self.batch + 1)
         {
@@ -413,7 +418,7 @@ impl Storage for SimDisk {
         };
         let wanted = all.iter().enumerate().filter(|(at, _)| arrivals.contains(&number(*at)));
         let mut settlements: Settlements =
-            wanted.map(|(_, entry)| *entry).filter(|(key, _)| Some(*key) > after).collect();
+            wanted.map(|(_, entry)| entry.clone()).filter(|(key, _)| Some(*key) > after).collect();
         settlements.sort_by_key(|(key, _)| *key);
         let piece = self.piece(limit, settlements.len());
         let next = (settlements.len() > piece).then(|| settlements[piece - 1].0);

@@ -17,6 +17,7 @@ pub struct Counts {
     /// Tickets that were signed with a full refund.
     pub refunded: u64,
     pub payouts: u64,
+    pub pages: u64,
     pub refused: u64,
     pub audits: u64,
     /// Wide searches that a node had read elsewhere.
@@ -62,6 +63,7 @@ impl Report {
         sum.accepted += more.accepted;
         sum.refunded += more.refunded;
         sum.payouts += more.payouts;
+        sum.pages += more.pages;
         sum.refused += more.refused;
         sum.audits += more.audits;
         sum.horizons += more.horizons;

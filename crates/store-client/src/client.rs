@@ -7,14 +7,16 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
+use quietmeter_protocol::{Claim, Epoch, FiledPage, Filing, Money, Nullifier, PageName, Refund};
 use quietmeter_shardmap::{Layout, ShardId, ShardMap};
 use quietmeter_store_core::limits::BORNE_CUT;
-use quietmeter_store_core::{Locator, Payout, Permit, ShardAudit, Slot, Unavailable};
+use quietmeter_store_core::{
+    Locator, PageLocator, Payout, Permit, ShardAudit, Slot, Terms, Unavailable,
+};
 use quietmeter_transport::{Credentials, Rest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use crate::driver::{Command, Driver, Responder};
+use crate::driver::{Command, Driver, PageJob, Responder};
 use crate::limits::{BEHIND_AFTER, CROWDED_JOBS, NEW_JOBS};
 
 pub struct Config {
@@ -38,6 +40,16 @@ pub enum LookUp {
     InProgress,
     Settled(Refund),
     PaidOut(Payout),
+}
+
+/// What the store says of a page's name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Named {
+    /// A majority has no page under it.
+    Free,
+    /// Someone is filing one.
+    InProgress,
+    Page(FiledPage),
 }
 
 /// Whether a settlement may wait to share a write with other messages.
@@ -102,6 +114,11 @@ impl StoreClient {
     /// A handle on the same links for the records under another store key, which these never meet.
     pub fn under(&self, store_key: &[u8; 32]) -> Self {
         Self { locator: Locator::new(store_key), ..self.clone() }
+    }
+
+    /// A handle on the same links for the pages under this key.
+    pub fn pages(&self, page_key: &[u8; 32]) -> PageClient {
+        PageClient { store: self.clone(), locator: PageLocator::new(page_key) }
     }
 
     fn slot(&self, nullifier: &Nullifier) -> Slot {
@@ -206,6 +223,41 @@ impl StoreClient {
             Err(_) => drop(responder.send(Err(Unavailable::Overloaded))),
         }
         Pending(result)
+    }
+}
+
+/// Files and reads pages (S22). It names no nullifier and gives no [`Refund`], so no page gets signed.
+#[derive(Clone)]
+pub struct PageClient {
+    store: StoreClient,
+    locator: PageLocator,
+}
+
+impl PageClient {
+    /// Files the page under `epoch`, unless the name has one from the floor on. The result is the page
+    /// that the name has, and never [`Named::Free`]. After an error the page may yet be filed.
+    ///
+    /// # Panics
+    ///
+    /// If the floor is above `epoch`.
+    pub fn file(&self, Filing { name, floor, page }: &Filing, epoch: Epoch) -> Pending<Named> {
+        assert!(*floor <= epoch, "a filing's floor reaches its own page");
+        self.submit(name, PageJob::File(Terms::page(page.into(), epoch, *floor)))
+    }
+
+    /// The page that was filed in epoch `from` or later.
+    pub fn read(&self, name: &PageName, from: Epoch) -> Pending<Named> {
+        self.submit(name, PageJob::Read(from))
+    }
+
+    /// Fails unless the name's shard would take a new page now (S24).
+    pub async fn check_room(&self, name: &PageName) -> Result<(), Unavailable> {
+        self.submit(name, PageJob::AskRoom).await.map(drop)
+    }
+
+    fn submit(&self, name: &PageName, job: PageJob) -> Pending<Named> {
+        let slot = self.locator.slot(name, self.store.layout);
+        self.store.submit(|room, responder| Command::Page(slot, job, room, responder))
     }
 }
 

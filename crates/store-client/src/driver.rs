@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
-use quietmeter_shardmap::{ShardId, ShardMap};
+use quietmeter_shardmap::{NodeId, ShardId, ShardMap};
 use quietmeter_store_core::{
-    Coordinator, Effect, Job, Outcome, Payout, Permit, Reply, ShardAudit, Slot, Terms, Tick,
-    Unavailable,
+    Coordinator, Effect, Job, Kind, Outcome, PAGES_SINCE, Payout, Permit, ReplicaAnswer, Reply,
+    Request, ShardAudit, Slot, Terms, Tick, Unavailable,
 };
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Load, Rest};
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::client::Untaken;
 use crate::limits::{CROWD, FIRST_CONTACT, FULL_RATE, POLL_GAP, SETTLE_SLACK, URGENT_POLL_GAP};
-use crate::{ClaimOutcome, Claimed, Config, LookUp, Urgency};
+use crate::{ClaimOutcome, Claimed, Config, LookUp, Named, Urgency};
 
 pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
 
@@ -29,9 +29,17 @@ pub enum Command {
     LookUp(Slot, Nullifier, RangeInclusive<Epoch>, OwnedSemaphorePermit, Responder<LookUp>),
     PayOut(Slot, Claim, OwnedSemaphorePermit, Responder<LookUp>),
     Settle(Nullifier, Permit, Money, Urgency, Responder<Refund>),
+    Page(Slot, PageJob, OwnedSemaphorePermit, Responder<Named>),
     Abandon(Permit),
     Audit(ShardId, Responder<ShardAudit>),
     Drain(oneshot::Sender<()>),
+}
+
+#[derive(Debug)]
+pub enum PageJob {
+    File(Terms),
+    Read(Epoch),
+    AskRoom,
 }
 
 /// Who waits for a job. A job keeps its share of the client's room until it ends.
@@ -52,6 +60,10 @@ enum Waiter {
         nullifier: Nullifier,
         urgency: Urgency,
         responder: Responder<Refund>,
+    },
+    Page {
+        responder: Responder<Named>,
+        _room: OwnedSemaphorePermit,
     },
     Audit(Responder<ShardAudit>),
 }
@@ -169,6 +181,12 @@ impl Driver {
         while !effects.is_empty() {
             for effect in effects.drain(..) {
                 match effect {
+                    Effect::Send { to, request, .. } if self.cannot_read(to, &request) => {
+                        if let Request::Ask { tag, .. } = request {
+                            let refusal = Reply { tag, view: 0, answer: ReplicaAnswer::Busy };
+                            self.coordinator.on_reply(tick, to, refusal);
+                        }
+                    }
                     Effect::Send { to, request, within } => {
                         self.mesh.send(now, to, &request, Duration::from_millis(within));
                         sent += 1;
@@ -176,7 +194,7 @@ impl Driver {
                     Effect::Done { job, outcome } => self.finish(tick, job, outcome),
                 }
             }
-            // Those of payouts that have just won their claims.
+            // Those of payouts and pages that have just won their claims.
             effects.extend(self.coordinator.effects());
         }
         self.effects = effects;
@@ -190,6 +208,11 @@ impl Driver {
         let next_flush = self.mesh.flush(now);
         let next_tick = self.coordinator.next_tick().map(|tick| self.clock.instant_of(tick));
         next_tick.map_or(next_flush, |next_tick| next_tick.min(next_flush))
+    }
+
+    /// Such a request would end the link, and every call on it.
+    fn cannot_read(&self, node: NodeId, request: &Request) -> bool {
+        request.is_of_page() && self.mesh.version(node).is_some_and(|it| it < PAGES_SINCE)
     }
 
     fn on_command(&mut self, tick: Tick, command: Command) {
@@ -209,7 +232,7 @@ impl Driver {
                     tick,
                     job,
                     slot,
-                    Terms { is_payout: true, ..(&claim).into() },
+                    Terms { kind: Kind::Payout, ..(&claim).into() },
                 );
                 Waiter::LookUp { nullifier: claim.nullifier, responder, _room }
             }
@@ -221,6 +244,14 @@ impl Driver {
                 self.coordinator.settle(tick, job, permit, charge, slack.as_millis() as Tick);
                 self.can_wait += usize::from(urgency == Urgency::Unhurried);
                 Waiter::Settle { nullifier, urgency, responder }
+            }
+            Command::Page(slot, page_job, _room, responder) => {
+                match page_job {
+                    PageJob::File(terms) => self.coordinator.claim(tick, job, slot, terms),
+                    PageJob::Read(from) => self.coordinator.read_page(tick, job, slot, from),
+                    PageJob::AskRoom => self.coordinator.ask_room_for_page(tick, job, slot),
+                }
+                Waiter::Page { responder, _room }
             }
             Command::Audit(shard, responder) => {
                 self.coordinator.audit(tick, job, shard);
@@ -269,6 +300,22 @@ impl Driver {
                     decided(nullifier, outcome).and_then(|it| it.or(Err(Unavailable::NoMajority)));
                 let _ = responder.send(refund);
             }
+            Waiter::Page { responder, _room } => {
+                let result = match outcome {
+                    Outcome::Won(permit) => {
+                        self.coordinator.settle(tick, job, permit, Money::ZERO, 0);
+                        self.waiters.insert(job, Waiter::Page { responder, _room });
+                        return;
+                    }
+                    Outcome::NotFound => Ok(Named::Free),
+                    Outcome::InProgress => Ok(Named::InProgress),
+                    Outcome::Settled(it) => {
+                        it.page().map(Named::Page).ok_or(Unavailable::OtherKind)
+                    }
+                    other => Err(refusal(other)),
+                };
+                let _ = responder.send(result);
+            }
             Waiter::Audit(responder) => {
                 let _ = responder.send(match outcome {
                     Outcome::Audited(audit) => Ok(audit),
@@ -287,7 +334,9 @@ impl Driver {
 
 fn decided(nullifier: Nullifier, outcome: Outcome) -> Result<Result<Refund, Payout>, Unavailable> {
     match outcome {
-        Outcome::Settled(settlement) => Ok(settlement.refund_for(nullifier)),
+        Outcome::Settled(settlement) => {
+            settlement.refund_for(nullifier).ok_or(Unavailable::OtherKind)
+        }
         other => Err(refusal(other)),
     }
 }

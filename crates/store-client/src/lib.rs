@@ -11,6 +11,8 @@ mod inspect;
 mod limits;
 
 pub use audit::{Audit, AuditError, Totals, audit};
-pub use client::{ClaimOutcome, Claimed, Config, LookUp, Pending, StoreClient, Urgency};
+pub use client::{
+    ClaimOutcome, Claimed, Config, LookUp, Named, PageClient, Pending, StoreClient, Urgency,
+};
 pub use inspect::inspect;
 pub use quietmeter_store_core::{Payout, Unavailable, wide};

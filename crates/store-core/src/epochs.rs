@@ -6,22 +6,25 @@ use quietmeter_protocol::Epoch;
 
 use crate::{Accepted, Fetched, PeerMessage, Question, Record, ReplicaAnswer, Request, Terms};
 
-fn of_claim(terms: &Terms, accepted: Option<Accepted>) -> Epoch {
+fn of_claim(terms: &Terms, accepted: Option<&Accepted>) -> Epoch {
     terms.epoch.max(terms.floor).max(accepted.map_or(0, |accepted| accepted.settlement.epoch))
 }
 
 fn of_record(record: &Record) -> Epoch {
-    of_claim(&record.terms, record.accepted)
+    of_claim(&record.terms, record.accepted.as_ref())
+}
+
+impl Question {
+    pub(crate) fn latest_epoch(&self) -> Epoch {
+        let accepted = if let Self::Accept { accepted, .. } = self { Some(accepted) } else { None };
+        self.terms().map_or(0, |terms| of_claim(terms, accepted))
+    }
 }
 
 impl Request {
     pub fn latest_epoch(&self) -> Epoch {
         match self {
-            Self::Ask { question, .. } => match question {
-                Question::Claim(terms) | Question::Prepare { terms, .. } => of_claim(terms, None),
-                Question::Accept { terms, accepted } => of_claim(terms, Some(*accepted)),
-                Question::LookUp(_) => 0,
-            },
+            Self::Ask { question, .. } => question.latest_epoch(),
             Self::Decided { settlement, .. } => settlement.epoch,
             Self::Release { .. } | Self::Running(_) | Self::Audit { .. } | Self::Inspect { .. } => {
                 0
@@ -36,7 +39,9 @@ impl PeerMessage {
             Self::Request(request) => Some(request.latest_epoch()),
             // A sweep passes these on to every replica.
             Self::Reply(reply) => match &reply.answer {
-                ReplicaAnswer::Promised(accepted) => accepted.map(|it| it.settlement.epoch),
+                ReplicaAnswer::Promised(accepted) => {
+                    accepted.as_ref().map(|it| it.settlement.epoch)
+                }
                 ReplicaAnswer::Open { record, .. } => Some(of_record(record)),
                 ReplicaAnswer::Decided(settlement) => Some(settlement.epoch),
                 _ => None,

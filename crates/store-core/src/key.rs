@@ -1,8 +1,8 @@
-//! The name under which the store knows a nullifier.
+//! The name under which the store knows a nullifier or a page.
 
 use std::fmt;
 
-use quietmeter_protocol::Nullifier;
+use quietmeter_protocol::{Nullifier, PageName};
 use quietmeter_shardmap::{Layout, ShardId, StoreKey};
 use serde::{Deserialize, Serialize};
 
@@ -68,5 +68,24 @@ impl Locator {
         let hash = blake3::keyed_hash(&self.keys, nullifier.0.as_bytes());
         let key: [u8; Key::BYTES] = *hash.as_bytes().first_chunk().expect("a hash is longer");
         Slot { shard: self.shards.shard_of(nullifier, layout), key: key.into() }
+    }
+}
+
+/// Turns pages' names into slots, by a hash that no nullifier goes through. A page has no sector, so
+/// it may be in any shard.
+#[derive(Clone)]
+pub struct PageLocator([u8; 32]);
+
+impl PageLocator {
+    pub fn new(page_key: &[u8; 32]) -> Self {
+        Self(blake3::derive_key("quietmeter page slot v1", page_key))
+    }
+
+    pub fn slot(&self, name: &PageName, layout: Layout) -> Slot {
+        let hash = *blake3::keyed_hash(&self.0, &name.0).as_bytes();
+        let key: [u8; Key::BYTES] = *hash.first_chunk().expect("a hash is longer");
+        let draw = u64::from_le_bytes(*hash.last_chunk().expect("a hash is longer"));
+        let shard = (u128::from(draw) * u128::from(layout.shards)) >> u64::BITS;
+        Slot { shard: ShardId(shard as u32), key: key.into() }
     }
 }

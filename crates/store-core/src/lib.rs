@@ -16,20 +16,22 @@ mod poll;
 mod record;
 pub mod reopening;
 pub mod rules;
+mod state;
 mod storage;
 mod totals;
 pub mod wide;
 
 pub use coordinator::{Coordinator, Effect, Job, Outcome, Permit, Unavailable};
 pub use encoding::{pack_amount, unpack_amount};
-pub use key::{Key, Locator, Slot};
+pub use key::{Key, Locator, PageLocator, Slot};
 pub use message::{
-    Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PROTOCOL_VERSION, PeerMessage,
-    Question, ReplicaAnswer, Reply, Request, Retired, ShardAudit, Summary, Tag, Trust,
+    Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PAGES_SINCE, PROTOCOL_VERSION,
+    PeerMessage, Question, ReplicaAnswer, Reply, Request, Retired, ShardAudit, Summary, Tag, Trust,
 };
 pub use node::{Barrier, Caller, Node, Output, Tenancy, noted_milestone};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Payout, Record, Settlement, Terms};
+pub use state::{Kind, State};
 pub use storage::{
     Batches, Damaged, Filed, Notes, Portion, Progress, Pruned, Saved, Storage, Topic,
 };

@@ -62,6 +62,19 @@ pub const MAX_OPEN_RECORDS: usize = 2_000_000;
 /// Replies that wait for a sync, past which new claims are refused. At twice as many, all is refused.
 pub const MAX_HELD_REPLIES: usize = 32_768;
 
+/// The longest state of a spend, annex included. A page's is [`quietmeter_protocol::Page::MAX_BYTES`].
+pub const MAX_SPEND_STATE_BYTES: usize = 512;
+/// So many bytes of a long state weigh as much as one paid call's record.
+pub const BYTES_PER_WEIGHT: u64 = 64;
+/// The undecided pages in one node, past which it refuses new ones. Each new log repeats them.
+pub const MAX_OPEN_PAGE_BYTES: u64 = 32 << 20;
+/// The new pages that a node takes, and for how long that can be saved up. Its log gets each four times.
+pub const PAGE_BYTES_FILED_PER_SECOND: u64 = 4 << 20;
+pub const SAVED_UP_PAGE_FILING: Tick = 4_000;
+/// The pages that a node reads for callers, who pay nothing for that.
+pub const PAGE_BYTES_READ_PER_SECOND: u64 = 16 << 20;
+pub const SAVED_UP_PAGE_READING: Tick = 250;
+
 /// A search of more epochs than this is wide.
 pub const NARROW_SEARCH: u32 = 3;
 /// The epochs that a gateway's wide look-ups may span, and the most that one of them counts as.
@@ -104,6 +117,9 @@ pub const SEARCH_WAIT: Tick = 1_000;
 
 /// Sizes of one answer to a peer. Each stays under 1 MiB.
 pub const PORTION_RECORDS: usize = 2_048;
+/// Undecided records also end a portion once their annexes have so many bytes.
+pub const PORTION_ANNEX_BYTES: usize = 256 << 10;
+/// By weight.
 pub const PORTION_SETTLEMENTS: usize = 4_096;
 pub const PORTION_BYTES: usize = 768 << 10;
 pub const MAX_SHARED_CURSORS: usize = 256;

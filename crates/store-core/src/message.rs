@@ -9,14 +9,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::reopening::Inspection;
 use crate::{
-    Accepted, Attempt, Ballot, Batches, Filed, Key, Portion, Pruned, Record, Settlement, Slot,
-    Terms, Totals,
+    Accepted, Attempt, Ballot, Batches, Filed, Key, Kind, Portion, Pruned, Record, Settlement,
+    Slot, Terms, Totals,
 };
 
 /// Raised whenever a message changes its meaning or encoding.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 /// That of the last release, so that a cluster can be upgraded node by node.
 pub const OLDEST_PROTOCOL_VERSION: u16 = 3;
+/// A node that speaks only an earlier version ends its link at any mention of a page.
+pub const PAGES_SINCE: u16 = 4;
 
 /// Drawn at random for one question, so that no answer meant for another can be counted for it.
 pub type Tag = u64;
@@ -57,6 +59,16 @@ impl Request {
     pub fn is_audit(&self) -> bool {
         matches!(self, Self::Audit { .. } | Self::Inspect { .. })
     }
+
+    /// Whether it needs a node that speaks [`PAGES_SINCE`].
+    pub fn is_of_page(&self) -> bool {
+        match self {
+            Self::Ask { question: Question::ReadPage(_) | Question::RoomForPage, .. } => true,
+            Self::Ask { question, .. } => question.terms().is_some_and(|it| it.kind == Kind::Page),
+            Self::Decided { settlement, .. } => settlement.kind == Kind::Page,
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -69,6 +81,22 @@ pub enum Question {
     Prepare { ballot: Ballot, terms: Terms, finishing: bool },
     /// S3 and S4.
     Accept { terms: Terms, accepted: Accepted },
+    /// S22: a look-up from this epoch on, which is limited by the bytes that it finds.
+    ReadPage(Epoch),
+    /// S24: a replica that would take a new page has [`ReplicaAnswer::Nothing`], and any other is busy.
+    RoomForPage,
+}
+
+impl Question {
+    /// The claim that it carries. A question without one is a look-up, and writes nothing.
+    pub fn terms(&self) -> Option<&Terms> {
+        match self {
+            Self::Claim(terms) | Self::Prepare { terms, .. } | Self::Accept { terms, .. } => {
+                Some(terms)
+            }
+            Self::LookUp(_) | Self::ReadPage(_) | Self::RoomForPage => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

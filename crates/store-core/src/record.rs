@@ -1,72 +1,97 @@
-//! One nullifier's undecided record, and every way in which a replica may change it (S1 to S4, S8).
+//! One key's undecided record, and every way in which a replica may change it (S1 to S4, S8, S23).
 
-use quietmeter_protocol::{Claim, Element, Epoch, Money, Nullifier, Refund, Salt};
+use quietmeter_protocol::{Claim, Epoch, FiledPage, Money, Nullifier, Refund, Salt};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{PackedSettlement, PackedTerms};
+use crate::limits::BYTES_PER_WEIGHT;
+use crate::{Kind, State};
 
-/// A [`Claim`] without its nullifier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "PackedTerms", into = "PackedTerms")]
+/// A [`Claim`] without its nullifier, or a page without its name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Terms {
     pub salt: Salt,
-    pub state: Element,
+    pub state: State,
     pub reserve: Money,
     pub epoch: Epoch,
     pub floor: Epoch,
-    /// Its winner runs no backend, and settles the reserve as paid out (W1). Replicas may hold a
-    /// loser's claim, so only the flag of a decided [`Settlement`] says what happened.
-    pub is_payout: bool,
+    /// Replicas may hold a loser's claim, so only the kind of a decided [`Settlement`] says whether a
+    /// spend was paid out.
+    pub kind: Kind,
 }
 
 impl From<&Claim> for Terms {
     fn from(claim: &Claim) -> Self {
         let Claim { salt, state, reserve, epoch, floor, .. } = *claim;
-        Self { salt, state, reserve, epoch, floor, is_payout: false }
+        Self { salt, state: state.into(), reserve, epoch, floor, kind: Kind::Call }
     }
 }
 
 impl Terms {
+    /// S22: the claim carries the page, so whoever recovers it files that page and no blank.
+    pub fn page(state: State, epoch: Epoch, floor: Epoch) -> Self {
+        Self { salt: 0, state, reserve: Money::ZERO, epoch, floor, kind: Kind::Page }
+    }
+
     /// The settlement that charges `charge`, or the whole reserve if that is less (C9).
     pub fn charged(&self, charge: Money) -> Settlement {
-        let Self { salt, state, reserve, epoch, .. } = *self;
+        let Self { salt, state, reserve, epoch, kind, .. } = self.clone();
         let charge = charge.min(reserve);
         let refund = reserve.saturating_sub(charge);
-        Settlement { salt, state, refund, charge, epoch, is_payout: false }
+        let kind = if kind == Kind::Page { Kind::Page } else { Kind::Call };
+        Settlement { salt, state, refund, charge, epoch, kind }
     }
 
     /// What the claim's winner proposes, and nobody else: `charge`, or a payout's whole reserve.
     pub fn won(&self, charge: Money) -> Settlement {
-        match self.is_payout {
-            true => Settlement { is_payout: true, ..self.charged(self.reserve) },
-            false => self.charged(charge),
+        match self.kind {
+            Kind::Payout => Settlement { kind: Kind::Payout, ..self.charged(self.reserve) },
+            Kind::Call | Kind::Page => self.charged(charge),
         }
     }
 }
 
-/// How a spend ended: the one value that a nullifier's replicas agree on (S3).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "PackedSettlement", into = "PackedSettlement")]
+/// How a spend ended, or the page that a name has: the one value that a key's replicas agree on (S3).
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Settlement {
     pub salt: Salt,
-    pub state: Element,
+    pub state: State,
     pub refund: Money,
     pub charge: Money,
     pub epoch: Epoch,
-    /// `charge` bought nothing, and is owed to the spender (W1).
-    pub is_payout: bool,
+    pub kind: Kind,
 }
 
 impl Settlement {
     /// What the gateway signs. A payout has nothing to sign until the ledger has closed it (W1).
-    pub fn refund_for(&self, nullifier: Nullifier) -> Result<Refund, Payout> {
-        let Self { salt, state, refund: amount, epoch, .. } = *self;
-        let refund = Refund { nullifier, salt, state, amount, epoch };
-        if self.is_payout {
-            Err(Payout(Refund { amount: self.charge, ..refund }))
-        } else {
-            Ok(refund)
+    ///
+    /// `None` for a page, whose bytes no proof has checked. Signed as a state, they would mint.
+    pub fn refund_for(&self, nullifier: Nullifier) -> Option<Result<Refund, Payout>> {
+        let Self { salt, refund: amount, epoch, .. } = *self;
+        let refund = Refund { nullifier, salt, state: self.state.to_element()?, amount, epoch };
+        match self.kind {
+            Kind::Call => Some(Ok(refund)),
+            Kind::Payout => Some(Err(Payout(Refund { amount: self.charge, ..refund }))),
+            Kind::Page => None,
         }
+    }
+
+    /// `None` for a spend.
+    pub fn page(&self) -> Option<FiledPage> {
+        let page = self.state.to_page().filter(|_| self.kind == Kind::Page)?;
+        Some(FiledPage { epoch: self.epoch, page })
+    }
+
+    /// The length of its state if that is *long*, and otherwise 0. A disk keeps long states apart, so
+    /// that all its records have one size.
+    #[inline]
+    pub fn long_bytes(&self) -> usize {
+        if self.kind != Kind::Page && self.state.is_short() { 0 } else { self.state.bytes() }
+    }
+
+    /// About how many paid calls take as much room.
+    #[inline]
+    pub fn weight(&self) -> u64 {
+        1 + self.long_bytes() as u64 / BYTES_PER_WEIGHT
     }
 }
 
@@ -105,7 +130,7 @@ pub struct Ballot {
     pub draw: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Accepted {
     pub ballot: Ballot,
     pub settlement: Settlement,
@@ -120,7 +145,7 @@ pub enum Hold {
 }
 
 /// What a replica keeps for a nullifier until it learns the decision.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
     /// Of all the claims that met in this record, the one with the highest floor.
     pub terms: Terms,
@@ -133,7 +158,7 @@ pub struct Record {
 
 impl Record {
     fn new(terms: Terms, hold: Hold) -> Self {
-        Self { terms, lowest_floor: terms.floor, hold, promised: Ballot::default(), accepted: None }
+        Self { lowest_floor: terms.floor, terms, hold, promised: Ballot::default(), accepted: None }
     }
 
     /// S1: the record after `attempt` has asked for it. See [`is_granted_to`](Self::is_granted_to).
@@ -168,27 +193,56 @@ impl Record {
     pub fn copy(held: Option<Self>, source: &Self) -> Self {
         // Pinned even if this replica has a claim of its own: that may be a loser's, brought back
         // by an old disk, whose release would leave nothing where the winner's grant once was.
-        let mut record = Self::pinned(held, source.terms);
+        let mut record = Self::pinned(held, source.terms.clone());
         record.lowest_floor = record.lowest_floor.min(source.lowest_floor);
         record.promised = record.promised.max(source.promised);
-        record.accepted = Accepted::latest(record.accepted, source.accepted);
+        record.accepted = Accepted::latest(record.accepted, source.accepted.clone());
         record
     }
 
     /// S12: what a voter stores when another holds `source`. The claim may be on its way here, and
     /// would be refused if its own copy barred it.
     pub fn cover(held: Option<Self>, source: &Self) -> Self {
-        let meets_no_rival = held.is_none_or(|held| held.hold == source.hold);
+        let meets_no_rival = held.as_ref().is_none_or(|held| held.hold == source.hold);
         match source.hold {
-            Hold::Granted(_) if meets_no_rival => *source,
+            Hold::Granted(_) if meets_no_rival => source.clone(),
             _ => Self::copy(held, source),
         }
+    }
+
+    /// What it adds to a message, beyond a paid call's record.
+    pub(crate) fn annex_bytes(&self) -> usize {
+        let accepted = self.accepted.as_ref().map_or(0, |it| it.settlement.state.annex().len());
+        self.terms.state.annex().len() + accepted
+    }
+
+    /// The latest epoch that it could be filed under.
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.terms.epoch.max(self.accepted.as_ref().map_or(0, |it| it.settlement.epoch))
+    }
+
+    /// S23: whether it is of a page that a search from `floor` does not reach. Such a search passes
+    /// it over, and a claim replaces it. United with a later page, its accept could outbid that one's.
+    pub fn is_page_before(&self, floor: Epoch) -> bool {
+        self.terms.kind == Kind::Page && self.epoch() < floor
+    }
+
+    /// S23: whether it is of a page whose floor does not reach `epoch`. Nothing that old may change it.
+    pub fn is_page_after(&self, epoch: Epoch) -> bool {
+        self.terms.kind == Kind::Page && epoch < self.terms.floor
+    }
+
+    /// Whether the decision for `settlement` is this record's, and not that of a page before it.
+    pub fn is_ended_by(&self, settlement: &Settlement) -> bool {
+        // Filings whose floors disagree can make it accept such a page. It must still end.
+        !self.is_page_after(settlement.epoch)
+            || self.accepted.as_ref().is_some_and(|it| it.settlement == *settlement)
     }
 
     /// Stops the process unless a replica may store this record in place of `held`. Any of these
     /// would let a spend run twice or get two tickets, which is worse than a dead node.
     pub(crate) fn assert_follows(&self, held: &Self) {
-        let ballot = |record: &Self| record.accepted.map(|accepted| accepted.ballot);
+        let ballot = |record: &Self| record.accepted.as_ref().map(|accepted| accepted.ballot);
         assert!(self.promised >= held.promised, "promises only rise (S4)");
         assert!(ballot(self) >= ballot(held), "accepted ballots only rise (S4)");
         assert!(ballot(self) <= Some(self.promised), "an accept is a promise too (S4)");
@@ -200,7 +254,7 @@ impl Record {
     }
 
     fn pinned(held: Option<Self>, terms: Terms) -> Self {
-        let mut record = held.unwrap_or(Self::new(terms, Hold::Pinned));
+        let mut record = held.unwrap_or_else(|| Self::new(terms.clone(), Hold::Pinned));
         record.hold = Hold::Pinned;
         record.lowest_floor = record.lowest_floor.min(terms.floor);
         if terms.floor > record.terms.floor {

@@ -16,6 +16,8 @@ impl Question {
     pub fn epochs(&self) -> RangeInclusive<Epoch> {
         match self {
             Self::LookUp(epochs) => epochs.clone(),
+            Self::ReadPage(from) => *from..=Epoch::MAX,
+            Self::RoomForPage => Epoch::MAX..=Epoch::MAX,
             Self::Claim(terms) | Self::Prepare { terms, .. } | Self::Accept { terms, .. } => {
                 terms.floor..=Epoch::MAX
             }
@@ -24,7 +26,7 @@ impl Question {
 }
 
 /// What a voting replica knows about a slot that it has no settlement for.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Undecided {
     pub record: Option<Record>,
     /// Whether the call's lease has yet to run out (S5). A replica with no record may know that too.
@@ -35,11 +37,17 @@ pub struct Undecided {
 
 /// The answer to `question`, and the record that must be synced before it is sent, if any.
 pub fn vote(slot: Undecided, tag: Tag, question: &Question) -> (ReplicaAnswer, Option<Record>) {
-    let running = slot.running && slot.record.is_none_or(|record| record.accepted.is_none());
+    let running =
+        slot.running && slot.record.as_ref().is_none_or(|record| record.accepted.is_none());
     let open = |record| (ReplicaAnswer::Open { record: Box::new(record), running }, None);
-    match *question {
-        Question::LookUp(_) => slot.record.map_or((ReplicaAnswer::Nothing, None), open),
+    let is_replaced =
+        slot.record.as_ref().is_some_and(|it| it.is_page_after(question.latest_epoch()));
+    match question.clone() {
+        Question::LookUp(_) | Question::ReadPage(_) | Question::RoomForPage => {
+            slot.record.map_or((ReplicaAnswer::Nothing, None), open)
+        }
         _ if *question.epochs().start() < slot.lowest_floor => (ReplicaAnswer::Expired, None),
+        _ if is_replaced => (ReplicaAnswer::Expired, None),
         Question::Claim(terms) => match Record::claim(slot.record, tag, terms) {
             own if own.is_granted_to(tag) => (ReplicaAnswer::Yes, Some(own)),
             other => open(other),
@@ -47,7 +55,7 @@ pub fn vote(slot: Undecided, tag: Tag, question: &Question) -> (ReplicaAnswer, O
         Question::Prepare { finishing: false, .. } if running => (ReplicaAnswer::Running, None),
         Question::Prepare { ballot, terms, .. } => {
             match Record::promise(slot.record, ballot, terms) {
-                Ok(record) => (ReplicaAnswer::Promised(record.accepted), Some(record)),
+                Ok(record) => (ReplicaAnswer::Promised(record.accepted.clone()), Some(record)),
                 Err(higher) => (ReplicaAnswer::Outbid(higher), None),
             }
         }

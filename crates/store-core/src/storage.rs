@@ -141,8 +141,8 @@ pub trait Storage {
 
     fn remove_open(&mut self, slot: Slot);
 
-    /// Files a settlement under its epoch, and removes the slot's open record if there is one. The
-    /// caller has seen [`find`](Self::find) return nothing for it, and the epoch is not pruned.
+    /// Files a settlement under its epoch, and removes the slot's open record if it [ends](Record::is_ended_by)
+    /// that. The caller has seen [`find`](Self::find) return nothing for it, and the epoch is not pruned.
     fn settle(&mut self, slot: Slot, settlement: &Settlement);
 
     fn put_progress(&mut self, shard: ShardId, progress: &Progress);
@@ -158,6 +158,7 @@ pub trait Storage {
     fn drop_shard(&mut self, shard: ShardId);
 
     /// The slot's settlement, if it is filed under one of `epochs`, which may be a very wide range.
+    /// Of a name's several pages it gives the newest (S23).
     /// Runs three times for each paid call, nearly always for a key that is absent or seconds old.
     fn find(
         &mut self,
@@ -181,8 +182,8 @@ pub trait Storage {
     /// As it stands now, without reading the disk.
     fn batches(&self, shard: ShardId, epoch: Epoch) -> Batches;
 
-    /// Up to `limit` of the lowest keys above `after`, among the settlements whose numbers are in
-    /// `arrivals`. One whose order is forgotten counts as the first of its batch, and a sealed one as
+    /// The lowest keys above `after` among the settlements whose numbers are in `arrivals`, until they
+    /// [weigh](Settlement::weight) `limit`. One whose order is forgotten counts as the first of its batch, and a sealed one as
     /// number 0. Peers ask every few seconds for the newest arrivals.
     fn read(
         &mut self,

@@ -34,7 +34,7 @@ pub fn is_wide(epochs: &RangeInclusive<Epoch>) -> bool {
 impl Question {
     pub(crate) fn is_wide(&self) -> bool {
         match self {
-            Self::LookUp(epochs) => is_wide(epochs),
+            Self::LookUp(_) | Self::ReadPage(_) | Self::RoomForPage => is_wide(&self.epochs()),
             Self::Claim(terms) | Self::Prepare { terms, .. } | Self::Accept { terms, .. } => {
                 is_wide(&(terms.floor..=terms.epoch))
             }
@@ -46,7 +46,7 @@ impl Question {
 ///
 /// A search is wasted unless a majority makes it, and replicas that each took the first to come would
 /// seldom agree. So half of the room is kept for ever rarer tags, which they share.
-fn room_for(tag: Tag, whole: u64) -> u64 {
+pub(crate) fn room_for(tag: Tag, whole: u64) -> u64 {
     const RANKS: u64 = 10;
     whole / 2 + whole / 2 * RANKS.min(tag.leading_zeros().into()) / RANKS
 }
@@ -108,7 +108,7 @@ impl Queue {
         match question {
             Question::Claim(_) => Self::Claims,
             Question::Prepare { .. } | Question::Accept { .. } => Self::Ballots,
-            Question::LookUp(_) => Self::LookUps,
+            Question::LookUp(_) | Question::ReadPage(_) | Question::RoomForPage => Self::LookUps,
         }
     }
 

@@ -1,15 +1,18 @@
 //! Keys, and the size and decoding of messages.
 
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
-use quietmeter_protocol::{Element, Money, Nullifier, Schedule};
+use quietmeter_protocol::{Element, Money, Nullifier, Page, PageName, Schedule};
 use quietmeter_shardmap::Layout;
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::limits::{
-    MAX_LIFETIME, MAX_PRUNED_EPOCHS, MAX_RUNNING_PER_MESSAGE, PORTION_RECORDS, PORTION_SETTLEMENTS,
+    MAX_LIFETIME, MAX_PRUNED_EPOCHS, MAX_RUNNING_PER_MESSAGE, PORTION_ANNEX_BYTES, PORTION_RECORDS,
+    PORTION_SETTLEMENTS,
 };
 use quietmeter_store_core::{
-    Accepted, Ballot, Filed, Hold, Key, Locator, PeerMessage, Portion, Pruned, Record, Reply,
-    Request, Slot, Terms, Totals,
+    Accepted, Ballot, Filed, Hold, Key, Kind, Locator, PageLocator, PeerMessage, Portion, Pruned,
+    Record, Reply, Request, Slot, State, Terms, Totals, rules,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -36,19 +39,19 @@ fn a_nullifiers_slot_is_frozen_and_depends_on_the_secret() {
 }
 
 #[test]
-fn the_largest_parts_of_messages_fit_in_a_mebibyte() {
+fn the_largest_parts_of_messages_fit_well_within_a_links_limit() {
     let (key, epoch) = (Key::from([0xff; Key::BYTES]), u32::MAX);
     let terms = Terms {
         salt: u64::MAX,
-        state: Element::default(),
+        state: Element::default().into(),
         reserve: Money::MAX,
         epoch,
         floor: epoch,
-        is_payout: true,
+        kind: Kind::Payout,
     };
     let settlement = terms.charged(Money::from_nanos(1 << 55).unwrap());
     let ballot = Ballot { round: u32::MAX, draw: u64::MAX };
-    let accepted = Some(Accepted { ballot, settlement });
+    let accepted = Some(Accepted { ballot, settlement: settlement.clone() });
     let record = Record {
         terms,
         lowest_floor: epoch,
@@ -58,13 +61,20 @@ fn the_largest_parts_of_messages_fit_in_a_mebibyte() {
     };
     // Over a trillion dollars, in each epoch of one shard.
     let (charged, paid_out) = (u128::MAX, (1 << 70) - 1);
-    let totals = Totals { count: u64::MAX, charged, paid_out, fingerprint: u128::MAX };
+    let totals = Totals {
+        count: u64::MAX,
+        charged,
+        paid_out,
+        fingerprint: u128::MAX,
+        pages: 1 << 34,
+        long_bytes: 1 << 48,
+    };
     let summary = (
         vec![(epoch, Filed { all: totals, sealed: totals }); MAX_LIFETIME as usize + 1_000],
         vec![(epoch, totals); MAX_PRUNED_EPOCHS],
     );
     let sizes = [
-        size(&vec![(key, record); PORTION_RECORDS]),
+        size(&vec![(key, record); PORTION_RECORDS]) + PORTION_ANNEX_BYTES + 2 * Page::MAX_BYTES,
         size(&Portion {
             settlements: vec![(key, settlement); PORTION_SETTLEMENTS],
             next: Some(key),
@@ -73,14 +83,14 @@ fn the_largest_parts_of_messages_fit_in_a_mebibyte() {
             Slot { shard: ShardId(u32::MAX), key };
             MAX_RUNNING_PER_MESSAGE
         ])),
-        size(&summary),
     ];
     assert!(sizes.iter().all(|size| *size < 1_000_000), "{sizes:?}");
+    assert!(size(&summary) < 1_200_000, "a link takes 2 MiB");
 }
 
 #[test]
 fn pruned_totals_stay_bounded_and_exact_however_the_horizon_moves() {
-    let all = Totals { count: 2, charged: 3, paid_out: 7, fingerprint: 5 };
+    let all = Totals { count: 2, charged: 3, paid_out: 7, fingerprint: 5, ..Totals::default() };
     let filed: Vec<_> = (1..=6_000).map(|epoch| (epoch, Filed { all, sealed: all })).collect();
     let schedule = Schedule::default().then(300).unwrap().then(302).unwrap();
     let prune = |pruned: &Pruned, horizon, filed| pruned.up_to(horizon, filed, Some(&schedule));
@@ -110,11 +120,11 @@ fn only_a_payout_has_other_bytes_than_in_format_1_where_those_bytes_meant_nothin
     }
     for reserve in [Money::from_nanos(1).unwrap(), Money::MAX] {
         let (salt, state, epoch, floor) = (1u64, Element::from(2), 4u32, 3u32);
-        let call = Terms { salt, state, reserve, epoch, floor, is_payout: false };
-        let payout = Terms { is_payout: true, ..call };
-        check((salt, state, reserve, epoch, floor), call, payout);
+        let call = Terms { salt, state: state.into(), reserve, epoch, floor, kind: Kind::Call };
+        let payout = Terms { kind: Kind::Payout, ..call.clone() };
+        check((salt, state, reserve, epoch, floor), call.clone(), payout.clone());
         let settled = [call.won(reserve), payout.won(Money::ZERO)];
-        check((salt, state, Money::ZERO, reserve, epoch), settled[0], settled[1]);
+        check((salt, state, Money::ZERO, reserve, epoch), settled[0].clone(), settled[1].clone());
         let [charged, paid_out] = settled.map(|settlement| {
             let mut totals = Totals::default();
             totals.add([0; Key::BYTES].into(), &settlement);
@@ -122,6 +132,45 @@ fn only_a_payout_has_other_bytes_than_in_format_1_where_those_bytes_meant_nothin
         });
         check((1u64, u128::from(reserve.nanos()), 0u128), charged, paid_out);
         assert_eq!((paid_out.charged, paid_out.paid_out), (0, charged.charged));
+    }
+}
+
+/// If this changes, every page is lost, and its name is free again.
+#[test]
+fn a_pages_slot_is_frozen_has_no_sector_and_is_no_nullifiers() {
+    let (layout, pages) = (Layout { shards: 1_024, cells: 64 }, PageLocator::new(&[7; 32]));
+    let element = Element::from(1);
+    let slot = pages.slot(&PageName(*element.as_bytes()), layout);
+    assert_eq!((slot.shard.0, slot.key.number()), (567, 3929023041922607454898606300047435));
+    assert_ne!(slot.key, Locator::new(&[7; 32]).slot(&Nullifier(element), layout).key);
+    let in_one_sector = (0..1_000).map(|number| PageName(*Element::from(number << 16).as_bytes()));
+    let cells = BTreeSet::from_iter(in_one_sector.map(|it| pages.slot(&it, layout).shard.0 / 16));
+    assert_eq!(cells.len(), 64);
+}
+
+#[test]
+fn no_page_gives_a_refund_to_sign_and_no_spend_is_a_page() {
+    let (nullifier, page) = (Nullifier(Element::from(1)), Page::new(vec![0; 512]).unwrap());
+    for state in [State::from(&page), Element::from(2).into()] {
+        let terms = Terms::page(state, 1, 0);
+        for settled in [terms.won(Money::MAX), rules::proposal(None, &terms)] {
+            assert_eq!(settled.refund_for(nullifier), None);
+        }
+    }
+    let terms = Terms::page((&page).into(), 1, 0);
+    assert_eq!(rules::proposal(None, &terms).page().unwrap().page, page);
+    assert_eq!(Terms { kind: Kind::Call, ..terms }.won(Money::ZERO).page(), None);
+}
+
+#[test]
+fn a_state_decodes_only_at_a_length_that_its_kind_holds() {
+    let limits = [(Kind::Call, 512), (Kind::Payout, 512), (Kind::Page, Page::MAX_BYTES)];
+    for ((kind, most), more) in limits.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let state = State::from_bytes(&vec![0xff; most + more]).unwrap();
+        let terms = Terms { kind, ..Terms::page(state, 1, 0) };
+        let both = (terms.won(Money::ZERO), terms);
+        let read = postcard::from_bytes(&postcard::to_stdvec(&both).unwrap()).ok();
+        assert_eq!(read, (more == 0).then_some(both));
     }
 }
 

@@ -127,6 +127,11 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
         self.peers.get(node.0 as usize)?.as_ref()?.version
     }
 
+    /// The same for each node that it keeps a link to.
+    pub fn versions(&self) -> impl Iterator<Item = (NodeId, Option<u16>)> {
+        (0..).zip(&self.peers).filter_map(|(id, peer)| Some((NodeId(id), peer.as_ref()?.version)))
+    }
+
     pub fn links_down(&self) -> usize {
         self.peers.iter().flatten().filter(|peer| peer.open.is_none()).count()
     }

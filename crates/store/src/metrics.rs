@@ -53,6 +53,9 @@ pub fn record_usage(usage: Usage) {
     let bytes = |tier| gauge!("quietmeter_store_disk_bytes", "tier" => tier);
     bytes("live").set(usage.table_bytes as f64);
     bytes("sealed").set(usage.sealed_bytes as f64);
+    gauge!("quietmeter_store_pages").set(usage.pages as f64);
+    gauge!("quietmeter_store_page_bytes").set(usage.long_bytes as f64);
+    gauge!("quietmeter_store_has_room_for_pages").set(u8::from(usage.has_room_for_pages));
     gauge!("quietmeter_store_files_aside").set(usage.files_aside as f64);
     gauge!("quietmeter_store_index_bytes").set(usage.index_bytes as f64);
     gauge!("quietmeter_store_disk_free_bytes").set(usage.space.free as f64);

@@ -1,13 +1,15 @@
 //! The loop that feeds a node and carries out what it decides.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_disk::{Disk, Fatal, Room};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, ShardMap};
-use quietmeter_store_core::{Node, Output, PeerMessage, Question, Request, Tenancy, Tick};
+use quietmeter_store_core::{
+    Node, Output, PAGES_SINCE, PeerMessage, Question, Request, Tenancy, Tick,
+};
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Credentials, Rest};
 use tokio::net::TcpListener;
@@ -227,6 +229,20 @@ impl Serving {
         let seats = shards.flat_map(|shard| &shard.seats);
         let others = seats.map(|seat| seat.member.node).filter(|&node| node != self.id);
         self.peers.follow(map, &others.collect());
+        self.follow_versions();
+    }
+
+    /// S24: a peer that has not been reached counts as too old for pages, until all have once been new.
+    fn follow_versions(&mut self) {
+        let is_being_upgraded = self.node.storage().is_being_upgraded();
+        let is_old =
+            |version: Option<u16>| version.map_or(is_being_upgraded, |it| it < PAGES_SINCE);
+        let old = self.peers.versions().filter(|(_, version)| is_old(*version));
+        let old: BTreeSet<NodeId> = old.map(|(peer, _)| peer).collect();
+        if old.is_empty() && self.peers.versions().next().is_some() {
+            self.node.storage().end_upgrade();
+        }
+        self.node.set_peers_without_pages(old);
     }
 
     fn on_epoch(&mut self) {
@@ -256,6 +272,8 @@ impl Serving {
             || self.node.storage().is_backlogged()
             || self.commits.is_late(now);
         self.node.set_overloaded(overloaded);
+        let has_room = self.node.storage().has_room_for_pages();
+        self.node.set_room_for_pages(has_room);
         self.metrics.overloaded.set(u8::from(overloaded));
 
         let tick = self.clock.tick_at(now);
@@ -319,6 +337,7 @@ impl Serving {
                 MeshEvent::Message(node, message) => self.from_peers.push_back((node, message)),
                 MeshEvent::Distance(node, distance) => {
                     self.node.on_link(tick, node, distance);
+                    self.follow_versions();
                     self.metrics.peers_down.set(self.peers.links_down() as f64);
                 }
             }

@@ -11,7 +11,7 @@ use quietmeter_disk::{Config, Disk, Seq};
 use quietmeter_protocol::{Element, Epoch, Money};
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::{
-    Accepted, Ballot, Hold, Key, Record, Settlement, Slot, Storage, Terms,
+    Accepted, Ballot, Hold, Key, Kind, Record, Settlement, Slot, Storage, Terms,
 };
 
 use crate::measure::cpu_time;
@@ -38,12 +38,12 @@ pub fn call(number: u64, shards: u32, epoch: Epoch) -> (Slot, Settlement) {
     let reserve = 1_000_000 << (words[4] % 13);
     let charge = words[5] % reserve;
     let settlement = Settlement {
-        state: Element::truncating(std::array::from_fn(|index| bytes[index])),
+        state: Element::truncating(std::array::from_fn(|index| bytes[index])).into(),
         salt: words[4],
         refund: Money::from_nanos(reserve - charge).expect("at most $5"),
         charge: Money::from_nanos(charge).expect("at most $5"),
         epoch,
-        is_payout: false,
+        kind: Kind::Call,
     };
     let key = Key::from(std::array::from_fn(|index| bytes[48 + index]));
     // The first shard gets about twice the others' share.
@@ -52,11 +52,11 @@ pub fn call(number: u64, shards: u32, epoch: Epoch) -> (Slot, Settlement) {
 }
 
 fn open_record(settlement: Settlement, accepted: bool) -> Record {
-    let Settlement { salt, state, refund, charge, epoch, is_payout } = settlement;
+    let Settlement { salt, state, refund, charge, epoch, kind } = settlement.clone();
     let reserve = refund.checked_add(charge).expect("at most $5");
     let ballot = Ballot::default();
     Record {
-        terms: Terms { salt, state, reserve, epoch, floor: epoch - 1, is_payout },
+        terms: Terms { salt, state, reserve, epoch, floor: epoch - 1, kind },
         lowest_floor: epoch - 1,
         hold: if accepted { Hold::Pinned } else { Hold::Granted(!salt) },
         promised: ballot,
@@ -123,12 +123,12 @@ impl Driver {
         let (slot, settlement) = call(self.next, self.shards, epoch);
         self.next += 1;
         ensure!(self.disk.find(slot, epoch - 1..=Epoch::MAX)?.is_none(), "a fresh key was found");
-        self.disk.put_open(slot, &open_record(settlement, false));
+        self.disk.put_open(slot, &open_record(settlement.clone(), false));
         self.running.push_back((slot, settlement));
         if self.running.len() > RUNNING_CALLS
             && let Some((slot, settlement)) = self.running.pop_front()
         {
-            self.disk.put_open(slot, &open_record(settlement, true));
+            self.disk.put_open(slot, &open_record(settlement.clone(), true));
             self.disk.settle(slot, &settlement);
         }
         Ok(())

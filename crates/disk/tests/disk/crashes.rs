@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
 
+use crate::long::with_long_states;
 use crate::memory::{Device, Image, Memory, Step};
 use crate::model::{Model, Operation, Summary, summary_of, workload};
 use crate::rig::{Rig, SHARD, record, small};
@@ -20,7 +21,11 @@ struct Run {
 
 impl Run {
     fn new(seed: u64) -> Self {
-        let (operations, mut model) = (workload(seed, 1000), Model::default());
+        Self::of(workload(seed, 1000))
+    }
+
+    fn of(operations: Vec<Operation>) -> Self {
+        let mut model = Model::default();
         let mut summaries = vec![model.summary()];
         for operation in &operations {
             model.apply(operation);
@@ -84,6 +89,12 @@ fn a_power_cut_at_any_step_loses_nothing_that_was_confirmed() {
         assert!(removed, "the run never replaced a {kind:?}");
     }
     run.cut_after_each(steps.iter()).unwrap();
+}
+
+#[test]
+fn a_power_cut_at_any_step_loses_no_page_or_annex() {
+    let run = Run::of(workload(5, 400).into_iter().map(with_long_states).collect());
+    run.cut_after_each(run.steps().iter()).unwrap();
 }
 
 #[test]

@@ -10,6 +10,7 @@ use quietmeter_disk::{Config, Directory, Disk, FileKind, FileName, LockedDirecto
 use quietmeter_shardmap::{NodeId, ShardId};
 use quietmeter_store_core::{Progress, Pruned, Slot, Storage, Topic};
 
+use crate::long::with_long_states;
 use crate::memory::Memory;
 use crate::model::{Model, Operation, open_record, read_all, summary_of, totals};
 use crate::rig::{self, Rig, record, small};
@@ -48,6 +49,11 @@ fn operations(round: u64) -> Vec<Operation> {
     operations
 }
 
+fn written_in(format: u8) -> Vec<Operation> {
+    let operations = [0, 1].into_iter().flat_map(operations);
+    operations.map(|it| if format < 4 { it } else { with_long_states(it) }).collect()
+}
+
 #[test]
 #[ignore = "run by hand when the format changes"]
 fn write_a_fixture() {
@@ -55,7 +61,7 @@ fn write_a_fixture() {
     assert_eq!(directory.list().unwrap(), []);
     let mut rig = Rig::try_open(directory, Config::new("")).unwrap();
     // The second round's sealing puts the first round in tables and in the log's snapshot.
-    for operation in [0, 1].into_iter().flat_map(operations) {
+    for operation in written_in(u8::MAX) {
         operation.run(&mut rig.disk);
         rig.rest().unwrap();
     }
@@ -89,7 +95,7 @@ fn opens_whole(release: &str, audited: (u64, u128), check: impl Fn(&Disk)) {
         let (saved, by_epoch) = summary_of(&mut rig.disk);
         for ((shard, epoch), filed) in by_epoch {
             let records = read_all(&mut rig.disk, shard, epoch, 0..filed.count, 100).unwrap();
-            for &(key, settlement) in &records {
+            for (key, settlement) in records.iter().cloned() {
                 assert_eq!(rig.disk.find(Slot { shard, key }, 0..=99), Ok(Some(settlement)));
             }
             all.extend(records);
@@ -115,10 +121,18 @@ fn a_node_that_version_0_3_0_ran_opens_whole_with_its_views_and_its_clean_stop()
 }
 
 #[test]
+fn a_node_that_version_0_3_1_ran_opens_whole_and_is_being_upgraded_until_it_is_told() {
+    opens_whole("0.3.1", (20, 1_274_000), |disk| assert!(disk.is_being_upgraded()));
+    let memory = copy_of("0.3.1");
+    open(&memory).disk.end_upgrade();
+    assert!(!open(&memory).disk.is_being_upgraded());
+}
+
+#[test]
 fn every_format_so_far_still_opens() {
-    let model = Model::after(&[0, 1].map(operations).concat());
-    for format in ["format-1", "format-2", "format-3"] {
-        let mut rig = open(&copy_of(format));
+    for format in 1..=4 {
+        let model = Model::after(&written_in(format));
+        let mut rig = open(&copy_of(&format!("format-{format}")));
         assert_eq!(summary_of(&mut rig.disk), model.summary());
         model.check_records(&mut rig.disk).unwrap();
     }

@@ -6,6 +6,7 @@ mod damage;
 mod errors;
 mod fixture;
 mod growth;
+mod long;
 mod memory;
 mod model;
 mod order;

@@ -153,7 +153,7 @@ impl Model {
     /// Panics on a wrong answer. Only damage that the disk itself reports is an `Err`.
     pub fn check_records(&self, disk: &mut Disk) -> Result<(), Damaged> {
         for (&(shard, epoch), records) in &self.by_epoch {
-            for &(key, settlement) in records {
+            for (key, settlement) in records.iter().cloned() {
                 assert_eq!(disk.find(Slot { shard, key }, epoch..=Epoch::MAX)?, Some(settlement));
             }
             assert_eq!(disk.find(Slot { shard, key: records[0].0 }, epoch + 1..=Epoch::MAX)?, None);
@@ -195,21 +195,21 @@ impl Model {
 }
 
 pub fn open_record(settlement: Settlement, attempt: u64) -> Record {
-    let Settlement { salt, state, refund, charge, epoch, is_payout } = settlement;
+    let Settlement { salt, state, refund, charge, epoch, kind } = settlement.clone();
     let terms = Terms {
         salt,
         state,
         reserve: refund.checked_add(charge).unwrap(),
         epoch,
         floor: epoch - 1,
-        is_payout,
+        kind,
     };
     let ballot = Ballot { round: 3, draw: attempt };
     let (hold, accepted) = match attempt % 2 {
         0 => (Hold::Granted(attempt), None),
         _ => (Hold::Pinned, Some(Accepted { ballot, settlement })),
     };
-    Record { terms, lowest_floor: terms.floor, hold, promised: ballot, accepted }
+    Record { lowest_floor: terms.floor, terms, hold, promised: ballot, accepted }
 }
 
 /// Lives through about eight epochs, and keeps five.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use quietmeter_disk::{Config, Directory, Disk, Fatal, OpenError};
 use quietmeter_protocol::{Element, Epoch, Money};
 use quietmeter_shardmap::ShardId;
-use quietmeter_store_core::{Key, Settlement, Slot, Storage};
+use quietmeter_store_core::{Key, Kind, Settlement, Slot, Storage};
 
 use crate::memory::Memory;
 
@@ -103,12 +103,12 @@ pub fn record(number: u64, epoch: Epoch) -> (Key, Settlement) {
         .fill(bytes.as_flattened_mut());
     let money = |word| Money::from_nanos(u64::from_le_bytes(word) >> 32).unwrap();
     let settlement = Settlement {
-        state: Element::truncating(*bytes.as_flattened().first_chunk().unwrap()),
+        state: Element::truncating(*bytes.as_flattened().first_chunk().unwrap()).into(),
         salt: u64::from_le_bytes(bytes[4]),
         refund: money(bytes[5]),
         charge: money(bytes[6]),
         epoch,
-        is_payout: false,
+        kind: Kind::Call,
     };
     (Key::from(*bytes.as_flattened().last_chunk().unwrap()), settlement)
 }
@@ -119,7 +119,7 @@ pub fn exported(shard: ShardId, records: &[(Key, Settlement)]) -> Vec<u8> {
     let epoch = records[0].1.epoch;
     records
         .iter()
-        .for_each(|&(key, settlement)| peer.disk.settle(Slot { shard, key }, &settlement));
+        .for_each(|&(key, ref settlement)| peer.disk.settle(Slot { shard, key }, settlement));
     peer.seal_below(epoch + 1);
     let mut file = Vec::new();
     loop {

@@ -5,7 +5,7 @@ use std::time::Instant;
 use quietmeter_disk::{Config, FileKind};
 use quietmeter_protocol::Money;
 use quietmeter_shardmap::ShardId;
-use quietmeter_store_core::{Key, Pruned, Settlement, Slot, Storage};
+use quietmeter_store_core::{Key, Kind, Pruned, Settlement, Slot, Storage};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -133,11 +133,11 @@ fn bunched_keys_and_the_largest_amounts_still_come_back() {
     let dearest = Settlement { refund: Money::MAX, charge: Money::MAX, ..record(0, 1).1 };
     let keys = (0..300)
         .flat_map(|number| [key(0, number), key(0x80, number), key(0xff, u64::MAX - number)]);
-    let records: Vec<_> = keys.map(|key| (key, dearest)).collect();
+    let records: Vec<_> = keys.map(|key| (key, dearest.clone())).collect();
     let mut rig = Rig::open(&Memory::default(), small());
     records
         .iter()
-        .for_each(|&(key, settlement)| rig.disk.settle(Slot { shard: SHARD, key }, &settlement));
+        .for_each(|&(key, ref settlement)| rig.disk.settle(Slot { shard: SHARD, key }, settlement));
     let model = Model { by_epoch: [((SHARD, 1), records)].into(), ..Model::default() };
     for seal_below in [1, 2] {
         rig.seal_below(seal_below);
@@ -248,7 +248,8 @@ fn reading_a_few_arrivals_from_a_large_table_takes_many_short_calls() {
 fn a_payout_keeps_its_flag_in_the_log_a_table_and_a_sealed_file() {
     let flagged = |number: u64| {
         let (key, settlement) = record(number, 1);
-        (key, Settlement { is_payout: number.is_multiple_of(7), ..settlement })
+        let kind = if number.is_multiple_of(7) { Kind::Payout } else { Kind::Call };
+        (key, Settlement { kind, ..settlement })
     };
     let (memory, records) = (Memory::default(), (0..2_000).map(flagged).collect::<Vec<_>>());
     let mut rig = Rig::open(&memory, small());

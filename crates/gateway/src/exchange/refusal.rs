@@ -189,7 +189,7 @@ impl From<DecodeError> for Refusal {
 impl From<Unavailable> for Refusal {
     fn from(unavailable: Unavailable) -> Self {
         let code = match unavailable {
-            Unavailable::NoMajority => Code::ShardUnavailable,
+            Unavailable::NoMajority | Unavailable::OtherKind => Code::ShardUnavailable,
             Unavailable::Overloaded => Code::Overloaded,
             Unavailable::Expired => Code::StaleRoot,
         };

@@ -40,7 +40,7 @@ pub struct Truth {
 pub fn locate(records: &mut [Record], files: &Files) {
     /// A table's entry has a salt and two amounts between the state and the number.
     const NUMBER: std::ops::Range<usize> = 54..59;
-    let state = |record: &Record| *record.settlement.state.as_bytes().first_chunk::<8>().unwrap();
+    let state = |record: &Record| *record.settlement.state.head().first_chunk::<8>().unwrap();
     let mut by_state: HashMap<_, _> = records.iter_mut().map(|it| (state(it), it)).collect();
     let of_kind = |kind: &'static str| {
         let files = files.iter().filter(move |(path, _)| path.extension() == Some(kind.as_ref()));
@@ -63,7 +63,7 @@ pub fn locate(records: &mut [Record], files: &Files) {
 pub type Guess = (&'static str, fn(&Record) -> (u128, u128));
 
 fn halves(record: &Record) -> &[[u8; 16]] {
-    record.settlement.state.as_bytes().as_chunks().0
+    record.settlement.state.head().as_chunks().0
 }
 
 pub const PLACE: &str = "place in a file";

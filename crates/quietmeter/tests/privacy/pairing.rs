@@ -13,7 +13,7 @@ use quietmeter_disk::{Config, Disk};
 use quietmeter_lab::{CHAT, chat, eventually};
 use quietmeter_protocol::{Element, Money};
 use quietmeter_shardmap::{Layout, ShardId};
-use quietmeter_store_core::{Key, Locator, Settlement, Slot, Storage};
+use quietmeter_store_core::{Key, Kind, Locator, Settlement, Slot, Storage};
 use quietmeter_wallet::{Request, Wallet};
 use tempfile::TempDir;
 
@@ -204,7 +204,10 @@ fn call_in_turns(
         let [charge, refund] =
             [charge, (1 << 40) - charge].map(|it| Money::from_nanos(it).unwrap());
         let slot = Slot { shard: ShardId(rand::random_range(0..12)), key };
-        disk.settle(slot, &Settlement { salt, state, refund, charge, epoch: 1, is_payout: false });
+        disk.settle(
+            slot,
+            &Settlement { salt, state: state.into(), refund, charge, epoch: 1, kind: Kind::Call },
+        );
         truths.insert(key, Truth { wallet, time });
         if time % 100 == 0 {
             // No node takes calls this fast. Unchecked, they could all come within one slow flush.
@@ -229,7 +232,7 @@ const PLANTS: [(&str, Plant); 4] = [
     // A balance with no pad, a salt that counts up, a reserve that is no tier, a key for each lane.
     ("state", |it| {
         let deposit: Money = DEPOSITS[it.truth.wallet].parse().unwrap();
-        it.settlement.state = Element::from(deposit.nanos() - it.settlement.charge.nanos());
+        it.settlement.state = Element::from(deposit.nanos() - it.settlement.charge.nanos()).into();
     }),
     ("salt", |it| it.settlement.salt = (it.truth.wallet as u64) << 60 | it.settlement.salt >> 56),
     ("reserve", |it| {

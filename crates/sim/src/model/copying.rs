@@ -3,7 +3,7 @@
 
 use quietmeter_protocol::{Element, Money};
 use quietmeter_store_core::rules::{Cursors, Span};
-use quietmeter_store_core::{Batches, Filed, Key, Settlement, Totals};
+use quietmeter_store_core::{Batches, Filed, Key, Kind, Settlement, Totals};
 use stateright::{Model, Property};
 
 /// The bounds of one search.
@@ -81,7 +81,7 @@ fn add(totals: &mut Totals, key: u8) {
     let (state, refund, charge) = (Element::default(), Money::ZERO, Money::ZERO);
     totals.add(
         bytes.into(),
-        &Settlement { salt: 0, state, refund, charge, epoch: 1, is_payout: false },
+        &Settlement { salt: 0, state: state.into(), refund, charge, epoch: 1, kind: Kind::Call },
     );
 }
 

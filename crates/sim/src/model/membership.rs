@@ -32,7 +32,7 @@ impl Register {
                 && state.seats[seat].backup.is_none()
             {
                 let mut next = state.clone();
-                next.seats[seat].backup = Some(state.get(At(seat, false)).disk);
+                next.seats[seat].backup = Some(state.get(At(seat, false)).disk.clone());
                 add(Step::BackUp(seat), next);
             }
         }
@@ -40,18 +40,20 @@ impl Register {
 
     fn restart(&self, state: &State, number: usize, kind: Restart) -> Option<State> {
         let mut next = state.clone();
-        let (old, seat) = (*state.get(At(number, false)), &mut next.seats[number]);
+        let (old, seat) = (state.get(At(number, false)), &mut next.seats[number]);
         let disk = match kind {
-            Restart::Intact | Restart::Cloned => old.disk,
-            Restart::Vouched => Some(old.disk).filter(|disk| disk.whole && !seat.damaged)?,
+            Restart::Intact | Restart::Cloned => old.disk.clone(),
+            Restart::Vouched => {
+                Some(old.disk.clone()).filter(|disk| disk.whole && !seat.damaged)?
+            }
             Restart::Empty | Restart::Replaced => Disk::default(),
             Restart::Stale => seat.backup.take()?,
         };
         seat.damaged |= !matches!(kind, Restart::Intact | Restart::Vouched);
         next.view += 1;
-        let mut ended = Some(old);
+        let mut ended = Some(old.clone());
         if matches!(kind, Restart::Cloned | Restart::Replaced) {
-            ended = seat.processes[1].replace(Process { superseded: next.view, ..old });
+            ended = seat.processes[1].replace(Process { superseded: next.view, ..old.clone() });
         }
         let new = Process::start(disk, next.view, state.raised.is_some());
         seat.processes[0] = Some(Process { voting: kind == Restart::Vouched, ..new });

@@ -2,7 +2,7 @@
 
 use quietmeter_protocol::{Epoch, Money};
 use quietmeter_shardmap::majority;
-use quietmeter_store_core::{Accepted, Settlement, Trust, rules};
+use quietmeter_store_core::{Accepted, Kind, Settlement, Trust, rules};
 use stateright::{Model, Property};
 
 use super::state::{At, Breach, Client, HORIZON, Process, State, View, subsets};
@@ -110,8 +110,9 @@ impl Model for Register {
             Property::always("any majority can produce the refund", Self::is_recoverable),
             Property::always("only the winner takes anything", |model: &Self, state: &State| {
                 let won = state.winner().map(|winner| model.charge(winner).settlement);
-                let is_full_refund = |it: Settlement| it.refund == Money::MAX && !it.is_payout;
-                state.signed.is_none_or(is_full_refund) || state.signed == won
+                let is_full_refund =
+                    |it: &Settlement| it.refund == Money::MAX && it.kind == Kind::Call;
+                state.signed.as_ref().is_none_or(is_full_refund) || state.signed == won
             }),
             Property::always("a running call is not robbed", |model: &Self, state: &State| {
                 let charge = state.winner().map(|winner| model.charge(winner).settlement);
@@ -144,19 +145,19 @@ impl Register {
         }
         subsets(self.replicas, majority(self.replicas)).all(|seats| {
             let disks = || seats.iter().map(|seat| &voters[*seat].disk);
-            let records = || disks().filter_map(|disk| disk.open);
+            let records = || disks().filter_map(|disk| disk.open.clone());
             let latest = records().map(|record| record.accepted).fold(None, Accepted::latest);
             let terms = records().map(|record| record.terms).max_by_key(|terms| terms.floor);
             let usable = terms.filter(|terms| state.raised.is_none() || terms.floor >= HORIZON);
             let recovered = usable.map(|terms| rules::proposal(latest, &terms));
-            let found = disks().find_map(|disk| disk.mark).or(recovered);
+            let found = disks().find_map(|disk| disk.mark.clone()).or(recovered);
             found.is_some() && (state.signed.is_none() || found == state.signed)
         })
     }
 
     fn rejoined(&self, state: &State) -> Option<Vec<Process>> {
         let mut all: Vec<Process> =
-            (0..self.replicas).map(|seat| *state.get(At(seat, false))).collect();
+            (0..self.replicas).map(|seat| state.get(At(seat, false)).clone()).collect();
         while all.iter().any(|process| !process.voting) {
             let others = |seat: usize| [&all[..seat], &all[seat + 1..]].concat();
             let can_finish = |seat: &usize| {

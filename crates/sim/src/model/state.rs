@@ -14,7 +14,7 @@ pub const HORIZON: Epoch = 2;
 
 pub type View = u8;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Disk {
     pub open: Option<Record>,
     pub mark: Option<Settlement>,
@@ -22,7 +22,7 @@ pub struct Disk {
     pub pruned: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Process {
     pub disk: Disk,
     /// The views from `born` up to but not including `superseded` name it.
@@ -44,7 +44,7 @@ pub enum Client {
 }
 
 /// A seat's yes to the question that a client is asking now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Yes {
     pub client: Client,
     pub view: View,
@@ -79,7 +79,7 @@ pub enum Attempt {
     GaveUp,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Recoverer {
     Idle,
     Preparing {
@@ -117,7 +117,7 @@ impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let each = self.seats.iter().map(|seat| FixedState::with_seed(1).hash_one(seat));
         each.fold(0, u64::wrapping_add).hash(hasher);
-        (self.view, self.raised, self.attempts, self.recoverers, self.signed, self.breach)
+        (self.view, self.raised, self.attempts, &self.recoverers, &self.signed, self.breach)
             .hash(hasher);
     }
 }
@@ -129,7 +129,6 @@ pub struct At(pub usize, pub bool);
 impl Process {
     pub fn start(disk: Disk, view: View, knows_horizon: bool) -> Self {
         Self {
-            disk,
             born: view,
             superseded: View::MAX,
             view,
@@ -137,6 +136,7 @@ impl Process {
             leased: disk.open.is_some(),
             closing: false,
             knows_horizon: knows_horizon || disk.pruned,
+            disk,
         }
     }
 
@@ -149,7 +149,7 @@ impl Process {
     }
 
     pub fn learn(&mut self, mark: Option<Settlement>) {
-        if mark.is_some_and(|mark| !self.disk.pruned || mark.epoch >= HORIZON) {
+        if mark.as_ref().is_some_and(|mark| !self.disk.pruned || mark.epoch >= HORIZON) {
             (self.disk.mark, self.disk.open, self.leased) = (mark, None, false);
         }
     }
@@ -161,9 +161,9 @@ impl Process {
 
     /// The first step of a round.
     pub fn copy_open(&mut self, source: &Self) {
-        if let (Some(record), None) = (&source.disk.open, self.disk.mark) {
+        if let (Some(record), None) = (&source.disk.open, &self.disk.mark) {
             self.leased |= self.disk.open.is_none();
-            self.disk.open = Some(Record::copy(self.disk.open, record));
+            self.disk.open = Some(Record::copy(self.disk.open.take(), record));
         }
     }
 
@@ -174,7 +174,7 @@ impl Process {
             self.prune();
         }
         if source.disk.whole {
-            self.learn(source.disk.mark);
+            self.learn(source.disk.mark.clone());
         }
     }
 }
@@ -195,7 +195,7 @@ impl State {
             view: 0,
             raised: None,
             attempts: [Attempt::Asking; 2],
-            recoverers: [Recoverer::Idle; 2],
+            recoverers: [const { Recoverer::Idle }; 2],
             signed: None,
             breach: None,
         }
@@ -225,7 +225,7 @@ impl State {
     }
 
     pub fn is_expired(&self) -> bool {
-        self.raised.is_some() && self.signed.is_some_and(|signed| signed.epoch < HORIZON)
+        self.raised.is_some() && self.signed.as_ref().is_some_and(|signed| signed.epoch < HORIZON)
     }
 
     pub fn forget_yeses(&mut self, client: Client) {

@@ -4,7 +4,7 @@ use quietmeter_protocol::{Element, Money};
 use quietmeter_shardmap::NodeId;
 use quietmeter_store_core::rules::{self, Undecided};
 use quietmeter_store_core::{
-    Accepted, Ballot, Poll, Question, ReplicaAnswer, Settlement, Terms, Vote,
+    Accepted, Ballot, Kind, Poll, Question, ReplicaAnswer, Settlement, Terms, Vote,
 };
 
 use super::register::{Register, Step};
@@ -19,11 +19,11 @@ impl Register {
         let (epoch, floor) = self.spends[usize::from(attempt)];
         Terms {
             salt: attempt.into(),
-            state: Element::default(),
+            state: Element::default().into(),
             reserve: Money::MAX,
             epoch,
             floor,
-            is_payout: attempt == 1,
+            kind: if attempt == 1 { Kind::Payout } else { Kind::Call },
         }
     }
 
@@ -38,16 +38,16 @@ impl Register {
         for (number, attempt) in (0..self.attempts).zip(state.attempts) {
             let (client, terms, accepted) =
                 (Client::Attempt(number), self.terms(number), self.charge(number));
-            sent.push((client, Question::Claim(terms), attempt == Attempt::Asking));
+            sent.push((client, Question::Claim(terms.clone()), attempt == Attempt::Asking));
             if attempt == Attempt::Won {
                 sent.push((
                     client,
-                    Question::Accept { terms, accepted },
+                    Question::Accept { terms, accepted: accepted.clone() },
                     unsigned(accepted.settlement),
                 ));
             }
         }
-        for (number, recoverer) in (0..).zip(state.recoverers) {
+        for (number, recoverer) in (0..).zip(state.recoverers.clone()) {
             let (client, ballot) = (Client::Recoverer(number), ballot(number));
             match recoverer {
                 Recoverer::Idle => {}
@@ -59,8 +59,12 @@ impl Register {
                     ));
                 }
                 Recoverer::Accepting { terms, finishing, settlement } => {
-                    let accepted = Accepted { ballot, settlement };
-                    sent.push((client, Question::Prepare { ballot, terms, finishing }, false));
+                    let accepted = Accepted { ballot, settlement: settlement.clone() };
+                    sent.push((
+                        client,
+                        Question::Prepare { ballot, terms: terms.clone(), finishing },
+                        false,
+                    ));
                     sent.push((client, Question::Accept { terms, accepted }, unsigned(settlement)));
                 }
             }
@@ -74,7 +78,12 @@ impl Register {
             for attempt in
                 (0..self.attempts).filter(|a| state.attempts[usize::from(*a)] == Attempt::GaveUp)
             {
-                if process.disk.open.is_some_and(|record| record.is_granted_to(attempt.into())) {
+                if process
+                    .disk
+                    .open
+                    .as_ref()
+                    .is_some_and(|record| record.is_granted_to(attempt.into()))
+                {
                     let mut next = state.clone();
                     (next.get_mut(at).disk.open, next.get_mut(at).leased) = (None, false);
                     add(Step::Release(at, attempt), next);
@@ -88,7 +97,7 @@ impl Register {
                 }
                 if state.signed.is_some() {
                     let mut next = state.clone();
-                    next.get_mut(at).learn(state.signed);
+                    next.get_mut(at).learn(state.signed.clone());
                     add(Step::Mark(at), next);
                 }
             }
@@ -113,13 +122,14 @@ impl Register {
     fn begin_recoveries(&self, state: &State, add: &mut impl FnMut(Step, State)) {
         let idle = |number: &u8| state.recoverers[usize::from(*number)] == Recoverer::Idle;
         for number in (0..self.recoverers).filter(idle) {
-            let stored = state.processes().filter_map(|(_, process)| process.disk.open?.accepted);
+            let stored =
+                state.processes().filter_map(|(_, process)| process.disk.open.clone()?.accepted);
             let own = state.winner().map(|winner| self.charge(winner));
             for seen in stored.chain(own).map(Some).chain([None]) {
                 for attempt in 0..self.attempts {
                     let mut next = state.clone();
                     next.recoverers[usize::from(number)] =
-                        Recoverer::Preparing { terms: self.terms(attempt), seen };
+                        Recoverer::Preparing { terms: self.terms(attempt), seen: seen.clone() };
                     add(Step::Recover(number), next);
                 }
             }
@@ -137,16 +147,17 @@ impl Register {
     ) -> Option<State> {
         let process = state.get(at);
         let undecided = Undecided {
-            record: process.disk.open,
+            record: process.disk.open.clone(),
             running: process.leased,
             lowest_floor: if process.closing || process.knows_horizon { HORIZON } else { 0 },
         };
         let tag = if let Client::Attempt(attempt) = client { attempt.into() } else { u64::MAX };
         let (answer, record) = rules::vote(undecided, tag, question);
-        let accepted = if let ReplicaAnswer::Promised(accepted) = answer { accepted } else { None };
+        let accepted =
+            if let ReplicaAnswer::Promised(accepted) = &answer { accepted.clone() } else { None };
         let yes = Yes { client, view: process.view, accepted };
         let counts = counting && matches!(answer, ReplicaAnswer::Yes | ReplicaAnswer::Promised(_));
-        let record = record.or(process.disk.open);
+        let record = record.or(process.disk.open.clone());
         if record == process.disk.open && (!counts || state.seats[at.0].yeses.contains(&yes)) {
             return None;
         }
@@ -169,14 +180,14 @@ impl Register {
     ) -> State {
         let mut next = state.clone();
         next.forget_yeses(client);
-        match (client, question) {
+        match (client, question.clone()) {
             (Client::Attempt(attempt), Question::Claim(_)) => {
                 next.breach = state.winner().map(|_| Breach::RanTwice);
                 next.attempts[usize::from(attempt)] = Attempt::Won;
             }
-            (Client::Recoverer(number), &Question::Prepare { terms, finishing, .. }) => {
+            (Client::Recoverer(number), Question::Prepare { terms, finishing, .. }) => {
                 let recoverer = &mut next.recoverers[usize::from(number)];
-                let Recoverer::Preparing { seen, .. } = *recoverer else {
+                let Recoverer::Preparing { seen, .. } = recoverer.clone() else {
                     unreachable!("it counts promises")
                 };
                 let settlement = rules::proposal(Accepted::latest(seen, latest), &terms);
@@ -195,7 +206,8 @@ impl State {
         let yeses = &mut self.seats[seat].yeses;
         if !yeses.contains(&yes) {
             yeses.push(yes);
-            yeses.sort_by_key(|yes| (yes.client, yes.view, yes.accepted.map(|a| a.ballot)));
+            yeses
+                .sort_by_key(|yes| (yes.client, yes.view, yes.accepted.as_ref().map(|a| a.ballot)));
         }
     }
 
@@ -226,7 +238,7 @@ impl State {
     }
 
     fn sign(&mut self, settlement: Settlement) {
-        if *self.signed.get_or_insert(settlement) != settlement {
+        if *self.signed.get_or_insert(settlement.clone()) != settlement {
             self.breach = Some(Breach::SignedTwice);
         }
     }
@@ -256,14 +268,14 @@ fn majorities(state: &State, client: Client) -> Vec<Option<Accepted>> {
         let without = ways.len();
         for yes in seat.yeses.iter().filter(|yes| yes.client == client) {
             for way in 0..without {
-                let (mut poll, latest) = ways[way];
+                let (mut poll, latest) = ways[way].clone();
                 poll.set(node, Vote::Yes(yes.view.into()));
-                ways.push((poll, Accepted::latest(latest, yes.accepted)));
+                ways.push((poll, Accepted::latest(latest, yes.accepted.clone())));
             }
         }
     }
     let mut found: Vec<_> =
-        ways.iter().filter(|(poll, _)| poll.is_carried()).map(|way| way.1).collect();
+        ways.into_iter().filter(|(poll, _)| poll.is_carried()).map(|way| way.1).collect();
     found.dedup();
     found
 }

@@ -163,6 +163,7 @@ impl World {
             }
         }
         due.into_iter().try_for_each(|number| self.look_up(number))?;
+        self.read_every_page()?;
         self.shards().try_for_each(|shard| self.audit(shard))?;
         self.finish_errands()?;
         ensure(self.counts.refused == refused, || {

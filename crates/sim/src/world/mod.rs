@@ -6,6 +6,7 @@ mod healing;
 mod marks;
 mod moves;
 mod network;
+mod pages;
 mod process;
 mod reopening;
 mod restores;
@@ -24,6 +25,7 @@ use quietmeter_store_core::{Job, Tenancy, Tick};
 use rustc_hash::FxHasher;
 
 use self::network::Network;
+use self::pages::Name;
 use self::process::{Input, Pid, Process};
 use self::restores::Restores;
 use self::wallets::{Call, Errand};
@@ -98,6 +100,8 @@ pub struct World {
     errands: BTreeMap<Job, (Pid, Errand)>,
     calls: BTreeMap<usize, Pid>,
     checker: Checker,
+    has_pages: bool,
+    names: Vec<Name>,
     healing: bool,
     trace: bool,
     history: FxHasher,
@@ -134,6 +138,10 @@ impl World {
             map,
             marks: Marks::default(),
             mover: Mover::default(),
+            // A reopening gives pages up as it does spends, and only the spends are followed there.
+            has_pages: !matches!(profile.weather, Weather::Ruin | Weather::Collapse)
+                && dice.clone().percent(30),
+            names: Vec::new(),
             profile,
             dice,
             now: 0,

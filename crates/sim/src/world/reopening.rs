@@ -64,7 +64,7 @@ impl World {
                         ticket.slot.shard == id
                             && ticket.ended.is_some_and(|at| at + window < self.now)
                     });
-                    filed.extend(promised.filter_map(|it| Some((it.slot, it.settlement?))));
+                    filed.extend(promised.filter_map(|it| Some((it.slot, it.settlement.clone()?))));
                 }
                 Prospect::Unknown(_) | Prospect::Gone => return Ok(()),
             }
@@ -96,8 +96,9 @@ impl World {
         self.pass(QUIET)?;
         for (slot, settlement) in filed {
             let shard = self.map.shard(slot.shard).expect("it exists").clone();
-            let holds =
-                |node: &NodeId| self.disk(*node).find(slot, 0..=Epoch::MAX) == Ok(Some(settlement));
+            let holds = |node: &NodeId| {
+                self.disk(*node).find(slot, 0..=Epoch::MAX) == Ok(Some(settlement.clone()))
+            };
             let is_kept = shard.nodes().filter(holds).count() >= shard.majority();
             ensure(is_kept || settlement.epoch < self.map.announced_horizon(), || {
                 format!("a reopened shard forgot ticket {}", Checker::number(slot))

@@ -3,9 +3,10 @@
 use quietmeter_protocol::{Element, Epoch, Money};
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::{
-    Coordinator, Job, Outcome, Permit, Settlement, Slot, Terms, Tick, Unavailable,
+    Coordinator, Job, Kind, Outcome, Permit, Settlement, Slot, Terms, Tick, Unavailable,
 };
 
+use super::pages::PageErrand;
 use super::process::{Core, Pid};
 use super::{Event, World};
 use crate::checker::{Checker, MAX_TICKETS, Tickets, Verdict, charge, due, ensure};
@@ -17,12 +18,13 @@ const PAYOUT_GAP: u64 = 5;
 const ORPHAN_LIMIT: Tick = 10_000;
 
 /// A job under way, with what was already true when it began.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Errand {
     Claim { ticket: usize, terms: Terms, signed: bool },
     Settle { ticket: usize },
     LookUp { ticket: usize, accepted: bool, signed: bool },
     Audit { shard: ShardId, signed: Tickets, accepted: Tickets },
+    Page(PageErrand),
 }
 
 #[derive(Debug)]
@@ -34,6 +36,9 @@ pub(super) struct Call {
 
 impl World {
     pub(super) fn work(&mut self) -> Verdict {
+        if self.has_pages && self.dice.percent(50) {
+            self.work_on_pages()?;
+        }
         let issued = self.checker.tickets.len();
         // New tickets are spread over the whole run.
         let steps = 2 * self.profile.duration / self.profile.work_gap;
@@ -68,24 +73,27 @@ impl World {
             let lower = u32::from(!self.healing && self.dice.percent(50));
             ticket.spends.push(Terms {
                 salt,
-                state: Element::from(salt / 2),
+                state: Element::from(salt / 2).into(),
                 reserve: Money::from_nanos((1 << 55) + salt % 1_000).expect("it is below 2^56"),
                 epoch: ticket.born.max(self.epoch - self.dice.below(2) as u32),
                 floor: ticket.born - lower,
-                is_payout: false,
+                kind: Kind::Call,
             });
         }
         let terms = self.dice.pick(&ticket.spends);
         // One claim can be proved for two requests, so the very same terms come with and without it.
         let is_payout = !self.healing && self.counts.jobs.is_multiple_of(PAYOUT_GAP);
-        self.claim(number, Terms { is_payout, ..terms })
+        self.claim(
+            number,
+            Terms { kind: if is_payout { Kind::Payout } else { Kind::Call }, ..terms },
+        )
     }
 
     fn claim(&mut self, number: usize, terms: Terms) -> Verdict {
         let ticket = &mut self.checker.tickets[number];
         ticket.claiming += 1;
         let (slot, signed) = (ticket.slot, ticket.signed);
-        let errand = Errand::Claim { ticket: number, terms, signed };
+        let errand = Errand::Claim { ticket: number, terms: terms.clone(), signed };
         self.begin(None, errand, |gateway, now, job| gateway.claim(now, job, slot, terms))
     }
 
@@ -107,7 +115,7 @@ impl World {
         self.begin(None, errand, |gateway, now, job| gateway.audit(now, job, shard))
     }
 
-    fn begin(
+    pub(super) fn begin(
         &mut self,
         gateway: Option<Pid>,
         errand: Errand,
@@ -170,6 +178,9 @@ impl World {
 
     /// Any gateway may sign what a replica has filed.
     pub(super) fn on_filed(&mut self, slot: Slot, settlement: Settlement) -> Verdict {
+        if settlement.kind == Kind::Page {
+            return self.on_page(slot, settlement, false);
+        }
         let number = Checker::number(slot);
         let ticket = &self.checker.tickets[number];
         let waited =
@@ -178,7 +189,7 @@ impl World {
         ensure(!is_timed || waited <= Some(ORPHAN_LIMIT), || {
             format!("ticket {number} was an orphan for over 10 s")
         })?;
-        self.checker.settled(number, settlement)
+        self.checker.settled(number, &settlement)
     }
 
     pub(super) fn on_outcome(&mut self, job: Job, outcome: Outcome) -> Verdict {
@@ -188,7 +199,8 @@ impl World {
         if let Errand::Claim { ticket, .. } = errand {
             self.checker.tickets[ticket].claiming -= 1;
         }
-        match (errand, outcome) {
+        match (errand.clone(), outcome) {
+            (Errand::Page(errand), outcome) => self.on_page_outcome(gateway, errand, outcome)?,
             (Errand::Claim { ticket, terms, signed }, Outcome::Won(permit)) => {
                 self.checker.ran(ticket, terms, signed)?;
                 self.counts.accepted += 1;
@@ -203,15 +215,15 @@ impl World {
                 | Errand::Settle { ticket },
                 Outcome::Settled(settlement),
             ) => {
-                self.checker.settled(ticket, settlement)?;
+                self.checker.settled(ticket, &settlement)?;
                 self.checker.tickets[ticket].ended.get_or_insert(self.now);
-                let due = self.checker.tickets[ticket].ran.map(|terms| due(ticket, &terms));
+                let due = self.checker.tickets[ticket].ran.as_ref().map(|terms| due(ticket, terms));
                 let robbed =
                     matches!(errand, Errand::Settle { .. }) && Some(settlement.charge) != due;
                 ensure(!(mild && robbed), || format!("ticket {ticket}'s running call was robbed"))?;
                 if !std::mem::replace(&mut self.checker.tickets[ticket].signed, true) {
                     self.counts.refunded += u64::from(settlement.charge == Money::ZERO);
-                    self.counts.payouts += u64::from(settlement.is_payout);
+                    self.counts.payouts += u64::from(settlement.kind == Kind::Payout);
                     self.ambush();
                 }
             }
@@ -251,7 +263,7 @@ impl World {
     }
 
     /// The moment after a promise is made is the best one to try to break it.
-    fn ambush(&mut self) {
+    pub(super) fn ambush(&mut self) {
         if self.dice.percent(self.profile.ambush) {
             self.schedule(0, Event::Ambush);
         }

@@ -276,7 +276,7 @@ fn a_release_that_would_vote_on_the_bench_cannot_start() {
 fn a_reopening_keeps_what_the_survivor_copied_and_voids_the_lost_nodes_votes() {
     let mut stage = Stage::new(3, 0);
     let settlement = charged(proof(A));
-    stage.tell(X, Request::Decided { slot: slot(1), settlement });
+    stage.tell(X, Request::Decided { slot: slot(1), settlement: settlement.clone() });
     let decided = stage.now;
     stage.talk(&[X, Y, Z], 40_000);
     let [x, y] = [X, Y].map(|pid| stage.wipe(pid));

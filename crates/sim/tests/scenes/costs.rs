@@ -17,7 +17,10 @@ fn file(stage: &mut Stage, pids: &[Pid], numbers: std::ops::Range<u64>, epoch: u
     for number in numbers {
         let settlement = charged(terms(number, epoch, epoch));
         for pid in pids {
-            stage.tell(*pid, Request::Decided { slot: slot(number), settlement });
+            stage.tell(
+                *pid,
+                Request::Decided { slot: slot(number), settlement: settlement.clone() },
+            );
         }
     }
 }
@@ -273,7 +276,7 @@ fn any_question_of_more_than_three_epochs_is_wide_unless_its_record_is_at_hand()
     let mut stage = aged(20);
     let questions = |floor| {
         let terms = terms(A, 20, floor);
-        let ballots = [prepare(1, terms), accept(1, terms, charged(terms))];
+        let ballots = [prepare(1, terms.clone()), accept(1, terms.clone(), charged(terms.clone()))];
         ballots.into_iter().chain([Question::Claim(terms), Question::LookUp(floor..=20)])
     };
     assert!(questions(18).all(|question| stage.node(0).wide_reads(slot(0), &question) == 0));
@@ -299,11 +302,14 @@ fn ballots_that_need_a_wide_search_are_limited_too_but_after_look_ups() {
     }
     let mut answer = |number, question| stage.ask_as_peer(0, 0, slot(number), question);
     let promised =
-        (100..1_000).take_while(|&n| answer(n, prepare(1, renewal)) != ReplicaAnswer::Busy);
+        (100..1_000).take_while(|&n| answer(n, prepare(1, renewal.clone())) != ReplicaAnswer::Busy);
     assert_eq!(promised.count() as u64, 2 * SEALED_SEARCHES_PER_SECOND / u64::from(EPOCHS));
-    assert_eq!(answer(99, accept(1, renewal, charged(renewal))), ReplicaAnswer::Busy);
     assert_eq!(
-        answer(100, accept(1, renewal, charged(renewal))),
+        answer(99, accept(1, renewal.clone(), charged(renewal.clone()))),
+        ReplicaAnswer::Busy
+    );
+    assert_eq!(
+        answer(100, accept(1, renewal.clone(), charged(renewal))),
         ReplicaAnswer::Yes,
         "it holds this one"
     );

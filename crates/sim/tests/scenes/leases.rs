@@ -156,6 +156,6 @@ fn an_orphan_that_a_later_proof_recovers_is_refunded_on_its_own_terms() {
         gateway.claim(stage.now, 0, slot(0), terms(B, 6, 5));
         let outcome = stage.serve(&mut gateway, &[X, Y, Z]);
         let refund = proof(A).charged(Money::ZERO);
-        assert!(matches!(outcome, Outcome::Settled(it) if it == refund), "{outcome:?}");
+        assert!(matches!(outcome, Outcome::Settled(ref it) if *it == refund), "{outcome:?}");
     }
 }

@@ -32,7 +32,10 @@ impl Stage {
 fn a_node_with_no_seat_in_a_shard_can_neither_write_to_it_nor_read_it() {
     let mut stage = Stage::with_a_settlement();
     let (settlement, question) = (charged(proof(A)), Question::Claim(proof(7)));
-    stage.hears(SPARE, PeerMessage::Request(Request::Decided { slot: slot(0), settlement }));
+    stage.hears(
+        SPARE,
+        PeerMessage::Request(Request::Decided { slot: slot(0), settlement: settlement.clone() }),
+    );
     stage.hears(SPARE, PeerMessage::Request(Request::Ask { tag: 7, slot: slot(0), question }));
     let fetch = Fetch::Settled { epoch: settlement.epoch, arrivals: 0..9, after: None };
     let said = stage.hears(SPARE, PeerMessage::Fetch { tag: 7, shard: SHARD, fetch });

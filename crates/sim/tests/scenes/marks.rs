@@ -83,7 +83,10 @@ fn a_shard_with_nothing_but_earlier_copies_can_be_reopened_with_all_that_they_ho
     let mut stage = Stage::new(3, 0);
     let settlement = charged(proof(A));
     for pid in [X, Y, Z] {
-        stage.tell(pid, Request::Decided { slot: slot(1 + pid as u64), settlement });
+        stage.tell(
+            pid,
+            Request::Decided { slot: slot(1 + pid as u64), settlement: settlement.clone() },
+        );
         let writes = stage.node(pid).storage().writes();
         stage.node(pid).storage().sync(writes);
     }

@@ -78,7 +78,7 @@ fn the_same_accept_on_a_majority_is_not_a_decision() {
     let mut stage = Stage::new(3, 0);
     let (charge, refund) = (charged(proof(A)), proof(A).charged(Money::ZERO));
     assert!(stage.grants(X, A) && stage.grants(Y, A));
-    assert_eq!(stage.ask(X, 0, accept(0, proof(A), charge)).answer, ReplicaAnswer::Yes);
+    assert_eq!(stage.ask(X, 0, accept(0, proof(A), charge.clone())).answer, ReplicaAnswer::Yes);
     for promiser in [Y, Z] {
         assert_eq!(
             stage.ask(promiser, 0, prepare(1, proof(A))).answer,
@@ -92,7 +92,10 @@ fn the_same_accept_on_a_majority_is_not_a_decision() {
 
     // The charge may be signed only because the look-up has shut out ballot 1, which chose a refund.
     for late in [X, z] {
-        assert_ne!(stage.ask(late, 0, accept(1, proof(A), refund)).answer, ReplicaAnswer::Yes);
+        assert_ne!(
+            stage.ask(late, 0, accept(1, proof(A), refund.clone())).answer,
+            ReplicaAnswer::Yes
+        );
     }
 }
 
@@ -116,7 +119,10 @@ fn the_horizon_waits_for_a_renewal_whose_floor_is_behind_it() {
     let mut stage = Stage::new(3, 0);
     let renewal = terms(A, 5, 1);
     for granter in [X, Y] {
-        assert_eq!(stage.ask(granter, A, Question::Claim(renewal)).answer, ReplicaAnswer::Yes);
+        assert_eq!(
+            stage.ask(granter, A, Question::Claim(renewal.clone())).answer,
+            ReplicaAnswer::Yes
+        );
     }
     stage.map.apply(&Command::AnnounceHorizon(3)).unwrap();
     for _ in 0..20 {
@@ -129,7 +135,7 @@ fn the_horizon_waits_for_a_renewal_whose_floor_is_behind_it() {
     // Even the replica that never saw the claim is still willing.
     for accepter in [Y, Z] {
         assert_eq!(
-            stage.ask(accepter, 0, accept(0, renewal, charged(renewal))).answer,
+            stage.ask(accepter, 0, accept(0, renewal.clone(), charged(renewal.clone()))).answer,
             ReplicaAnswer::Yes
         );
     }
@@ -146,21 +152,21 @@ fn a_refund_from_before_the_horizon_outlives_the_disk_that_knew_of_it() {
     // z finds nothing undecided on itself or on x, and stops taking the renewal's floor.
     stage.deaf = Some(X);
     stage.talk(&[X, Z], 5_000);
-    assert_eq!(stage.ask(Z, A, Question::Claim(renewal)).answer, ReplicaAnswer::Expired);
+    assert_eq!(stage.ask(Z, A, Question::Claim(renewal.clone())).answer, ReplicaAnswer::Expired);
     for accepter in [X, Y] {
         assert_eq!(
-            stage.ask(accepter, 0, accept(0, renewal, charged(renewal))).answer,
+            stage.ask(accepter, 0, accept(0, renewal.clone(), charged(renewal.clone()))).answer,
             ReplicaAnswer::Yes
         );
     }
-    stage.tell(X, Request::Decided { slot: slot(0), settlement: charged(renewal) });
+    stage.tell(X, Request::Decided { slot: slot(0), settlement: charged(renewal.clone()) });
     // x has nothing undecided either, but it alone knows the decision.
     stage.deaf = Some(Z);
     stage.talk(&[X, Z], 20_000);
     stage.deaf = None;
     let x = stage.wipe(X);
     stage.talk(&[x, Y, Z], A_WHILE);
-    assert_eq!(stage.refund(&[x, Y]), Some(charged(renewal)));
+    assert_eq!(stage.refund(&[x, Y]), Some(charged(renewal.clone())));
     // Holding the horizon back for ever would pass the check above.
     stage.talk(&[x, Y, Z], 60_000);
     assert_eq!(stage.map.shard(SHARD).unwrap().horizon, 3);
@@ -175,11 +181,11 @@ fn a_refund_outlives_a_disk_that_is_lost_after_the_horizon_has_risen() {
     stage.talk(&[X, Y, Z], 500);
     for accepter in [X, Y] {
         assert_eq!(
-            stage.ask(accepter, 0, accept(0, renewal, charged(renewal))).answer,
+            stage.ask(accepter, 0, accept(0, renewal.clone(), charged(renewal.clone()))).answer,
             ReplicaAnswer::Yes
         );
     }
-    stage.tell(X, Request::Decided { slot: slot(0), settlement: charged(renewal) });
+    stage.tell(X, Request::Decided { slot: slot(0), settlement: charged(renewal.clone()) });
     while stage.map.shard(SHARD).unwrap().horizon < 3 {
         assert!(stage.now < 60_000);
         stage.talk(&[X, Z], 25);
@@ -242,7 +248,8 @@ fn rot_that_is_found_during_a_rebuild_is_made_good_only_by_the_very_same_settlem
         let mut stage = Stage::new(3, 0);
         let settlement = charged(proof(A));
         for (number, pid) in [(0, Y), (0, Z), (1, Y), (1, if third_has_all { Z } else { X })] {
-            stage.tell(pid, Request::Decided { slot: slot(number), settlement });
+            stage
+                .tell(pid, Request::Decided { slot: slot(number), settlement: settlement.clone() });
         }
         stage.node(Y).storage().rot_one();
         let x = stage.wipe(X);

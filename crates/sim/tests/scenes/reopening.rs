@@ -26,7 +26,7 @@ impl Stage {
     fn seal_behind_the_survivor(&mut self) -> Tick {
         let (ended, settlement) = (self.now, charged(proof(A)));
         for pid in [X, Y] {
-            self.tell(pid, Request::Decided { slot: slot(0), settlement });
+            self.tell(pid, Request::Decided { slot: slot(0), settlement: settlement.clone() });
             self.node(pid).storage().seal_one();
         }
         self.talk(&[X, Y], 20_000);

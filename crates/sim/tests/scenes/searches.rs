@@ -71,7 +71,7 @@ fn a_mark_that_comes_during_a_search_is_learnt_before_the_claim_is_answered() {
     for is_made in [true, false] {
         let mut stage = aged(EPOCHS);
         renew(&mut stage, A);
-        send(&mut stage, Request::Decided { slot: slot(0), settlement });
+        send(&mut stage, Request::Decided { slot: slot(0), settlement: settlement.clone() });
         let ((searches, _), now) = (heard(&mut stage), stage.now);
         assert_eq!(stage.holds(0, slot(0)), None);
 
@@ -79,8 +79,9 @@ fn a_mark_that_comes_during_a_search_is_learnt_before_the_claim_is_answered() {
             true => stage.search(0, &searches[0]),
             false => stage.node(0).on_searched(now, &searches[0], Duration::ZERO, None),
         }
-        let answer = if is_made { ReplicaAnswer::Decided(settlement) } else { ReplicaAnswer::Busy };
+        let answer =
+            if is_made { ReplicaAnswer::Decided(settlement.clone()) } else { ReplicaAnswer::Busy };
         assert_eq!(heard(&mut stage).1, [(A, answer)]);
-        assert_eq!(stage.holds(0, slot(0)), Some(settlement));
+        assert_eq!(stage.holds(0, slot(0)), Some(settlement.clone()));
     }
 }

@@ -8,7 +8,7 @@ use quietmeter_shardmap::{Command, Marks, NodeId, NodeSpec, ShardId, ShardMap, T
 use quietmeter_sim::{Dice, SimDisk};
 use quietmeter_store_core::wide::WideSearch;
 use quietmeter_store_core::{
-    Accepted, Ballot, Coordinator, Effect, Fetched, Key, Node, Outcome, Output, PeerMessage,
+    Accepted, Ballot, Coordinator, Effect, Fetched, Key, Kind, Node, Outcome, Output, PeerMessage,
     Question, ReplicaAnswer, Reply, Request, Settlement, Slot, Storage, Tag, Tenancy, Terms, Tick,
 };
 
@@ -49,7 +49,14 @@ pub fn slot(number: u64) -> Slot {
 }
 
 pub fn terms(salt: u64, epoch: Epoch, floor: Epoch) -> Terms {
-    Terms { salt, state: Element::from(salt), reserve: Money::MAX, epoch, floor, is_payout: false }
+    Terms {
+        salt,
+        state: Element::from(salt).into(),
+        reserve: Money::MAX,
+        epoch,
+        floor,
+        kind: Kind::Call,
+    }
 }
 
 /// Each attempt has a proof of its own.

@@ -31,7 +31,7 @@ impl Evidence {
             }
             ReplicaAnswer::Yes => self.holds.retain(|(node, _)| *node != from),
             ReplicaAnswer::Promised(accepted) => {
-                self.accepted = Accepted::latest(self.accepted, *accepted)
+                self.accepted = Accepted::latest(self.accepted.take(), accepted.clone())
             }
             ReplicaAnswer::Outbid(ballot) => self.highest = self.highest.max(*ballot),
             ReplicaAnswer::Running => self.running = true,
@@ -42,8 +42,8 @@ impl Evidence {
     }
 
     pub fn note_record(&mut self, from: Option<NodeId>, record: &Record) {
-        self.claims.push((from, record.terms));
-        self.accepted = Accepted::latest(self.accepted, record.accepted);
+        self.claims.push((from, record.terms.clone()));
+        self.accepted = Accepted::latest(self.accepted.take(), record.accepted.clone());
         self.highest = self.highest.max(record.promised);
     }
 
@@ -59,8 +59,8 @@ impl Evidence {
             self.claims.iter().filter(|(node, held)| node.is_some() && held == terms).count()
         };
         let floor = |terms: &Terms| self.has_expired.then_some(terms.floor);
-        let claims = self.claims.iter().map(|(_, terms)| *terms);
-        claims.max_by_key(|terms| (floor(terms), holders(terms), Reverse(terms.epoch)))
+        let claims = self.claims.iter().map(|(_, terms)| terms);
+        claims.max_by_key(|terms| (floor(terms), holders(terms), Reverse(terms.epoch))).cloned()
     }
 
     pub fn highest_rival(&self) -> Option<Attempt> {

@@ -20,7 +20,7 @@ use self::wire::Wire;
 use crate::limits::{
     HEARTBEAT, HEARTBEAT_SLACK, MAX_OPERATIONS, MAX_REPLICAS, MAX_RUNNING_PER_MESSAGE,
 };
-use crate::{Record, Reply, Request, Settlement, ShardAudit, Slot, Tag, Terms, Tick};
+use crate::{Question, Record, Reply, Request, Settlement, ShardAudit, Slot, Tag, Terms, Tick};
 
 /// The caller's name for something that it asked for. Each job gets exactly one [`Effect::Done`].
 pub type Job = u64;
@@ -45,6 +45,9 @@ pub enum Unavailable {
     Overloaded,
     #[error("the spend's floor is behind the store's horizon")]
     Expired,
+    /// Only a collision of keys, or a thief of them, can cause it.
+    #[error("the store has another kind of record under this key")]
+    OtherKind,
 }
 
 #[derive(Debug)]
@@ -156,8 +159,22 @@ impl Coordinator {
 
     /// S6. If it finds a claim whose call no longer runs, it recovers it.
     pub fn look_up(&mut self, now: Tick, job: Job, slot: Slot, epochs: RangeInclusive<Epoch>) {
+        self.search(now, job, slot, Question::LookUp(epochs));
+    }
+
+    /// S22: a look-up of the page that was filed in epoch `from` or later.
+    pub fn read_page(&mut self, now: Tick, job: Job, slot: Slot, from: Epoch) {
+        self.search(now, job, slot, Question::ReadPage(from));
+    }
+
+    /// S24: ends in [`Outcome::NotFound`] if a majority of the slot's shard would take a new page.
+    pub fn ask_room_for_page(&mut self, now: Tick, job: Job, slot: Slot) {
+        self.search(now, job, slot, Question::RoomForPage);
+    }
+
+    fn search(&mut self, now: Tick, job: Job, slot: Slot, question: Question) {
         if self.admits(job) {
-            self.begin(now, |wire| Operation::look_up(wire, job, slot, epochs));
+            self.begin(now, |wire| Operation::look_up(wire, job, slot, question));
         }
     }
 

@@ -1,7 +1,5 @@
 //! One claim, settling, look-up or recovery, from its first question to its outcome (S1 to S6).
 
-use std::ops::RangeInclusive;
-
 use quietmeter_protocol::{Epoch, Money};
 use quietmeter_shardmap::{NodeId, ViewNumber};
 
@@ -12,7 +10,7 @@ use crate::limits::{
     DEADLINE, MARK_SLACK, MAX_REPLICAS, MAX_TIES, REASK, RESEND, SETTLE_DEADLINE, SETTLE_PATIENCE,
 };
 use crate::{
-    Accepted, Attempt, Ballot, Job, Outcome, Permit, Poll, Question, Record, ReplicaAnswer,
+    Accepted, Attempt, Ballot, Job, Kind, Outcome, Permit, Poll, Question, Record, ReplicaAnswer,
     Request, Settlement, Slot, Tag, Terms, Tick, Unavailable, Vote, rules,
 };
 
@@ -88,15 +86,15 @@ impl Operation {
         Self { job: Some(job), ..Self::new(wire, Purpose::Tell, slot, Question::Claim(terms)) }
     }
 
-    pub fn look_up(wire: &mut Wire, job: Job, slot: Slot, epochs: RangeInclusive<Epoch>) -> Self {
-        Self { job: Some(job), ..Self::new(wire, Purpose::Tell, slot, Question::LookUp(epochs)) }
+    pub fn look_up(wire: &mut Wire, job: Job, slot: Slot, question: Question) -> Self {
+        Self { job: Some(job), ..Self::new(wire, Purpose::Tell, slot, question) }
     }
 
     /// The winner owns ballot 0, below which there is nothing to ask about, so it skips phase 1.
     pub fn settle(wire: &mut Wire, job: Job, permit: Permit, charge: Money, slack: Tick) -> Self {
         let Permit { slot, terms, involved, .. } = permit;
         let accepted = Accepted { ballot: Ballot::default(), settlement: terms.won(charge) };
-        let question = Question::Accept { terms, accepted };
+        let question = Question::Accept { terms: terms.clone(), accepted: accepted.clone() };
         let mut operation = Self::new(wire, Purpose::Settle, slot, question);
         operation.evidence.note_terms(terms);
         operation.evidence.accepted = Some(accepted);
@@ -105,7 +103,10 @@ impl Operation {
 
     /// Looks first, because a promise from even one replica would slow a running call's settling.
     pub fn sweep(wire: &mut Wire, slot: Slot, record: &Record) -> Self {
-        let question = Question::LookUp(record.lowest_floor..=Epoch::MAX);
+        // A page from before its floor would end the sweep, and not the record (S23).
+        let is_page = record.terms.kind == Kind::Page;
+        let floor = if is_page { record.terms.floor } else { record.lowest_floor };
+        let question = Question::LookUp(floor..=Epoch::MAX);
         let mut operation = Self::new(wire, Purpose::Sweep, slot, question);
         operation.evidence.note_record(None, record);
         operation
@@ -169,9 +170,10 @@ impl Operation {
             (Question::LookUp(_), ReplicaAnswer::Open { running: true, .. }) if sweeps => Vote::No,
             (Question::Claim(_) | Question::Accept { .. }, ReplicaAnswer::Yes)
             | (Question::Prepare { .. }, ReplicaAnswer::Promised(_))
-            | (Question::LookUp(_), ReplicaAnswer::Nothing | ReplicaAnswer::Open { .. }) => {
-                Vote::Yes(view)
-            }
+            | (
+                Question::LookUp(_) | Question::ReadPage(_) | Question::RoomForPage,
+                ReplicaAnswer::Nothing | ReplicaAnswer::Open { .. },
+            ) => Vote::Yes(view),
             (_, ReplicaAnswer::Busy | ReplicaAnswer::NotVoting) => Vote::Absent,
             _ => Vote::No,
         };
@@ -321,20 +323,21 @@ impl Operation {
 
     /// A majority of one view said yes.
     fn carried(&mut self, wire: &mut Wire) -> Next {
-        match self.question {
+        match self.question.clone() {
             Question::Claim(terms) => {
                 let (slot, involved, distance) = (self.slot, self.involved, self.plan.distance);
                 Next::Finish(Outcome::Won(Permit { slot, terms, involved, distance }))
             }
-            Question::LookUp(_) if self.evidence.terms().is_none() => {
+            Question::RoomForPage => Next::Finish(Outcome::NotFound),
+            Question::LookUp(_) | Question::ReadPage(_) if self.evidence.terms().is_none() => {
                 Next::Finish(Outcome::NotFound)
             }
-            Question::LookUp(_) => {
+            Question::LookUp(_) | Question::ReadPage(_) => {
                 self.evidence.running &= self.purpose != Purpose::Sweep;
                 self.recover(wire)
             }
             Question::Prepare { ballot, terms, .. } => {
-                let settlement = rules::proposal(self.evidence.accepted, &terms);
+                let settlement = rules::proposal(self.evidence.accepted.clone(), &terms);
                 let accepted = Accepted { ballot, settlement };
                 self.pose(wire, Question::Accept { terms, accepted });
                 self.launch(wire)
@@ -350,7 +353,7 @@ impl Operation {
             return self.stand_fast(wire);
         }
         self.setbacks += 1;
-        let Question::Claim(terms) = self.question else { return self.recover(wire) };
+        let Question::Claim(terms) = self.question.clone() else { return self.recover(wire) };
         self.release(wire);
         if self.evidence.terms().is_none() {
             return Next::Finish(Outcome::Unavailable(Unavailable::Expired));
@@ -395,6 +398,8 @@ impl Operation {
         let Some(terms) = self.evidence.terms() else {
             return self.fail(wire, Unavailable::NoMajority);
         };
+        // A read with a low floor may have met an earlier page's accept. Promises show none such (S23).
+        self.evidence.accepted.take_if(|_| terms.kind == Kind::Page);
         let rival = matches!(self.question, Question::Prepare { .. } | Question::Accept { .. });
         let round = self.evidence.highest.round.saturating_add(1);
         let ballot = Ballot { round, draw: wire.draw() };
@@ -437,12 +442,13 @@ impl Operation {
     }
 
     fn decided(&self, wire: &mut Wire, settlement: Settlement, knows: Option<NodeId>) -> Next {
-        self.tell_involved(
-            wire,
-            &Request::Decided { slot: self.slot, settlement },
-            MARK_SLACK,
-            knows,
-        );
+        // Anyone may read a page for nothing, so that must not send it again. Replicas copy it anyway.
+        if settlement.kind != Kind::Page || knows.is_none() || self.evidence.terms().is_some() {
+            let mark = Request::Decided { slot: self.slot, settlement: settlement.clone() };
+            self.tell_involved(wire, &mark, MARK_SLACK, knows);
+        } else {
+            self.release(wire);
+        }
         Next::Finish(Outcome::Settled(settlement))
     }
 

@@ -6,7 +6,7 @@ use super::io::{Asker, Io};
 use super::replica::Replica;
 use crate::limits::{AUDIT_DEADLINE, DEADLINE, MAX_AUDITS_PER_SHARD};
 use crate::{
-    Coordinator, Damaged, Key, Record, ReplicaAnswer, Reply, ShardAudit, Storage, Tag, Tick,
+    Coordinator, Damaged, Key, Kind, Record, ReplicaAnswer, Reply, ShardAudit, Storage, Tag, Tick,
 };
 
 pub(super) struct Audit {
@@ -82,6 +82,8 @@ impl Replica {
         let mut epochs = self.pruned.totals.clone();
         epochs
             .extend(io.storage.filed(self.id).into_iter().map(|(epoch, filed)| (epoch, filed.all)));
+        epochs.values_mut().for_each(|totals| *totals = totals.of_spends());
+        epochs.retain(|_, totals| totals.count > 0);
         let counted = ShardAudit { epochs, open_claims: undecided.len() as u64 };
         let (view, answer) = (self.view.view_number, ReplicaAnswer::Audited(Box::new(counted)));
         io.send(audit.asker.reply(Reply { tag: audit.tag, view, answer }));
@@ -90,11 +92,12 @@ impl Replica {
 
     fn undecided_on_majority(&self, demand: u64) -> Option<BTreeMap<Key, Record>> {
         let readings = self.majority_read(|reading| reading.demand >= demand)?;
-        let own = self.open.iter().map(|(key, open)| (*key, open.record));
+        let own = self.open.iter().map(|(key, open)| (key, &open.record));
+        let read = readings.iter().flat_map(|read| &read.undecided).map(|(key, it)| (key, it));
         let mut undecided = BTreeMap::new();
-        for (key, record) in own.chain(readings.iter().flat_map(|read| &read.undecided).copied()) {
-            let merged = Record::copy(undecided.get(&key).copied(), &record);
-            undecided.insert(key, merged);
+        for (key, record) in own.chain(read).filter(|(_, it)| it.terms.kind != Kind::Page) {
+            let merged = Record::copy(undecided.get(key).cloned(), record);
+            undecided.insert(*key, merged);
         }
         Some(undecided)
     }

@@ -301,6 +301,7 @@ impl<S: Storage> Node<S> {
                 } else {
                     ReplicaAnswer::Busy
                 };
+                self.admission.note_answer(io.now, question, &answer);
                 (replica.view.view_number, answer)
             }
             _ => (0, ReplicaAnswer::NotVoting),
@@ -435,6 +436,7 @@ impl<S: Storage> Node<S> {
         let sweeps = now >= self.swept + SWEEP_INTERVAL;
         if sweeps {
             self.swept = now;
+            self.admission.recount_pages(self.replicas.values());
             for Slot { shard, key } in self.coordinator.turned_away() {
                 self.replicas.entry(shard).and_modify(|replica| replica.sweep_again(now, key));
             }

@@ -1,6 +1,7 @@
 //! One shard on one node: its view, its right to vote, and its undecided records.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{Member, NodeId, Seat, Shard, ShardId, Standing};
@@ -17,8 +18,8 @@ use super::waiver::Debut;
 use crate::limits::LEASE;
 use crate::rules::{self, Undecided};
 use crate::{
-    Attempt, Damaged, Key, Progress, Pruned, Question, Record, ReplicaAnswer, Saved, Settlement,
-    Slot, Storage, Tag, Tick, Totals, Trust,
+    Attempt, Damaged, Key, Kind, Progress, Pruned, Question, Record, ReplicaAnswer, Saved,
+    Settlement, Slot, Storage, Tag, Tick, Totals, Trust,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,7 +45,7 @@ pub(super) struct Replica {
     pub pruned: Pruned,
     /// Like `progress.cursors`, but to the very settlement. On a disk they would show the order (O3).
     pub exact: BTreeMap<(NodeId, Epoch), Totals>,
-    /// No key is both here and among the settlements.
+    /// None is ended by one of the settlements.
     pub open: FxHashMap<Key, Open>,
     /// Until when each call that a heartbeat has named counts as running, with a record here or not.
     pub named: FxHashMap<Key, Tick>,
@@ -180,9 +181,15 @@ impl Replica {
         (self.role, self.is_outdated) = (role, false);
     }
 
+    /// The key's undecided record, as a search from `floor` finds it (S23).
+    fn open_from(&self, key: Key, floor: Epoch) -> Option<&Open> {
+        self.open.get(&key).filter(|open| !open.record.is_page_before(floor))
+    }
+
     /// The most sealed files that [`ask`](Self::ask) would read, or 0 if the question is narrow.
     pub fn wide_reads(&self, storage: &impl Storage, key: Key, question: &Question) -> u64 {
-        let searches = question.is_wide() && !self.open.contains_key(&key);
+        let searches =
+            question.is_wide() && self.open_from(key, *question.epochs().start()).is_none();
         if searches { storage.sealed_reads(self.slot(key), question.epochs()) } else { 0 }
     }
 
@@ -194,14 +201,14 @@ impl Replica {
         question: &Question,
     ) -> Result<ReplicaAnswer, Damaged> {
         let slot = self.slot(key);
-        let held = self.open.get(&key);
+        let held = self.open_from(key, *question.epochs().start());
         if held.is_none()
             && let Some(settlement) = io.storage.find(slot, question.epochs())?
         {
             return Ok(ReplicaAnswer::Decided(settlement));
         }
         let undecided = Undecided {
-            record: held.map(|open| open.record),
+            record: held.map(|open| open.record.clone()),
             running: io.now < held.map_or_else(|| self.named_until(key), |open| open.lease),
             lowest_floor: self.lowest_floor(),
         };
@@ -219,12 +226,16 @@ impl Replica {
 
     /// Stores the record of `fresh`, whose times count only if the key is new here.
     fn put<S: Storage>(&mut self, io: &mut Io<S>, key: Key, mut fresh: Open) {
-        let record = fresh.record;
-        io.write().put_open(Slot { shard: self.id, key }, &record);
+        io.write().put_open(Slot { shard: self.id, key }, &fresh.record);
         fresh.lease = fresh.lease.max(self.named_until(key));
-        let held = &mut self.open.entry(key).or_insert(fresh).record;
-        record.assert_follows(held);
-        *held = record;
+        let floor = fresh.record.terms.floor;
+        match self.open.entry(key) {
+            Entry::Occupied(mut held) if !held.get().record.is_page_before(floor) => {
+                fresh.record.assert_follows(&held.get().record);
+                held.get_mut().record = fresh.record;
+            }
+            entry => _ = entry.insert_entry(fresh),
+        }
     }
 
     pub fn release<S: Storage>(&mut self, io: &mut Io<S>, key: Key, attempt: Attempt) {
@@ -248,6 +259,18 @@ impl Replica {
         settlement: &Settlement,
     ) -> Result<bool, Damaged> {
         let (slot, epoch) = (self.slot(key), settlement.epoch);
+        // Unlike a spend's, a page's open record does not show that it has yet to be filed (S23).
+        if settlement.kind == Kind::Page {
+            let news =
+                epoch >= self.pruned.below && io.storage.find(slot, epoch..=epoch)?.is_none();
+            if news {
+                io.write().settle(slot, settlement);
+            }
+            if self.open.get(&key).is_some_and(|open| open.record.is_ended_by(settlement)) {
+                self.remove(io, key);
+            }
+            return Ok(news);
+        }
         debug_assert!(
             self.open.get(&key).is_none_or(|open| open.record.terms.floor > epoch)
                 || !matches!(io.storage.find(slot, epoch..=epoch), Ok(Some(_))),
@@ -272,9 +295,12 @@ impl Replica {
         rule: fn(Option<Record>, &Record) -> Record,
         lease: Tick,
     ) -> Result<(), Damaged> {
-        let held = self.open.get(&key).map(|open| open.record);
-        let record = rule(held, source);
-        if held != Some(record) && (held.is_some() || !self.is_settled(io, key, source)?) {
+        let held = self.open_from(key, source.terms.floor).map(|open| &open.record);
+        if held.is_some_and(|held| held.is_page_after(source.epoch())) {
+            return Ok(());
+        }
+        let record = rule(held.cloned(), source);
+        if held != Some(&record) && (held.is_some() || !self.is_settled(io, key, source)?) {
             self.put(io, key, Open::leased(record, io.now + lease));
         }
         Ok(())
@@ -292,7 +318,8 @@ impl Replica {
     /// An imported file may settle records that are open here. One that stayed open would hide its
     /// settlement, and offer a recovery a promise with no accept.
     pub fn drop_settled<S: Storage>(&mut self, io: &mut Io<S>) -> Result<(), Damaged> {
-        let open: Vec<_> = self.open.iter().map(|(key, open)| (*key, open.record)).collect();
+        let open: Vec<_> =
+            self.open.iter().map(|(key, open)| (*key, open.record.clone())).collect();
         for (key, record) in open {
             if self.is_settled(io, key, &record)? {
                 self.remove(io, key);

@@ -31,7 +31,7 @@ enum Stage {
     Summary,
     /// `read` is the starting guess plus all that has come since.
     Settled {
-        span: Span,
+        span: Box<Span>,
         after: Option<Key>,
         read: Totals,
     },
@@ -97,8 +97,8 @@ impl Round {
     /// Whether a long transfer is making progress. A second one would only fetch the same again.
     pub fn is_in_bulk(&self, now: Tick) -> bool {
         let long = match self.stage {
-            Stage::Settled { span, .. } => {
-                span.to.count - span.from.count > PORTION_SETTLEMENTS as u64
+            Stage::Settled { ref span, .. } => {
+                span.to.without(span.from).weight() > PORTION_SETTLEMENTS as u64
             }
             Stage::Sealed { .. } => true,
             _ => false,
@@ -138,8 +138,9 @@ impl Round {
                 thorough: self.full,
                 pruned_below: replica.pruned.below,
             },
-            Stage::Settled { span: Span { from, to }, after, .. } => {
-                Fetch::Settled { epoch: self.current().0, arrivals: from.count..to.count, after }
+            Stage::Settled { ref span, after, .. } => {
+                let arrivals = span.from.count..span.to.count;
+                Fetch::Settled { epoch: self.current().0, arrivals, after }
             }
             Stage::Sealed { offset } => Fetch::Sealed { epoch: self.current().0, offset },
         };
@@ -247,7 +248,7 @@ impl Round {
             return Ok(Some(Step::Continue));
         }
         let place = (self.source, epoch);
-        let (cursors, adds_up) = replica.cursors(place).after(*span, *read, batches);
+        let (cursors, adds_up) = replica.cursors(place).after(**span, *read, batches);
         replica.set_cursors(io, place, cursors);
         Ok((!adds_up).then_some(Step::Failed))
     }
@@ -273,7 +274,7 @@ impl Round {
             self.stage = if whole_file && self.imported.replace(epoch) != Some(epoch) {
                 Stage::Sealed { offset: 0 }
             } else {
-                Stage::Settled { span, after: None, read: span.from }
+                Stage::Settled { span: span.into(), after: None, read: span.from }
             };
             return Step::Continue;
         }

@@ -8,7 +8,8 @@ use quietmeter_shardmap::NodeId;
 use super::io::Io;
 use super::replica::Replica;
 use crate::limits::{
-    MAX_SHARED_BATCHES, MAX_SHARED_CURSORS, PORTION_BYTES, PORTION_RECORDS, PORTION_SETTLEMENTS,
+    MAX_SHARED_BATCHES, MAX_SHARED_CURSORS, PORTION_ANNEX_BYTES, PORTION_BYTES, PORTION_RECORDS,
+    PORTION_SETTLEMENTS,
 };
 use crate::{Damaged, Fetch, Fetched, Key, LeftOut, Order, Storage, Summary, Totals};
 
@@ -31,13 +32,21 @@ impl Replica {
             Fetch::Open { after, .. } => {
                 let mut keys: Vec<Key> =
                     self.open.keys().copied().filter(|key| Some(*key) > after).collect();
-                let more = keys.len() > PORTION_RECORDS;
-                if more {
+                let unsent = keys.len();
+                if unsent > PORTION_RECORDS {
                     keys.select_nth_unstable(PORTION_RECORDS);
                     keys.truncate(PORTION_RECORDS);
                 }
                 keys.sort_unstable();
-                let records = keys.into_iter().map(|key| (key, self.open[&key].record)).collect();
+                let (mut records, mut annex_bytes) = (Vec::with_capacity(keys.len()), 0);
+                for (key, record) in keys.into_iter().map(|key| (key, &self.open[&key].record)) {
+                    records.push((key, record.clone()));
+                    annex_bytes += record.annex_bytes();
+                    if annex_bytes >= PORTION_ANNEX_BYTES {
+                        break;
+                    }
+                }
+                let more = unsent > records.len();
                 Fetched::Open { trust: self.trust(), records, more }
             }
             Fetch::Summary { thorough, pruned_below, .. } => {

@@ -183,15 +183,17 @@ async fn a_replica_takes_nothing_from_more_than_one_epoch_past_the_ledger_s() {
     let claim = fresh_claim(epoch);
     let slot = Locator::new(&[0; 32]).slot(&claim.nullifier, Layout::of(1));
     let (terms, ballot) = (Terms::from(&claim), Ballot { round: 1, draw: 1 });
-    let ahead = Terms { epoch: epoch + 2, ..terms };
+    let ahead = Terms { epoch: epoch + 2, ..terms.clone() };
     let settlement = ahead.charged(money(1));
-    link.sender.send(&Frame::Message(Request::Decided { slot, settlement })).unwrap();
+    link.sender
+        .send(&Frame::Message(Request::Decided { slot, settlement: settlement.clone() }))
+        .unwrap();
     for (question, expected) in [
-        (Question::Claim(ahead), ReplicaAnswer::NotVoting),
-        (Question::Claim(Terms { floor: epoch + 2, ..terms }), ReplicaAnswer::NotVoting),
+        (Question::Claim(ahead.clone()), ReplicaAnswer::NotVoting),
+        (Question::Claim(Terms { floor: epoch + 2, ..terms.clone() }), ReplicaAnswer::NotVoting),
         (Question::Prepare { ballot, terms: ahead, finishing: true }, ReplicaAnswer::NotVoting),
         (
-            Question::Accept { terms, accepted: Accepted { ballot, settlement } },
+            Question::Accept { terms: terms.clone(), accepted: Accepted { ballot, settlement } },
             ReplicaAnswer::NotVoting,
         ),
         (Question::LookUp(epoch..=epoch + 2), ReplicaAnswer::Nothing),

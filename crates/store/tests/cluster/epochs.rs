@@ -15,7 +15,7 @@ use crate::support::{Cluster, Plan};
 
 const EPOCH: Duration = Duration::from_millis(500);
 
-async fn epoch(cluster: &Cluster) -> Epoch {
+pub async fn epoch(cluster: &Cluster) -> Epoch {
     cluster.ledger.head().await.unwrap().epoch
 }
 
@@ -29,7 +29,7 @@ fn sealed_contents(dir: &Path) -> BTreeSet<Vec<u8>> {
     sealed_files(dir).into_iter().filter_map(|path| fs::read(path).ok()).collect()
 }
 
-async fn until_sealed_alike(cluster: &Cluster) {
+pub async fn until_sealed_alike(cluster: &Cluster) {
     until("every replica has the same sealed files", async || {
         let [a, b, c] = [0, 1, 2].map(|index| sealed_contents(&cluster.data_dir(index)));
         a.len() == cluster.seats(0) && a == b && b == c

@@ -7,7 +7,7 @@ use quietmeter_testkit::until;
 use crate::support::calls::{fresh_claim, money, pay_many, win};
 use crate::support::{Cluster, Plan};
 
-fn leave(cluster: &Cluster, index: usize, free: u64) {
+pub fn leave(cluster: &Cluster, index: usize, free: u64) {
     cluster.devices[index].state().space = Some(Space { free, total: 1 << 40 });
 }
 

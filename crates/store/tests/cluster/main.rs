@@ -5,6 +5,7 @@ mod epochs;
 mod filling;
 mod hangs;
 mod moves;
+mod pages;
 mod payouts;
 mod peers;
 mod replays;

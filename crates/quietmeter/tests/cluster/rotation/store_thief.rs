@@ -54,7 +54,7 @@ async fn find(testbed: &Testbed, link: &mut Link, salt: Salt) -> Result<Option<(
         if let Fetched::Open { records, .. } = fetched
             && let Some((key, record)) = records.iter().find(|(_, it)| it.terms.salt == salt)
         {
-            return Ok(Some((Slot { shard, key: *key }, record.terms)));
+            return Ok(Some((Slot { shard, key: *key }, record.terms.clone())));
         }
     }
     Ok(None)
@@ -81,11 +81,11 @@ impl Heist {
             .await?;
             // The refund is no more than the reserve, so no bound on amounts would stop this.
             let state = spender.secret.seal(leaf, claim.salt, &rich());
-            let settlement = Settlement { state, ..terms.charged(Money::ZERO) };
+            let settlement = Settlement { state: state.into(), ..terms.charged(Money::ZERO) };
             for link in &links {
                 link.sender.send(&Frame::Message(PeerMessage::Request(Request::Decided {
                     slot,
-                    settlement,
+                    settlement: settlement.clone(),
                 })))?;
             }
             let look_up = format!("{gateway}{REFUNDS_PATH}{}?epoch=1", claim.nullifier.0);
