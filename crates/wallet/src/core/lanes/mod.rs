@@ -88,6 +88,9 @@ pub(crate) struct Lanes {
     /// The last tickets of the lanes that have ended meanwhile. What was sent to those has moved on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     closed: BTreeSet<TicketId>,
+    /// Those of them that were redeemed as payouts, and to which a transfer may yet be found.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    closed_as_payouts: BTreeSet<TicketId>,
     /// The tickets from which lanes were followed whose earlier spends are unknown.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     joined: BTreeSet<TicketId>,

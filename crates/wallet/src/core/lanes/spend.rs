@@ -379,7 +379,7 @@ impl Lanes {
         let hold = held_for.zip(filed).filter(|_| just_sent);
         let hold =
             hold.map(|(source, filed)| Hold { source, target: next.ticket, filed, amount: None });
-        let payout = self.close_payout(spent, own.as_ref(), next.own);
+        let mut payout = self.close_payout(spent, own.as_ref(), next.own);
 
         if next.own == Money::ZERO {
             self.lanes.remove(&next.id());
@@ -393,6 +393,7 @@ impl Lanes {
                 self.lanes.entry(lane_of(to)).or_insert(opened).is_undivided |=
                     was_undivided && to.lane() == spent.lane() && state.left == Money::ZERO;
             }
+            payout = payout.or(self.add_to_payout(to, state.sent));
             self.ahead.push((to, Transfer { from: spent, ticket, amount: state.sent }));
             self.used_gates.extend((refund.epoch < to.opened()).then_some(to));
         }

@@ -43,6 +43,7 @@ impl Lanes {
         if !self.is_behind() {
             self.ahead.clear();
             self.closed.clear();
+            self.closed_as_payouts.clear();
         }
     }
 

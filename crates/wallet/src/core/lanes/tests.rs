@@ -28,13 +28,26 @@ pub(super) fn run_with_faults_in(seed: u64, switches: bool, prepare: fn(&mut Wor
     world.finish();
     if restores {
         // It is not told that it may be behind, and must notice by spending from its lanes.
-        world.epoch += 1;
-        world.start(Goal::Renew(world.now, world.epoch));
+        spend_from_every_lane(&mut world);
+    } else {
+        world.start(Goal::Cancel(world.now));
         world.finish();
     }
+    world
+}
+
+/// Spends from each lane once. A renewal passes over those with a signed spend out, so it is repeated,
+/// in the same epoch, once they have been collected.
+fn spend_from_every_lane(world: &mut World) {
+    world.epoch += 1;
+    world.start(Goal::Renew(world.now, world.epoch));
+    world.finish();
     world.start(Goal::Cancel(world.now));
     world.finish();
-    world
+    world.start(Goal::Renew(world.now, world.epoch));
+    world.finish();
+    world.start(Goal::Cancel(world.now));
+    world.finish();
 }
 
 /// Runs `WALLET_SEEDS` seeds, or else `seeds`, and names those that fail.
@@ -287,6 +300,22 @@ fn a_spend_that_never_arrived_does_not_hide_another_copys() {
         check(&mut world);
         assert_eq!(world.totals(), truth);
     }
+}
+
+/// A renewal leaves a signed spend's lane alone, so only a second one meets the original's next spend.
+#[test]
+fn a_snapshot_with_a_signed_spend_out_catches_up_once_it_spends_from_that_lane() {
+    let mut world = funded(DOLLAR);
+    world.call(CENT, CENT, false, Purpose::Signed);
+    world.finish();
+    check(&mut world);
+    let (snapshot, signed) = (world.backup(), world.network.pop().unwrap());
+    accepted(&mut world, &signed);
+    world.call(CENT, CENT, false, Purpose::Call);
+    world.finish();
+    world.restore(&snapshot);
+    spend_from_every_lane(&mut world);
+    assert_eq!(world.totals().balance, DOLLAR - world.store.charged);
 }
 
 #[test]

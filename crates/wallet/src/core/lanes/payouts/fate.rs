@@ -201,6 +201,9 @@ impl Lanes {
             true => (left > Money::ZERO).then_some(PayoutNews::Lapsed(payee.clone(), left.nanos())),
             false => (redeemed > 0).then_some(PayoutNews::Made(payee.clone(), redeemed)),
         };
+        if redeemed > 0 && own.is_none() && lane.incoming.is_none() {
+            self.closed_as_payouts.insert(spent);
+        }
         if matches!(news, Some(PayoutNews::Lapsed(..))) {
             self.doubt_witnesses();
         }
@@ -221,6 +224,19 @@ impl Lanes {
             });
         }
         news
+    }
+
+    /// For `settle`, with a transfer that it has found. Catching up may have reached a payout of its target
+    /// first, and counted only the target's own money.
+    pub(in crate::core::lanes) fn add_to_payout(
+        &mut self,
+        target: TicketId,
+        sent: Money,
+    ) -> Option<PayoutNews> {
+        let is_redeemed = self.closed_as_payouts.remove(&target);
+        self.closed_payouts += if is_redeemed { sent.nanos() } else { 0 };
+        let is_open = self.holding(target).is_some_and(|it| it.paid_out && it.incoming.is_none());
+        (is_redeemed || is_open).then(|| PayoutNews::Made(self.payee_of(target), sent.nanos()))
     }
 
     /// The next epochs in which the wallet must run to be sure of a payout that nobody has redeemed. Before

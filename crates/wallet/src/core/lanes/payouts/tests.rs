@@ -3,8 +3,8 @@ use std::collections::BTreeSet;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{PaidTo, VoucherId};
 
-use crate::core::lanes::tests::{CENT, DOLLAR, Weather, funded, run_in, run_with_faults_in};
-use crate::core::lanes::{Lanes, Purpose, Totals};
+use crate::core::lanes::tests::{CENT, DOLLAR, Weather, accepted, begun, funded, run_in, run_with_faults_in};
+use crate::core::lanes::{Lanes, Purpose, Step, Totals, lane_of};
 use crate::core::model::{FEE, Gateways, Goal, World, money, payee};
 
 fn withdraw(world: &mut World, payee: u64, amount: u64) {
@@ -291,6 +291,28 @@ fn a_backup_counts_the_payout_that_it_missed_and_does_not_spend_it() {
         assert_eq!((pending, withdrawn), (unproved, 40 * CENT - unproved));
         let found = Vec::from_iter(world.lanes.found_payouts().map(|it| (it.amount, it.is_open)));
         assert_eq!(found, [(money(40 * CENT), !is_redeemed)]);
+    }
+}
+
+#[test]
+fn a_backup_counts_all_of_a_payout_that_it_finds_before_the_merge_that_funded_it() {
+    for seed in 0..16 {
+        let mut world = World::new(seed, 365);
+        world.deposit(2 * CENT + FEE);
+        world.deposit(2 * CENT + FEE);
+        let backup = world.backup();
+        // Catching up goes through the lanes in this order.
+        let [target, source] = [0, 1].map(|at| lane_of(world.lanes.tickets().nth(at).unwrap()));
+        let first_half = begun(&mut world, Step::Hold { target, source }, 1);
+        let hold = accepted(&mut world, &first_half).hold.unwrap();
+        let second_half = begun(&mut world, Step::Merge(hold), 2);
+        accepted(&mut world, &second_half);
+        withdraw(&mut world, 1, 4 * CENT);
+        world.restore(&backup);
+        world.lanes.fall_behind();
+        let check = Goal::Check(world.now);
+        run(&mut world, check);
+        assert_eq!(world.lanes.withdrawn(), 4 * CENT, "seed {seed}");
     }
 }
 
