@@ -17,7 +17,7 @@ use super::*;
 async fn a_saved_wallet_file_copied_over_a_new_one_finds_its_money() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let saved = testbed.wallet("saved", "1").await?;
-    let left = DOLLAR - pay(&saved, "first").await?.charge.nanos();
+    let left = DOLLAR - FEE - pay(&saved, "first").await?.charge.nanos();
     until_gateways_are_current(&testbed).await?;
     let cli = Cli(testbed.scratch("new"));
     Wallet::init(&cli.0, Setup::new(testbed.gateways())).await?;

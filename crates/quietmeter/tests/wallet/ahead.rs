@@ -23,7 +23,7 @@ async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend() -> 
         // Calls that never overlap need one lane, so the second is opened ahead.
         let has_two = async || {
             pay(&wallet, "alike").await?;
-            Ok((fees(&wallet).await? >= 2).then_some(()))
+            Ok((fees(&wallet).await? >= 3).then_some(()))
         };
         eventually("a second lane is opened", has_two).await?;
         for together in [1, 1, 6, 6, 1] {
@@ -47,7 +47,7 @@ async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend() -> 
     assert_eq!(BTreeSet::from_iter(&random).len(), random.len(), "two spends share something");
     // All else is the same as in the call that was made with no work ahead, or is the base fee.
     let head = testbed.head().await?;
-    let first = spends[0].1.claim;
+    let first = spends[1].1.claim;
     for (seen, spend) in &spends {
         let is_built_in = seen.request.uri() == BUILT_IN_PATH;
         let reserve = if is_built_in { FEE } else { first.reserve.nanos() };

@@ -8,7 +8,7 @@ use quietmeter::local::Shape;
 use quietmeter_deploy::Credit;
 use quietmeter_wallet::Error;
 
-use super::stand_in::{Act, StandIn, spend_in};
+use super::stand_in::{Act, StandIn, call_in, spend_in};
 use super::*;
 
 #[tokio::test]
@@ -24,10 +24,10 @@ async fn one_dollar_pays_for_many_dollars_of_reserves_down_to_the_last_cent() ->
         answer.bytes().await?;
         reserved += answer.receipt().await?.reserve.nanos();
         for (served, stand_in) in served.iter_mut().zip(&relays) {
-            *served += stand_in.take().iter().filter_map(|seen| spend_in(&seen.request)).count();
+            *served += stand_in.take().iter().filter_map(|seen| call_in(&seen.request)).count();
         }
     }
-    assert_eq!(fees(&wallet).await?, 0);
+    assert_eq!(fees(&wallet).await?, 1, "only the deposit is renewed");
     assert_books_balance(&testbed, &wallet).await?;
 
     // Neither deposit covers the call, and both together do not reach its tier.

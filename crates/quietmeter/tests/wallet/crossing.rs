@@ -86,10 +86,10 @@ async fn after_an_emergency_every_wallet_has_its_balance_less_the_fees() -> Resu
     else {
         unreachable!()
     };
-    let slept_with = DOLLAR - pay(sleeper, "goodnight").await?.charge.nanos();
+    let slept_with = DOLLAR - FEE - pay(sleeper, "goodnight").await?.charge.nanos();
     copy(&dir("lost"), &dir("backup"))?;
     top_up(&testbed, lost, "2").await?;
-    let lost_with = 3 * DOLLAR - pay(lost, "after the backup").await?.charge.nanos();
+    let lost_with = 3 * DOLLAR - FEE - pay(lost, "after the backup").await?.charge.nanos();
     let (just_before, just_after) = (late.deposit_code().await?, late.deposit_code().await?);
 
     testbed.operator.deposit(just_before, "2".parse()?).await?;
@@ -103,7 +103,7 @@ async fn after_an_emergency_every_wallet_has_its_balance_less_the_fees() -> Resu
     let late_has = assert_crosses(1, &dir("late"), late_has + 4 * DOLLAR, 2).await?;
     let lost_has = assert_crosses(1, &dir("lost"), lost_with, 6).await?;
     let new = testbed.wallet("new", "1").await?;
-    let new_has = DOLLAR - pay(&new, "never in generation 0").await?.charge.nanos();
+    let new_has = DOLLAR - FEE - pay(&new, "never in generation 0").await?.charge.nanos();
 
     rotate_now(&testbed).await?;
     let mut left = assert_crosses(2, &dir("sleeper"), slept_with, 4).await?;
@@ -268,7 +268,7 @@ async fn a_snapshot_finds_the_deposits_of_its_original_before_it_picks_a_gate() 
     let price = echo(&testbed.wallet("other", "1").await?).await?;
     let dollars = |nanos: u64| format!("0.{nanos:09}");
     // The snapshot has a large gate and no lane, so no spend of its own would show that it is old.
-    let (wallet, dir) = (testbed.wallet("w", &dollars(price)).await?, testbed.scratch("w"));
+    let (wallet, dir) = (testbed.wallet("w", &dollars(price + FEE)).await?, testbed.scratch("w"));
     echo(&wallet).await?;
     let known = wallet.deposit_code().await?;
     // A hard link keeps the very file, with its inode and birth time, as a snapshot does.
@@ -324,7 +324,7 @@ async fn a_new_key_is_checked_and_a_rival_notice_halts_the_wallet() -> Result<()
     let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (wallet, dir) = (wallet_via(&testbed, "w", &[&stand_in.url]).await?, testbed.scratch("w"));
-    let held = DOLLAR - pay(&wallet, "before").await?.charge.nanos();
+    let held = DOLLAR - FEE - pay(&wallet, "before").await?.charge.nanos();
     let get = async |path: &str| {
         anyhow::Ok(
             fetch::get(&format!("{}{path}", testbed.gateways()[0])).await?.into_body().to_vec(),

@@ -8,7 +8,7 @@ use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::REFUND_HEADER;
 use quietmeter_wallet::Error;
 
-use super::stand_in::{Act, StandIn, spend_in};
+use super::stand_in::{Act, StandIn, call_in, spend_in};
 use super::*;
 
 #[tokio::test]
@@ -39,7 +39,7 @@ async fn lost_messages_never_make_a_call_pay_twice() -> Result<()> {
     stand_in.next_spend(Act::LoseReply);
     let lost = wallet.call(&Request::post(CHAT, chat("[sim mark=reply]"))?).await;
     assert!(matches!(lost, Err(Error::AnswerLost(_))));
-    assert_eq!((testbed.runs("reply").await?, fees(&wallet).await?), (1, 0));
+    assert_eq!((testbed.runs("reply").await?, fees(&wallet).await?), (1, 1));
     assert_books_balance(&testbed, &wallet).await
 }
 
@@ -76,7 +76,7 @@ async fn a_call_outlives_its_gateway_and_is_charged_once() -> Result<()> {
     testbed.process("gateway-1").start()?;
     let receipt = call.await??;
     assert_eq!(testbed.runs("cut").await?, 2);
-    assert_eq!(testbed.operator.audit().await?.charged, receipt.charge.nanos().into());
+    assert_eq!(testbed.operator.audit().await?.charged, (FEE + receipt.charge.nanos()).into());
     assert_books_balance(&testbed, &wallet).await
 }
 
@@ -126,10 +126,10 @@ async fn a_lane_on_a_dead_shard_does_not_block_the_others() -> Result<()> {
             r#"{"error":{"code":"shard_unavailable","message":"down","retryable":true}}"#.into(),
         )
     };
-    stand_in.rule(move |request| spend_in(request).map_or(Act::Pass, |_| refusal()));
+    stand_in.rule(move |request| call_in(request).map_or(Act::Pass, |_| refusal()));
     assert_fails_with(pay(&wallet, "refused").await, "Try again later");
     let balance = wallet.balance().await?;
-    assert_eq!((balance.balance, balance.pending, testbed.all_runs().await?), (DOLLAR, 0, 0));
+    assert_eq!((balance.balance, balance.pending, testbed.all_runs().await?), (DOLLAR - FEE, 0, 0));
 
     fund(&testbed, &wallet, "2").await?;
     eventually("the top-up is seen", async || {

@@ -53,6 +53,7 @@ async fn start_stores(testbed: &mut Testbed) -> Result<()> {
 async fn a_call_that_is_refused_for_a_while_does_not_move_to_a_second_ticket() -> Result<()> {
     let mut testbed = common::start(Shape::default()).await;
     let wallet = testbed.wallet("w", "1").await?;
+    pay(&wallet, "renews the deposit").await?;
     fund(&testbed, &wallet, "1").await?;
     let has_two = async || Ok((wallet.balance().await?.lanes == 2).then_some(()));
     eventually("the wallet has a second lane", has_two).await?;
@@ -81,14 +82,14 @@ async fn a_call_that_was_reported_as_refused_cannot_run_later() -> Result<()> {
     assert!(matches!(refused, Err(Error::PriceRise { .. })));
     reprice(&testbed, ("$0.009", "$0.00099"), 990_000).await?;
     hoard.deliver_all().await?;
-    assert_eq!((testbed.all_runs().await?, fees(&wallet).await?), (0, 1));
+    assert_eq!((testbed.all_runs().await?, fees(&wallet).await?), (0, 2));
     assert_books_balance(&testbed, &wallet).await
 }
 
 #[tokio::test]
 async fn a_call_whose_shard_is_down_may_be_repeated_and_runs_once() -> Result<()> {
     let mut testbed = common::start(Shape::default()).await;
-    testbed.wallet("w", "1").await?;
+    pay(&testbed.wallet("w", "1").await?, "renews the deposit").await?;
     let mut hoard = Hoard::new(&testbed).await?;
     // Each try is a new process's.
     let directory = testbed.scratch("w");
@@ -104,7 +105,7 @@ async fn a_call_whose_shard_is_down_may_be_repeated_and_runs_once() -> Result<()
     start_stores(&mut testbed).await?;
     assert!(repeat("repeated").await?.is_none());
     hoard.deliver_all().await?;
-    assert_eq!(testbed.all_runs().await?, 1);
+    assert_eq!(testbed.all_runs().await?, 2);
 
     kill_stores(&mut testbed);
     assert!(repeat("delivered").await?.is_some_and(|refusal| refusal.is_transient()));
@@ -123,6 +124,7 @@ async fn closing_a_ticket_is_tried_again_while_the_call_has_time() -> Result<()>
     let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    pay(&wallet, "renews the deposit").await?;
     wallet.price_list(false).await?;
     reprice(&testbed, (r#"price = "$0.001""#, r#"price = "$0.009""#), 9_000_000).await?;
     let stale = r#"{"error":{"code":"stale_root","message":"old","retryable":false}}"#;
@@ -134,6 +136,6 @@ async fn closing_a_ticket_is_tried_again_while_the_call_has_time() -> Result<()>
     });
     let refused = wallet.call(&Request::post("/echo", "never")?).await.map(drop);
     assert!(matches!(refused, Err(Error::PriceRise { .. })), "{refused:?}");
-    assert_eq!((testbed.all_runs().await?, fees(&wallet).await?), (0, 1));
+    assert_eq!((testbed.all_runs().await?, fees(&wallet).await?), (1, 2));
     assert_books_balance(&testbed, &wallet).await
 }

@@ -48,6 +48,20 @@ async fn balance_notices_a_restored_snapshot_by_asking_about_one_ticket() -> Res
 }
 
 #[tokio::test]
+async fn the_ticket_that_balance_shows_after_a_deposit_pays_for_no_call() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    until_gateways_are_current(&testbed).await?;
+    assert_eq!(wallet.balance().await?.balance, DOLLAR);
+    let shown = Vec::from_iter(looked_up(&stand_in));
+    pay(&wallet, "first").await?;
+    let call = stand_in.take().iter().find_map(|seen| stand_in::call_in(&seen.request)).unwrap();
+    assert!(matches!(&shown[..], [only] if !only.contains(&call.claim.nullifier.0.to_string())));
+    Ok(())
+}
+
+#[tokio::test]
 async fn balance_notices_that_a_copy_has_been_used_or_is_in_use() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let original = testbed.wallet("w", "1").await?;

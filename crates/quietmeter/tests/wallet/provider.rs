@@ -15,7 +15,7 @@ use quietmeter_wallet::{Error, Options};
 use serde_json::json;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::stand_in::{Act, StandIn, spend_in};
+use super::stand_in::{Act, StandIn, call_in, spend_in};
 use super::*;
 
 /// What a gateway would serve, had the ledger signed these heads.
@@ -185,7 +185,7 @@ async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own() -> R
     let refused = Arc::new(Mutex::new(Vec::new()));
     let kept = refused.clone();
     stand_in.rule(move |request| {
-        if spend_in(request).is_none() {
+        if call_in(request).is_none() {
             return Act::Pass;
         }
         kept.lock().unwrap().push(request.clone());
@@ -220,7 +220,7 @@ async fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend
     copy(&testbed.scratch("w"), &testbed.scratch("backup"))?;
     let charge = pay(&original, "first").await?.charge.nanos();
 
-    let claim = stand_in.take().iter().find_map(|seen| spend_in(&seen.request)).unwrap().claim;
+    let claim = stand_in.take().iter().find_map(|seen| call_in(&seen.request)).unwrap().claim;
     let path = format!("{REFUNDS_PATH}{}", claim.nullifier.0);
     let found = fetch::get(&format!("{gateway}{path}?epoch={}", claim.epoch)).await?;
     let refund = found.headers()[REFUND_HEADER].to_str()?.parse::<RefundTicket>()?.refund;
@@ -238,7 +238,7 @@ async fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend
     assert_fails_with(backup.call("would lose half").await, "has been altered");
 
     stand_in.rule(|_| Act::Pass);
-    assert_eq!(backup.balance().await?, (DOLLAR - charge, 0));
+    assert_eq!(backup.balance().await?, (DOLLAR - FEE - charge, 0));
     Ok(())
 }
 
@@ -288,7 +288,7 @@ async fn a_base_fee_above_the_owners_cap_is_not_paid() -> Result<()> {
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let (report, mut sent) = tokio::sync::mpsc::unbounded_channel();
     stand_in.rule(move |request| {
-        spend_in(request).and_then(|_| report.send(()).ok()).map_or(Act::Pass, |()| Act::Freeze)
+        call_in(request).and_then(|_| report.send(()).ok()).map_or(Act::Pass, |()| Act::Freeze)
     });
     let unsent = pay(&wallet, "never arrives");
     let pending = async {
@@ -315,7 +315,7 @@ async fn a_backup_with_a_code_and_no_lane_does_not_count_a_deposit_that_was_spen
     testbed.operator.deposit(code, "1".parse()?).await?;
     let charge = pay(&original, "first").await?.charge.nanos();
     until_gateways_are_current(&testbed).await?;
-    assert_eq!(Cli(testbed.scratch("backup")).balance().await?, (DOLLAR - charge, 0));
+    assert_eq!(Cli(testbed.scratch("backup")).balance().await?, (DOLLAR - FEE - charge, 0));
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use quietmeter_protocol::Head;
 use quietmeter_protocol::api::HEADS_PATH;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::stand_in::{Act, StandIn, spend_in};
+use super::stand_in::{Act, StandIn, call_in};
 use super::*;
 
 /// Heads are due every quarter of an epoch, if that is under ten seconds.
@@ -51,7 +51,7 @@ async fn a_proof_names_the_newest_root_or_if_made_ahead_the_checkpoint() -> Resu
         let mut answer = wallet.call(&Request::post(CHAT, body)?).await?;
         answer.bytes().await?;
         answer.receipt().await?;
-        let spend = stand_in.take().iter().find_map(|seen| spend_in(&seen.request));
+        let spend = stand_in.take().iter().find_map(|seen| call_in(&seen.request));
         anyhow::Ok(spend.context("nothing was spent")?.height)
     };
     let last_call = height_named(chat("first")).await?;

@@ -40,6 +40,7 @@ async fn pay_until_one_is_for(gateway: usize, wallet: &Wallet) -> Result<Vec<usi
 async fn assert_each_gateway_takes_its_own(testbed: &Testbed, wallet: &Wallet) -> Result<()> {
     // A gateway that has yet to see the deposit's root would rightly be passed over.
     until_gateways_are_current(testbed).await?;
+    pay(wallet, "renews the deposit").await?;
     let mut expected = counts(testbed, "admissions_total").await?;
     for gateway in (0..GATEWAYS).cycle().take(3 * GATEWAYS) {
         for owner in pay_until_one_is_for(gateway, wallet).await? {

@@ -9,7 +9,7 @@ use quietmeter_wallet::{Error, Options};
 use tokio::time::timeout;
 
 use super::line::Line;
-use super::stand_in::{Act, StandIn, spend_in};
+use super::stand_in::{Act, StandIn, call_in};
 use super::*;
 
 /// Far more than the wallet's limits add up to, and far less than the ten minutes of a backend.
@@ -39,7 +39,7 @@ async fn an_offer_that_its_look_up_overtakes_stays_open_and_brings_the_answer() 
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let (release, held) = tokio::sync::watch::channel(0);
     stand_in.rule(move |request| {
-        if spend_in(request).is_none() {
+        if call_in(request).is_none() {
             return Act::Pass;
         }
         release.send_modify(|offers| *offers += 1);

@@ -13,7 +13,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use quietmeter::fetch;
-use quietmeter_protocol::api::REFUND_HEADER;
+use quietmeter_protocol::api::{BUILT_IN_PATH, REFUND_HEADER};
 use quietmeter_protocol::{RefundTicket, Spend};
 use tokio::net::TcpListener;
 
@@ -56,6 +56,11 @@ pub fn spend_in(request: &Request<Bytes>) -> Option<Spend> {
     Spend::from_authorization(request.headers().get("authorization")?.as_bytes())?.ok()
 }
 
+/// The same, unless it is a built-in call's, such as the renewal before a deposit's first call.
+pub fn call_in(request: &Request<Bytes>) -> Option<Spend> {
+    spend_in(request).filter(|_| request.uri() != BUILT_IN_PATH)
+}
+
 impl StandIn {
     pub async fn to(gateway: &str) -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
@@ -81,10 +86,10 @@ impl StandIn {
         *self.rule.lock().unwrap() = Box::new(rule);
     }
 
-    /// Misbehaves towards the next request that pays.
+    /// Misbehaves towards the next request that pays, and is no built-in call.
     pub fn next_spend(&self, act: Act) {
         let mut act = Some(act);
-        self.rule(move |request| spend_in(request).and_then(|_| act.take()).unwrap_or(Act::Pass));
+        self.rule(move |request| call_in(request).and_then(|_| act.take()).unwrap_or(Act::Pass));
     }
 
     pub fn replace(&self, path: &'static str, body: Vec<u8>) {

@@ -631,6 +631,8 @@ impl World {
         match plan {
             Plan::Pay { lane, reserve } => {
                 assert!(!scene.busy.contains_key(&lane));
+                let is_a_deposit = self.lanes.unspent_deposits().any(|it| lane_of(it) == lane);
+                assert!(!is_a_deposit, "a deposit's ticket pays for a call");
                 task.leases = vec![(lane, Busy::Paying)];
                 let phase =
                     self.draft(Step::Pay { lane, reserve, purpose: purpose.unwrap() }, scene);

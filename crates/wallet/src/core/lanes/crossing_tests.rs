@@ -103,9 +103,10 @@ fn nothing_is_sent_to_a_gate_while_a_call_is_running() {
 #[test]
 fn a_snapshot_does_not_send_to_a_gate_that_its_original_has_used() {
     // The snapshot has a large gate and no money, so no spend of its own would show that it is old.
-    let mut world = funded(DOLLAR);
+    let mut world = funded(DOLLAR + FEE);
     world.call(DOLLAR, DOLLAR, false, Purpose::Call);
     rounds_until_running(&mut world, 1);
+    world.store.fees.clear();
     world.store.settle(world.store.running()[0].0, DOLLAR);
     world.finish();
     world.deposit(CENT);

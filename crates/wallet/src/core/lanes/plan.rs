@@ -250,7 +250,10 @@ impl<'a> Planner<'a> {
         if exposed || self.all.is_awaited(lane) {
             Some(Purpose::Cancel)
         } else {
-            (lane.born.saturating_add(1) < self.scene.epoch).then_some(Purpose::Renew)
+            // `balance` shows a deposit's ticket beside a payment that names the customer. Renewing it
+            // any sooner would only have `balance` show the next one.
+            let is_stale = lane.born.saturating_add(1) < self.scene.epoch;
+            (is_stale || lane.is_deposit()).then_some(Purpose::Renew)
         }
     }
 

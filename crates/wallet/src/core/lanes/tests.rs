@@ -319,14 +319,14 @@ fn a_snapshot_with_a_signed_spend_out_catches_up_once_it_spends_from_that_lane()
 }
 
 #[test]
-fn calls_one_at_a_time_pay_no_fee() {
+fn calls_one_at_a_time_pay_one_fee_for_their_deposit() {
     let mut world = funded(DOLLAR);
     for _ in 0..50 {
         world.call(CENT, CENT, false, Purpose::Call);
         world.finish();
         world.epoch += u32::from(world.paid.is_multiple_of(10));
     }
-    assert_eq!((world.paid, world.store.fees.len()), (50, 0));
+    assert_eq!((world.paid, world.store.fees), (50, [("Renew".into(), 1)].into()));
 }
 
 #[test]
@@ -383,7 +383,7 @@ fn a_ticket_that_differs_from_the_attempt_is_refused() {
     let mut world = funded(DOLLAR);
     world.call(CENT, CENT, false, Purpose::Signed);
     world.finish();
-    let message = world.network[0].clone();
+    let message = world.network.pop().unwrap();
     world.store.claim(&message, 1);
     world.store.settle(message.draft.ticket, FEE);
     let (id, ticket, state) = world.store.ticket(message.draft.ticket).unwrap();

@@ -3,7 +3,9 @@ use std::collections::BTreeSet;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{PaidTo, VoucherId};
 
-use crate::core::lanes::tests::{CENT, DOLLAR, Weather, accepted, begun, funded, run_in, run_with_faults_in};
+use crate::core::lanes::tests::{
+    CENT, DOLLAR, Weather, accepted, begun, funded, run_in, run_with_faults_in,
+};
 use crate::core::lanes::{Lanes, Purpose, Step, Totals, lane_of};
 use crate::core::model::{FEE, Gateways, Goal, World, money, payee};
 
