@@ -163,6 +163,8 @@ pub const GATHER_TIME: Duration = Duration::from_millis(48);
 pub const GATHERING_STREAMS: usize = 200;
 /// Gathered events are passed on at the ticks of a clock, together.
 pub const GATHER_TICK: Duration = Duration::from_millis(4);
+/// After so many streams the clock lets their connections write, before a queue there is full.
+pub const PUMPED_IN_A_ROW: usize = 128;
 /// So much of a stream is worth a write of its own.
 pub const GATHERED_BYTES: usize = 16 << 10;
 /// TLS handshakes that an I/O thread begins before it turns to its running calls again.

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 pub use driver::{Client, Room, connect, serve, serve_within};
 pub use fields::Fields;
-pub use stream::Stream;
+pub use stream::{Spout, Stream};
 
 /// What one end allows the other.
 #[derive(Clone, Copy, Debug)]

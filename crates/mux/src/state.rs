@@ -299,8 +299,17 @@ impl Connection {
     }
 
     /// Queues as much of `data` as there is room for, and leaves the rest in it. True if that was all.
-    pub fn send(&mut self, id: u32, data: &mut &[u8], ends: bool) -> Result<bool, Error> {
-        let stream = self.streams.get_mut(&id).expect("its handle is sending");
+    pub fn send(
+        &mut self,
+        id: u32,
+        data: &mut &[u8],
+        ends: bool,
+        may_wait: bool,
+    ) -> Result<bool, Error> {
+        if !may_wait {
+            self.hurry();
+        }
+        let stream = self.streams.get_mut(&id).ok_or(Error::Reset)?;
         assert!(!stream.has_sent_end, "nothing follows the end of a stream");
         stream.error.map_or(Ok(()), Err)?;
         let (was_empty, queue) = (self.out.is_empty(), queue_for(data.len()));

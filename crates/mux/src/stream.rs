@@ -19,7 +19,25 @@ pub struct Stream {
     pub(crate) id: u32,
 }
 
+/// Sends on a stream whose handle is busy waiting for something else.
+pub struct Spout {
+    connection: Arc<Mutex<Connection>>,
+    id: u32,
+}
+
+impl Spout {
+    /// As [`Stream::try_send`], with no end. It fails once the stream has been dropped.
+    pub fn try_send(&mut self, data: &mut &[u8], may_wait: bool) -> Result<bool, Error> {
+        self.connection.lock().send(self.id, data, false, may_wait)
+    }
+}
+
 impl Stream {
+    /// Only one of the two should send at a time, or their data would be mixed.
+    pub fn spout(&self) -> Spout {
+        Spout { connection: self.connection.clone(), id: self.id }
+    }
+
     /// Sends a reply's head, or trailers. Names must be in lower case, with those like `:status` first.
     pub fn send_fields<'a>(
         &mut self,
@@ -46,11 +64,7 @@ impl Stream {
         ends: bool,
         may_wait: bool,
     ) -> Result<bool, Error> {
-        let mut connection = self.connection.lock();
-        if !may_wait {
-            connection.hurry();
-        }
-        connection.send(self.id, data, ends)
+        self.connection.lock().send(self.id, data, ends, may_wait)
     }
 
     /// Resolves when sending so many bytes would get further, or fail.

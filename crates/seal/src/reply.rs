@@ -40,10 +40,20 @@ impl ReplyWriter {
 
     /// The next part of the body, padded so that its size does not show the length of a token.
     pub fn piece(&mut self, piece: &[u8]) -> Vec<u8> {
-        let (mut text, mut sealed) = (std::mem::take(&mut self.text), self.beginning());
-        self.pieces.put(piece, &mut text);
-        chunks::put(&mut self.cipher, &text, &mut sealed);
+        let mut sealed = Vec::new();
+        self.piece_into(piece, &mut Vec::new(), &mut sealed);
         sealed
+    }
+
+    /// As [`Self::piece`], appended to `sealed`. `padded` is room to work in, and is left empty.
+    pub fn piece_into(&mut self, piece: &[u8], padded: &mut Vec<u8>, sealed: &mut Vec<u8>) {
+        if let Some(nonce) = self.nonce.take() {
+            sealed.extend_from_slice(&nonce);
+            *padded = std::mem::take(&mut self.text);
+        }
+        self.pieces.put(piece, padded);
+        chunks::put(&mut self.cipher, padded, sealed);
+        padded.clear();
     }
 
     /// The last part of the body, which may be all of it, and the trailers.

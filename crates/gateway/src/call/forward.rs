@@ -14,10 +14,12 @@ use quietmeter_protocol::api::{
 };
 use tokio::time::{sleep_until, timeout_at};
 
+use super::pump::Metered;
 use super::settle::Payment;
 use crate::exchange::{Caller, Ending, JSON, Refusal, ReplyHead, Trailers, WHOLE_ANSWER};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
+use crate::rows::FirstLink;
 use crate::upstream::{BackendReply, Kept, Outgoing, Pool, Tried};
 use crate::{Gateway, limits};
 
@@ -30,6 +32,7 @@ pub struct Forward<'a, C> {
     pub kept: &'a Kept,
     pub holder: &'a Holder,
     pub caller: &'a mut C,
+    pub row: Option<FirstLink>,
     /// Once the caller has left: when reading on for the backend's count must end.
     pub reads_on_until: Option<tokio::time::Instant>,
 }
@@ -90,7 +93,9 @@ impl<C: Caller> Forward<'_, C> {
             && head.status != 204
             && tariff.is_stream(head.header("content-type").unwrap_or_default());
         match StreamMeter::new(tariff) {
-            Some(meter) if is_stream => self.metered_stream(answer, meter, payment).await,
+            Some(meter) if is_stream => {
+                self.metered_stream(Metered { answer, meter }.into(), payment).await
+            }
             _ => Box::pin(self.plain(answer, is_stream, expected, payment)).await,
         }
     }

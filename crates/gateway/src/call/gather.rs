@@ -3,6 +3,7 @@
 //! Nearly all that an event costs, here and at the relay, is waking its task and writing it, and four
 //! events cost about as much of those as one. So the first to arrive wakes no task. It books one for
 //! a later tick of the thread's clock, on which all that are booked run together and share a write.
+//! For a stream that has lent it a [`Pump`], the clock does the work itself, and the task sleeps on.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -17,7 +18,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use crate::limits::{GATHER_TICK, GATHER_TIME, GATHERED_BYTES, GATHERING_STREAMS};
+use super::pump::{Buffers, Piece, Pump};
+use crate::limits::{GATHER_TICK, GATHER_TIME, GATHERED_BYTES, GATHERING_STREAMS, PUMPED_IN_A_ROW};
 use crate::load::io_thread;
 
 /// How many streams of this process have a [`Gather`].
@@ -28,39 +30,83 @@ thread_local! {
 }
 
 /// The waits of one stream. Make it in the stream's task, once the first token has been passed on.
-pub struct Gather {
-    began: Instant,
-    booking: Arc<Booking>,
-}
+pub struct Gather(Arc<Booking>);
 
-/// Stands in for the waker of a stream's task.
+/// A stream's place in its clock's table. It stands in for the waker of the stream's task.
 struct Booking {
     task: Waker,
     clock: Arc<Clock>,
-    /// On which of the coming ticks the task is to run.
+    began: Instant,
+    /// On which of the coming ticks the stream is to run.
     ticks: AtomicU32,
+    /// Its pump, if the task has lent it, and why that has halted.
+    lent: Mutex<Option<(Pump, Option<Piece>)>>,
 }
 
 impl Gather {
     pub async fn new() -> Self {
         let task = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
-        let booking = Booking { task, clock: CLOCK.with(Arc::clone), ticks: 0.into() };
+        let (clock, began) = (CLOCK.with(Arc::clone), Instant::now());
         STREAMS.fetch_add(1, Relaxed);
-        Self { began: Instant::now(), booking: booking.into() }
+        Self(Booking { task, clock, began, ticks: 0.into(), lent: None.into() }.into())
     }
 
     /// What the next event should wake, if it may wait. It will for up to `longest`. `events` counts
     /// all so far, and `bytes` those of the last read.
     pub fn waker(&self, events: u64, bytes: usize, longest: Duration) -> Option<Waker> {
-        let ticks = ticks(self.began.elapsed(), events, bytes, longest);
-        self.booking.ticks.store(ticks, Relaxed);
-        (ticks > 0).then(|| self.booking.clone().into())
+        let ticks = ticks(self.0.began.elapsed(), events, bytes, longest);
+        self.0.ticks.store(ticks, Relaxed);
+        (ticks > 0).then(|| self.0.clone().into())
+    }
+
+    /// Has the clock pass events on, until [`Self::take_back`]. They must be free to [wait](Self::waker).
+    pub fn lend(&self, pump: Pump) {
+        *self.0.lent.lock() = Some((pump, None));
+        self.0.run(&mut Buffers::default(), Instant::now(), longest());
+    }
+
+    /// Resolves when the pump needs the task.
+    pub async fn halted(&self) {
+        let is_running = || matches!(*self.0.lent.lock(), Some((_, None)));
+        poll_fn(|_| if is_running() { Poll::Pending } else { Poll::Ready(()) }).await
+    }
+
+    pub fn take_back(&self) -> (Pump, Piece) {
+        let (pump, piece) = self.0.lent.lock().take().expect("it was lent");
+        // An empty read tells the meter that the model may have worked unseen since its last event.
+        (pump, piece.unwrap_or(Piece::Read(Ok(Vec::new()))))
     }
 }
 
 impl Drop for Gather {
     fn drop(&mut self) {
         STREAMS.fetch_sub(1, Relaxed);
+        // A pump's backend holds the booking, and would keep it for good.
+        self.0.lent.lock().take();
+    }
+}
+
+impl Booking {
+    fn run(self: &Arc<Self>, buffers: &mut Buffers, now: Instant, longest: Duration) {
+        let Some((pump, halt @ None)) = &mut *self.lent.lock() else {
+            return self.task.wake_by_ref();
+        };
+        let (waker, may_wait) = (Waker::from(self.clone()), io_thread::is_busy());
+        // The second look finds nothing as a rule, and has the next event book the stream again.
+        for _ in 0..2 {
+            let Poll::Ready(passed) =
+                pump.poll(&mut Context::from_waker(&waker), buffers, may_wait)
+            else {
+                return;
+            };
+            let ticks = ticks(now - self.began, pump.stream.meter.events(), 0, longest);
+            self.ticks.store(ticks, Relaxed);
+            *halt = passed.err().or((ticks == 0).then_some(Piece::NONE));
+            if halt.is_some() {
+                return self.task.wake_by_ref();
+            }
+        }
+        waker.wake();
     }
 }
 
@@ -97,14 +143,14 @@ impl Wake for Booking {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        self.clock.book(self.task.clone(), self.ticks.load(Relaxed));
+        self.clock.book(self.clone(), self.ticks.load(Relaxed));
     }
 }
 
 struct Clock {
     started: Instant,
-    /// The number of a tick, and the tasks that run on it and on each of the following.
-    booked: Mutex<(u64, VecDeque<Vec<Waker>>)>,
+    /// The number of a tick, and the streams that run on it and on each of the following.
+    booked: Mutex<(u64, VecDeque<Vec<Arc<Booking>>>)>,
     is_needed: Notify,
 }
 
@@ -114,11 +160,12 @@ impl Clock {
         let phase = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % GATHER_TICK.as_nanos();
         let started = Instant::now() - Duration::from_nanos(phase as u64);
         let clock = Arc::new(Self { started, booked: Mutex::default(), is_needed: Notify::new() });
-        tokio::spawn(clock.clone().run());
+        // Tokio would make the backends' sockets look empty after a hundred reads or so.
+        tokio::spawn(tokio::task::unconstrained(clock.clone().run()));
         clock
     }
 
-    fn book(&self, task: Waker, ticks: u32) {
+    fn book(&self, stream: Arc<Booking>, ticks: u32) {
         let now = self.started.elapsed().as_micros() as u64 / GATHER_TICK.as_micros() as u64;
         let (first, booked) = &mut *self.booked.lock();
         if booked.is_empty() {
@@ -129,10 +176,11 @@ impl Clock {
         if booked.len() <= at {
             booked.resize_with(at + 1, Vec::new);
         }
-        booked[at].push(task);
+        booked[at].push(stream);
     }
 
     async fn run(self: Arc<Self>) {
+        let mut buffers = Buffers::default();
         loop {
             let (tick, is_booked) = {
                 let (first, booked) = &*self.booked.lock();
@@ -149,7 +197,13 @@ impl Clock {
                 *first += 1;
                 booked.pop_front()
             };
-            due.into_iter().flatten().for_each(Waker::wake);
+            let (now, longest) = (Instant::now(), longest());
+            for (count, stream) in (1..).zip(due.into_iter().flatten()) {
+                stream.run(&mut buffers, now, longest);
+                if count % PUMPED_IN_A_ROW == 0 {
+                    tokio::task::yield_now().await;
+                }
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ pub mod models;
 mod pay;
 mod payouts;
 mod plain;
+mod pump;
 mod quote;
 mod refunds;
 mod rounds;
@@ -112,7 +113,8 @@ pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller
     if expected.kind == Kind::Free && request.head.method == "GET" && path == models::PATH {
         return Box::pin(models::answer(context, &mut request, caller)).await;
     }
-    let forward = Forward { gateway, kept, holder, caller, reads_on_until: None };
+    let forward =
+        Forward { gateway, kept, holder, row: caller.first_link(), caller, reads_on_until: None };
     if expected.kind == Kind::BuiltIn {
         drop(request);
         return Box::pin(forward.do_nothing(payment)).await;

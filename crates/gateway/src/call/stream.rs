@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use super::forward::{Forward, Stop, counted};
 use super::gather::{self, Gather};
+use super::pump::{Metered, Piece, Pump};
 use super::settle::Payment;
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
@@ -67,12 +68,8 @@ impl Backlog {
 }
 
 impl<C: Caller> Forward<'_, C> {
-    pub(super) async fn metered_stream(
-        &mut self,
-        mut answer: BackendReply,
-        mut meter: StreamMeter,
-        payment: Payment<'_>,
-    ) {
+    pub(super) async fn metered_stream(&mut self, mut stream: Box<Metered>, payment: Payment<'_>) {
+        let answer = &mut stream.answer;
         // Under any other label, a wallet would not look for the ticket and the app would get it.
         if !answer
             .head
@@ -82,8 +79,15 @@ impl<C: Caller> Forward<'_, C> {
             answer.head.headers.retain(|(name, _)| name != "content-type");
             answer.head.headers.push(header("content-type", EVENT_STREAM));
         }
-        self.begin_open(&mut answer, None, Ending::Plain);
-        let mut end = self.pass_events(&mut answer, &mut meter).await;
+        self.begin_open(answer, None, Ending::Plain);
+        let (stream, end) = self.pass_events(stream).await;
+        // Boxed, so that an open stream does not carry the state of this phase.
+        Box::pin(self.close_stream(stream, end, payment)).await
+    }
+
+    /// Settles, and sends the refund ticket and the last event.
+    async fn close_stream(&mut self, stream: Box<Metered>, mut end: End, payment: Payment<'_>) {
+        let Metered { mut answer, mut meter } = *stream;
         if let End::Last(last) = &mut end
             && meter.awaits_counts()
         {
@@ -128,40 +132,42 @@ impl<C: Caller> Forward<'_, C> {
         Box::pin(self.pass_on(answer, ending, Some(deadline))).await;
     }
 
-    async fn pass_events(&mut self, answer: &mut BackendReply, meter: &mut StreamMeter) -> End {
-        let (mut next, mut backlog) = (answer.arrived().map_err(Stop::Backend), Backlog::default());
+    async fn pass_events(&mut self, mut stream: Box<Metered>) -> (Box<Metered>, End) {
+        let (mut piece, mut backlog) = (Piece::Read(stream.answer.arrived()), Backlog::default());
         let (mut gather, mut memory) = (None, self.holder.memory());
-        let mut count = |bytes: usize, answer: &BackendReply| memory.set(counted(bytes, answer));
-        loop {
-            let data = match next {
-                Ok(data) => data,
-                Err(Stop::HungUp) => return End::Cancelled,
-                Err(Stop::Backend(fault)) => {
-                    return End::Broken(format!("the backend's stream failed: {fault}"));
+        let mut count = |more: usize, Metered { answer, meter }: &Metered| {
+            memory.set(counted(meter.held_bytes() + more, answer))
+        };
+        let end = loop {
+            let (bytes, flow, events) = match piece {
+                Piece::Read(Ok(data)) => {
+                    let mut events = Vec::with_capacity(data.len());
+                    (data.len(), stream.take(&data, &mut events), events)
                 }
+                Piece::Read(Err(fault)) => {
+                    break End::Broken(format!("the backend's stream failed: {fault}"));
+                }
+                Piece::Metered(events, flow) => (0, flow, events),
             };
-            let (bytes, mut events) = (data.len(), Vec::with_capacity(data.len()));
-            let flow = meter.feed(&data, &mut events);
-            drop(data);
-            count(meter.held_bytes() + events.len(), answer);
-            answer.mask().answer(&mut events);
-            self.send_or_leave(&events, answer).await;
+            count(events.len(), &stream);
+            self.send_or_leave(&events, &mut stream.answer).await;
             drop(events);
-            count(meter.held_bytes(), answer);
+            count(0, &stream);
+            let Metered { answer, meter } = &mut *stream;
             match flow {
-                Flow::Ended(last) => return End::Last(last),
-                Flow::Overrun => return End::Broken("the backend went past the output cap".into()),
+                Flow::Ended(last) => break End::Last(last),
+                Flow::Overrun => break End::Broken("the backend went past the output cap".into()),
                 Flow::Oversized => {
-                    return End::Broken("an event from the backend is too long".into());
+                    break End::Broken("an event from the backend is too long".into());
                 }
                 Flow::More if answer.is_done() => {
                     let mut last = meter.finish();
                     if !meter.was_cut() {
-                        return End::Last(last);
+                        break End::Last(last);
                     }
                     answer.mask().answer(&mut last);
                     self.send_or_leave(&last, answer).await;
-                    return End::Broken("the backend's stream closed before its end".into());
+                    break End::Broken("the backend's stream closed before its end".into());
                 }
                 Flow::More => {}
             }
@@ -173,12 +179,38 @@ impl<C: Caller> Forward<'_, C> {
             let on_hang_up = if had_left { meter.on_hang_up() } else { HangUp::Cancel };
             let gather = gather.as_ref().filter(|_| !had_left);
             let later = gather.and_then(|it| it.waker(meter.events(), bytes, gather::longest()));
-            next = match self.attend(gather::waking(later, answer.next()), on_hang_up).await {
+            if let Some(gather) =
+                gather.filter(|_| later.is_some() && counted(meter.held_bytes(), answer) == 0)
+                && let Some(outlet) = self.caller.lend()
+            {
+                gather.lend(Pump { stream, row: self.row.clone(), outlet });
+                (stream, piece) = self.await_pump(gather).await;
+                continue;
+            }
+            let next = match self.attend(gather::waking(later, answer.next()), on_hang_up).await {
                 Err(Stop::HungUp) if !had_left => Ok(Vec::new()),
                 Err(Stop::HungUp) => Box::pin(backlog.next(answer)).await,
                 next => next,
             };
+            piece = match next {
+                Ok(data) => Piece::Read(Ok(data)),
+                Err(Stop::Backend(fault)) => Piece::Read(Err(fault)),
+                Err(Stop::HungUp) => break End::Cancelled,
+            };
+        };
+        (stream, end)
+    }
+
+    /// Sleeps until the pump halts or the caller leaves. It holds too little to be asked to give way.
+    async fn await_pump(&mut self, gather: &Gather) -> (Box<Metered>, Piece) {
+        tokio::select! {
+            biased;
+            () = gather.halted() => {}
+            () = self.caller.hung_up() => { self.caller_has_left(); }
         }
+        let (Pump { stream, outlet, .. }, piece) = gather.take_back();
+        self.caller.take_back(outlet);
+        (stream, piece)
     }
 }
 

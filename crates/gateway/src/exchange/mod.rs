@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED, REFUND_HEADER};
+use quietmeter_seal::ReplyWriter;
 use serde::{Deserialize, Serialize};
 use tokio::task::unconstrained;
 
@@ -60,6 +61,14 @@ impl Trailers {
     }
 }
 
+/// The means to send the pieces of a reply without its task.
+pub struct Outlet {
+    pub seal: Option<ReplyWriter>,
+    pub spout: quietmeter_mux::Spout,
+    /// What the spout had no room for.
+    pub unsent: Vec<u8>,
+}
+
 /// Where one request's reply goes: either [`Caller::reply`], or [`Caller::begin`], any number of
 /// [`Caller::send`] and then [`Caller::end`]. A reply that is begun and not ended reaches the caller
 /// as a broken one.
@@ -87,6 +96,15 @@ pub trait Caller: Send {
 
     /// Breaks the reply off now, and not only when its request has been served. Nothing may follow.
     fn break_off(&mut self);
+
+    /// Between two pieces, if this caller can be sent more in that way. [`Self::take_back`] must come
+    /// before anything else is sent.
+    fn lend(&mut self) -> Option<Outlet> {
+        None
+    }
+
+    /// What is unsent leaves with the next piece, which may be empty.
+    fn take_back(&mut self, _: Outlet) {}
 
     /// Sends a whole reply.
     fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) -> impl Future<Output = ()> + Send;

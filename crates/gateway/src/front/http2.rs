@@ -9,7 +9,7 @@ use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Context, Upload};
-use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers};
+use crate::exchange::{Caller, Ending, Outlet, Refusal, ReplyHead, Trailers};
 use crate::http::{Fault, RequestHead, Wire, as_headers, declared_length, takes_trailers};
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
@@ -54,6 +54,7 @@ pub async fn serve(context: &Context, holder: Holder, fields: Fields, stream: St
         takes_trailers: takes_trailers(&headers),
         takes_body: method != "HEAD",
         pieces: 0,
+        unsent: Vec::new(),
         on_its_way: holder.memory(),
         holder,
         stream,
@@ -69,19 +70,26 @@ pub async fn serve(context: &Context, holder: Holder, fields: Fields, stream: St
 /// One request and its reply. Dropping it before the reply has ended resets the stream.
 struct Exchange {
     holder: Holder,
-    /// What the caller may send before the next read.
+    /// What the caller may send before the next read, and later what is `unsent`.
     on_its_way: Memory,
     stream: Stream,
     declared_length: Option<u64>,
     takes_trailers: bool,
     takes_body: bool,
     pieces: u8,
+    /// What its outlet has left over.
+    unsent: Vec<u8>,
     /// For how long the caller may take nothing of the reply.
     patience: Duration,
 }
 
 impl Exchange {
     async fn write(&mut self, piece: &[u8], ends: bool) -> Result<(), Fault> {
+        if !self.unsent.is_empty() {
+            let unsent = std::mem::take(&mut self.unsent);
+            Box::pin(self.write_slowly(&unsent, false)).await?;
+            self.on_its_way.set(0);
+        }
         let mut rest = if self.takes_body { piece } else { &[] };
         // An empty piece sends the head, which has left already.
         self.pieces = self.pieces.saturating_add((!rest.is_empty()).into());
@@ -160,6 +168,16 @@ impl Caller for Exchange {
 
     fn break_off(&mut self) {
         self.stream.reset();
+    }
+
+    fn lend(&mut self) -> Option<Outlet> {
+        let is_steady = self.takes_body && self.pieces >= PROMPT_PIECES && self.unsent.is_empty();
+        is_steady.then(|| Outlet { seal: None, spout: self.stream.spout(), unsent: Vec::new() })
+    }
+
+    fn take_back(&mut self, outlet: Outlet) {
+        self.on_its_way.set(outlet.unsent.len());
+        self.unsent = outlet.unsent;
     }
 
     async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {

@@ -7,7 +7,7 @@ use quietmeter_seal::{Error, ReplyWriter, key_id};
 
 use super::opener::Unsealed;
 use super::{Context, TOO_LARGE};
-use crate::exchange::{Caller, Ending, NO_STORE, Refusal, ReplyHead, Request, Trailers};
+use crate::exchange::{Caller, Ending, NO_STORE, Outlet, Refusal, ReplyHead, Request, Trailers};
 use crate::http::{Fault, Header, RequestHead, header, takes_trailers};
 use crate::load::holder::{Holder, Memory};
 use crate::load::io_thread;
@@ -173,6 +173,16 @@ impl<C: Caller> Caller for Sealed<'_, C> {
 
     fn break_off(&mut self) {
         self.outer.break_off();
+    }
+
+    fn lend(&mut self) -> Option<Outlet> {
+        let outlet = self.outer.lend()?;
+        Some(Outlet { seal: Some(self.writer.take().expect("its reply is under way")), ..outlet })
+    }
+
+    fn take_back(&mut self, mut outlet: Outlet) {
+        self.writer = outlet.seal.take();
+        self.outer.take_back(outlet);
     }
 
     async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {

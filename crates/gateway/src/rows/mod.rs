@@ -34,7 +34,7 @@ use tokio::time::{sleep, timeout};
 
 pub use peers::{KNOCK, Wish};
 use peers::{Peers, Question};
-pub use resumable::{Receipt, Resumable};
+pub use resumable::{FirstLink, Receipt, Resumable};
 use row::{Head, Part};
 use table::{Table, now};
 

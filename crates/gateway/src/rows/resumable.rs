@@ -12,7 +12,7 @@ use quietmeter_protocol::{RESUME_TIME, RefundTicket, Resume, STALL_TIME};
 use super::Rows;
 use super::row::{Head, Row};
 use super::table::{Entry, now};
-use crate::exchange::{Caller, Ending, ReplyHead, Trailers};
+use crate::exchange::{Caller, Ending, Outlet, ReplyHead, Trailers};
 use crate::http::Fault;
 use crate::limits::SEALED_PIECE_BYTES;
 use crate::load::holder::Holder;
@@ -115,6 +115,11 @@ impl<'a, C: Caller> Resumable<'a, C> {
         Self { caller, holder, rows, first, is_linked: true }
     }
 
+    /// Whoever borrows its outlet must [keep](FirstLink::keep) each piece.
+    pub fn first_link(&self) -> Option<FirstLink> {
+        self.first.clone()
+    }
+
     pub fn receipt(&self) -> Option<Receipt> {
         self.first.as_ref().map(|first| Receipt(first.entry.clone()))
     }
@@ -201,6 +206,14 @@ impl<C: Caller> Caller for Resumable<'_, C> {
     fn break_off(&mut self) {
         self.first.iter().for_each(|first| first.entry.change(Row::close));
         self.caller.break_off();
+    }
+
+    fn lend(&mut self) -> Option<Outlet> {
+        self.is_linked.then(|| self.caller.lend())?
+    }
+
+    fn take_back(&mut self, outlet: Outlet) {
+        self.caller.take_back(outlet);
     }
 
     async fn reply(&mut self, head: ReplyHead<'_>, body: &[u8]) {

@@ -136,7 +136,8 @@ impl BackendReply {
         Ok(())
     }
 
-    async fn append_to(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {
+    /// As [`Self::next`], into a buffer that is used again. Dropping the future loses nothing.
+    pub async fn append_to(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {
         let (before, deadline) = (data.len(), Instant::now() + limits::BACKEND_TIME);
         while data.len() == before && !self.is_done() {
             let (line, body) = (&mut self.sent.line, &mut self.head.body);

@@ -3,13 +3,14 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use h2::RecvStream;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use quietmeter_gateway::{Backend, BackendPool, PublicTls};
 use quietmeter_ledger_client::Peer;
 use quietmeter_protocol::api::{AWAIT_PATH, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, STOP_PATH};
 use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume, Token};
-use quietmeter_seal::Part;
+use quietmeter_seal::{Part, ReplyReader};
 use quietmeter_testkit::{eventually, until};
 use quietmeter_transport::{Identity, Protocol, Role};
 use serde_json::json;
@@ -21,11 +22,11 @@ use crate::script::{STREAM_HEAD, Stage, ending, ok, token};
 use crate::sealed::{Link, open, whole};
 
 /// The requests about one call.
-pub struct Turns(Resume);
+struct Turns(Resume);
 
 impl Turns {
     /// Pays for `call`, which is to run at `gateway`.
-    pub fn of(rig: &Rig, gateway: &Node, call: Call) -> (Call, Self) {
+    fn of(rig: &Rig, gateway: &Node, call: Call) -> (Call, Self) {
         let (token, gateway) = (Token(rand::random()), Some(GatewayName::of(&name_of(gateway))));
         let mut turns = Self(Resume { token, turn: 0, offset: 0, gateway });
         (turns.nameless(rig.pay(call)), turns)
@@ -36,7 +37,7 @@ impl Turns {
         call.with(RESUME_HEADER, &Resume { gateway: None, ..self.0 }.to_header())
     }
 
-    pub fn next(&mut self, path: &str, offset: usize) -> Call {
+    fn next(&mut self, path: &str, offset: usize) -> Call {
         self.0.turn += 1;
         let header = Resume { offset: offset as u64, ..self.0 }.to_header();
         Call::post(path, "").with(RESUME_HEADER, &header).with("te", "trailers")
@@ -68,7 +69,21 @@ async fn first(bytes: usize, body: &mut Incoming) -> String {
     String::from_utf8(got).unwrap()
 }
 
-pub fn usage(output: usize) -> serde_json::Value {
+/// At least so many bytes of a sealed reply. Dropping its body hangs up.
+async fn first_sealed(
+    bytes: usize,
+    (mut body, mut reader): (RecvStream, ReplyReader),
+) -> (RecvStream, String) {
+    let mut got = Vec::new();
+    while got.len() < bytes {
+        for part in reader.feed(&soon(body.data()).await.unwrap().unwrap()).unwrap() {
+            got.extend(if let Part::Body(piece) = part { piece } else { Vec::new() });
+        }
+    }
+    (body, String::from_utf8(got).unwrap())
+}
+
+fn usage(output: usize) -> serde_json::Value {
     json!({"prompt_tokens": 3, "completion_tokens": output})
 }
 
@@ -240,16 +255,11 @@ async fn sealed_and_free_answers_resume_too_and_bad_requests_are_refused() {
     detour.key(&rig).await;
     let (call, mut turns) =
         Turns::of(&rig, &gateway, Call::model(CHAT, "[sim tokens=50 pace=20ms]", true));
-    let ((mut body, mut reader), mut got) = (link.begin(&key, &call).await, Vec::new());
-    while got.is_empty() {
-        for part in reader.feed(&body.data().await.unwrap().unwrap()).unwrap() {
-            got.extend(if let Part::Body(piece) = part { piece } else { Vec::new() });
-        }
-    }
+    let (body, got) = first_sealed(1, link.begin(&key, &call).await).await;
     drop((body, link));
     let rest = detour.call(&key, &turns.next(RESUME_PATH, got.len())).await;
     let all = turns.next(RESUME_PATH, 0).to(&gateway).await.body;
-    assert!(String::from_utf8(got).unwrap() + &rest.body == all && all.ends_with("[DONE]\n\n"));
+    assert!(got + &rest.body == all && all.ends_with("[DONE]\n\n"));
     assert_eq!(rest.ticket(), rig.refund(&other, &call).await.ticket());
 
     let (_, mut free) = Turns::of(&rig, &gateway, Call::chat(""));
@@ -349,4 +359,51 @@ async fn a_stalled_reader_that_must_give_way_loses_its_connection_and_not_its_an
     let rest = turns.next(RESUME_PATH, got.len()).to(gateway).await;
     got += &rest.body;
     assert!(got == answer && rig.charge(&rest) > BASE_FEE);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_gateways_streams_end_break_stop_and_resume_as_a_quiet_ones_do() {
+    let (rig, plain) = Rig::start().await;
+    let stream = |sim: &str| Call::model(CHAT, &format!("[sim pace=8ms {sim}]"), true);
+    let requests = ["tokens=90", "tokens=90 break=60", "tokens=200 cap=off", "tokens=90 usage=off"]
+        .map(stream);
+    let quiet =
+        join_all(requests.iter().map(async |it| rig.pay(it.clone()).to(&plain).await)).await;
+    // From 200 open streams on, every gateway of this process passes events on from its table.
+    let (link, mut crowd) = (Link::to(&plain).await, Vec::new());
+    let key = &link.key(&rig).await;
+    for _ in 0..8 {
+        let open = async |_| {
+            first_sealed(1000, link.begin(key, &rig.pay(stream("stall=600s"))).await).await
+        };
+        crowd.extend(join_all((0..25).map(open)).await);
+    }
+    for gateway in [&plain, &small_gateway(&rig, 1 << 30).await] {
+        let (wide, narrow) = (Link::to(gateway).await, Link::with_window(gateway, 6000).await);
+        wide.key(&rig).await;
+        let ends_alike = async |(request, quiet): (&Call, &Reply)| {
+            let (body, reader) =
+                narrow.begin(key, &Turns::of(&rig, gateway, request.clone()).0).await;
+            for busy in
+                [wide.call(key, &rig.pay(request.clone())).await, open(reader, &whole(body).await)]
+            {
+                assert_eq!(rig.charge(&busy), rig.charge(quiet));
+                assert_eq!(busy.body_without_ticket(), quiet.body_without_ticket());
+            }
+        };
+        join_all(requests.iter().zip(&quiet).map(ends_alike)).await;
+
+        let (call, mut turns) = Turns::of(&rig, gateway, requests[0].clone());
+        let (_overtaken, got) = first_sealed(8000, wide.begin(key, &call).await).await;
+        let mut reply = wide.call(key, &turns.next(RESUME_PATH, 7000)).await;
+        reply.body.insert_str(0, &got[..7000]);
+        assert_eq!(reply.body_without_ticket(), quiet[0].body_without_ticket());
+
+        let long = Call::model("/v1/messages", "[sim pace=8ms tokens=90 stall=600s]", true);
+        let (left, (stopped, mut turns)) = (rig.pay(long.clone()), Turns::of(&rig, gateway, long));
+        drop(first_sealed(4000, wide.begin(key, &left).await).await);
+        let _reading = first_sealed(4000, wide.begin(key, &stopped).await).await;
+        turns.next(STOP_PATH, 0).to(gateway).await;
+        rig.until_open(crowd.len() as u64).await;
+    }
 }

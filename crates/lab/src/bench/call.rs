@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http::{HeaderValue, Request, Uri, header};
-use quietmeter_protocol::api::{Code, REFUNDS_PATH};
-use quietmeter_protocol::{Money, RefundTicket};
+use quietmeter_protocol::api::{Code, REFUNDS_PATH, RESUME_HEADER};
+use quietmeter_protocol::{Money, RefundTicket, Resume, Token};
 use quietmeter_transport::Backoff;
 
 use super::balancer::Aim;
@@ -261,8 +261,15 @@ impl Call<'_> {
         let request = Request::post(Uri::from_static(self.order.target))
             .header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .header(header::TE, HeaderValue::from_static("trailers"))
-            .header(header::AUTHORIZATION, spend)
-            .body(self.order.body.clone())?;
+            .header(header::AUTHORIZATION, spend);
+        // A wallet's call has a row, which is part of its cost. One that is to be hung up on has none,
+        // since the load sends no stops.
+        let resume = Resume { token: Token(rand::random()), turn: 1, offset: 0, gateway: None };
+        let request = match self.conduct {
+            Conduct::HangUp => request,
+            _ => request.header(RESUME_HEADER, resume.to_header()),
+        };
+        let request = request.body(self.order.body.clone())?;
         let outgoing = Outgoing {
             due: self.due,
             limit: self.order.length + SILENCE,

@@ -1,0 +1,99 @@
+//! What happens to each piece of a steady stream: it is metered, masked, kept, padded and sealed.
+//!
+//! That is under a microsecond of work, and waking the stream's task for it costs many times more. So
+//! the task lends a [`Pump`] to its thread's [clock](super::gather), which runs many in a row with one
+//! set of buffers. Anything unusual halts the pump and goes back to the task, so settling has one path.
+
+use std::pin::pin;
+use std::task::{Context, Poll, ready};
+
+use quietmeter_meter::{Flow, StreamMeter};
+
+use crate::exchange::Outlet;
+use crate::http::Fault;
+use crate::limits::{GATHERED_BYTES, UNCOUNTED_BYTES};
+use crate::rows::FirstLink;
+use crate::upstream::BackendReply;
+
+/// A model's stream, and what it has cost so far.
+pub struct Metered {
+    pub answer: BackendReply,
+    pub meter: StreamMeter,
+}
+
+impl Metered {
+    /// Appends to `events` what the caller may see of `data`. No socket or clock is involved.
+    pub fn take(&mut self, data: &[u8], events: &mut Vec<u8>) -> Flow {
+        let flow = self.meter.feed(data, events);
+        self.answer.mask().answer(events);
+        flow
+    }
+}
+
+/// All that a piece touches.
+pub struct Pump {
+    pub stream: Box<Metered>,
+    pub row: Option<FirstLink>,
+    pub outlet: Outlet,
+}
+
+/// A piece at each of its steps. Each is empty between two pieces.
+#[derive(Default)]
+pub struct Buffers {
+    data: Vec<u8>,
+    events: Vec<u8>,
+    padded: Vec<u8>,
+    sealed: Vec<u8>,
+}
+
+/// How far a piece has come.
+pub enum Piece {
+    Read(Result<Vec<u8>, Fault>),
+    Metered(Vec<u8>, Flow),
+}
+
+impl Piece {
+    /// All that there was has been passed on.
+    pub const NONE: Self = Self::Metered(Vec::new(), Flow::More);
+}
+
+impl Pump {
+    /// Passes on what has arrived, if anything has. An error is what the task has to go on with.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        buffers: &mut Buffers,
+        may_wait: bool,
+    ) -> Poll<Result<(), Piece>> {
+        let read = ready!(pin!(self.stream.answer.append_to(&mut buffers.data)).poll(cx));
+        let passed =
+            read.map_err(|it| Piece::Read(Err(it))).and_then(|()| self.pass_on(buffers, may_wait));
+        [&mut buffers.data, &mut buffers.events, &mut buffers.sealed]
+            .into_iter()
+            .for_each(Vec::clear);
+        Poll::Ready(passed)
+    }
+
+    fn pass_on(&mut self, buffers: &mut Buffers, may_wait: bool) -> Result<(), Piece> {
+        let (Self { stream, row, outlet }, Buffers { data, events, padded, sealed }) =
+            (self, buffers);
+        if data.len() >= GATHERED_BYTES || stream.answer.is_done() {
+            return Err(Piece::Read(Ok(data.clone())));
+        }
+        let flow = stream.take(data, events);
+        // Only the task counts memory.
+        let is_usual = flow == Flow::More && stream.meter.held_bytes() <= UNCOUNTED_BYTES;
+        if !(is_usual && row.as_ref().is_none_or(|row| row.keep(events))) {
+            return Err(Piece::Metered(events.clone(), flow));
+        }
+        let mut rest = match &mut outlet.seal {
+            Some(seal) => (seal.piece_into(events, padded, sealed), &sealed[..]).1,
+            None => events,
+        };
+        if outlet.spout.try_send(&mut rest, may_wait) != Ok(true) {
+            outlet.unsent = rest.into();
+            return Err(Piece::NONE);
+        }
+        Ok(())
+    }
+}
