@@ -26,7 +26,7 @@ use bytes::Bytes;
 use futures_util::future;
 use quietmeter_ledger_client::{LedgerClient, Peer, Window};
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, DeploymentId, store_key};
+use quietmeter_protocol::{Deployment, DeploymentId, page_key, store_key};
 use quietmeter_store_client::StoreClient;
 use quietmeter_transport::Credentials;
 use tokio::sync::{Semaphore, watch};
@@ -82,6 +82,7 @@ struct Gateway {
     verifiers: call::Verifiers,
     refunds: call::Refunds,
     payouts: call::Payouts,
+    pages: call::Pages,
     running: call::Running,
     rows: rows::Rows,
     public: public::Public,
@@ -113,6 +114,7 @@ pub async fn run(
     let given = generations.borrow().clone();
     given.check(&deployment)?;
     let (store_key, chain) = (store_key(&given.seeds[0]), given.notices.chain().clone());
+    let page_key = page_key(&given.seeds[0]);
     drop(given);
     let pools = upstream::Pools::new(config.backends)?;
     let socket = front::bind(&config.listen).await?;
@@ -159,6 +161,7 @@ pub async fn run(
             window.clone(),
             payouts.clone(),
         ),
+        pages: call::Pages::new(store.pages(&page_key)),
         payouts: call::Payouts::new(payouts),
         running: call::Running::default(),
         deployment,

@@ -211,6 +211,18 @@ pub const HEARING_TIME: Duration = Duration::from_secs(5);
 pub const UNPAID_IN_FLIGHT: usize = 2048;
 /// Those of them that are wide look-ups, which may wait longer (S6).
 pub const WIDE_IN_FLIGHT: usize = UNPAID_IN_FLIGHT / 2;
+/// Reads of pages, and questions about room for one, that wait for the store. One source gets half.
+pub const PAGE_READS_IN_FLIGHT: usize = 512;
+/// The bytes of pages that one source may read each second. All together may read twice as many.
+pub const PAGE_BYTES_READ: u32 = 8 << 20;
+/// The pages that are being filed, in bytes, and how long one that has been paid for waits for room.
+pub const PAGE_BYTES_IN_FLIGHT: usize = 1 << 20;
+pub const PAGE_WAIT: Duration = Duration::from_secs(3);
+/// The milliseconds before each try at filing a page, while another filing of its name is undecided.
+pub const PAGE_TRIES: [u64; 4] = [0, 50, 200, 800];
+/// The bytes of pages that one source may file each second with an ended generation's credit. That is
+/// as much disk as its [`ENDED_SPENDS`] take.
+pub const ENDED_PAGE_BYTES: u32 = 32 << 10;
 /// Spends of an ended generation, each second, from one source. Whoever stole its key pays their fees
 /// with forged credit, so nothing else keeps him from filling the store (K3).
 pub const ENDED_SPENDS: u32 = 500;

@@ -1,7 +1,7 @@
 //! The quote: the most that a request can cost, from the request alone.
 
-use quietmeter_protocol::Money;
-use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code};
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, PAGES_PATH};
+use quietmeter_protocol::{DecodeError, Filing, Money};
 
 use crate::dialect::rpc;
 use crate::form::Form;
@@ -59,6 +59,8 @@ pub enum QuoteError {
     Unpriced(String),
     #[error("this model allows at most {0} choices in one request")]
     Choices(u32),
+    #[error("the body is not a page to file: {0}")]
+    Filing(DecodeError),
     #[error("a batch holds from 1 to {0} calls")]
     Batch(u32),
     #[error("this request could cost more than {}", Money::MAX)]
@@ -159,6 +161,12 @@ impl PriceTable {
     pub fn quote(&self, method: &str, target: &str, body: &[u8]) -> Result<Quote, QuoteError> {
         if matches!((method, target), ("POST", BUILT_IN_PATH | BRIDGE_PATH)) {
             return Quote::new(Kind::BuiltIn, Tariff::fixed(self.base_fee(), Money::ZERO));
+        }
+        if (method, target) == ("POST", PAGES_PATH) {
+            let page = Filing::from_bytes(body).map_err(QuoteError::Filing)?.page;
+            let price = page.price(self.base_fee()).ok_or(QuoteError::TooDear)?;
+            let tariff = Tariff::fixed(self.base_fee(), price.saturating_sub(self.base_fee()));
+            return Quote::new(Kind::BuiltIn, tariff);
         }
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         let route = self.route(method, path).ok_or_else(|| self.no_route(method, path))?;

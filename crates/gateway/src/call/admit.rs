@@ -1,7 +1,7 @@
 //! Admit: the checks on a spend's root, epoch, floor and generation (C8, K3), which come before any costly work.
 
 use quietmeter_ledger_client::Window;
-use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, PAYOUT_PATH};
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, PAGES_PATH, PAYOUT_PATH};
 use quietmeter_protocol::{Deployment, Epoch, Generation, Head, Root, Schedule, Spend, Statement};
 
 use crate::exchange::Refusal;
@@ -16,6 +16,7 @@ pub enum Purpose {
     Noop,
     Bridge,
     Payout,
+    Page,
 }
 
 impl Purpose {
@@ -25,6 +26,7 @@ impl Purpose {
             BUILT_IN_PATH => Self::Noop,
             BRIDGE_PATH => Self::Bridge,
             PAYOUT_PATH => Self::Payout,
+            PAGES_PATH => Self::Page,
             _ => Self::Call,
         }
     }
@@ -121,7 +123,7 @@ fn check(
         Purpose::Call | Purpose::Payout if is_ended => return Err(Unfit::Ended),
         // An older floor makes replicas search their sealed files, so ordinary calls may not use one.
         Purpose::Call => floors.next() == Some(claim.floor),
-        Purpose::Noop | Purpose::Payout => floors.any(|floor| floor == claim.floor),
+        Purpose::Noop | Purpose::Page | Purpose::Payout => floors.any(|floor| floor == claim.floor),
         Purpose::Bridge => {
             schedule.bridge_floor(deployment, generation, claim.epoch) == Some(claim.floor)
         }

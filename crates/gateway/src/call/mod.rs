@@ -8,6 +8,7 @@ mod batches;
 mod forward;
 mod gather;
 pub mod models;
+mod pages;
 mod pay;
 mod payouts;
 mod plain;
@@ -31,6 +32,7 @@ use tokio::runtime::Handle;
 pub use admit::Unfit;
 use admit::{Purpose, admit};
 use forward::{Expected, Forward};
+pub use pages::Pages;
 pub use payouts::Payouts;
 pub use refunds::Refunds;
 pub use running::Running;
@@ -132,6 +134,11 @@ async fn clear<'a>(
     let Some((request, tender)) = route::route(gateway, request, caller).await? else {
         return Ok(None);
     };
+    if tender.purpose == Purpose::Page {
+        return Box::pin(pages::answer_filing(context, request, tender, caller))
+            .await
+            .map(|()| None);
+    }
     let (mut request, quote, digest) = quote::quote(gateway, request, caller).await?;
     if let (Err(error), None) = (&quote, &tender.spend)
         && let Some(reply) = error.rpc_reply()

@@ -1,10 +1,10 @@
 //! Route: whether the gateway answers a request by itself, and if not, which backends may run it.
 
-use quietmeter_protocol::api::{Code, OHTTP_KEYS_PATH, OWN_PATHS};
+use quietmeter_protocol::api::{Code, OHTTP_KEYS_PATH, OWN_PATHS, PAGES_PATH};
 use tokio::time::Instant;
 
 use super::pay::Tender;
-use super::{Purpose, models, payouts};
+use super::{Purpose, models, pages, payouts};
 use crate::Gateway;
 use crate::exchange::{Caller, Refusal, Request};
 use crate::http::RequestHead;
@@ -26,6 +26,9 @@ pub async fn route(
     let in_line = request.in_line.take().filter(|_| spend.is_some() && purpose != Purpose::Payout);
     if spend.is_none() || holder.source().is_suspect() {
         holder.turn().await;
+    }
+    if is_own && request.head.target.starts_with(PAGES_PATH) {
+        return Box::pin(pages::answer_read(gateway, request, caller)).await.map(|()| None);
     }
     if is_own {
         let Request { head, .. } = { request };

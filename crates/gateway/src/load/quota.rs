@@ -74,7 +74,12 @@ impl Rate {
 
     /// Counts an event that has happened, even if that leaves a debt.
     pub fn count(&self, now: Instant) {
-        self.0.lock().spend(now, 1);
+        self.count_many(now, 1);
+    }
+
+    /// The same for several, such as the bytes of a page.
+    pub fn count_many(&self, now: Instant, events: usize) {
+        self.0.lock().spend(now, events as u64);
     }
 }
 

@@ -36,6 +36,11 @@ pub struct Source {
     pub searches: Rate,
     /// Counts only those that were accepted, so false proofs cannot use it up.
     pub ended_spends: Rate,
+    /// Likewise for the pages that those have paid for.
+    pub ended_page_bytes: Rate,
+    /// Its reads of pages that wait for the store, and the bytes that it has read.
+    pub page_reads: AtomicUsize,
+    pub page_bytes: Rate,
     /// The refusals of its wasted spends, while it is suspect.
     refusals: Rate,
     /// Room for those to wait. Each holds a stream, of which a relay has only so many for all its users.
@@ -101,7 +106,9 @@ impl Source {
             || self.waste.fetch_update(Relaxed, Relaxed, halve).is_ok()
             || !self.free_calls.is_rested(now)
             || !self.searches.is_rested(now)
-            || !self.ended_spends.is_rested(now)
+            || [&self.ended_spends, &self.ended_page_bytes, &self.page_bytes]
+                .iter()
+                .any(|it| !it.is_rested(now))
     }
 }
 
@@ -150,6 +157,9 @@ impl Sources {
             free_calls: Rate::per_second(limits::FREE_CALLS),
             searches: Rate::per_second(limits::SEARCHES),
             ended_spends: Rate::per_second(limits::ENDED_SPENDS),
+            ended_page_bytes: Rate::per_second(limits::ENDED_PAGE_BYTES),
+            page_reads: 0.into(),
+            page_bytes: Rate::per_second(limits::PAGE_BYTES_READ),
             refusals: Rate::per_second(limits::WASTE_REFUSALS),
             held_refusals: Semaphore::new(limits::HELD_REFUSALS),
             waste: 0.into(),

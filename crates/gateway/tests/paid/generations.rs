@@ -12,6 +12,7 @@ use quietmeter_testkit::{eventually, until};
 use sha2::{Digest, Sha256};
 
 use crate::client::{Call, Reply};
+use crate::pages;
 use crate::rig::{Node, PROVING_KEY, Rig, SEED};
 
 const SEEDS: [[u8; 32]; 2] = [SEED, [8; 32]];
@@ -224,4 +225,28 @@ async fn a_proving_key_that_is_not_kept_is_read_for_whoever_asks() {
         async |number| Call::get(&api::key_path(number, Statement::Bridge)).to(&gateway).await;
     assert_eq!(ask(1).await.body.as_bytes(), PROVING_KEY);
     assert_eq!(ask(2).await.refusal(), "503 root_unknown");
+}
+
+#[tokio::test]
+async fn a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes() {
+    let (mut at, gateway) = Switching::start(2).await;
+    assert_eq!(at.rig.pay(pages::filing(1, b'a', 512)).to(&gateway).await.status, 200);
+    at.switch(&[&gateway]).await;
+    let rival = at.pay(pages::filing(1, b'b', 512), at.claim(2), &at.spend, 2);
+    assert_eq!(settled(&rival, &gateway).await.json()["outcome"], "taken");
+    assert_eq!(pages::page_in(&pages::read(1).to(&gateway).await), (1, b'a', 512));
+
+    let (began, mut filed) = (std::time::Instant::now(), 0);
+    for name in 2..40 {
+        let old = at.pay(pages::filing(name, b'c', 65_536), at.claim(1), &at.rig.forger, 1);
+        match old.to(&gateway).await {
+            reply if reply.status == 200 => {
+                filed += 1;
+                assert_eq!(old.to(&gateway).await.ticket(), reply.ticket());
+            }
+            reply => assert_eq!(reply.refusal(), "429 rate_limited"),
+        }
+    }
+    assert!(filed <= 2 + began.elapsed().as_secs() / 2, "{filed}");
+    assert_eq!(pages::page_in(&pages::read(2).to(&gateway).await), (2, b'c', 65_536));
 }

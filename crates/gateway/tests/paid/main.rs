@@ -9,6 +9,7 @@ mod links;
 mod metering;
 mod multiplexed;
 mod outcomes;
+mod pages;
 mod pools;
 mod readiness;
 mod replies;
