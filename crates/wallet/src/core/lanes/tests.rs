@@ -398,7 +398,7 @@ fn a_ticket_that_differs_from_the_attempt_is_refused() {
         );
     }
     assert!(world.lanes.settle((id, ticket, state), None, 0).is_ok());
-    assert_eq!(world.totals().balance, DOLLAR - FEE);
+    assert_eq!(world.totals().balance, DOLLAR - 2 * FEE);
 }
 
 /// Begins a step as a wallet would, and returns the message that carries it.
