@@ -30,8 +30,8 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
-    /// Make a wallet for the deployment behind these gateways
-    #[command(mut_arg("gateways", |urls| urls.required(true)))]
+    /// Make a wallet. Given a relay's URL and --deployment, it never shows the provider this machine's address
+    #[command(mut_arg("gateways", |urls| urls.required_unless_present_all(["relay", "deployment"])))]
     Init {
         #[command(flatten)]
         route: RouteArgs,
@@ -53,6 +53,12 @@ enum Command {
         /// Print JSON
         #[arg(long)]
         json: bool,
+    },
+    /// Show the relays in use, and those that the provider has listed since
+    Relays {
+        /// Use this listed relay too. It will see this machine's address. May be repeated
+        #[arg(long, value_name = "URL")]
+        accept: Vec<String>,
     },
     /// Show the provider's prices beside those that you accepted
     Prices {
@@ -243,6 +249,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             Ok(())
         }
         Command::Status { json } => show_status(&open(options)?.status()?, json),
+        Command::Relays { accept } if accept.is_empty() => {
+            print(open(options)?.current_status().await?.summary())
+        }
+        Command::Relays { accept } => {
+            let wallet = open(options)?;
+            wallet.accept_relays(&accept).await?;
+            print(wallet.status()?.summary())
+        }
         Command::Prices { accept, json } => {
             show_prices(&open(options)?.price_list(accept).await?, json)?;
             if accept {

@@ -51,7 +51,7 @@ pub use quietmeter_meter::{QuoteError, Tokens};
 pub use quietmeter_protocol::api::{Code, ErrorDetail};
 pub use quietmeter_protocol::{
     Checkout, DeploymentId, DepositCode, Dollars, Epoch, Money, Payee, Provider, RefundTicket,
-    Spend, Voucher,
+    Relay, Spend, Voucher,
 };
 
 pub use crate::core::lanes::Purpose;

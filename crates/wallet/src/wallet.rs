@@ -314,6 +314,17 @@ impl Wallet {
         self.home.status()
     }
 
+    /// The same, with the provider's newest list of relays if that can be had.
+    pub async fn current_status(&self) -> Result<Status> {
+        self.home.follow_relay_list().await?;
+        self.home.status()
+    }
+
+    /// Consents to some of [`Status::offered_relays`], also for processes that are running. It sends nothing.
+    pub async fn accept_relays(&self, urls: &[String]) -> Result<()> {
+        self.home.accept_relays(urls.into()).await
+    }
+
     /// The provider's name and checkout link, as last fetched. It sends nothing.
     pub fn provider(&self) -> Result<Provider> {
         self.home.provider()

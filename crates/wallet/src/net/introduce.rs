@@ -16,10 +16,10 @@ use crate::disk::lock::Lock;
 use crate::error::{Error, Result};
 use crate::home::blocking;
 use crate::net::gateways::Gateways;
-use crate::net::relays;
 use crate::net::round::Miss;
-use crate::net::route::{Route, Setup, Via};
+use crate::net::route::{Route, Setup, Via, is_at};
 use crate::net::way::Hop;
+use crate::net::{Address, relays};
 use crate::wallet::{Options, Wallet};
 use crate::{clock, limits};
 
@@ -34,7 +34,8 @@ pub(crate) struct Introduction {
 
 impl Introduction {
     pub async fn get(setup: &Setup, options: &Options) -> Result<Self> {
-        let (deployment, route) = meet(Route::new(setup, None)?, setup.deployment, options).await?;
+        let route = Route::new(setup, None)?;
+        let (deployment, route) = meet(route, setup.deployment, true, options).await?;
         let gateways = Gateways::new(&route, Some(&deployment), options)?;
         let proving_key = checked_proving_key(
             &gateways,
@@ -51,15 +52,25 @@ impl Wallet {
     /// Changes how the wallet in `dir` reaches its deployment, also for processes that are running.
     /// What `setup` leaves open is kept, unless `afresh` is set: then only the gateways are.
     ///
-    /// Like [`Self::init`] it connects to the gateways, unless the owner has named the relays.
+    /// A wallet that uses listed relays connects to gateways only if `setup` names some, or with `afresh`,
+    /// which accepts the present list as [`Self::init`] does.
     pub async fn reroute(dir: &Path, setup: Setup, afresh: bool, options: Options) -> Result<()> {
         let files = Files::at(dir);
         let identity = Identity::load(&files)?;
         let kept = match identity.route.clone() {
-            kept if afresh => Route { socks5: None, ca_pem: None, via: Via::Listed, ..kept },
+            kept if afresh => Route {
+                socks5: None,
+                ca_pem: None,
+                via: Via::Listed,
+                relays: None,
+                accepted: None,
+                ..kept
+            },
             kept => kept,
         };
-        let (_, route) = meet(Route::new(&setup, Some(kept))?, Some(identity.id), &options).await?;
+        let (route, may_go_direct) =
+            (Route::new(&setup, Some(kept))?, afresh || !setup.gateways.is_empty());
+        let (_, route) = meet(route, Some(identity.id), may_go_direct, &options).await?;
         files.prepare()?;
         let _held = Lock::new(&files, &options).take()?;
         let chosen_at = clock::wall().max(route.chosen_at + 1);
@@ -71,10 +82,11 @@ impl Wallet {
 async fn meet(
     mut route: Route,
     id: Option<DeploymentId>,
+    may_go_direct: bool,
     options: &Options,
 ) -> Result<(Deployment, Route)> {
     // What a relay says of a deployment counts only if an id from elsewhere confirms it (R5).
-    let is_confirmed = id.is_some() && matches!(route.via, Via::Chosen(_));
+    let is_confirmed = id.is_some() && (matches!(route.via, Via::Chosen(_)) || !may_go_direct);
     let first = if is_confirmed { route.clone() } else { route.direct() };
     let gateways = Gateways::new(&first, None, options)?;
     let deployment = agreed_deployment(&gateways, id, options).await?;
@@ -84,14 +96,30 @@ async fn meet(
     };
     if let Some(newest) = shown.last() {
         route.learn_provider(newest);
+        // A relay may introduce the deployment, but must never be sent a call that is not sealed.
+        let is_a_relay = |to: Vec<Address>| newest.relays.iter().any(|relay| is_at(relay, &to[0]));
+        route.gateways.retain(|url| !Address::all_of(url).is_ok_and(is_a_relay));
+    }
+    if route.gateways.is_empty() && (id.is_none() || !route.is_relayed()) {
+        return Err(Error::Input(String::from(match route.is_relayed() {
+            true => "that is a relay, which could make a deployment up. Add `--deployment ID`",
+            false => "that is a relay. Give it as `--relay URL`, or name a gateway",
+        })));
     }
     if route.is_relayed() {
-        let named = route.relays.take().into_iter().chain(shown).filter(relays::names_a_relay);
-        route.relays = named.max_by_key(|list| list.number);
+        shown
+            .into_iter()
+            .rfind(relays::names_a_relay)
+            .into_iter()
+            .for_each(|it| route.learn_relays(it));
         if route.urls().is_empty() {
             return Err(Error::NoRelay);
         }
-        Gateways::new(&route, Some(&deployment), options)?.renew_key().await?;
+        match Gateways::new(&route, Some(&deployment), options)?.renew_key().await {
+            // The owner can accept a relay only from a list that has been saved.
+            Err(cause) if route.offered().next().is_some() => options.say(cause),
+            outcome => outcome?,
+        }
     }
     Ok((deployment, route))
 }

@@ -11,10 +11,10 @@ use tokio::time::timeout;
 use crate::disk::identity::Identity;
 use crate::error::{Error, Result};
 use crate::home::{Home, blocking};
-use crate::limits;
 use crate::net::Address;
 use crate::net::gateways::Gateways;
-use crate::net::route::{Route, Via, usable_urls};
+use crate::net::route::{Route, Via, is_at, is_usable};
+use crate::{clock, limits};
 
 /// The lists that two hops show, oldest first. A deployment from before relays has none.
 pub(crate) async fn lists(gateways: &Gateways, deployment: &Deployment) -> Result<Vec<RelayList>> {
@@ -32,7 +32,7 @@ pub(crate) async fn lists(gateways: &Gateways, deployment: &Deployment) -> Resul
 }
 
 pub(crate) fn names_a_relay(list: &RelayList) -> bool {
-    usable_urls(list).next().is_some()
+    list.relays.iter().any(is_usable)
 }
 
 /// How a wallet's calls travel.
@@ -46,6 +46,8 @@ pub struct Status {
     pub gateways: Vec<String>,
     /// The relays that all requests go through. There are none if calls are direct.
     pub relays: Vec<RelayInUse>,
+    /// The relays that the provider has listed since, which are not used until they are accepted.
+    pub offered_relays: Vec<Relay>,
     /// The number of the deployment's list of relays and a hash of it, to compare with other users'.
     pub relay_list: Option<String>,
     /// The wallet's own SOCKS5 proxy.
@@ -80,8 +82,8 @@ impl Home {
         let way = self.gateways.way()?;
         let (route, hops) = (&way.route, way.urls.iter().map(|names| &*names[0].address));
         let in_use = |address: &Address| {
-            let is_it = |it: &&Relay| Address::all_of(&it.url).is_ok_and(|all| all[0] == *address);
-            let listed = route.relays.iter().flat_map(|list| &list.relays).find(is_it);
+            let listed =
+                route.relays.iter().flat_map(|it| &it.relays).find(|it| is_at(it, address));
             RelayInUse {
                 url: address.url.clone(),
                 operator: listed.map(|relay| relay.operator.clone()),
@@ -104,12 +106,28 @@ impl Home {
             provider: self.provider()?,
             gateways: route.gateways.clone(),
             relays,
+            offered_relays: route.offered().cloned().collect(),
             relay_list: route.relays.as_ref().map(fingerprint),
             socks5: route.socks5.clone(),
             proxy_variable,
             awaits_a_relay: route.awaits_a_relay(),
             provider_sees_address,
         })
+    }
+
+    /// Puts listed relays into use, also for processes that are running. It sends nothing, so the owner
+    /// consents to the very entries that were shown.
+    pub async fn accept_relays(&self, urls: Vec<String>) -> Result<()> {
+        let home = self.clone();
+        blocking(move || {
+            home.state.locked(|| {
+                let mut stored = Identity::load(&home.files)?;
+                urls.iter().try_for_each(|url| stored.route.accept(url))?;
+                stored.route.chosen_at = clock::wall().max(stored.route.chosen_at + 1);
+                stored.save(&home.files)
+            })
+        })
+        .await
     }
 
     /// The provider's name and checkout link, as last fetched. It sends nothing.
@@ -210,7 +228,9 @@ impl Home {
 
     async fn adopt_list(&self, former: Route, list: RelayList) -> Result<()> {
         let via = if former.awaits_a_relay() { Via::Listed } else { former.via.clone() };
-        let route = Route { via, relays: Some(list), ..former.clone() };
+        let mut route = former.clone();
+        route.learn_relays(list);
+        route.via = via;
         // There is no way back, so a wallet that works leaves only for a relay that does.
         if former.awaits_a_relay() {
             let trial = Gateways::new(&route, Some(&self.identity.deployment), &self.options)?;
@@ -220,7 +240,8 @@ impl Home {
                 return Ok(());
             }
         }
-        let (home, is_news) = (self.clone(), route.urls() != former.urls());
+        let is_news = route.urls() != former.urls() || !route.offered().eq(former.offered());
+        let home = self.clone();
         blocking(move || {
             home.state.locked(|| match Identity::load(&home.files)? {
                 // The owner's own change of route wins.
@@ -231,7 +252,7 @@ impl Home {
         .await?;
         if is_news {
             self.options
-                .say(format_args!("the deployment names new relays. {}", self.status()?.summary()));
+                .say(format_args!("the list of relays has changed. {}", self.status()?.summary()));
         }
         Ok(())
     }
@@ -263,6 +284,17 @@ impl Status {
             (false, false) => "The proxy sees this machine's address, and others see the proxy's",
         };
         let until = if self.awaits_a_relay { " until the deployment names a relay" } else { "" };
-        format!("{way}{proxy}{until}. {seen}")
+        let offer = |Relay { url, operator, run_by_provider }: Relay| {
+            name(&RelayInUse { url, operator: Some(operator), run_by_provider })
+        };
+        let offered = Vec::from_iter(self.offered_relays.iter().cloned().map(offer)).join(" and ");
+        let advice = match offered.is_empty() {
+            true => String::new(),
+            false => format!(
+                ". The provider has since listed {offered}. A relay sees this machine's address, so none \
+                 is used until you run `quietmeter wallet relays --accept URL`"
+            ),
+        };
+        format!("{way}{proxy}{until}. {seen}{advice}")
     }
 }

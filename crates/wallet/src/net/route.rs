@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use quietmeter_protocol::{DeploymentId, Provider, RelayList};
+use quietmeter_protocol::{DeploymentId, Provider, Relay, RelayList};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::files::failed;
@@ -12,7 +12,8 @@ use crate::net::Address;
 /// How a wallet reaches its deployment. By default that is through the relays which it names.
 #[derive(Clone, Debug, Default)]
 pub struct Setup {
-    /// URLs of gateways of one deployment.
+    /// URLs of gateways of one deployment. With `deployment`, a listed relay's will do, and then no
+    /// gateway ever sees this machine's address.
     pub gateways: Vec<String>,
     /// The id that the deployment must have, if it is known from elsewhere (P3).
     pub deployment: Option<DeploymentId>,
@@ -47,7 +48,7 @@ pub(crate) enum Via {
     #[default]
     Undecided,
     Direct,
-    /// The relays that the deployment names.
+    /// The relays that the deployment names, and the owner has accepted.
     Listed,
     /// The relays that the owner named.
     Chosen(Vec<String>),
@@ -63,6 +64,10 @@ pub(crate) struct Route {
     /// The deployment's newest list that named a relay. Its signature has been checked.
     #[serde(default)]
     pub relays: Option<RelayList>,
+    /// The listed relays that are in use, as they were accepted. `None` stands for all of `relays`,
+    /// until that list changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accepted: Option<Vec<Relay>>,
     /// What the newest list that was seen says of the provider, with that list's number.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub provider: Option<(u64, Provider)>,
@@ -84,6 +89,7 @@ impl Route {
             ca_pem: None,
             via: Via::Listed,
             relays: None,
+            accepted: None,
             provider: None,
             chosen_at: 0,
         };
@@ -108,6 +114,7 @@ impl Route {
             ca_pem: ca_pem.or(kept.ca_pem),
             via,
             relays: kept.relays,
+            accepted: kept.accepted,
             provider: kept.provider,
             chosen_at: kept.chosen_at,
         })
@@ -125,6 +132,51 @@ impl Route {
         is_news
     }
 
+    /// Takes in a list that names a relay, unless it is an old one. Whoever runs a relay sees the owner's
+    /// address, so a list can take relays out of use and never adds one. It cannot take the last either,
+    /// or the provider could leave the owner no choice but its own.
+    pub fn learn_relays(&mut self, list: RelayList) {
+        if self.relays.as_ref().is_some_and(|known| known.number >= list.number) {
+            return;
+        }
+        if self.via == Via::Listed && self.relays.is_some() {
+            let former = Vec::from_iter(self.accepted().cloned());
+            let mut kept = former.clone();
+            kept.retain(|accepted| list.relays.iter().any(|listed| covers(accepted, listed)));
+            self.accepted = Some(if kept.is_empty() { former } else { kept });
+        }
+        self.relays = Some(list);
+    }
+
+    fn accepted(&self) -> impl Iterator<Item = &Relay> {
+        let listed = self.relays.as_ref().map(|list| &list.relays);
+        self.accepted.as_ref().or(listed).into_iter().flatten().filter(|relay| is_usable(relay))
+    }
+
+    /// The listed relays that wait for the owner's consent.
+    pub fn offered(&self) -> impl Iterator<Item = &Relay> {
+        let list = self.relays.iter().filter(|_| self.via == Via::Listed);
+        let is_new = |listed| !self.accepted().any(|accepted| covers(accepted, listed));
+        list.flat_map(|list| &list.relays).filter(move |relay| is_usable(relay) && is_new(relay))
+    }
+
+    /// Puts the listed relay at `url` into use, in place of any that are no longer listed.
+    pub fn accept(&mut self, url: &str) -> Result<()> {
+        let Some(list) = self.relays.as_ref().filter(|_| self.via == Via::Listed) else {
+            let advice = "this wallet does not use the deployment's list of relays. `quietmeter wallet \
+                gateways --afresh` has it do so";
+            return Err(Error::Input(advice.into()));
+        };
+        let address = Address::all_of(url)?.remove(0);
+        let relay = list.relays.iter().find(|it| is_at(it, &address)).ok_or_else(|| {
+            Error::Input(format!("{url} is no listed relay. `quietmeter wallet relays` shows them"))
+        })?;
+        let is_listed = |accepted: &&Relay| list.relays.iter().any(|it| covers(accepted, it));
+        let others = self.accepted().filter(is_listed).filter(|it| !is_at(it, &address));
+        self.accepted = Some(others.chain([relay]).cloned().collect());
+        Ok(())
+    }
+
     pub fn is_relayed(&self) -> bool {
         matches!(self.via, Via::Listed | Via::Chosen(_))
     }
@@ -138,9 +190,9 @@ impl Route {
     /// differs. It does if that could show the owner's address to the provider, or to a relay or
     /// proxy that the owner has since dropped.
     pub fn outlasts(&self, other: &Self) -> bool {
-        let number = |route: &Self| route.relays.as_ref().map(|list| list.number);
+        let age = |route: &Self| (route.relays.as_ref().map(|list| list.number), route.chosen_at);
         if (&self.socks5, &self.via) == (&other.socks5, &other.via) {
-            return self.via == Via::Listed && number(self) > number(other);
+            return self.via == Via::Listed && age(self) > age(other);
         }
         let hides = |route: &Self| route.socks5.is_some() || route.is_relayed();
         // Two that an earlier release has saved have the same time.
@@ -159,20 +211,56 @@ impl Route {
         match &self.via {
             Via::Undecided | Via::Direct => self.gateways.iter().map(String::as_str).collect(),
             Via::Chosen(urls) => urls.iter().map(String::as_str).collect(),
-            Via::Listed => self.relays.iter().flat_map(usable_urls).collect(),
+            Via::Listed => self.accepted().map(|relay| relay.url.as_str()).collect(),
         }
     }
 }
 
 /// A later release may list relays in forms that this one cannot use.
-pub(crate) fn usable_urls(list: &RelayList) -> impl Iterator<Item = &str> {
-    let urls = list.relays.iter().map(|relay| relay.url.as_str());
-    urls.filter(|url| Address::all_of(url).is_ok_and(|names| names.len() == 1))
+pub(crate) fn is_usable(relay: &Relay) -> bool {
+    Address::all_of(&relay.url).is_ok_and(|names| names.len() == 1)
+}
+
+pub(crate) fn is_at(relay: &Relay, address: &Address) -> bool {
+    Address::all_of(&relay.url).is_ok_and(|names| names == std::slice::from_ref(address))
+}
+
+/// Consent to a relay ends when the provider takes it over.
+fn covers(accepted: &Relay, listed: &Relay) -> bool {
+    accepted.url == listed.url && (accepted.run_by_provider || !listed.run_by_provider)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_list_takes_relays_away_but_for_the_last_and_adds_none() {
+        let mut route = Route::new(&Setup::default(), None).unwrap();
+        let mut number = 0;
+        // A capital is the provider's own.
+        let mut after = |route: &mut Route, hosts: &str| {
+            let relay = |host: char| Relay {
+                url: format!("http://{}", host.to_ascii_lowercase()),
+                operator: "someone".into(),
+                run_by_provider: host.is_uppercase(),
+            };
+            number += 1;
+            let relays = hosts.chars().map(relay).collect();
+            route.learn_relays(RelayList { number, relays, ..RelayList::default() });
+            let offered = String::from_iter(route.offered().map(|it| it.url.as_str()));
+            [route.urls().concat(), offered].map(|urls| urls.replace("http://", ""))
+        };
+        assert_eq!(after(&mut route, "abc"), ["abc", ""]);
+        assert_eq!(after(&mut route, "abcd"), ["abc", "d"]);
+        assert_eq!(after(&mut route, "abCd"), ["ab", "cd"]);
+        assert_eq!(after(&mut route, "bd"), ["b", "d"]);
+        assert_eq!(after(&mut route, "abd"), ["b", "ad"]);
+        assert_eq!(after(&mut route, "de"), ["b", "de"]);
+        assert!(route.accept("http://a").is_err());
+        route.accept("http://E:80/").unwrap();
+        assert_eq!(after(&mut route, "def"), ["e", "df"]);
+    }
 
     #[test]
     fn of_two_routes_without_a_time_the_one_saved_last_stays_unless_it_hides_nothing() {

@@ -69,6 +69,7 @@ impl Way {
         let same = |way: &&Way| {
             Route {
                 relays: route.relays.clone(),
+                accepted: route.accepted.clone(),
                 provider: route.provider.clone(),
                 chosen_at: route.chosen_at,
                 ..way.route.clone()
@@ -142,6 +143,7 @@ mod tests {
             ca_pem: None,
             via,
             relays: None,
+            accepted: None,
             provider: None,
             chosen_at: 0,
         };
