@@ -32,6 +32,12 @@ pub trait Room {
 
     /// Asked after each read that brought something, and again for as long as it says no.
     fn may_read_on(&mut self) -> bool;
+
+    /// A silence to bear that is longer than that of the settings. It holds with no stream open too,
+    /// since the end of a reply may still be on its way to a peer that is suspended.
+    fn patience(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// For a connection that its [`Settings`] alone bound.
@@ -383,7 +389,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         connection.silent_ticks += 1;
         self.stalled_ticks += u32::from(!self.is_flushed);
         let ticks = connection.silent_ticks.max(self.stalled_ticks);
-        if ticks > TICKS && (connection.streams.is_empty() || tick * ticks > connection.patience) {
+        let is_gone = ticks > TICKS && tick * ticks > self.room.patience();
+        if is_gone && (connection.streams.is_empty() || tick * ticks > connection.patience) {
             return Err(None);
         }
         if connection.silent_ticks == TICKS / 3 {

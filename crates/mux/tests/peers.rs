@@ -534,3 +534,29 @@ fn a_patient_client_keeps_its_streams_through_a_long_silence_and_no_longer() {
         assert_eq!(began.elapsed().as_secs() / SETTINGS.silence.as_secs(), 10);
     });
 }
+
+struct Patient;
+
+impl Room for Patient {
+    fn may_hold(&mut self, _: &Context, _: usize) -> bool {
+        true
+    }
+
+    fn may_read_on(&mut self) -> bool {
+        true
+    }
+
+    fn patience(&self) -> Duration {
+        10 * SETTINGS.silence
+    }
+}
+
+#[test]
+fn a_patient_server_bears_a_long_silence_and_no_longer() {
+    paused(async {
+        let ((mut near, far), began) = (duplex(4096), Instant::now());
+        near.write_all(HELLO).await.unwrap();
+        serve_within(far, Vec::new(), SETTINGS, pending(), |_, _| {}, Patient).await;
+        assert_eq!(began.elapsed().as_secs() / SETTINGS.silence.as_secs(), 10);
+    });
+}

@@ -78,7 +78,8 @@ pub const TURN_TIME: Duration = Duration::from_secs(2);
 /// For TLS, and for the first bytes after it.
 pub const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 pub const UPLOAD_TIME: Duration = Duration::from_secs(120);
-/// A peer that takes no bytes, or answers no ping, for this long is gone.
+/// How long a connection that is closing waits for its last bytes to be taken. Until then a caller that
+/// takes none has [`quietmeter_protocol::STALL_TIME`]: the relay may hold the only copy of an answer's end.
 pub const WRITE_TIME: Duration = Duration::from_secs(60);
 /// After a shutdown begins, for running calls.
 pub const DRAIN_TIME: Duration = Duration::from_secs(600);

@@ -12,6 +12,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming};
 use hyper::server::conn::http1::Builder;
 use hyper_util::rt::TokioIo;
+use quietmeter_protocol::STALL_TIME;
 use quietmeter_protocol::api::DETOUR_HEADER;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{mpsc, oneshot};
@@ -109,7 +110,7 @@ impl Exchange for Plain {
         is_last: bool,
     ) -> Option<()> {
         let sending = self.pieces.send((Bytes::from_owner(piece), is_last));
-        timeout(limits::WRITE_TIME, sending).await.ok()?.ok()
+        timeout(STALL_TIME, sending).await.ok()?.ok()
     }
 }
 

@@ -3,8 +3,10 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Context;
+use std::time::Duration;
 
 use quietmeter_mux::{Fields, Room, Stream, serve_within};
+use quietmeter_protocol::STALL_TIME;
 use quietmeter_protocol::api::DETOUR_HEADER;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -60,6 +62,10 @@ impl Room for Backlog<'_> {
         self.session.caller.pause(&self.session.relay.strain).is_none()
             && self.memory.iter().all(fits)
     }
+
+    fn patience(&self) -> Duration {
+        STALL_TIME
+    }
 }
 
 struct Multiplexed {
@@ -94,7 +100,7 @@ impl Exchange for Multiplexed {
     ) -> Option<()> {
         let mut rest = if self.takes_body { piece.as_ref() } else { &[] };
         while !self.stream.try_send(&mut rest, is_last, false).ok()? {
-            timeout(limits::WRITE_TIME, self.stream.room(rest.len())).await.ok()?;
+            timeout(STALL_TIME, self.stream.room(rest.len())).await.ok()?;
         }
         Some(())
     }
