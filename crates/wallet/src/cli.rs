@@ -311,11 +311,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             show_balance(&wallet, wallet.balance().await?, false)
         }
         Command::Serve { proxy, limits } => {
-            proxy.serve(open(Options { parallel: true, ..limits.apply(options) })?).await
+            let wallet = open(Options { parallel: true, ..limits.apply(options) })?;
+            let served = proxy.serve(wallet.clone()).await;
+            wallet.finish_stops().await;
+            served
         }
         Command::Run { command, limits } => {
             let wallet = open(Options { parallel: true, ..limits.apply(options) })?;
-            std::process::exit(proxy::run(wallet, &command).await?)
+            let status = proxy::run(wallet.clone(), &command).await;
+            wallet.finish_stops().await;
+            std::process::exit(status?)
         }
     }
 }

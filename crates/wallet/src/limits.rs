@@ -59,18 +59,24 @@ pub const SETTLE_TIME: Duration = Duration::from_secs(30);
 pub const DOUBT_MEMORY: Duration = Duration::from_secs(600);
 /// Spends for one call that may be cut off, and paid again.
 pub const SPENDS_PER_CALL: usize = 4;
-/// A gateway is this silent about a spend before another one is asked whether it arrived.
+/// A call is silent for this long before its answer is asked for on another connection.
 pub const SILENCE: Duration = Duration::from_secs(10);
 /// An answer that stalls for this long is over, unless the store shows it running. A gateway gives its backend ten minutes.
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(660);
-/// A connection that has shown no sign of life for this long is dead, and its answers are lost.
+/// A connection that has shown no sign of life for this long is dead.
 pub const DEAD_TIME: Duration = Duration::from_secs(30);
-/// A free call is sent again after so many pings in a row have not found it, or as many as fit in this
-/// time. Where a sector has no gateway of its own, each ping meets a random one.
-pub const VAIN_PINGS: usize = 16;
-pub const VAIN_PING_TIME: Duration = Duration::from_secs(2);
-/// The gap between the pings that look for an answer's gateway in every sector.
-pub const SEARCH_PACE: Duration = Duration::from_millis(100);
+/// How long a try at resuming or stopping an answer is waited for, before another joins it.
+pub const RESUME_PACE: Duration = Duration::from_secs(2);
+/// The first such try is put off by up to this long, at random.
+pub const RESUME_SPREAD: Duration = Duration::from_secs(1);
+/// How often an open call looks at the clock. A gap of over twice that is taken for a suspension.
+pub const RESUME_TICK: Duration = Duration::from_secs(1);
+/// How often a gateway is told to go on keeping an answer that has not all arrived.
+pub const TOUCH_PERIOD: Duration = Duration::from_secs(15);
+/// An answer is given up once so many connections in a row have broken without bringing any of it.
+pub const VAIN_BREAKS: u32 = 32;
+/// How long a process that is ending waits for gateways to hear of the calls that it has dropped.
+pub const STOP_TIME: Duration = Duration::from_secs(3);
 /// How long relays and gateways give a request to arrive.
 pub const ARRIVAL_TIME: Duration = Duration::from_secs(120);
 /// A spend is not offered a second time before its upload could have ended at so many bytes a second.

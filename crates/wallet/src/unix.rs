@@ -16,7 +16,7 @@ use futures_util::StreamExt;
 use rustix::process::{Pid, Signal, getpgid, getpgrp, kill_process};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::exfiltrator::WithOrigin;
 use signal_hook::low_level::siginfo::{Cause, Origin};
 use signal_hook_tokio::SignalsInfo;
@@ -157,6 +157,30 @@ impl Signals {
                 }
             }
         }
+    }
+}
+
+/// The signals that would end this process, put off so that it can first stop its call.
+pub(crate) struct Interrupts(Signals);
+
+impl Interrupts {
+    /// Those that are ignored, as under `nohup` or in a script's background, stay so. Only Linux says which.
+    pub fn catch() -> io::Result<Self> {
+        let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+        let ignored = mask.and_then(|it| u64::from_str_radix(it.trim(), 16).ok());
+        let ends = |signal: &i32| ignored.unwrap_or(1 << (SIGHUP - 1)) & 1 << (signal - 1) == 0;
+        SignalsInfo::new([SIGHUP, SIGINT, SIGTERM].into_iter().filter(ends)).map(Signals).map(Self)
+    }
+
+    pub async fn next(&mut self) -> i32 {
+        self.0.next().await.signal
+    }
+
+    /// A shell ends its script only if the command has died of the signal.
+    pub fn die_of(signal: i32) -> ! {
+        let _ = signal_hook::low_level::emulate_default_handler(signal);
+        std::process::exit(128 + signal)
     }
 }
 

@@ -14,7 +14,8 @@ use quietmeter_protocol::{
     DeploymentId, DepositCode, Dollars, Element, Epoch, Money, Provider, Spend, Statement,
 };
 use serde::Serialize;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::TaskTracker;
 
 use crate::clock::{now, wall};
 use crate::consent::Price;
@@ -126,6 +127,8 @@ pub struct Inner {
     pub(crate) proofs: Proofs,
     pub(crate) crossing: Crossing,
     pub(crate) warnings: Warnings,
+    /// Counts the calls that are open, or are being stopped.
+    pub(crate) pursuits: TaskTracker,
 }
 
 impl Deref for Wallet {
@@ -202,6 +205,7 @@ impl Wallet {
             proofs: Proofs::new(home.clone()),
             crossing: Crossing::default(),
             warnings: Warnings::default(),
+            pursuits: TaskTracker::new(),
             home,
         })))
     }
@@ -216,7 +220,14 @@ impl Wallet {
     /// A request to a model first loses the fields that could identify its sender, and is refused
     /// if it has one that the wallet does not know. JSON-RPC calls travel under other ids (P2).
     pub async fn call(&self, request: &Request) -> Result<Answer> {
-        self.call_telling(request, &|_| {}).await
+        Ok(self.call_telling(request, &|_| {}).await?.read_ahead())
+    }
+
+    /// Waits up to [`limits::STOP_TIME`] for gateways to hear of the calls and answers that were dropped.
+    /// Call it before the program ends, or each may run and be charged for up to 30 s more.
+    pub async fn finish_stops(&self) {
+        self.pursuits.close();
+        let _ = timeout(limits::STOP_TIME, self.pursuits.wait()).await;
     }
 
     /// The same, with the `on_paying` of [`call::pay`].

@@ -44,6 +44,14 @@ def price(run):
     return BASE_FEE if run["fail"] == "500" else BASE_FEE + run["number"] + TOKEN * run["tokens"]
 
 
+def is_on_the_way(fault):
+    """Whether it touches only relays, or the connections between wallets and gateways."""
+    kind, down = fault["kind"], fault["down"]
+    if down:
+        return all(name.startswith("relay") for name in down)
+    return bool(re.search(r"^relay|(from|to) relays|to wallets|silent: (wallets|relays)", kind))
+
+
 class Check:
     def __init__(self, record):
         self.r, self.breaches, self.count = record, [], collections.Counter()
@@ -388,6 +396,16 @@ class Check:
                     or not paid
                     and self.is_costly(it["sent"], it["ended"]),
                     where,
+                )
+            if (
+                any(amount and run["fail"] == "no" for run, amount in paid)
+                and not (it["hung_up"] or it.get("is_killed"))
+                and all(map(is_on_the_way, self.during(it["sent"], it["ended"])))
+            ):
+                self.require(
+                    "116 a paid answer outlives its relay and its connections",
+                    it["whole"] and len(paid) == 1,
+                    lambda: f"{where()} {it['problem'] or it['note']!r}",
                 )
             if it["hung_up"] and paid and not self.during(it["sent"], it["ended"] + 2):
                 self.require(
@@ -956,6 +974,11 @@ def plants(r):
             ),
             ("52 the app is told the cost", edit("calls", call, headers={"quietmeter-cost": "1"})),
             ("53 calls end", {"hanging": [-1]}),
+            (
+                "116 a paid answer outlives its relay and its connections",
+                edit("calls", call, whole=False, hung_up=False, **before_any_fault)
+                | more("faults", fault | dict(kind="relay: kill", start=-101, held=-101, lifted=-98, end=-98)),
+            ),
             ("57 no honest fault looks like a cheat", edit("calls", call, code="provider_inconsistent")),
             ("58 wallets pay again", more("lulls", lull | dict(unpaid={"planted"}))),
             ("67 no call is refused", edit("calls", call, status=503, note="", **before_any_fault)),

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quietmeter_protocol::Spend;
-use quietmeter_protocol::api::{CALL_HEADER, REFUNDS_PATH, SECTOR_HEADER};
+use quietmeter_protocol::api::{REFUNDS_PATH, RESUME_HEADER, SECTOR_HEADER};
+use quietmeter_protocol::{Resume, Spend};
 
 use crate::sealed::Arrival;
 use crate::tap::Connection;
@@ -101,8 +101,13 @@ impl Fields {
                     let sector = str::from_utf8(value).ok().and_then(|it| it.parse().ok());
                     self.random("free call's sector", &[sector.expect("it is a small number")]);
                 }
-                CALL_HEADER => {
-                    self.random("free call's name", &hex::decode(value).expect("it is hex"))
+                RESUME_HEADER => {
+                    // Its other numbers count within one call.
+                    let resume = Resume::parse(value).expect("it has nothing but its fields");
+                    if resume.turn == 1 {
+                        self.random("token", &resume.token.0);
+                        self.plain(format!("{kind}: {name}"), &value[32..]);
+                    }
                 }
                 "authorization" => self.plain(format!("{kind}: spend"), value.len().to_string()),
                 _ => self.plain(format!("{kind}: {name}"), value),

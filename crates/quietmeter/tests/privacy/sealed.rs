@@ -1,17 +1,20 @@
 //! Two wallets pay through one relay. The gateway must find them alike (P2), and the relay must find
 //! nothing of their calls (R2).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use quietmeter::fetch;
 use quietmeter::local::Shape;
-use quietmeter_lab::{CHAT, eventually};
+use quietmeter_lab::{CHAT, chat, eventually};
+use quietmeter_protocol::Resume;
 use quietmeter_protocol::api::{
-    BUILT_IN_PATH, HEADS_PATH, REFUNDS_PATH, SEALING_KEYS_PATH, SIGNED_PRICES_PATH, TILES_PATH,
+    BUILT_IN_PATH, HEADS_PATH, REFUNDS_PATH, RESUME_PATH, SEALING_KEYS_PATH, SIGNED_PRICES_PATH,
+    STOP_PATH, TILES_PATH,
 };
 use quietmeter_seal::{OpeningKey, Request};
-use quietmeter_wallet::Setup;
+use quietmeter_wallet::{Setup, Wallet};
 
 use crate::fields::{Fields, SAMPLES, assert_alike};
 use crate::likeness::PLANTS;
@@ -19,7 +22,7 @@ use crate::marks::{Kind, Marks};
 use crate::spy::{Exchange, Manner, Spy, relay_to};
 use crate::tap::Connection;
 use crate::users::{MESSAGES, old_and_young, until_checkpoint};
-use crate::{as_a_gateway, common, sealing_keys, short_epochs, stop_time};
+use crate::{as_a_gateway, common, fund, sealing_keys, short_epochs, stop_time};
 
 /// A sealed request as a gateway gets it, and what it finds inside, written out as HTTP/1.1.
 #[derive(Clone)]
@@ -87,6 +90,88 @@ async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them() 
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_or_a_stop_names_its_own_call_and_nothing_else() -> Result<()> {
+    const CALLS: usize = 6;
+    let testbed = common::start(Shape { gateways: 1, relays: 0, ..Shape::default() }).await;
+    let (gateway, deployment) = (&testbed.gateways()[0], &testbed.operator.cluster.deployment);
+    let (_relay, relay) = relay_to(gateway).await?;
+    let at_relay = Spy::before(&relay, Manner::Unchanged).await?;
+    let setup = Setup { relays: vec![at_relay.url.clone()], ..Setup::new([gateway]) };
+    let wallet = Wallet::init(&testbed.scratch("w"), setup).await?;
+    fund(&testbed, &wallet, "20").await?;
+    let parallel = quietmeter_wallet::Options { parallel: true, ..Default::default() };
+    let wallet = Wallet::open_with(&testbed.scratch("w"), parallel)?;
+    let ring = sealing_keys(&as_a_gateway(&testbed)?).await?;
+    let keys = ring.keys().map(|key| OpeningKey::new(key, &deployment.id(), &deployment.head_key));
+    let keys = keys.collect::<Result<Vec<_>, _>>()?;
+
+    let endless = chat("[sim tokens=900 pace=200ms]").replacen('{', r#"{"stream":true,"#, 1);
+    let endless = quietmeter_wallet::Request::post(CHAT, endless)?;
+    let answers = try_join_all((0..CALLS).map(|_| wallet.call(&endless))).await?;
+    let mut sent = at_relay.take();
+    at_relay.break_connections();
+    let resumed = |outer: &Exchange| {
+        let request =
+            String::from_utf8(Arrival::open(outer.clone(), &keys).ok()?.inner.request).ok()?;
+        let value = request.split_once(RESUME_PATH)?.1.split_once(": ")?.1.split_once('\r')?.0;
+        Resume::parse(value.as_bytes()).filter(|it| it.turn > 0).map(|it| it.token.0)
+    };
+    eventually("every answer is resumed", async || {
+        sent.extend(at_relay.take());
+        Ok((BTreeSet::from_iter(sent.iter().filter_map(resumed)).len() == CALLS).then_some(()))
+    })
+    .await?;
+    try_join_all(answers.into_iter().map(|answer| answer.receipt())).await?;
+    sent.extend(at_relay.take());
+    sent.retain(Exchange::is_sealed);
+    let arrivals = sent.iter().map(|outer| Arrival::open(outer.clone(), &keys));
+    let arrivals = arrivals.collect::<Result<Vec<_>>>()?;
+
+    // To the relay they look like any short call, and each is sealed anew.
+    let shape = |it: &Exchange| (it.head_and_sector().0, it.body.concat().len());
+    assert_eq!(BTreeSet::from_iter(sent.iter().map(shape)).len(), 1);
+    let exchanges = sent.iter().map(|it| it.body.concat()[8..40].to_vec());
+    assert_eq!(BTreeSet::from_iter(exchanges).len(), sent.len());
+
+    let inside = arrivals.iter().map(|it| String::from_utf8_lossy(&it.inner.request).into_owned());
+    let inside = Vec::from_iter(inside);
+    assert_eq!(calls_kept_apart(&inside), Some(CALLS));
+    let token = |it: &str| Some(it.split_once("resume: ")?.1[..32].to_owned());
+    let first = inside.iter().find_map(|it| token(it)).context("no token")?;
+    let one_token = |it: &String| token(it).map_or(it.clone(), |own| it.replace(&own, &first));
+    assert_eq!(calls_kept_apart(&Vec::from_iter(inside.iter().map(one_token))), None);
+    let names_another = |it: &String| it.replace("\r\nte:", &format!("\r\nalso: {first}\r\nte:"));
+    assert_eq!(calls_kept_apart(&Vec::from_iter(inside.iter().map(names_another))), None);
+    Ok(())
+}
+
+/// How many calls were resumed and stopped, if each has a token of its own, counts its turns by itself,
+/// and says nothing more in those requests.
+fn calls_kept_apart(requests: &[String]) -> Option<usize> {
+    let mut calls = BTreeMap::<_, Vec<_>>::new();
+    for request in requests {
+        let Some((_, rest)) = request.split_once("quietmeter-resume: ") else { continue };
+        let (value, path) = (rest.split_once('\r')?.0, request.split(' ').nth(1)?);
+        let bare =
+            format!("POST {path} HTTP/1.1\r\nquietmeter-resume: {value}\r\nte: trailers\r\n\r\n");
+        let resume =
+            Resume::parse(value.as_bytes()).filter(|_| path == CHAT || *request == bare)?;
+        calls
+            .entry(resume.token.0)
+            .or_default()
+            .extend((resume.turn > 0).then_some((resume.turn, path)));
+    }
+    let is_apart = |turns: &mut Vec<(u32, &str)>| {
+        turns.sort();
+        turns.iter().map(|it| it.0).eq(1..=turns.len() as u32)
+            && [CHAT, RESUME_PATH, STOP_PATH]
+                .iter()
+                .all(|path| turns.iter().any(|it| it.1 == *path))
+    };
+    calls.values_mut().all(is_apart).then_some(calls.len())
+}
+
 fn the_gateway_finds_them_alike(arrivals: &[Arrival], others: &[Arrival]) {
     let [ours, theirs] = [arrivals, others].map(Fields::of_sealed);
     assert_alike(&ours, &theirs);
@@ -109,8 +194,8 @@ fn the_gateway_finds_them_alike(arrivals: &[Arrival], others: &[Arrival]) {
 }
 
 /// The leaks of a direct call that a sealed one could have too.
-const INSIDE: [&str; 8] =
-    ["body", "refunds/: query", "root", "floor", "reserve", "salt", "state", "proof"];
+const INSIDE: [&str; 9] =
+    ["body", "refunds/: query", "root", "floor", "reserve", "salt", "state", "proof", "token"];
 
 type Plant = fn(&mut Exchange);
 

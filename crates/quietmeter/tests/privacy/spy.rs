@@ -62,6 +62,7 @@ pub struct Spy {
     behind: String,
     manner: Manner,
     seen: Arc<Mutex<Vec<Arc<Mutex<Exchange>>>>>,
+    broken: Arc<tokio::sync::Notify>,
 }
 
 fn lines(headers: &HeaderMap) -> String {
@@ -94,15 +95,23 @@ impl Spy {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let (url, behind) =
             (format!("http://{}", listener.local_addr()?), url.replace("http://", ""));
-        let spy = Self { url, behind, manner, seen: Arc::default() };
+        let spy = Self { url, behind, manner, seen: Arc::default(), broken: Arc::default() };
         let server = spy.clone();
         tokio::spawn(async move {
             for connection in 0.. {
                 let Ok((socket, _)) = listener.accept().await else { break };
-                tokio::spawn(server.clone().carry(connection, socket));
+                let (broken, carried) =
+                    (server.broken.clone(), server.clone().carry(connection, socket));
+                tokio::spawn(async move {
+                    tokio::select! { () = broken.notified() => {}, _ = carried => {} }
+                });
             }
         });
         Ok(spy)
+    }
+
+    pub fn break_connections(&self) {
+        self.broken.notify_waiters();
     }
 
     /// The requests since the last time, with as much of each reply as has passed.

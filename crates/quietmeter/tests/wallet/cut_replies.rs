@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quietmeter::local::Shape;
-use quietmeter_protocol::api::REFUND_HEADER;
+use quietmeter_protocol::api::{REFUND_HEADER, RESUME_PATH};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -42,6 +42,39 @@ async fn in_http_1_0(url: &str, path: &str, body: &str) -> std::io::Result<Vec<u
     socket.read_to_end(&mut reply).await.map(|_| reply)
 }
 
+/// Breaks the line after so many further `bytes` of `work`. It then stalls while the gateways restart, so that
+/// none can resume the answer.
+async fn losing<T>(
+    testbed: &mut Testbed,
+    line: &Line,
+    bytes: usize,
+    work: impl Future<Output = T>,
+) -> Result<T> {
+    *line.down.breaks_after.lock().unwrap() = Some(bytes);
+    *line.down.stalls_after.lock().unwrap() = Some(bytes);
+    let restart = async {
+        eventually("the line breaks", async || Ok(line.is_stalled().then_some(()))).await?;
+        for name in ["gateway-0", "gateway-1"] {
+            testbed.process(name).kill();
+            testbed.process(name).start()?;
+        }
+        line.resume();
+        testbed.until_healthy().await
+    };
+    let (outcome, restarted) = tokio::join!(work, restart);
+    restarted.map(|()| outcome)
+}
+
+/// Loses the answers on `path`, and spares the wallet its search for them.
+fn lose_answers(stand_in: &StandIn, path: &'static str) {
+    let gone = r#"{"error":{"code":"answer_gone","message":"gone","retryable":false}}"#;
+    stand_in.rule(move |request| match request.uri().path() {
+        RESUME_PATH => Act::Reply(410, gone.into()),
+        asked if asked == path => Act::LoseAnswer,
+        _ => Act::Pass,
+    });
+}
+
 #[track_caller]
 pub fn assert_is_final(reply: &Response<Bytes>) {
     assert_eq!(reply.status(), 502);
@@ -50,14 +83,14 @@ pub fn assert_is_final(reply: &Response<Bytes>) {
 
 #[tokio::test]
 async fn an_sdk_does_not_pay_again_for_a_reply_that_was_cut() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let mut testbed = common::start(Shape::default()).await;
     let (_, line) = behind_a_line(&testbed).await?;
     let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
     assert_eq!(post(&url, &chat("warm"), &[]).await?.status(), 200);
 
-    *line.down.breaks_after.lock().unwrap() = Some(700_000);
     let (long, began) = ("7".repeat(3_000_000), std::time::Instant::now());
-    let mut reply = as_an_sdk(&url, "/echo", &long, 0).await;
+    let mut reply =
+        losing(&mut testbed, &line, 700_000, as_an_sdk(&url, "/echo", &long, 0)).await?;
     // A busy machine may outlast the hold.
     if reply.is_err() && began.elapsed() >= Duration::from_secs(3) {
         reply = as_an_sdk(&url, "/echo", &long, 1).await;
@@ -65,8 +98,10 @@ async fn an_sdk_does_not_pay_again_for_a_reply_that_was_cut() -> Result<()> {
     assert_is_final(&reply?);
 
     // Sound is passed on as it comes, so the error has to wait for the repeat.
-    *line.down.breaks_after.lock().unwrap() = Some(700_000);
-    assert!(as_an_sdk(&url, SPEECH, &speech("sound"), 0).await.is_err());
+    let sound = speech("sound");
+    assert!(
+        losing(&mut testbed, &line, 700_000, as_an_sdk(&url, SPEECH, &sound, 0)).await?.is_err()
+    );
     assert_is_final(&as_an_sdk(&url, SPEECH, &speech("sound"), 1).await?);
     assert_eq!(testbed.runs("sound").await?, 1);
     assert_eq!(as_an_sdk(&url, SPEECH, &speech("sound"), 0).await?.status(), 200);
@@ -75,7 +110,7 @@ async fn an_sdk_does_not_pay_again_for_a_reply_that_was_cut() -> Result<()> {
 
 #[tokio::test]
 async fn a_client_that_does_not_number_its_tries_does_not_pay_again() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let mut testbed = common::start(Shape::default()).await;
     let (_, line) = behind_a_line(&testbed).await?;
     let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
     let send = async |path: &str, body: String| {
@@ -83,8 +118,7 @@ async fn a_client_that_does_not_number_its_tries_does_not_pay_again() -> Result<
     };
     assert_eq!(post(&url, &chat("warm"), &[]).await?.status(), 200);
 
-    *line.down.breaks_after.lock().unwrap() = Some(700_000);
-    assert!(send(SPEECH, speech("sound")).await.is_err());
+    assert!(losing(&mut testbed, &line, 700_000, send(SPEECH, speech("sound"))).await?.is_err());
     assert_eq!(send(SPEECH, speech("other")).await?.status(), 200);
     assert_eq!(send(SPEECH, speech("sound")).await?.status(), 400);
     assert_eq!(testbed.runs("sound").await?, 1);
@@ -94,15 +128,14 @@ async fn a_client_that_does_not_number_its_tries_does_not_pay_again() -> Result<
     // It has the start of a model's stream, and its user may ask anew at once.
     let mut stream: Value = serde_json::from_str(&chat("[sim tokens=9000]"))?;
     (stream["stream"], stream["max_tokens"]) = (true.into(), 9000.into());
-    *line.down.breaks_after.lock().unwrap() = Some(200_000);
-    assert!(send(CHAT, stream.to_string()).await.is_err());
+    assert!(losing(&mut testbed, &line, 200_000, send(CHAT, stream.to_string())).await?.is_err());
     assert_eq!(send(CHAT, stream.to_string()).await?.status(), 200);
     Ok(())
 }
 
 #[tokio::test]
 async fn a_client_that_repeats_after_a_502_does_not_pay_again() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let mut testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let line = Line::to(&stand_in.url)?;
     wallet_via(&testbed, "w", &[&line.url]).await?;
@@ -116,12 +149,12 @@ async fn a_client_that_repeats_after_a_502_does_not_pay_again() -> Result<()> {
 
     // A busy machine may outlast the hold, and the app then sees a reset.
     let long = format!("[sim mark=cut] {}", "7".repeat(3_000_000));
-    *line.down.breaks_after.lock().unwrap() = Some(700_000);
-    assert!(!echo(&long).await.is_ok_and(|status| status != 502));
+    let cut = losing(&mut testbed, &line, 700_000, echo(&long)).await?;
+    assert!(!cut.is_ok_and(|status| status != 502));
     assert_eq!(echo(&long).await?, 400);
     assert_eq!(testbed.runs("cut").await?, 1);
 
-    stand_in.rule(|it| if it.uri() == "/echo" { Act::LoseReply } else { Act::Pass });
+    lose_answers(&stand_in, "/echo");
     assert_eq!(echo("[sim mark=lost]").await?, 502);
     stand_in.rule(|_| Act::Pass);
     assert_eq!(echo("[sim mark=lost]").await?, 400);
@@ -144,7 +177,7 @@ async fn a_repeat_is_known_whatever_its_number_or_its_json_rpc_id() -> Result<()
     for (mark, path, first, repeat) in
         [("chat", CHAT, &asked, &asked), ("rpc", "/rpc", &rpc(8), &rpc(9))]
     {
-        stand_in.rule(move |it| if it.uri() == path { Act::LoseReply } else { Act::Pass });
+        lose_answers(&stand_in, path);
         assert_is_final(&as_an_sdk(&url, path, first, 0).await?);
         stand_in.rule(|_| Act::Pass);
         assert_eq!(as_an_sdk(&url, path, repeat, 0).await?.status(), 400, "{mark}");
@@ -174,7 +207,7 @@ async fn a_job_whose_reply_the_gateway_lost_is_not_run_again_by_a_repeat() -> Re
 
 #[tokio::test]
 async fn json_on_a_slow_line_flows_and_is_paid_for_once_if_it_is_cut() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let mut testbed = common::start(Shape::default()).await;
     let (_, line) = behind_a_line(&testbed).await?;
     let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
     assert_eq!(post(&url, &chat("warm"), &[]).await?.status(), 200);
@@ -185,8 +218,7 @@ async fn json_on_a_slow_line_flows_and_is_paid_for_once_if_it_is_cut() -> Result
     assert!(start.starts_with(b"HTTP/1.0 200"));
 
     // Most of the reply has yet to cross the line.
-    *line.down.breaks_after.lock().unwrap() = Some(100_000);
-    assert!(app.read_to_end(&mut Vec::new()).await.is_err());
+    assert!(losing(&mut testbed, &line, 100_000, app.read_to_end(&mut Vec::new())).await?.is_err());
     assert!(in_http_1_0(&url, "/echo", &long).await?.starts_with(b"HTTP/1.0 400"));
     assert_eq!(testbed.runs("slow").await?, 1);
     Ok(())
@@ -205,12 +237,13 @@ async fn a_large_document_that_is_not_read_yet_keeps_no_lane_and_is_not_lost() -
 
 #[tokio::test]
 async fn a_cut_reply_does_not_look_whole_in_http_1_0() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let mut testbed = common::start(Shape::default()).await;
     let (_, line) = behind_a_line(&testbed).await?;
     let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
     assert!(in_http_1_0(&url, SPEECH, &speech("whole")).await?.len() > 1_600_000);
-    *line.down.breaks_after.lock().unwrap() = Some(700_000);
-    let cut = in_http_1_0(&url, SPEECH, &speech("cut")).await.map(|reply| reply.len());
+    let cut =
+        losing(&mut testbed, &line, 700_000, in_http_1_0(&url, SPEECH, &speech("cut"))).await?;
+    let cut = cut.map(|reply| reply.len());
     assert_eq!(cut.map_err(|it| it.kind()), Err(std::io::ErrorKind::ConnectionReset));
     Ok(())
 }

@@ -78,10 +78,8 @@ async fn whatever_a_relay_says_of_a_call_it_is_sealed_anew_and_runs_once() -> Re
         [("flipped", flip_a_bit as fn(&mut _)), ("short", cut_short), ("denied", deny)]
     {
         next_sealed(&relay, Act::Alter(alter));
-        let cut = pay(&wallet, &format!("[sim mark={mark}]")).await.expect_err(mark);
-        let is_cut =
-            matches!(cut.downcast_ref(), Some(Error::AnswerLost(_) | Error::Interrupted(_)));
-        assert!(is_cut && testbed.runs(mark).await? == 1, "{mark}: {cut}");
+        pay(&wallet, &format!("[sim mark={mark}]")).await.context(mark)?;
+        assert_eq!(testbed.runs(mark).await?, 1, "{mark}");
         assert_books_balance(&testbed, &wallet).await?;
     }
     Ok(())

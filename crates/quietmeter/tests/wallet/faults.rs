@@ -25,6 +25,7 @@ async fn lost_messages_never_make_a_call_pay_twice() -> Result<()> {
     let stale = r#"{"error":{"code":"stale_root","message":"old","retryable":false}}"#;
     for (mark, act) in [
         ("lost", Act::LoseRequest),
+        ("resumed", Act::LoseReply),
         ("frozen", Act::Freeze),
         ("balancer", Act::Reply(502, "<html>".into())),
         ("stale", Act::Reply(400, stale.into())),
@@ -36,7 +37,7 @@ async fn lost_messages_never_make_a_call_pay_twice() -> Result<()> {
         assert!(receipt.charge < receipt.reserve);
         assert_eq!(testbed.runs(mark).await?, 1, "{mark}");
     }
-    stand_in.next_spend(Act::LoseReply);
+    stand_in.next_spend(Act::LoseAnswer);
     let lost = wallet.call(&Request::post(CHAT, chat("[sim mark=reply]"))?).await;
     assert!(matches!(lost, Err(Error::AnswerLost(_))));
     assert_eq!((testbed.runs("reply").await?, fees(&wallet).await?), (1, 1));

@@ -19,6 +19,7 @@ pub struct Line {
     pub down: Arc<Direction>,
     /// The connections so far, and how many of the first are held still.
     connections: watch::Sender<(usize, usize)>,
+    is_refusing: Arc<Mutex<bool>>,
 }
 
 #[derive(Default)]
@@ -48,14 +49,15 @@ impl Line {
         let (socket, far) = (narrow()?, ([127, 0, 0, 1], port_of(url)).into());
         socket.bind(([127, 0, 0, 1], 0).into())?;
         let (url, listener) = (format!("http://{}", socket.local_addr()?), socket.listen(128)?);
-        let (up, down, connections) = Default::default();
-        let line = Self { url, up, down, connections };
+        let (up, down, connections, is_refusing) = Default::default();
+        let line = Self { url, up, down, connections, is_refusing };
         let own = line.clone();
         tokio::spawn(async move {
             for number in 0.. {
                 let (near, own) = (listener.accept().await.unwrap().0, own.clone());
                 own.connections.send_modify(|(count, _)| *count += 1);
                 tokio::spawn(async move {
+                    anyhow::ensure!(!*own.is_refusing.lock().unwrap(), "the line refuses");
                     let (near, far) =
                         (near.into_split(), narrow()?.connect(far).await?.into_split());
                     tokio::try_join!(
@@ -66,6 +68,11 @@ impl Line {
             }
         });
         Ok(line)
+    }
+
+    /// Has new connections closed at once.
+    pub fn set_refusing(&self, is_refusing: bool) {
+        *self.is_refusing.lock().unwrap() = is_refusing;
     }
 
     /// Holds back all bytes of the connections that exist. New ones work.

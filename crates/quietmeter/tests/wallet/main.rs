@@ -36,6 +36,7 @@ mod relayed;
 mod renewal;
 mod requests;
 mod restored;
+mod resumed;
 mod roots;
 mod run;
 mod sectors;

@@ -1,13 +1,10 @@
 //! Answers whose refund ticket came in their head, and that fall quiet behind a balancer.
 
-use std::collections::BTreeMap;
-
 use quietmeter::local::{Shape, Signal};
 use quietmeter_protocol::Spend;
 use quietmeter_protocol::api::SECTOR_HEADER;
 use quietmeter_wallet::{Answer, Error};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::line::Line;
@@ -23,15 +20,14 @@ const BYTES: usize = 30 << 20;
 struct Ports {
     spend: u16,
     /// Those in the sector of the latest spend.
-    own_pings: u16,
+    own_sector: u16,
     rest: u16,
 }
 
-/// A balancer's URL, and how many pings each sector but the spend's has had.
-async fn balancer(ports: Ports) -> Result<(String, watch::Receiver<BTreeMap<usize, usize>>)> {
+/// A balancer's URL.
+async fn balancer(ports: Ports) -> Result<String> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
-    let (url, (pings, counted)) =
-        (format!("http://{}", listener.local_addr()?), watch::channel(BTreeMap::new()));
+    let url = format!("http://{}", listener.local_addr()?);
     tokio::spawn(async move {
         let mut own = None;
         while let Ok((mut near, _)) = listener.accept().await {
@@ -46,12 +42,8 @@ async fn balancer(ports: Ports) -> Result<(String, watch::Receiver<BTreeMap<usiz
                     own = Some(spend.unwrap().claim.nullifier.sector().number());
                     ports.spend
                 }
-                (None, None) => ports.rest,
-                (None, Some(_)) if sector == own => ports.own_pings,
-                (None, Some(sector)) => {
-                    pings.send_modify(|pings| *pings.entry(sector).or_default() += 1);
-                    ports.rest
-                }
+                (None, Some(_)) if sector == own => ports.own_sector,
+                (None, _) => ports.rest,
             };
             tokio::spawn(async move {
                 let mut far = TcpStream::connect(("127.0.0.1", port)).await?;
@@ -59,7 +51,7 @@ async fn balancer(ports: Ports) -> Result<(String, watch::Receiver<BTreeMap<usiz
             });
         }
     });
-    Ok((url, counted))
+    Ok(url)
 }
 
 async fn selling_a_download() -> Result<Testbed> {
@@ -83,7 +75,7 @@ async fn an_answer_that_was_paid_first_ends_when_its_gateway_freezes_behind_a_ba
 -> Result<()> {
     let mut testbed = selling_a_download().await?;
     let [own, rest] = [0, 1].map(|number| port_of(&testbed.gateways()[number]));
-    let (url, _) = balancer(Ports { spend: own, own_pings: own, rest }).await?;
+    let url = balancer(Ports { spend: own, own_sector: own, rest }).await?;
     let mut answer = begun(&testbed, &url).await?;
     testbed.process("gateway-0").signal(Signal::STOP);
     assert!(matches!(timeout(AT_LAST, answer.bytes()).await?, Err(Error::Interrupted(_))));
@@ -94,18 +86,11 @@ async fn an_answer_that_was_paid_first_ends_when_its_gateway_freezes_behind_a_ba
 async fn a_quiet_answer_at_a_back_up_is_kept_though_its_sectors_gateway_is_silent() -> Result<()> {
     let testbed = selling_a_download().await?;
     let (back_up, mute) = (&testbed.gateways()[0], TcpListener::bind("127.0.0.1:0").await?);
-    let (line, own_pings) = (Line::to(back_up)?, mute.local_addr()?.port());
-    let ports = Ports { spend: port_of(&line.url), own_pings, rest: port_of(back_up) };
-    let (url, mut pings) = balancer(ports).await?;
+    let (line, own_sector) = (Line::to(back_up)?, mute.local_addr()?.port());
+    let ports = Ports { spend: port_of(&line.url), own_sector, rest: port_of(back_up) };
+    let url = balancer(ports).await?;
     let mut answer = begun(&testbed, &url).await?;
     line.stall();
-    // The search asks each sector once, so a second ping shows that it has found the back-up.
-    let resume = async {
-        pings.wait_for(|pings| pings.values().any(|count| *count > 1)).await?;
-        line.resume();
-        anyhow::Ok(())
-    };
-    let both = async { tokio::try_join!(async { Ok(answer.bytes().await?) }, resume) };
-    assert_eq!(timeout(AT_LAST, both).await??.0.len(), BYTES);
+    assert_eq!(timeout(AT_LAST, answer.bytes()).await??.len(), BYTES);
     Ok(())
 }

@@ -23,11 +23,13 @@ pub enum Act {
     LoseRequest,
     /// Passes the request on, and hangs up in place of the reply.
     LoseReply,
+    /// The same without its token, so that no gateway keeps the answer.
+    LoseAnswer,
     Freeze,
     /// Passes the request on once this has ended, whether or not its sender has hung up.
     After(BoxFuture<'static, ()>),
-    /// The same, and hangs up in place of the reply.
-    LoseReplyAfter(BoxFuture<'static, ()>),
+    /// The same, and loses the answer.
+    LoseAnswerAfter(BoxFuture<'static, ()>),
     Reply(u16, Bytes),
     /// Replies with this body and status 200, after a pause.
     Late(Duration, Bytes),
@@ -118,6 +120,9 @@ impl StandIn {
         *onward.uri_mut() = format!("{}{}", self.gateway, request.uri()).parse()?;
         // Like many balancers it carries no trailers, so the ticket comes in a header.
         onward.headers_mut().remove("te");
+        if matches!(act, Act::LoseAnswer | Act::LoseAnswerAfter(_)) {
+            onward.headers_mut().remove(quietmeter_protocol::api::RESUME_HEADER);
+        }
         let mut reply = match &mut act {
             Act::LoseRequest => None,
             Act::Freeze => std::future::pending().await,
@@ -128,7 +133,7 @@ impl StandIn {
                 tokio::time::sleep(*pause).await;
                 Some(Response::new(body.clone()))
             }
-            Act::After(wait) | Act::LoseReplyAfter(wait) => {
+            Act::After(wait) | Act::LoseAnswerAfter(wait) => {
                 let wait = std::mem::replace(wait, Box::pin(async {}));
                 Some(tokio::spawn(wait.then(|()| fetch::send(onward))).await??)
             }
@@ -137,7 +142,9 @@ impl StandIn {
         let reply_bytes = reply.as_ref().map_or(0, |reply| reply.body().len());
         self.seen.lock().unwrap().push(Seen { connection, request, reply_bytes });
         match (act, &mut reply) {
-            (Act::LoseReply | Act::LoseReplyAfter(_), _) | (_, None) => bail!("hanging up"),
+            (Act::LoseReply | Act::LoseAnswer | Act::LoseAnswerAfter(_), _) | (_, None) => {
+                bail!("hanging up")
+            }
             (Act::Alter(alter), Some(reply)) => alter(reply),
             (Act::Ticket(ticket), Some(reply)) => {
                 reply.headers_mut().insert(REFUND_HEADER, ticket.to_string().parse()?);

@@ -27,7 +27,7 @@ async fn resumed_after_another_call(fate: Fate) -> Result<std::process::Output> 
     let ((arrived, has_arrived), (go_on, goes_on)) = (oneshot::channel(), oneshot::channel::<()>());
     let held = async { (_, _) = (arrived.send(()), goes_on.await) }.boxed();
     stand_in.next_spend(if fate == Fate::ReplyLost {
-        Act::LoseReplyAfter(held)
+        Act::LoseAnswerAfter(held)
     } else {
         Act::After(held)
     });

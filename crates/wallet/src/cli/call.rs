@@ -2,9 +2,7 @@
 
 use std::io::{self, IsTerminal, Read};
 
-use crate::read_ahead::read_ahead;
 use anyhow::{Context, bail, ensure};
-use futures_util::{FutureExt, TryStreamExt, stream};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use quietmeter_meter::form::Part;
@@ -13,6 +11,7 @@ use tokio::io::AsyncWriteExt;
 use super::show::basis;
 use super::{explained, print, say, upkeep};
 use crate::request::{JSON, form};
+use crate::unix::Interrupts;
 use crate::{Request, Wallet, limits};
 
 #[derive(Debug, clap::Args)]
@@ -103,31 +102,39 @@ impl RequestArgs {
 
 impl CallArgs {
     pub async fn run(self, wallet: &Wallet) -> anyhow::Result<()> {
-        let answer = wallet.call(&self.request.read(&self.form)?).await;
+        let request = self.request.read(&self.form)?;
+        let mut interrupts = Interrupts::catch()?;
+        let outcome = tokio::select! {
+            outcome = Self::make(wallet, &request, self.show_headers) => Ok(outcome),
+            signal = interrupts.next() => Err(signal),
+        };
+        let outcome = tokio::select! {
+            () = wallet.finish_stops() => outcome,
+            signal = interrupts.next() => Err(signal),
+        };
+        outcome.unwrap_or_else(|signal| Interrupts::die_of(signal))
+    }
+
+    async fn make(wallet: &Wallet, request: &Request, shows_headers: bool) -> anyhow::Result<()> {
+        let answer = wallet.call(request).await;
         let mut answer = answer.map_err(|cause| explained(wallet, cause))?;
-        if self.show_headers {
+        if shows_headers {
             say(&format!("status {}", answer.status));
             for (name, value) in &answer.headers {
                 say(&format!("{name}: {}", value.as_bytes().escape_ascii()));
             }
         }
         let (status, mut ends_line) = (answer.status, true);
-        let (mut chunks, reading) = read_ahead(stream::try_unfold(&mut answer, async |answer| {
-            answer.chunk().await.map(|chunk| chunk.map(|chunk| (chunk, answer)))
-        }));
         let printed = async {
             let mut stdout = tokio::io::stdout();
-            while let Some(chunk) = chunks.try_next().await? {
+            while let Some(chunk) = answer.chunk().await? {
                 let written = async { stdout.write_all(&chunk).await.and(stdout.flush().await) };
                 written.await.context("cannot write to stdout")?;
                 ends_line = chunk.ends_with(b"\n");
             }
             anyhow::Ok(())
         };
-        let printed = tokio::select! {
-            printed = printed => printed,
-            never = reading.then(|()| std::future::pending()) => never,
-        };
+        let printed = printed.await;
         if !ends_line && io::stdout().is_terminal() {
             print("")?;
         }

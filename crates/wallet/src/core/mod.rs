@@ -12,6 +12,7 @@ pub mod keyring;
 pub mod lanes;
 #[cfg(test)]
 pub mod model;
+pub mod resume;
 
 use std::time::Duration;
 

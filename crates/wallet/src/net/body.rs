@@ -24,7 +24,15 @@ pub(crate) enum Body {
     Kept(kept::Body),
     Sealed(Box<Opener>),
     Ahead(Box<Ahead>),
+    /// From a task, which gives the end too.
+    Piped {
+        pieces: mpsc::Receiver<Piece>,
+        _work: AbortOnDropHandle<()>,
+    },
 }
+
+/// Some bytes of a body, its trailers, its end, or why it broke off.
+pub(crate) type Piece = Result<Option<Frame<Bytes>>, String>;
 
 /// A body that is taken from the network whether or not it is read.
 pub(crate) struct Ahead {
@@ -36,8 +44,9 @@ pub(crate) struct Ahead {
 
 impl Body {
     /// The next piece or the trailers. Nothing is lost if this future is dropped.
-    pub async fn frame(&mut self) -> Result<Option<Frame<Bytes>>, String> {
+    pub async fn frame(&mut self) -> Piece {
         match self {
+            Self::Piped { pieces, .. } => pieces.recv().await.ok_or("no more of it can be read")?,
             Self::Single(body) => body.frame().await.transpose().map_err(describe),
             Self::Kept(body) => body.frame().await.map_err(describe),
             Self::Sealed(body) => Box::pin(body.frame()).await,
@@ -50,6 +59,9 @@ impl Body {
 
     /// See [`read_ahead`].
     pub fn read_ahead(self) -> Self {
+        if matches!(self, Self::Ahead(_)) {
+            return self;
+        }
         let (keep, trailers) = mpsc::channel(1);
         let frames = stream::try_unfold(self, async |mut body| {
             Ok(body.frame().await?.map(|frame| (frame, body)))

@@ -6,16 +6,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use http::header::RETRY_AFTER;
+use http::header::{AUTHORIZATION, RETRY_AFTER};
 use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_protocol::api::{
-    CALL_HEADER, Code, ErrorBody, ErrorDetail, PING_PATH, REFUND_HEADER, REFUNDS_PATH,
-    SEALING_KEYS_PATH, SECTOR_HEADER,
+    Code, ErrorBody, ErrorDetail, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH, SECTOR_HEADER,
 };
 use quietmeter_protocol::{
-    CallName, Counterfoil, Deployment, DeploymentId, Epoch, Generation, Nullifier, PaidTo,
-    PayoutClaim, RefundReply, RefundTicket, Sector,
+    Counterfoil, Deployment, DeploymentId, Epoch, Generation, Nullifier, PaidTo, PayoutClaim,
+    RefundReply, RefundTicket, Sector,
 };
 use quietmeter_seal::{SealingKey, key_period};
 use tokio::time::{sleep, timeout};
@@ -68,19 +67,11 @@ pub(crate) struct Channel<'a> {
 pub(crate) struct Line {
     pub hop: Hop,
     pub pulse: Pulse,
-    /// For a call that was sent to the gateway of its own sector.
-    pub call: Option<Named>,
-}
-
-/// A call as a ping asks about it, with the sector whose gateway should have it.
-#[derive(Clone, Copy)]
-pub(crate) struct Named {
-    pub name: CallName,
-    pub sector: Sector,
 }
 
 impl Channel<'_> {
-    /// An error leaves open whether a gateway got the request.
+    /// Relays and balancers take the requests of one `sector` to one gateway. An error leaves open
+    /// whether a gateway got it.
     pub async fn send(
         self,
         request: Request<Bytes>,
@@ -92,26 +83,19 @@ impl Channel<'_> {
         Ok(reply)
     }
 
-    /// The same for a free call or a ping. Relays and balancers take all those of one sector to
-    /// one gateway.
-    pub async fn send_in(
-        self,
-        Named { name, sector }: Named,
-        mut request: Request<Bytes>,
-    ) -> Result<Response<Body>, String> {
-        request.headers_mut().insert(CALL_HEADER, name.to_string().try_into().map_err(describe)?);
-        if self.key.is_none() {
-            request.headers_mut().insert(SECTOR_HEADER, sector.number().into());
-        }
-        self.send(request, Some(sector)).await
-    }
-
     async fn carry(
         self,
-        request: Request<Bytes>,
+        mut request: Request<Bytes>,
         sector: Option<Sector>,
     ) -> Result<Response<Body>, String> {
-        let Some(key) = self.key else { return self.connection.send(request).await };
+        let Some(key) = self.key else {
+            // A spend shows its own.
+            if let Some(sector) = sector.filter(|_| !request.headers().contains_key(AUTHORIZATION))
+            {
+                request.headers_mut().insert(SECTOR_HEADER, sector.number().into());
+            }
+            return self.connection.send(request).await;
+        };
         let is_large = request.body().len() > limits::LARGE_UPLOAD;
         let seal = move || sealed::seal(&key, request, sector);
         let (outer, reader) = if is_large { blocking(seal).await } else { seal() };
@@ -252,7 +236,7 @@ impl Gateways {
             None => None,
         };
         let connection = self.open(to, bytes + limits::LEAST_SEALED_BYTES).await?;
-        let line = Line { hop: to.clone(), pulse: connection.pulse(), call: None };
+        let line = Line { hop: to.clone(), pulse: connection.pulse() };
         Ok(Channel { gateways: self, line, connection, key })
     }
 
@@ -271,20 +255,6 @@ impl Gateways {
         if !self.is_reached(hop).await && began.elapsed() > limits::PONG_HEDGES * hop.hedge {
             std::future::pending().await
         }
-    }
-
-    /// Whether the gateway that `hop` has for the call's sector may have it. This does not end while
-    /// that is silent, or a balancer says that it is. Only a plain no counts as one: a gateway that is
-    /// being stopped refuses connections and still finishes its calls.
-    pub async fn ping(&self, hop: &Hop, call: Named) -> bool {
-        while let (Ok(channel), Ok(ping)) = (self.connect(hop, 0).await, get(PING_PATH)) {
-            let status = channel.send_in(call, ping).await.map(|reply| reply.status());
-            if status != Ok(StatusCode::GATEWAY_TIMEOUT) {
-                return status != Ok(StatusCode::NO_CONTENT);
-            }
-            sleep(limits::SILENCE / 2).await;
-        }
-        true
     }
 
     /// A request for a gateway itself, with its whole reply.

@@ -24,7 +24,7 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(crate) use self::address::Address;
-pub(crate) use self::body::Body;
+pub(crate) use self::body::{Body, Piece};
 pub(crate) use self::kept::Pool;
 use self::proxy::Proxies;
 pub(crate) use self::pulse::Pulse;

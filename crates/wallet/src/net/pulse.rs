@@ -99,19 +99,12 @@ impl Pulse {
         self.0.uploaded.stands_for(time).await
     }
 
-    /// Ends once the connection has not moved for `time`, and then answers a ping if it has those.
-    /// Whatever was waiting its turn would have come before that answer.
-    pub async fn is_drained(&self, time: Duration) {
-        loop {
-            self.0.moved.stands_for(time).await;
-            let before = self.0.moved.get();
-            if !self.has_pings() || self.answers(time).await && self.0.moved.get() == before {
-                return;
-            }
-        }
+    pub async fn moves_within(&self, time: Duration) -> bool {
+        self.0.moved.rises_within(time).await
     }
 
-    async fn answers(&self, within: Duration) -> bool {
+    /// Sends a ping, and says whether anything arrives in time.
+    pub async fn answers(&self, within: Duration) -> bool {
         let (answered, ()) = tokio::join!(biased; self.0.lived.rises_within(within), async {
             self.0.ping.notify_one()
         });

@@ -80,7 +80,10 @@ pub(crate) async fn open(
         return Err(Unanswered { cause, wants_a_new_key });
     }
     let mut opener = Opener { outer, reader: Some(reader), parts: VecDeque::new() };
-    let Some(Part::Head { status, headers }) = opener.part().await? else {
+    while opener.is_waiting() {
+        opener.read_more().await?;
+    }
+    let Some(Part::Head { status, headers }) = opener.parts.pop_front() else {
         unreachable!("a reader gives the head first, or an error");
     };
     let mut inner = Response::new(Body::Sealed(Box::new(opener)));
@@ -110,30 +113,35 @@ pub(crate) struct Opener {
 }
 
 impl Opener {
-    async fn part(&mut self) -> Result<Option<Part>, String> {
-        while self.parts.is_empty() && self.reader.is_some() {
-            let frame = self.outer.frame().await?;
-            let mut reader = self.reader.take().expect("it has not ended");
-            let parts = match frame {
-                None => reader.finish(),
-                Some(frame) => {
-                    let parts = reader.feed(frame.data_ref().map_or(&[][..], |data| data));
-                    self.reader = Some(reader);
-                    parts
-                }
-            };
-            self.parts
-                .extend(parts.map_err(|cause| format!("the sealed reply is refused: {cause}"))?);
-        }
-        Ok(self.parts.pop_front())
+    fn is_waiting(&self) -> bool {
+        self.parts.is_empty() && self.reader.is_some()
     }
 
+    async fn read_more(&mut self) -> Result<(), String> {
+        let frame = self.outer.frame().await?;
+        let mut reader = self.reader.take().expect("it has not ended");
+        let parts = match frame {
+            None => reader.finish(),
+            Some(frame) => {
+                let parts = reader.feed(frame.data_ref().map_or(&[][..], |data| data));
+                self.reader = Some(reader);
+                parts
+            }
+        };
+        self.parts.extend(parts.map_err(|cause| format!("the sealed reply is refused: {cause}"))?);
+        Ok(())
+    }
+
+    /// An empty piece shows that part of a sealed one has come, which on a slow line takes long.
     pub async fn frame(&mut self) -> Result<Option<Frame<Bytes>>, String> {
-        Ok(match self.part().await? {
+        if self.is_waiting() {
+            self.read_more().await?;
+        }
+        Ok(match self.parts.pop_front() {
             Some(Part::Body(piece)) => Some(Frame::data(piece.into())),
             Some(Part::End { trailers }) => Some(Frame::trailers(header_map(trailers)?)),
             Some(Part::Head { .. }) => unreachable!("a reply has one head"),
-            None => None,
+            None => self.reader.is_some().then(|| Frame::data(Bytes::new())),
         })
     }
 }

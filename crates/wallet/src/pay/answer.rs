@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, Response, StatusCode};
 use quietmeter_meter::Tokens;
 use quietmeter_protocol::api::{ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, TOKENS_HEADER, WHOLE};
 use quietmeter_protocol::{Money, RefundTicket};
@@ -17,13 +17,13 @@ use crate::error::{Error, Result};
 use crate::history::Remarks;
 use crate::limits;
 use crate::net::Body;
-use crate::net::gateways::{Found, Line, ticket_in};
+use crate::net::gateways::{Found, ticket_in};
 use crate::pay::cut_off::CapWatch;
 use crate::pay::deliver::Sent;
 use crate::pay::events::TicketFilter;
+use crate::pay::pursuit::Pursuit;
 use crate::pay::settlement;
 use crate::pay::unread::WhileRead;
-use crate::pay::watch::Watch;
 use crate::rpc::{Ids, Restorer};
 use crate::wallet::Wallet;
 
@@ -32,6 +32,19 @@ pub(crate) struct Reply {
     pub head: http::response::Parts,
     pub start: Bytes,
     pub rest: Option<Body>,
+    /// Once `rest` is one that resumes.
+    pub pursuit: Option<Pursuit>,
+}
+
+impl Reply {
+    pub fn begun(reply: Response<Body>) -> Self {
+        let (head, body) = reply.into_parts();
+        Self { head, start: Bytes::new(), rest: Some(body), pursuit: None }
+    }
+
+    pub fn whole(head: http::response::Parts, body: Bytes) -> Self {
+        Self { head, start: body, rest: None, pursuit: None }
+    }
 }
 
 /// What a call cost.
@@ -55,7 +68,8 @@ enum Payment {
     Done(Box<(Receipt, Settled)>),
 }
 
-/// The backend's answer. Dropping it hangs up, and leaves the refund to be collected later.
+/// The backend's answer, which goes on by itself when a connection or a relay fails. Dropping it stops
+/// the call: see [`Wallet::finish_stops`].
 pub struct Answer {
     pub status: StatusCode,
     /// Those that are safe for an app to see and act on.
@@ -63,8 +77,7 @@ pub struct Answer {
     wallet: Wallet,
     start: Bytes,
     rest: Option<Body>,
-    /// Where the rest comes from.
-    line: Option<Line>,
+    pursuit: Option<Pursuit>,
     filter: Option<TicketFilter>,
     restorer: Option<Restorer>,
     cap: Option<CapWatch>,
@@ -117,7 +130,7 @@ impl Answer {
             wallet: wallet.clone(),
             start: reply.start,
             rest: reply.rest,
-            line: reply.head.extensions.get().cloned(),
+            pursuit: reply.pursuit,
             restorer: None,
             is_a_models: false,
             payment: sent.map_or(Payment::Free, Payment::Open),
@@ -133,14 +146,20 @@ impl Answer {
         // Its call is not settled before all of it has left the gateway, so a document that is not
         // read yet would keep its lane from the app's next call.
         if is_open && !self.is_whole && is_json(&self.headers) {
-            self.rest = self.rest.map(Body::read_ahead);
+            self = self.read_ahead();
         }
         Self { is_a_models, lease: is_open.then(|| WhileRead::new(lease)), ..self }
     }
 
+    /// Takes the body from the network whether or not it is read, since a backend may not wait.
+    pub(crate) fn read_ahead(mut self) -> Self {
+        self.rest = self.rest.map(Body::read_ahead);
+        self
+    }
+
     /// For a `HEAD`, which is sent as a `GET`.
     pub(crate) fn without_body(self) -> Self {
-        Self { start: Bytes::new(), rest: None, ..self }
+        Self { start: Bytes::new(), rest: None, pursuit: None, ..self }
     }
 
     pub(crate) fn restoring(mut self, ids: Ids) -> Self {
@@ -169,17 +188,8 @@ impl Answer {
 
     async fn next_piece(&mut self) -> Result<Option<Bytes>> {
         while self.start.is_empty() {
-            let Some((body, line)) = self.rest.as_mut().zip(self.line.as_ref()) else {
-                return Ok(None);
-            };
-            let sent = if let Payment::Open(sent) = &self.payment { Some(sent) } else { None };
-            let watch = Watch { gateways: &self.wallet.home.gateways, line, sent };
-            let frame = tokio::select! {
-                biased;
-                frame = body.frame() => frame,
-                cause = watch.answer() => Err(format!("{}: {cause}", line.hop.address.url)),
-            };
-            let ticket = match frame.map_err(Error::Interrupted)? {
+            let Some(body) = &mut self.rest else { return Ok(None) };
+            let ticket = match body.frame().await.map_err(Error::Interrupted)? {
                 None => {
                     self.start = self.filter.take().map(TicketFilter::finish).unwrap_or_default();
                     self.rest = None;
@@ -263,7 +273,7 @@ impl Answer {
         }
     }
 
-    /// Waits until the refund is saved. Hangs up first if the body has not been read.
+    /// Waits until the refund is saved. Stops the call first if the body has not been read.
     pub async fn receipt(mut self) -> Result<Receipt> {
         Ok(self.finish().await?.0)
     }
@@ -274,13 +284,17 @@ impl Answer {
         Ok(self.finish().await?.1)
     }
 
-    /// Hangs up, and looks the refund ticket up unless it has come.
+    /// Stops the call unless it has ended, and fetches the refund ticket unless it has come.
     pub(crate) async fn collect_refund(&mut self) -> Result<()> {
         self.rest = None;
         if let Payment::Open(sent) = self.payment {
             self.lease.iter().for_each(|lease| lease.set_awaited(true));
             let deadline = after(now(), limits::SETTLE_TIME);
-            if let Found::Settled(ticket, _) =
+            if let Some(pursuit) = &self.pursuit
+                && let Some(ticket) = Box::pin(pursuit.stop()).await
+            {
+                self.absorb(ticket).await?;
+            } else if let Found::Settled(ticket, _) =
                 settlement::await_decision(&self.wallet.home.gateways, &sent, deadline).await?
             {
                 self.absorb(ticket).await?;
@@ -338,6 +352,7 @@ impl Answer {
             settled,
         )));
         self.lease = None;
+        self.pursuit.iter().for_each(Pursuit::settled);
         Ok(())
     }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
@@ -13,8 +12,7 @@ use quietmeter_protocol::{Claim, Generation, Money, RefundTicket, Spend, quoted}
 use tokio::sync::Notify;
 
 use super::answer::{Reply, is_event_stream};
-use super::overdue::Overdue;
-use super::watch::Watch;
+use super::pursuit::{Overdue, Pursuit};
 use super::{caps, jobs, settlement};
 use crate::clock::now;
 use crate::core::delivery::{Delivery, Heard};
@@ -24,9 +22,7 @@ use crate::error::{Error, Result};
 use crate::history::Remarks;
 use crate::limits;
 use crate::net::Body;
-use crate::net::gateways::{
-    Channel, Found, Named, Sought, refusal_in, retry_after, stranger, ticket_in,
-};
+use crate::net::gateways::{Channel, Found, Sought, refusal_in, retry_after, stranger, ticket_in};
 use crate::net::round::{Miss, persist};
 use crate::net::sealed::Authentic;
 use crate::net::way::Hop;
@@ -74,17 +70,6 @@ enum Said {
     Refusal(ErrorDetail, Duration),
 }
 
-impl Said {
-    /// Whether it says that the ticket has been accepted elsewhere.
-    fn is_of_another_offer(&self) -> bool {
-        match self {
-            Self::Reply(_) => false,
-            Self::Spent(_) => true,
-            Self::Refusal(detail, _) => matches!(detail.code, Code::InProgress | Code::PaidOut),
-        }
-    }
-}
-
 /// Whether a gateway has refused a spend for a version that it does not read yet.
 fn awaits_an_upgrade(refusal: &ErrorDetail) -> bool {
     refusal.code == Code::InvalidSpend
@@ -117,8 +102,14 @@ pub(crate) async fn spend(
     };
     let delivery = Mutex::new(Delivery::new(signed.draft.ticket, signed.spend.claim.salt, now()));
     let (request, (offered_to, rises)) = (Mutex::new(request.clone()), Default::default());
-    let courier = Courier { signed, if_running, delivery, offered_to, request, rises };
-    match Box::pin(courier.run()).await {
+    let pursuit = Pursuit::paid(wallet, signed.sent, fee, signed.draft.purpose.is_call());
+    let courier = Courier { signed, if_running, delivery, offered_to, request, rises, pursuit };
+    let outcome = Box::pin(courier.run()).await;
+    if let Ok(Outcome::Answered(reply, sent)) = outcome {
+        return Outcome::Answered(courier.pursuit.follow(reply), sent);
+    }
+    courier.pursuit.end();
+    match outcome {
         Ok(outcome) => outcome,
         Err(cause) => courier.give_up(cause).await,
     }
@@ -176,6 +167,7 @@ struct Courier<'a> {
     request: Mutex<Request>,
     /// How many gateways have asked for higher ones.
     rises: AtomicUsize,
+    pursuit: Pursuit,
 }
 
 impl Courier<'_> {
@@ -188,7 +180,7 @@ impl Courier<'_> {
         let offers = async {
             let outcome = self.persist(&overdue).await;
             if outcome.is_err() {
-                overdue.ended().await;
+                self.pursuit.lost().await;
             }
             outcome
         };
@@ -196,6 +188,9 @@ impl Courier<'_> {
             biased;
             outcome = offers => outcome,
             Some(reply) = late_reply => Ok(Outcome::Answered(reply, self.signed.sent)),
+            reply = self.pursuit.found() => {
+                Ok(Outcome::Answered(Reply::begun(reply), self.signed.sent))
+            }
         }
     }
 
@@ -235,8 +230,8 @@ impl Courier<'_> {
             let channel = gateways.connect(hop, request.body.len());
             said = Box::pin(async { self.offer(channel.await?, overdue).await }).await;
         }
-        if said.as_ref().is_ok_and(Said::is_of_another_offer) {
-            overdue.ended().await;
+        if let Ok(said) = &said {
+            self.await_an_earlier_answer(said, hop).await;
         }
         let ticket = match said {
             Err(miss) => return Ok(Err(miss)),
@@ -303,6 +298,24 @@ impl Courier<'_> {
                        once it has. No credit is lost";
         let detail = ErrorDetail { message: message.into(), ..detail };
         Miss::Refused(detail, (offers < 2).then_some(Duration::ZERO))
+    }
+
+    /// If the ticket is `said` to have been accepted already, waits for as long as that may have been
+    /// this very spend, and its answer may still be had.
+    async fn await_an_earlier_answer(&self, said: &Said, by: &Hop) {
+        let ticket = match said {
+            Said::Spent(ticket) => Some(*ticket),
+            Said::Refusal(detail, _) if matches!(detail.code, Code::InProgress | Code::PaidOut) => {
+                None
+            }
+            _ => return,
+        };
+        // A relay can deliver one offer twice.
+        let is_own = ticket.is_some_and(|it| it.refund.salt == self.signed.sent.claim.salt);
+        if self.delivery().is_unanswered() || is_own && by.relay.is_some() {
+            self.pursuit.claimed(ticket);
+        }
+        self.pursuit.lost().await
     }
 
     /// The attempt and the charge, if this spend is what a refund ticket settles that another process
@@ -378,35 +391,29 @@ impl Courier<'_> {
     ) -> Result<Said, Miss> {
         let answer = |said| if let Ok(Said::Reply(reply)) = said { Some(reply) } else { None };
         let said = overdue.attend(|is_overdue| self.exchange(channel, is_overdue), answer).await;
-        let said = said.unwrap_or_else(|| Err("it has not acted on the spend".into()));
-        Ok(said.inspect_err(|_| self.delivery.lock().heard(Heard::Silence, now()))?)
+        let cause = match said {
+            Some(Ok(said)) => return Ok(said),
+            Some(Err(cause)) => {
+                self.pursuit.unanswered().await;
+                cause
+            }
+            None => "it has not acted on the spend".into(),
+        };
+        self.delivery.lock().heard(Heard::Silence, now());
+        Err(cause.into())
     }
 
-    async fn exchange(
-        &self,
-        mut channel: Channel<'_>,
-        overdue: Arc<Notify>,
-    ) -> Result<Said, String> {
+    async fn exchange(&self, channel: Channel<'_>, overdue: Arc<Notify>) -> Result<Said, String> {
         let (Signed { wallet, spend, sent, .. }, line) = (&self.signed, channel.line.clone());
         let mut request = self.request.lock().to_http(Some(spend));
-        let bytes = request.body().len();
         if self.is_due_a_detour(&line.hop) {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
-        } else {
-            let nullifier = spend.claim.nullifier;
-            channel.line.call = Some(Named { name: nullifier.into(), sector: nullifier.sector() });
         }
         // A gateway may refuse a payout that the store has recorded all the same.
         let is_payout = self.signed.draft.purpose == Purpose::Payout;
         self.delivery.lock().leaves(line.hop.relay.is_some() || is_payout);
         wallet.home.lane_leases.left(lane_of(sent.ticket));
-        let reply = channel.send(request, Some(spend.claim.nullifier.sector()));
-        let watch = Watch { gateways: &wallet.home.gateways, line: &line, sent: Some(sent) };
-        tokio::select! {
-            biased;
-            said = async { self.understand(&line.hop, reply.await?).await } => said,
-            cause = watch.offer(bytes, &overdue) => Err(cause.into()),
-        }
+        self.understand(&line.hop, self.pursuit.offer(channel, request, &overdue).await?).await
     }
 
     /// A balancer or a relay would otherwise send each repeat to the gateway that let it down.
@@ -432,17 +439,17 @@ impl Courier<'_> {
             || ticket.is_some() && !may_be_a_replay
             || head.status.is_success() && (is_authentic || self.was_accepted_at(from).await)
         {
-            return Ok(Said::Reply(Reply { head, start: Bytes::new(), rest: Some(body) }));
+            return Ok(Said::Reply(Reply::begun(Response::from_parts(head, body))));
         }
-        let start = body.whole(&mut head, limits::DOCUMENT_BYTES, limits::LONGEST_SILENCE).await?;
+        let start = body.whole(&mut head, limits::DOCUMENT_BYTES, limits::DEAD_TIME).await?;
         match (ticket_in(&head.headers), refusal_in(&start)) {
             (Some(ticket), Some(detail)) if detail.code == Code::AlreadySpent => {
                 Ok(Said::Spent(ticket))
             }
-            (Some(_), _) => Ok(Said::Reply(Reply { head, start, rest: None })),
+            (Some(_), _) => Ok(Said::Reply(Reply::whole(head, start))),
             (None, Some(detail)) => Ok(Said::Refusal(detail, retry_after(&head.headers))),
             (None, None) if is_sealed && self.signed.draft.purpose.is_call() => {
-                Ok(Said::Reply(Reply { head, start, rest: None }))
+                Ok(Said::Reply(Reply::whole(head, start)))
             }
             (None, None) => Err(stranger(head.status)),
         }

@@ -7,20 +7,19 @@ use bytes::Bytes;
 use http::Response;
 use http::header::CONTENT_TYPE;
 use quietmeter_meter::QuoteError;
+use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code};
-use quietmeter_protocol::{CallName, Sector};
 use serde::de::IgnoredAny;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::answer::{Answer, Reply, has_media_type};
-use super::overdue::Overdue;
-use super::watch::{FROZEN, Watch};
+use super::pursuit::{Overdue, Pursuit};
+use crate::core::resume::SILENT;
 use crate::error::{Error, Result};
 use crate::ledger::heads;
 use crate::limits;
-use crate::net::Body;
-use crate::net::gateways::{Named, refusal_in, stranger};
+use crate::net::gateways::{refusal_in, stranger};
 use crate::net::round::Miss;
 use crate::net::sealed::any_sector;
 use crate::net::way::Hop;
@@ -72,16 +71,16 @@ async fn try_each<'a>(
     let mut has_a_spare_try = true;
     while let Some(hop) = round.next() {
         let begin = |is_overdue| ask(wallet, hop.clone(), request, sector, has_reply, is_overdue);
-        // Only one try is doubled. Behind a balancer that ignores sectors, pings may never find any.
+        // Only one try is doubled. Gateways that cannot reach each other may never find any.
         let outcome = match has_a_spare_try {
             true => overdue.attend(begin, Result::ok).await,
             false => Some(begin(Arc::default()).await),
         };
-        match outcome.unwrap_or_else(|| Err(FROZEN.into())) {
+        match outcome.unwrap_or_else(|| Err(SILENT.into())) {
             Ok(reply) => return Ok(reply),
             Err(miss) => {
                 // A balancer has other gateways behind the same address.
-                let is_frozen = matches!(&miss, Miss::Unreachable(cause) if cause == FROZEN);
+                let is_frozen = matches!(&miss, Miss::Unreachable(cause) if cause == SILENT);
                 if is_frozen && std::mem::take(&mut has_a_spare_try) {
                     round.try_again(hop.clone());
                 }
@@ -101,32 +100,27 @@ async fn ask(
     has_reply: &AtomicBool,
     overdue: Arc<Notify>,
 ) -> Result<Reply, Miss> {
-    let (gateways, call) =
-        (&wallet.home.gateways, Named { name: CallName(rand::random()), sector });
-    let mut channel = gateways.connect(&hop, request.body.len()).await?;
-    channel.line.call = Some(call);
-    let line = channel.line.clone();
-    let watch = Watch { gateways, line: &line, sent: None };
-    let exchange = async {
+    let channel = wallet.home.gateways.connect(&hop, request.body.len()).await?;
+    let (pursuit, pulse) = (Pursuit::free(wallet, sector), channel.line.pulse.clone());
+    let offer = async {
         let begun = tokio::select! {
             biased;
-            begun = channel.send_in(call, request.to_http(None)) => begun?,
-            cause = watch.free_call(call, &overdue) => return Err(cause.into()),
+            begun = pursuit.offer(channel, request.to_http(None), &overdue) => begun,
+            () = pulse.lost(hop.hedge), if hop.is_hurried => Err("it has stopped answering".into()),
         };
-        has_reply.store(true, Relaxed);
-        tokio::select! {
-            biased;
-            reply = read(wallet, &hop, begun) => reply,
-            cause = watch.answer() => Err(cause.into()),
+        if begun.is_err() {
+            pursuit.unless_found().await;
+            pursuit.end();
         }
+        begun
     };
-    let reply = tokio::select! {
+    let begun = tokio::select! {
         biased;
-        reply = exchange => reply?,
-        () = line.pulse.lost(hop.hedge), if hop.is_hurried => {
-            return Err("it has stopped answering".into());
-        }
+        begun = offer => begun?,
+        begun = pursuit.found() => begun,
     };
+    has_reply.store(true, Relaxed);
+    let reply = read(wallet, &hop, pursuit.follow(Reply::begun(begun))).await?;
     match refusal_in(&reply.start).filter(|_| !reply.head.headers.contains_key(ANSWER_HEADER)) {
         Some(refusal) if refusal.retryable => return Err(Miss::Refused(refusal, None)),
         // The route has just been given a price.
@@ -136,15 +130,13 @@ async fn ask(
     Ok(reply)
 }
 
-async fn read(wallet: &Wallet, hop: &Hop, begun: Response<Body>) -> Result<Reply, Miss> {
-    let (home, (mut head, body)) = (&wallet.home, begun.into_parts());
+async fn read(wallet: &Wallet, hop: &Hop, mut reply: Reply) -> Result<Reply, Miss> {
+    let (home, head) = (&wallet.home, &mut reply.head);
     // Half of a JSON document is of no use, and one that is read whole can be asked for again.
-    let reply = if head.status.is_success() && !has_media_type(&head.headers, "application/json") {
-        Reply { head, start: Bytes::new(), rest: Some(body) }
-    } else {
-        let start = body.whole(&mut head, limits::DOCUMENT_BYTES, limits::LONGEST_SILENCE).await?;
-        Reply { head, start, rest: None }
-    };
+    let flows = head.status.is_success() && !has_media_type(&head.headers, "application/json");
+    if let Some(body) = reply.rest.take_if(|_| !flows) {
+        reply.start = body.whole(head, limits::DOCUMENT_BYTES, limits::LONGEST_SILENCE).await?;
+    }
     let (status, headers) = (reply.head.status, &reply.head.headers);
     if hop.relay.is_some() || headers.contains_key(ANSWER_HEADER) {
         return Ok(reply);
@@ -165,5 +157,5 @@ pub(crate) async fn refuse_unpriced(wallet: &Wallet, cause: QuoteError) -> Resul
     let Some(reply) = cause.rpc_reply() else { return Err(cause.into()) };
     let (mut head, start) = Response::new(Bytes::copy_from_slice(reply)).into_parts();
     head.headers.insert(CONTENT_TYPE, JSON);
-    Ok(Answer::new(wallet, Reply { head, start, rest: None }, None).await)
+    Ok(Answer::new(wallet, Reply::whole(head, start), None).await)
 }

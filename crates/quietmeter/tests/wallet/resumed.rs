@@ -1,0 +1,208 @@
+//! Answers that outlive their relays and connections, and calls that end when their app leaves.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use quietmeter::local::{Shape, Signal};
+use quietmeter_deploy::NodeRole;
+use quietmeter_protocol::RESUME_TIME;
+use quietmeter_wallet::Options;
+use rustix::process::{Pid, kill_process};
+use tokio::io::AsyncReadExt;
+use tokio::time::{Instant, sleep};
+
+use super::line::Line;
+use super::slow_lines::behind_a_line;
+use super::*;
+
+fn streamed(prompt: &str) -> String {
+    chat(prompt).replacen('{', r#"{"stream":true,"#, 1)
+}
+
+/// The text of a whole answer, streamed or not.
+fn text_of(answer: &[u8]) -> Result<String> {
+    if let Ok(reply) = serde_json::from_slice::<Value>(answer) {
+        let text = reply["choices"][0]["message"]["content"].as_str();
+        return Ok(text.with_context(|| reply.to_string())?.into());
+    }
+    let events =
+        str::from_utf8(answer)?.strip_suffix("data: [DONE]\n\n").context("it has no end")?;
+    let text = |data: &str| {
+        let event: Value = data.parse()?;
+        Ok(event["choices"][0]["delta"]["content"].as_str().unwrap_or_default().to_owned())
+    };
+    events.lines().filter_map(|line| line.strip_prefix("data: ")).map(text).collect()
+}
+
+/// `wallet run` with a command that ends with its input, and the proxy's URL.
+async fn run(cli: &Cli) -> Result<(Child, String)> {
+    let mut command = cli.command(&["run", "--", "sh", "-c", "echo $QUIETMETER_URL; cat"]);
+    let mut run = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    let url = BufReader::new(run.stdout.take().unwrap()).lines().next_line().await?;
+    Ok((run, url.context("it ended")?))
+}
+
+/// Has `fault` strike the wallet `w` while each way to call has a stream that flows, a stream that has yet to
+/// begin, and a plain reply to wait for.
+async fn all_arrive_whole(
+    mut testbed: Testbed,
+    fault: impl AsyncFnOnce(&mut Testbed),
+) -> Result<()> {
+    let cli = Cli(testbed.scratch("w"));
+    let wallet = Wallet::open_with(&cli.0, Options { parallel: true, ..Options::default() })?;
+    let ((_serve, served), (_run, ran)) = (cli.serve("127.0.0.1:0", &[]).await?, run(&cli).await?);
+    let backend = testbed.urls(NodeRole::Backend).remove(0);
+    let bodies = [
+        streamed("[sim mark=all tokens=120 pace=100ms]"),
+        streamed("[sim mark=all delay=12s]"),
+        chat("[sim mark=all delay=12s]"),
+    ];
+    let four_ways = async |body: &String| {
+        let by_proxy = async |url| text_of(post(url, body, &[]).await?.body());
+        let by_command =
+            async { text_of(cli.run(&["call", CHAT, "--data", body]).await?.as_bytes()) };
+        let by_library = async {
+            text_of(&wallet.call(&Request::post(CHAT, body.clone())?).await?.bytes().await?)
+        };
+        tokio::try_join!(by_proxy(&served), by_proxy(&ran), by_command, by_library)
+            .map(<[_; 4]>::from)
+    };
+    let strike = async {
+        until_runs(&testbed, "all", 12).await?;
+        fault(&mut testbed).await;
+        try_join_all(bodies.iter().map(async |it| text_of(post(&backend, it, &[]).await?.body())))
+            .await
+    };
+    let (texts, expected) = tokio::try_join!(try_join_all(bodies.iter().map(four_ways)), strike)?;
+    assert_eq!(texts, Vec::from_iter(expected.iter().map(|text| [(); 4].map(|()| text.clone()))));
+    let history = wallet.history().await?;
+    let charges = history.iter().filter(|entry| matches!(entry.event, Event::Call { .. })).count();
+    assert_eq!((testbed.runs("all").await?, charges), (12 + 3, 12));
+    assert_books_balance(&testbed, &wallet).await
+}
+
+/// Every call is on the first relay when that gets `signal`.
+async fn past_a_relay(signal: Signal) -> Result<()> {
+    let mut testbed = common::start(Shape { relays: 2, ..Shape::default() }).await;
+    testbed.wallet("w", "20").await?;
+    testbed.process("relay-1").kill();
+    let fault = async |testbed: &mut Testbed| {
+        testbed.process("relay-0").signal(signal);
+        testbed.process("relay-1").start().unwrap();
+    };
+    all_arrive_whole(testbed, fault).await
+}
+
+#[tokio::test]
+async fn answers_outlive_a_relay_that_is_killed() -> Result<()> {
+    past_a_relay(Signal::KILL).await
+}
+
+#[tokio::test]
+async fn answers_outlive_a_relay_that_is_frozen() -> Result<()> {
+    past_a_relay(Signal::STOP).await
+}
+
+#[tokio::test]
+async fn direct_answers_come_by_another_gateway_when_the_line_to_theirs_dies() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let [first, second] = [Line::to(&testbed.gateways()[0])?, Line::to(&testbed.gateways()[1])?];
+    fund(&testbed, &wallet_via(&testbed, "w", &[&first.url, &second.url]).await?, "20").await?;
+    second.set_refusing(true);
+    let fault = async |_: &mut Testbed| {
+        first.stall();
+        second.set_refusing(false);
+    };
+    all_arrive_whole(testbed, fault).await
+}
+
+#[tokio::test]
+async fn a_long_reply_is_whole_however_often_its_connection_breaks() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let line = Line::to(&testbed.gateways()[0])?;
+    let direct = (wallet_via(&testbed, "direct", &[&line.url]).await?, line);
+    let numbers = String::from_iter((0..400_000).map(|number| format!("{number} ")));
+    for (runs, (wallet, line)) in (1..).zip([direct, behind_a_line(&testbed).await?]) {
+        let (body, mut breaks) = (format!("[sim mark=long] {numbers}"), 0);
+        *line.down.rate.lock().unwrap() = Some(4_000_000);
+        let keep_breaking = async {
+            loop {
+                line.down.breaks_after.lock().unwrap().get_or_insert_with(|| {
+                    breaks += 1;
+                    500_000
+                });
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let mut answer = wallet.call(&Request::post("/echo", body.clone())?).await?;
+        tokio::select! {
+            bytes = answer.bytes() => assert!(bytes? == body.as_bytes()),
+            () = keep_breaking => {}
+        }
+        assert!(breaks > 2 && testbed.runs("long").await? == runs);
+        assert_eq!(answer.receipt().await?.charge.nanos(), FEE + 1_000_000);
+    }
+    Ok(())
+}
+
+/// The reply is longer than all that the wallet reads ahead.
+#[tokio::test]
+async fn a_library_callers_pause_loses_nothing_though_its_relay_restarts() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let body = Vec::from_iter((0..24u32 << 20).map(|at| b'a' + (at % 23) as u8));
+    let mut answer = wallet.call(&Request::post("/echo", body.clone())?).await?;
+    sleep(Duration::from_secs(3)).await;
+    testbed.process("relay-0").kill();
+    testbed.process("relay-0").start()?;
+    sleep(RESUME_TIME + Duration::from_secs(4)).await;
+    assert!(answer.bytes().await? == body);
+    assert_books_balance(&testbed, &wallet).await
+}
+
+/// A bare hang-up would leave each running for [`RESUME_TIME`].
+#[tokio::test]
+async fn a_call_is_stopped_however_its_app_leaves() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, cli) = (testbed.wallet("w", "20").await?, Cli(testbed.scratch("w")));
+    let endless = streamed("[sim tokens=900 pace=1s]");
+    let calls = format!("{}/sim/calls", testbed.urls(NodeRole::Backend)[0]);
+    let assert_stops = async |how: &str| {
+        let began = Instant::now();
+        let open =
+            async || anyhow::Ok(serde_json::from_slice::<Value>(fetch::get(&calls).await?.body())?);
+        eventually(how, async || Ok((open().await?["open"] == 0).then_some(()))).await?;
+        ensure!(began.elapsed() < RESUME_TIME * 2 / 3, "the call ran on after {how}");
+        Ok(())
+    };
+    let mut answer = wallet.call(&Request::post(CHAT, endless.clone())?).await?;
+    answer.chunk().await?;
+    drop(answer);
+    assert_stops("a dropped answer").await?;
+
+    let mut call =
+        cli.command(&["call", CHAT, "--data", &endless]).stdout(Stdio::piped()).spawn()?;
+    call.stdout.as_mut().unwrap().read_u8().await?;
+    let signal = |child: &Child, signal| {
+        kill_process(Pid::from_raw(child.id().unwrap() as _).unwrap(), signal)
+    };
+    signal(&call, Signal::TERM)?;
+    assert_eq!(std::os::unix::process::ExitStatusExt::signal(&call.wait().await?), Some(15));
+    assert_stops("a signal to `call`").await?;
+
+    let begin = async |url: &str| {
+        let mut app = cut_replies::sent_in_http_1_0(url, CHAT, &endless).await?;
+        app.read_u8().await.map(|_| app)
+    };
+    let (mut ran, url) = run(&cli).await?;
+    drop(begin(&url).await?);
+    ran.wait().await?;
+    assert_stops("the end of `run`").await?;
+
+    let (mut served, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let _app = begin(&url).await?;
+    [Signal::TERM, Signal::INT].into_iter().try_for_each(|it| signal(&served, it))?;
+    served.wait().await?;
+    assert_stops("two signals to `serve`").await?;
+    assert_books_balance(&testbed, &wallet).await
+}

@@ -1,0 +1,582 @@
+//! Carries out what a [`Resumption`] decides, so that an answer outlives its connections.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{FutureExt, StreamExt};
+use http::header::{CONNECTION, CONTENT_LENGTH, TE};
+use http::{HeaderMap, Request, Response};
+use hyper::body::Frame;
+use parking_lot::Mutex;
+use quietmeter_protocol::api::{
+    ANSWER_HEADER, AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, STOP_PATH,
+};
+use quietmeter_protocol::{GatewayName, Money, RESUME_TIME, RefundTicket, Resume, Sector};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use super::answer::Reply;
+use super::deliver::Sent;
+use super::settlement::{self, says_unrun};
+use crate::clock::now;
+use crate::core::Millis;
+use crate::core::resume::{Action, Ask, Fate, Kind, Resumption, SILENT, Try, Turn, Word};
+use crate::history::Remarks;
+use crate::limits;
+use crate::net::gateways::{Channel, Found, Line, refusal_in, ticket_in};
+use crate::net::sealed::any_sector;
+use crate::net::way::Hop;
+use crate::net::{Body, Piece};
+use crate::wallet::Wallet;
+
+/// One call, for as long as its app wants the answer. Dropping it before the answer's end stops the call.
+pub(crate) struct Pursuit {
+    call: Arc<Call>,
+    /// Until the answer begins.
+    tries: tokio::sync::Mutex<Tries>,
+}
+
+struct Call {
+    wallet: Wallet,
+    kind: Kind,
+    sector: Sector,
+    /// The spend, and the base fee.
+    payment: Option<(Sent, Money)>,
+    machine: watch::Sender<Resumption>,
+    /// The hop of the newest offer, or that last led to the call's gateway.
+    hop: Mutex<Option<Hop>>,
+    _counted: TaskTrackerToken,
+}
+
+impl Pursuit {
+    /// For a spend, which `is_a_call` if it runs a backend.
+    pub fn paid(wallet: &Wallet, sent: Sent, fee: Money, is_a_call: bool) -> Self {
+        let kind = if is_a_call { Kind::Paid } else { Kind::BuiltIn };
+        Self::new(wallet, kind, sent.claim.nullifier.sector(), Some((sent, fee)))
+    }
+
+    pub fn free(wallet: &Wallet, sector: Sector) -> Self {
+        Self::new(wallet, Kind::Free, sector, None)
+    }
+
+    fn new(wallet: &Wallet, kind: Kind, sector: Sector, payment: Option<(Sent, Money)>) -> Self {
+        let machine = Resumption::new(kind, StdRng::from_rng(&mut rand::rng()), now());
+        let call = Arc::new(Call {
+            wallet: wallet.clone(),
+            kind,
+            sector,
+            payment,
+            machine: watch::Sender::new(machine),
+            hop: Mutex::default(),
+            _counted: wallet.pursuits.token(),
+        });
+        Self { tries: Tries::new(&call).into(), call }
+    }
+
+    /// Sends the call's own request, and waits for the head of its reply. It tells `overdue` if the request
+    /// seems not to have arrived, and goes on. Run [`Self::found`] beside it.
+    pub async fn offer(
+        &self,
+        channel: Channel<'_>,
+        mut request: Request<Bytes>,
+        overdue: &Notify,
+    ) -> Result<Response<Body>, String> {
+        let (call, line, bytes) = (&*self.call, channel.line.clone(), request.body().len());
+        let resume = call.tell(|it, now| it.offer(line.hop.hedge, hidden_time(bytes), now));
+        *call.hop.lock() = Some(line.hop.clone());
+        if call.kind != Kind::BuiltIn {
+            let value = resume.to_header().try_into().expect("it is digits");
+            request.headers_mut().insert(RESUME_HEADER, value);
+        }
+        let is_given_up = async {
+            call.until(|it| it.is_overdue(resume.turn) || !it.is_open(resume.turn)).await;
+            overdue.notify_one();
+            call.until(|it| !it.is_open(resume.turn)).await;
+        };
+        let mut reply = tokio::select! {
+            biased;
+            reply = channel.send(request, Some(call.sector)) => reply,
+            () = is_given_up => Err(SILENT.into()),
+            never = Box::pin(call.watch_offer(&line, resume.turn, bytes)) => match never {},
+        };
+        if !reply.as_ref().is_ok_and(|reply| reply.headers().contains_key(ANSWER_HEADER)) {
+            call.tell(|it, now| it.closed(resume.turn, now));
+        }
+        reply.iter_mut().for_each(|reply| _ = reply.extensions_mut().insert(resume));
+        reply
+    }
+
+    /// Looks for the answer whenever the offers are in doubt, and ends if it has come that way.
+    pub async fn found(&self) -> Response<Body> {
+        let mut tries = self.tries.lock().await;
+        loop {
+            if let Ok(Got::Answer(reply)) = tries.next().await {
+                return *reply;
+            }
+        }
+    }
+
+    /// For an offer that had no word from a gateway. It ends when another should be made.
+    pub async fn unanswered(&self) {
+        sleep(self.call.tell(Resumption::unanswered)).await;
+        self.unless_found().await
+    }
+
+    /// Waits for as long as a gateway that has the call may still give its answer.
+    pub async fn unless_found(&self) {
+        self.call.until(|it| !it.is_found() || !it.is_hopeful()).await
+    }
+
+    /// For an offer that was told of an earlier one: that it is running, or has this refund `ticket`.
+    pub fn claimed(&self, ticket: Option<RefundTicket>) {
+        let fate = self.call.fate(ticket.map_or(Found::InProgress, |it| Found::Settled(it, None)));
+        self.call.tell(|it, now| it.claimed(fate, now))
+    }
+
+    /// Ends once the answer cannot come without another offer.
+    pub async fn lost(&self) {
+        self.call.until(|it| !it.is_hopeful()).await
+    }
+
+    /// For a call that has ended without an answer, and needs no stop.
+    pub fn end(&self) {
+        self.call.tell(|it, _| it.end())
+    }
+
+    /// The refund ticket has been saved.
+    pub fn settled(&self) {
+        self.call.tell(|it, _| it.paid())
+    }
+
+    /// The same reply, with a body that goes on from another connection when its own fails.
+    pub fn follow(mut self, mut reply: Reply) -> Reply {
+        let extensions = &reply.head.extensions;
+        let asked = extensions.get::<Resume>().copied().zip(extensions.get::<Line>().cloned());
+        let Some((body, (asked, line))) = reply.rest.take().zip(asked) else {
+            self.end();
+            return reply;
+        };
+        self.call.tell(|it, now| it.begun(asked, owner_in(&reply.head.headers), now));
+        *self.call.hop.lock() = Some(line.hop.clone());
+        let (sender, pieces) = mpsc::channel(1);
+        let tries = std::mem::replace(self.tries.get_mut(), Tries::new(&self.call));
+        let work = self.call.clone().carry(Link::new(asked.turn, line, body), tries, sender);
+        let body = Body::Piped { pieces, _work: AbortOnDropHandle::new(tokio::spawn(work)) };
+        Reply { rest: Some(body), pursuit: Some(self), ..reply }
+    }
+
+    /// Stops the call unless its answer has ended, and returns the refund ticket if that brings it.
+    pub async fn stop(&self) -> Option<RefundTicket> {
+        self.call.tell(Resumption::stop).then_some(())?;
+        self.call.stopped().await
+    }
+}
+
+impl Drop for Pursuit {
+    fn drop(&mut self) {
+        let (call, Ok(runtime)) = (self.call.clone(), tokio::runtime::Handle::try_current()) else {
+            return;
+        };
+        if call.tell(Resumption::stop) {
+            runtime.spawn(async move {
+                let (ticket, (sent, _)) = call.stopped().await.zip(call.payment)?;
+                let spent = (sent.ticket, sent.generation);
+                // Whoever next needs the lane looks the ticket up if this fails.
+                settlement::absorb(&call.wallet, spent, ticket, None, Remarks::default()).await.ok()
+            });
+        }
+    }
+}
+
+fn owner_in(headers: &HeaderMap) -> Option<GatewayName> {
+    GatewayName::parse(headers.get(GATEWAY_HEADER)?.as_bytes())
+}
+
+fn upload_time(bytes: usize, rate: u64) -> Duration {
+    Duration::from_secs(bytes as u64 / rate)
+}
+
+/// For how long a proxy or a tunnel may be carrying an upload that it took at once.
+fn hidden_time(bytes: usize) -> Duration {
+    upload_time(bytes, limits::PROXIED_UPLOAD).min(limits::ARRIVAL_TIME)
+}
+
+/// The request whose reply is being read.
+struct Link {
+    turn: Turn,
+    line: Line,
+    /// Until it breaks.
+    body: Option<Body>,
+}
+
+impl Link {
+    fn new(turn: Turn, line: Line, body: Body) -> Self {
+        Self { turn, line, body: Some(body) }
+    }
+
+    /// The next piece, or `None` at the end. Once the link has broken, this waits for ever.
+    async fn next(&mut self, call: &Call) -> Option<Frame<Bytes>> {
+        let Self { turn, line, body } = self;
+        let watch_backlog = async {
+            // What came with the last piece is no backlog.
+            sleep(limits::RESUME_TICK).await;
+            loop {
+                if line.pulse.moves_within(limits::RESUME_TICK).await {
+                    call.tell(Resumption::crowded);
+                }
+            }
+        };
+        if let Some(open) = body {
+            let frame = tokio::select! {
+                biased;
+                frame = open.frame() => frame,
+                never = call.watch_pongs(line, *turn) => match never {},
+                never = watch_backlog => never,
+            };
+            if let Ok(frame) = frame {
+                return frame;
+            }
+            *body = None;
+            call.tell(|it, now| it.closed(*turn, now));
+        }
+        pending().await
+    }
+}
+
+impl Call {
+    fn tell<T>(&self, news: impl FnOnce(&mut Resumption, Millis) -> T) -> T {
+        let mut outcome = None;
+        self.machine.send_modify(|machine| outcome = Some(news(machine, now())));
+        outcome.expect("it has been called")
+    }
+
+    async fn until(&self, holds: impl FnMut(&Resumption) -> bool) {
+        let _ = self.machine.subscribe().wait_for(holds).await;
+    }
+
+    fn fate(&self, found: Found) -> Fate {
+        match (found, self.payment) {
+            (Found::NotSpent, _) => Fate::NotSpent,
+            (Found::InProgress, _) => Fate::Running,
+            (Found::Settled(RefundTicket { refund, .. }, _), Some((Sent { claim, .. }, fee))) => {
+                let charge = claim.reserve.saturating_sub(refund.amount);
+                let ran = charge != Money::ZERO && !says_unrun(charge, fee);
+                if ran && refund.salt == claim.salt { Fate::Paid } else { Fate::Unpaid }
+            }
+            _ => Fate::Unpaid,
+        }
+    }
+
+    /// Passes the body on, each byte once, from whichever link has the answer.
+    async fn carry(self: Arc<Self>, mut link: Link, mut tries: Tries, pieces: mpsc::Sender<Piece>) {
+        let mut room = None;
+        let last = loop {
+            let next = async {
+                while room.is_none() {
+                    // The tries go on meanwhile, so that the gateway keeps what the app has yet to read.
+                    room = timeout(limits::RESUME_TICK, pieces.reserve()).await.ok();
+                    self.tell(Resumption::unread);
+                }
+                link.next(&self).await
+            };
+            let frame = tokio::select! {
+                frame = next => frame,
+                got = tries.next() => match got {
+                    Ok(Got::Answer(reply)) => {
+                        self.adopt(*reply).into_iter().for_each(|new| link = new);
+                        continue;
+                    }
+                    Ok(Got::Ticket(_)) => continue,
+                    Err(cause) => break Err(format!("{}: {cause}", link.line.hop.address.url)),
+                },
+            };
+            let mut data = match frame.map(Frame::into_data).transpose() {
+                Ok(Some(data)) => data,
+                end => {
+                    self.tell(|it, _| it.end());
+                    break Ok(end.err());
+                }
+            };
+            data.advance(self.tell(|it, now| it.received(data.len(), now)));
+            match room.take_if(|_| !data.is_empty()) {
+                Some(Ok(room)) => room.send(Ok(Some(Frame::data(data)))),
+                Some(Err(_)) => return,
+                None => {}
+            }
+        };
+        drop((tries, room));
+        let has_trailers = matches!(last, Ok(Some(_)));
+        // A link that has ended in good order is not reset.
+        let _link = last.is_ok().then_some(link);
+        if pieces.send(last).await.is_ok() && has_trailers {
+            let _ = pieces.send(Ok(None)).await;
+        }
+    }
+
+    fn adopt(&self, reply: Response<Body>) -> Option<Link> {
+        let (mut head, body) = reply.into_parts();
+        let (asked, line) = (*head.extensions.get::<Resume>()?, head.extensions.remove()?);
+        let is_newest = self.tell(|it, now| it.begun(asked, owner_in(&head.headers), now));
+        is_newest.then(|| Link::new(asked.turn, line, body))
+    }
+
+    /// Sends stops until one is heard, and the refund ticket has come if there is one.
+    async fn stopped(self: &Arc<Self>) -> Option<RefundTicket> {
+        let mut tries = Tries::new(self);
+        loop {
+            tokio::select! {
+                biased;
+                got = tries.next() => if let Got::Ticket(ticket) = got.ok()? {
+                    self.tell(|it, _| it.end());
+                    return Some(*ticket);
+                },
+                () = self.until(Resumption::is_over) => return None,
+            }
+        }
+    }
+
+    /// The hop for a try. The first may share a kept connection.
+    fn hop_for(&self, Try { number, avoids_the_link, .. }: Try) -> Option<Hop> {
+        let mut hops = self.wallet.home.gateways.way().ok()?.in_order(Some(self.sector));
+        hops.retain(|hop| hop.relay.is_none() || hop.is_hurried);
+        let own = self.hop.lock().clone()?;
+        // With no relay, the link's hop is the nearest to the answer.
+        let is_last = avoids_the_link && own.relay.is_some();
+        hops.sort_by_key(|hop| (hop.address == own.address) == is_last);
+        let hop = hops.swap_remove(number as usize % hops.len());
+        Some(if number == 0 { hop } else { hop.afresh() })
+    }
+
+    async fn make(self: Arc<Self>, attempt: Try) -> Option<Got> {
+        let patience = if attempt.ask == Ask::Await { Duration::MAX } else { RESUME_TIME };
+        let outcome = timeout(patience, self.ask(attempt)).await.ok().flatten();
+        let heard = |word| self.tell(|it, now| it.heard(attempt, word, now));
+        outcome.unwrap_or(Err(Word::Nothing)).map_err(heard).ok()
+    }
+
+    /// `None` unless a gateway has replied.
+    async fn ask(
+        &self,
+        attempt @ Try { ask, resume, number, .. }: Try,
+    ) -> Option<Result<Got, Word>> {
+        let hop = self.hop_for(attempt)?;
+        let channel = self.wallet.home.gateways.connect(&hop, 0).await;
+        let channel = channel.inspect_err(|_| hop.failed()).ok()?;
+        let path = match ask {
+            Ask::Resume => RESUME_PATH,
+            Ask::Await => AWAIT_PATH,
+            Ask::Stop => STOP_PATH,
+        };
+        let mut request = Request::post(path)
+            .header(RESUME_HEADER, resume.to_header())
+            .header(TE, "trailers")
+            .header(CONNECTION, "te");
+        if hop.relay.is_none() {
+            request = request.header(CONTENT_LENGTH, 0);
+        }
+        // The call may have gone round its sector's gateway, or the way there may be what has failed.
+        let sector = if number % 3 == 0 { self.sector } else { any_sector() };
+        let (pulse, request) = (channel.line.pulse.clone(), request.body(Bytes::new()).ok()?);
+        let is_mute = async {
+            pulse.lost(hop.hedge).await;
+            hop.failed();
+            // A later try overtakes any other.
+            if ask != Ask::Await {
+                pending().await
+            }
+        };
+        let mut reply = tokio::select! {
+            biased;
+            reply = channel.send(request, Some(sector)) => reply.ok()?,
+            () = is_mute => return None,
+        };
+        let owner = owner_in(reply.headers());
+        if owner.is_some() {
+            *self.hop.lock() = Some(hop.clone());
+        }
+        if ask != Ask::Stop && reply.headers().contains_key(ANSWER_HEADER) {
+            reply.extensions_mut().insert(resume);
+            return Some(Ok(Got::Answer(Box::new(reply))));
+        }
+        let (mut head, body) = reply.into_parts();
+        let body = body.whole(&mut head, limits::REFUSAL_BYTES, limits::READ_TIME).await.ok()?;
+        Some(match (ticket_in(&head.headers), refusal_in(&body).map(|it| it.code)) {
+            (Some(ticket), _) if ask == Ask::Stop => Ok(Got::Ticket(Box::new(ticket))),
+            (_, None) if ask == Ask::Stop && head.status.is_success() => Err(Word::Gone),
+            (_, Some(Code::InProgress)) => Err(Word::Running(owner)),
+            (_, Some(Code::AnswerGone)) => Err(Word::Gone),
+            (_, Some(Code::AnswerUnreachable)) => Err(Word::Missing),
+            _ => Err(Word::Nothing),
+        })
+    }
+
+    async fn look_up(self: Arc<Self>) -> Option<Got> {
+        let ((sent, _), suspect) = (self.payment?, self.hop.lock().clone());
+        let (gateways, epoch) = (&self.wallet.home.gateways, sent.claim.epoch);
+        let found = gateways.look_up_besides(suspect.as_ref(), sent.sought(), (epoch, epoch));
+        let found = found.await.ok();
+        self.tell(|it, now| it.looked_up(found.map_or(Fate::Unknown, |it| self.fate(it)), now));
+        let Found::Settled(ticket, _) = found? else { return None };
+        Some(Got::Ticket(Box::new(ticket)))
+    }
+
+    /// Tells the machine when an offer of so many `bytes` should have been answered, and then of its pongs.
+    async fn watch_offer(&self, line: &Line, turn: Turn, bytes: usize) -> Infallible {
+        let (Line { hop, pulse }, gateways) = (line, &self.wallet.home.gateways);
+        let silence = if self.kind == Kind::Free { limits::SILENCE / 2 } else { limits::SILENCE };
+        let is_mute = async {
+            // Whatever is in between may take a whole upload at once. A second one would then halve the
+            // pace of the first.
+            let is_proxied = hop.connector.has_a_proxy_for(&hop.address);
+            let hidden = if is_proxied { hidden_time(bytes) } else { Duration::ZERO };
+            let allowance = upload_time(bytes, limits::SLOW_UPLOAD).max(hidden);
+            timeout(allowance, self.until_relay_is_down(line)).await.is_ok()
+                || tokio::select! {
+                    () = pulse.lost(hop.hedge) => true,
+                    _ = timeout(limits::ARRIVAL_TIME, pulse.has_uploaded(silence)) => false,
+                }
+        };
+        let is_mute = tokio::select! {
+            is_mute = is_mute => is_mute,
+            () = pulse.dead(|| Box::pin(gateways.probe(hop))) => pulse.has_pings(),
+        };
+        self.tell(|it, now| it.doubt(turn, now));
+        if is_mute {
+            self.while_mute(line, turn).await;
+        }
+        self.watch_pongs(line, turn).await
+    }
+
+    async fn watch_pongs(&self, line: &Line, turn: Turn) -> Infallible {
+        loop {
+            if !self.machine.borrow().is_mute(turn) {
+                line.pulse.lost(line.hop.hedge).await;
+            }
+            self.while_mute(line, turn).await;
+        }
+    }
+
+    async fn while_mute(&self, Line { hop, pulse }: &Line, turn: Turn) {
+        pulse.retire();
+        hop.failed();
+        self.tell(|it, now| it.set_mute(turn, true, now));
+        while !pulse.answers(limits::RESUME_TICK).await {}
+        self.tell(|it, now| it.set_mute(turn, false, now));
+    }
+
+    /// For an upload that may be hidden in a proxy, with the connection's pings behind it. It ends once
+    /// the relay is silent on a new connection too, while another relay shows that the line is free.
+    async fn until_relay_is_down(&self, Line { hop, pulse }: &Line) {
+        let gateways = &self.wallet.home.gateways;
+        if !pulse.has_pings() || !hop.connector.has_a_proxy_for(&hop.address) {
+            return pending().await;
+        }
+        let is_overtaken = || async {
+            sleep(limits::PROXIED_HEDGE).await;
+            let others = gateways.shuffled().into_iter().flatten();
+            for other in others.filter(|other| other.address != hop.address) {
+                let began = Instant::now();
+                if gateways.is_reached(&other).await {
+                    return sleep(2 * began.elapsed()).await;
+                }
+            }
+            pending().await
+        };
+        loop {
+            pulse.is_mute(limits::PROXIED_HEDGE).await;
+            tokio::select! {
+                biased;
+                () = Box::pin(gateways.probe(hop)) => {}
+                () = Box::pin(is_overtaken()) => return,
+            }
+        }
+    }
+}
+
+enum Got {
+    Answer(Box<Response<Body>>),
+    Ticket(Box<RefundTicket>),
+}
+
+/// The requests about a call that are under way, beside its offers and its link.
+struct Tries {
+    call: Arc<Call>,
+    open: FuturesUnordered<BoxFuture<'static, Option<Got>>>,
+    news: watch::Receiver<Resumption>,
+    /// A task that carried the answer may run a moment longer, and must not take the stops with it.
+    are_stops: bool,
+}
+
+impl Tries {
+    fn new(call: &Arc<Call>) -> Self {
+        let (news, are_stops) = (call.machine.subscribe(), call.machine.borrow().is_stopping());
+        Self { call: call.clone(), open: FuturesUnordered::new(), news, are_stops }
+    }
+
+    /// Does what the machine says, until that brings something or it gives up. Nothing is lost if this
+    /// future is dropped.
+    async fn next(&mut self) -> Result<Got, &'static str> {
+        let Self { call, open, news, are_stops } = self;
+        let poll =
+            |it: &mut Resumption, now| (it.is_stopping() == *are_stops).then(|| it.poll(now))?;
+        loop {
+            while let Some(action) = call.tell(poll) {
+                open.push(match action {
+                    Action::Send(attempt) => call.clone().make(attempt).boxed(),
+                    Action::LookUp => call.clone().look_up().boxed(),
+                    Action::GiveUp(cause) => return Err(cause),
+                });
+            }
+            let pause = news.borrow_and_update().pause();
+            tokio::select! {
+                biased;
+                Some(got) = open.next() => if let Some(got) = got {
+                    return Ok(got);
+                },
+                _ = news.changed() => {}
+                () = sleep(pause) => {}
+            }
+        }
+    }
+}
+
+/// Offers that are overdue, and stay open while their request is sent again. Any of them may still be
+/// the one that a gateway runs.
+pub(super) struct Overdue<'a>(mpsc::UnboundedSender<BoxFuture<'a, Option<Reply>>>);
+
+impl<'a> Overdue<'a> {
+    /// The future carries the offers on, and ends with the first answer that any of them brings.
+    pub fn new() -> (Self, impl Future<Output = Option<Reply>>) {
+        let (offers, mut kept) = mpsc::unbounded_channel();
+        let ended = stream::poll_fn(move |context| kept.poll_recv(context));
+        let mut replies = ended.buffer_unordered(usize::MAX).filter_map(std::future::ready);
+        (Self(offers), async move { replies.next().await })
+    }
+
+    /// The outcome of an offer, or `None` once it tells its argument that it is overdue. From then on only
+    /// an `answer` in its outcome counts. Whatever else it hears, a later offer hears too.
+    pub async fn attend<F: Future + Send + 'a>(
+        &self,
+        begin: impl FnOnce(Arc<Notify>) -> F,
+        answer: fn(F::Output) -> Option<Reply>,
+    ) -> Option<F::Output> {
+        let is_overdue = Arc::new(Notify::new());
+        let mut work = Box::pin(begin(is_overdue.clone()));
+        tokio::select! {
+            biased;
+            outcome = &mut work => return Some(outcome),
+            () = is_overdue.notified() => {}
+        }
+        let _ = self.0.send(work.map(answer).boxed());
+        None
+    }
+}
