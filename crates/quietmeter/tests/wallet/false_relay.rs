@@ -18,6 +18,7 @@ use super::*;
 async fn behind_a_stand_in(testbed: &Testbed) -> Result<(Wallet, StandIn)> {
     let relay = StandIn::to(&testbed.urls(NodeRole::Relay)[0]).await?;
     let wallet = testbed.wallet("w", "1").await?;
+    pay(&wallet, "renews the deposit").await?;
     Cli(testbed.scratch("w")).run(&["gateways", "--relay", &relay.url]).await?;
     Ok((wallet, relay))
 }
